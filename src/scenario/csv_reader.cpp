@@ -41,11 +41,6 @@ std::vector<std::string> read_header(CsvTokenizer& tokenizer) {
 /// A tokenizer with the first line and delimiter that give the most of `columns`.
 CsvTokenizer seek_header(const InputFile& file, const std::vector<std::string>& columns) {
   std::string_view text = file.content;
-  const auto line_count = std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
-  if (line_count > kMaxCsvLines) {
-    throw InputError("{}: {} lines exceed the limit of {}", file.path.string(), line_count,
-                     kMaxCsvLines);
-  }
   validate_utf8(text, file.path.string());
   constexpr std::string_view kByteOrderMark = "\ufeff";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
@@ -106,6 +101,11 @@ bool CsvReader::read_row() {
     if (status == CsvTokenizer::Status::kInvalidQuote) {
       throw InputError("{}:{}: a quotation mark is misplaced or not closed", file_name_,
                        get_line());
+    }
+    if (status == CsvTokenizer::Status::kRowTooLong) {
+      throw InputError(
+          "{}:{}: the row exceeds the limit of {} bytes, or a quotation mark is not closed",
+          file_name_, get_line(), kMaxCsvRowBytes);
     }
     if (status == CsvTokenizer::Status::kEnd) {
       validate_separators();

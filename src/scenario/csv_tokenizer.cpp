@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scenario/limits.h"
 #include "scenario/text.h"
 
 namespace orbitwarp {
@@ -47,8 +48,10 @@ CsvTokenizer::Status CsvTokenizer::read_row(std::vector<std::string>& fields) {
   row_line_ = consumed_line_count_ + 1;
   if (remaining_.empty()) return Status::kEnd;
   RowBuilder builder{fields};
-  while (!remaining_.empty()) {
+  for (std::size_t row_bytes = 0; !remaining_.empty();) {
     const std::string_view line = consume_line();
+    row_bytes += line.size();
+    if (row_bytes > kMaxCsvRowBytes) return Status::kRowTooLong;
     if (csv_parse(parser_.get(), line.data(), line.size(), append_field, complete_row, &builder) !=
         line.size()) {
       return Status::kInvalidQuote;

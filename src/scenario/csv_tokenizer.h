@@ -12,7 +12,7 @@ namespace orbitwarp {
 
 class CsvTokenizer {
  public:
-  enum class Status { kRow, kEnd, kInvalidQuote };
+  enum class Status { kRow, kEnd, kInvalidQuote, kRowTooLong };
 
   /// `text` must outlive the tokenizer.
   CsvTokenizer(std::string_view text, char delimiter, std::size_t skipped_line_count);

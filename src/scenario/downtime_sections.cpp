@@ -19,39 +19,54 @@ std::vector<NodeId> draw_satellites(const Scenario& scenario, double fraction,
     const std::uint64_t bits = draw_random_bits(scenario.seed, purpose, table_index, i)[0];
     std::swap(satellites[i], satellites[i + to_bounded_integer(bits, satellites.size() - i)]);
   }
+  std::sort(satellites.begin(), satellites.begin() + count);
   return {satellites.begin(), satellites.begin() + count};
 }
 
-Downtime read_downtime(const TableReader& table, const Scenario& scenario, RandomPurpose purpose,
-                       std::uint32_t table_index) {
+/// Appends to `downtimes`, and returns `satellite_fraction`, or 0 if the table lists its nodes.
+double read_downtime(const TableReader& table, std::int64_t node_count,
+                     std::vector<Downtime>& downtimes) {
   std::vector<NodeId> nodes;
+  double fraction = 0;
   if (table.select_key("nodes", "satellite_fraction") == "nodes") {
-    const auto ids = table.read_integers("nodes", {0, scenario.get_node_count() - 1});
+    const auto ids = table.read_integers("nodes", {0, node_count - 1});
     nodes.assign(ids.begin(), ids.end());
+    std::ranges::sort(nodes);
+    nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   } else {
-    nodes = draw_satellites(scenario, table.read_number("satellite_fraction", {0, 1}), purpose,
-                            table_index);
+    fraction = table.read_number("satellite_fraction", {0, 1});
   }
-  std::ranges::sort(nodes);
-  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   const TimeInterval interval = read_interval(table);
-  return {std::move(nodes), interval.start_ns, interval.stop_ns};
+  downtimes.push_back({std::move(nodes), interval.start_ns, interval.stop_ns});
+  return fraction;
 }
 
 }  // namespace
 
-void read_downtimes(const TableReader& root, Scenario& scenario) {
+SatelliteFractions read_downtimes(const TableReader& root, NodeId node_count, Scenario& scenario) {
+  SatelliteFractions fractions;
   for (const TableReader& table : root.read_tables("outages")) {
     table.allow_keys({"nodes", "satellite_fraction", "start_s", "stop_s"});
-    scenario.outages.push_back(
-        read_downtime(table, scenario, RandomPurpose::kOutages, scenario.outages.size()));
+    fractions.outages.push_back(read_downtime(table, node_count, scenario.outages));
   }
   for (const TableReader& table : root.read_tables("failures")) {
     table.allow_keys({"nodes", "satellite_fraction", "start_s", "stop_s", "detection_s"});
-    scenario.failures.push_back(
-        read_downtime(table, scenario, RandomPurpose::kFailures, scenario.failures.size()));
+    fractions.failures.push_back(read_downtime(table, node_count, scenario.failures));
     scenario.failures.back().detection_ns = table.read_time("detection_s", {0, kMaxDurationNs}, 0);
   }
+  return fractions;
+}
+
+void draw_downtime_satellites(const SatelliteFractions& fractions, Scenario& scenario) {
+  const auto draw_tables = [&](const std::vector<double>& table_fractions, RandomPurpose purpose,
+                               std::vector<Downtime>& downtimes) {
+    for (std::uint32_t i = 0; i < downtimes.size(); ++i) {
+      if (table_fractions[i] == 0) continue;
+      downtimes[i].nodes = draw_satellites(scenario, table_fractions[i], purpose, i);
+    }
+  };
+  draw_tables(fractions.outages, RandomPurpose::kOutages, scenario.outages);
+  draw_tables(fractions.failures, RandomPurpose::kFailures, scenario.failures);
 }
 
 }  // namespace orbitwarp

@@ -5,9 +5,9 @@
 #include <numeric>
 
 #include "base/random.h"
-#include "orbitwarp/math.h"
 #include "scenario/csv_reader.h"
 #include "scenario/limits.h"
+#include "scenario/rate_skew.h"
 #include "scenario/site_index.h"
 
 namespace orbitwarp {
@@ -22,21 +22,10 @@ NodeId draw_site(std::uint64_t bits, std::span<const NodeId> sites, NodeId exclu
   return has_excluded && sites[index] >= excluded ? sites[index + 1] : sites[index];
 }
 
-/// Scales the equal rates of `flows` by (index + 1) ^ -skew, keeping their sum.
-void apply_rate_skew(const Located<double>& skew, std::span<Flow> flows) {
-  if (skew.value == 0 || flows.empty()) return;
-  double weight_sum = 0;
-  for (std::size_t i = 0; i < flows.size(); ++i) {
-    const double weight = math::exp(-skew.value * math::log(i + 1));
-    flows[i].rate_pps *= weight;
-    weight_sum += weight;
-  }
-  const double scale = flows.size() / weight_sum;
-  for (Flow& flow : flows) flow.rate_pps *= scale;
-  if (flows[0].rate_pps > kMaxRatePps) {
-    throw InputError("{}: gives the first flow {} packets per second; the limit is {}",
-                     skew.location, flows[0].rate_pps, kMaxRatePps);
-  }
+CsvReader open_matrix(const InputFile& file, Protocol protocol) {
+  std::vector<std::string> required_columns = {"source", "destination"};
+  if (protocol != Protocol::kTcp) required_columns.emplace_back("rate_pps");
+  return {file, required_columns, {"start_s", "stop_s", "packet_bytes"}};
 }
 
 TimeNs parse_time(CsvReader& reader, std::string_view column, TimeNs default_ns) {
@@ -122,9 +111,7 @@ class FlowGenerator {
 
   void append_matrix_rows() {
     const Protocol protocol = scenario_.traffic[source_.prototype.table].protocol;
-    std::vector<std::string> required_columns = {"source", "destination"};
-    if (protocol != Protocol::kTcp) required_columns.emplace_back("rate_pps");
-    CsvReader reader(source_.file, required_columns, {"start_s", "stop_s", "packet_bytes"});
+    CsvReader reader = open_matrix(source_.file, protocol);
     const auto locate_field = [&](std::string_view column) { return reader.locate_field(column); };
     while (reader.read_row()) {
       parse_flow_columns(reader, protocol,
@@ -151,10 +138,6 @@ class FlowGenerator {
   }
 
   Flow& append_flow(NodeId source, NodeId destination) {
-    if (std::ssize(scenario_.flows) == kMaxFlows) {
-      throw InputError("{}: the scenario exceeds the limit of {} flows", source_.pattern.location,
-                       kMaxFlows);
-    }
     Flow& flow = scenario_.flows.emplace_back(source_.prototype);
     flow.source = source;
     flow.destination = destination;
@@ -202,10 +185,19 @@ class FlowGenerator {
 
 }  // namespace
 
+void validate_flow_file(const FlowSource& source, const Scenario& scenario) {
+  if (source.pattern.value != TrafficPattern::kFile) return;
+  const Protocol protocol = scenario.traffic[source.prototype.table].protocol;
+  for (CsvReader reader = open_matrix(source.file, protocol); reader.read_row();) {
+    Flow flow = source.prototype;
+    parse_flow_columns(reader, protocol, flow);
+  }
+}
+
 void generate_flows(std::span<const FlowSource> sources, Scenario& scenario) {
-  std::size_t known_flow_count = 0;
-  for (const FlowSource& source : sources) known_flow_count += source.flow_count;
-  scenario.flows.reserve(known_flow_count);
+  std::size_t max_flow_count = 0;
+  for (const FlowSource& source : sources) max_flow_count += source.flow_count;
+  scenario.flows.reserve(max_flow_count);
 
   SiteIndex sites(scenario);
   for (const FlowSource& source : sources) {

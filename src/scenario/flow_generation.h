@@ -33,8 +33,8 @@ struct FlowSource {
   Located<TrafficPattern> pattern;
   /// The values that all flows share, and the mean rate. A file's columns take precedence.
   Flow prototype;
-  Located<double> rate_skew{0};
-  /// 0 for a file, whose rows are not counted yet.
+  double rate_skew = 0;
+  /// For a file, an upper bound: the number of lines after the first.
   std::uint32_t flow_count = 0;
   std::optional<Located<SiteRegion>> region;
   std::optional<Located<SiteRegion>> destination_region;
@@ -46,6 +46,10 @@ struct FlowSource {
 constexpr int get_min_packet_bytes(Protocol protocol) {
   return kMinPacketBytes + (protocol == Protocol::kTcp ? 1 : 0);
 }
+
+/// Throws InputError if the source's file, if any, has an invalid number. Stores no row, and does
+/// not look up the site names.
+void validate_flow_file(const FlowSource& source, const Scenario& scenario);
 
 /// Fills `scenario.flows` and the flow range of each traffic table, given one source per table and
 /// the sites. Throws InputError.

@@ -21,21 +21,34 @@ std::string make_bundle_name(const std::string& path) {
   return fmt::format("{:016x}-{}", hash_bytes(path), suffix);
 }
 
+void validate_file_size(const std::filesystem::path& path, std::size_t size_bytes,
+                        std::size_t max_bytes) {
+  if (size_bytes <= max_bytes) return;
+  throw InputError("{} has {} bytes; the input size limit leaves room for {}", path.string(),
+                   size_bytes, max_bytes);
+}
+
 }  // namespace
+
+InputFiles::InputFiles(std::filesystem::path directory, Layout layout, InputBundle& bundle)
+    : directory_(std::move(directory)),
+      layout_(layout),
+      bundle_(bundle),
+      free_bytes_(kMaxInputBytes) {
+  for (const auto& entry : bundle_) free_bytes_ -= std::min(free_bytes_, entry.second.size());
+}
 
 InputFile InputFiles::add_file(const Located<std::string>& path) {
   const std::string name = make_bundle_name(path.value);
   const std::filesystem::path source =
       directory_ / (layout_ == Layout::kBundled ? name : path.value);
-  if (!bundle_.contains(name)) {
-    std::size_t free_bytes = kMaxInputBytes;
-    for (const auto& entry : bundle_) free_bytes -= entry.second.size();
-    try {
-      bundle_[name] = read_input_file(source, free_bytes);
-    } catch (const InputError& error) {
-      throw InputError("{}: {}", path.location, error.what());
-    }
+  try {
+    if (!bundle_.contains(name)) bundle_[name] = read_input_file(source, free_bytes_);
+    validate_file_size(source, bundle_.at(name).size(), free_bytes_);
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", path.location, error.what());
   }
+  free_bytes_ -= bundle_.at(name).size();
   return {source, bundle_.at(name)};
 }
 
@@ -43,11 +56,7 @@ Bytes read_input_file(const std::filesystem::path& path, std::size_t max_bytes) 
   try {
     if (std::filesystem::is_other(path))
       throw InputError("{} is not a regular file", path.string());
-    const std::size_t size_bytes = std::filesystem::file_size(path);
-    if (size_bytes > max_bytes) {
-      throw InputError("{} has {} bytes; the input size limit leaves room for {}", path.string(),
-                       size_bytes, max_bytes);
-    }
+    validate_file_size(path, std::filesystem::file_size(path), max_bytes);
     return read_file(path);
   } catch (const std::system_error& error) {
     throw InputError("cannot read {}: {}", path.string(), error.code().message());

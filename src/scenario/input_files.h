@@ -23,8 +23,7 @@ class InputFiles {
     kBundled,
   };
 
-  InputFiles(std::filesystem::path directory, Layout layout, InputBundle& bundle)
-      : directory_(std::move(directory)), layout_(layout), bundle_(bundle) {}
+  InputFiles(std::filesystem::path directory, Layout layout, InputBundle& bundle);
 
   /// Reads the file that the scenario names, and adds it to the bundle.
   InputFile add_file(const Located<std::string>& path);
@@ -33,6 +32,8 @@ class InputFiles {
   std::filesystem::path directory_;
   Layout layout_;
   InputBundle& bundle_;
+  /// The unused part of kMaxInputBytes.
+  std::size_t free_bytes_;
 };
 
 /// Throws InputError unless `path` is a readable regular file of at most `max_bytes`.

@@ -39,8 +39,10 @@ inline constexpr double kMaxAltitudeKm = 100'000;
 
 inline constexpr std::size_t kMaxNameBytes = 256;
 inline constexpr std::size_t kMaxScenarioFileBytes = 1 << 20;
-/// For the scenario file, its CSV files and its plugins together.
+/// For the scenario file, its CSV files and its plugins together. A file counts each time that the
+/// scenario names it, which bounds the work of reading too.
 inline constexpr std::size_t kMaxInputBytes = 160 << 20;
 inline constexpr std::int64_t kMaxCsvLines = 10'000'000;
+inline constexpr std::size_t kMaxCsvRowBytes = 1 << 20;
 
 }  // namespace orbitwarp

@@ -79,11 +79,15 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   const SiteSource terminals = read_site_table(root, NodeKind::kTerminal, scenario);
   const std::vector<FlowSource> flows = read_traffic_tables(root, scenario);
   read_output_settings(root.read_table("output"), scenario.output);
+  const NodeId node_count =
+      scenario.get_satellite_count() + count_sites(gateways) + count_sites(terminals);
+  const SatelliteFractions fractions = read_downtimes(root, node_count, scenario);
+  for (const FlowSource& source : flows) validate_flow_file(source, scenario);
 
   // Generation comes last, so that a scenario past a limit is refused before any large allocation.
   scenario.gateways.sites = generate_sites(gateways, scenario.seed);
   scenario.terminals.sites = generate_sites(terminals, scenario.seed);
-  read_downtimes(root, scenario);
+  draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
   return scenario;
 }

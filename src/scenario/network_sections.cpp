@@ -101,7 +101,7 @@ SiteSource read_site_source(const TableReader& table, NodeKind kind) {
   if (!table.is_absent() && table.select_key("count", "file") == "file") {
     table.warn_unused({"placement", "min_spacing_km", "scatter_km", "max_latitude_deg"},
                       "with file");
-    source.file = table.read_file("file");
+    source.file = table.read_csv_file("file");
     return source;
   }
   source.count.value = table.read_integer("count", {0, get_max_site_count(kind)}, 0);

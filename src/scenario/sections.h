@@ -21,7 +21,16 @@ SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& sce
 /// `[[traffic]]`, without the flows.
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario);
 
-/// `[[outages]]` and `[[failures]]`. Needs the seed and all nodes.
-void read_downtimes(const TableReader& root, Scenario& scenario);
+/// The `satellite_fraction` of each table, or 0 for one that lists its nodes.
+struct SatelliteFractions {
+  std::vector<double> outages;
+  std::vector<double> failures;
+};
+
+/// `[[outages]]` and `[[failures]]`, without the drawn satellites.
+SatelliteFractions read_downtimes(const TableReader& root, NodeId node_count, Scenario& scenario);
+
+/// Completes the tables of read_downtimes(). Needs the seed and the satellites.
+void draw_downtime_satellites(const SatelliteFractions& fractions, Scenario& scenario);
 
 }  // namespace orbitwarp

@@ -49,7 +49,7 @@ OrbitalElements parse_elements(CsvReader& reader) {
 void append_file_satellites(const TableReader& table, const Shell& shell,
                             std::vector<OrbitalElements>& satellites) {
   table.warn_unused({"altitude_km", "inclination_deg"}, "with elements_file");
-  const InputFile file = table.read_file("elements_file");
+  const InputFile file = table.read_csv_file("elements_file");
   CsvReader reader(file, {"semi_major_axis_km", "eccentricity", "inclination_deg", "raan_deg",
                           "argument_of_perigee_deg", "mean_anomaly_deg"});
   const std::int64_t expected_row_count = shell.planes * shell.satellites_per_plane;

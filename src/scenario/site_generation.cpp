@@ -123,38 +123,50 @@ bool is_summary_label(const std::string& name) {
       [&](const char* label) { return strcasecmp(name.c_str(), label) == 0; });
 }
 
-std::vector<Site> read_site_file(const InputFile& file, NodeKind kind) {
+Site parse_site(CsvReader& reader, NodeKind kind) {
+  std::string name(reader.get_text("name"));
+  if (const auto error = find_name_error(name)) {
+    throw InputError("{}: {}", reader.locate_field("name"), *error);
+  }
+  if (is_summary_label(name)) {
+    throw InputError("{}: \"{}\" looks like a summary row; delete the row or rename the site",
+                     reader.locate_field("name"), name);
+  }
+  const sphere::Coordinates coordinates = parse_coordinates(reader);
+  const double altitude_m = reader.parse_number("altitude_m", {-11'000, 60'000}, 0);
+  const double heading_deg = reader.parse_number("heading_deg", {-360, 360}, 0);
+  const double speed_kmh = reader.parse_number("speed_kmh", {0, 10'000}, 0);
+  if (kind == NodeKind::kGateway && speed_kmh != 0) {
+    throw InputError("{}: must be 0 for a gateway", reader.locate_field("speed_kmh"));
+  }
+  return {
+      std::move(name), coordinates.latitude_deg, coordinates.longitude_deg, altitude_m, heading_deg,
+      speed_kmh};
+}
+
+/// Calls `visit(site, reader)` for each row.
+void for_each_file_site(const InputFile& file, NodeKind kind, const auto& visit) {
   CsvReader reader(file, {"name", "latitude_deg", "longitude_deg"},
                    {"altitude_m", "heading_deg", "speed_kmh"});
+  for (std::int64_t site_count = 0; reader.read_row(); ++site_count) {
+    if (site_count == get_max_site_count(kind)) {
+      throw InputError("{}: exceeds the limit of {} sites", reader.locate_field("name"),
+                       site_count);
+    }
+    visit(parse_site(reader, kind), reader);
+  }
+}
+
+std::vector<Site> read_site_file(const InputFile& file, NodeKind kind) {
   std::vector<Site> sites;
   std::unordered_map<std::string, std::size_t> line_by_name;
-  while (reader.read_row()) {
-    const std::string name(reader.get_text("name"));
-    if (std::ssize(sites) == get_max_site_count(kind)) {
-      throw InputError("{}: exceeds the limit of {} sites", reader.locate_field("name"),
-                       sites.size());
+  for_each_file_site(file, kind, [&](Site site, const CsvReader& reader) {
+    if (const auto [entry, is_new] = line_by_name.emplace(site.name, reader.get_line()); !is_new) {
+      throw InputError("{}: \"{}\" is a duplicate of line {}", reader.locate_field("name"),
+                       site.name, entry->second);
     }
-    if (const auto error = find_name_error(name)) {
-      throw InputError("{}: {}", reader.locate_field("name"), *error);
-    }
-    if (is_summary_label(name)) {
-      throw InputError("{}: \"{}\" looks like a summary row; delete the row or rename the site",
-                       reader.locate_field("name"), name);
-    }
-    if (const auto [entry, is_new] = line_by_name.emplace(name, reader.get_line()); !is_new) {
-      throw InputError("{}: \"{}\" is a duplicate of line {}", reader.locate_field("name"), name,
-                       entry->second);
-    }
-    const sphere::Coordinates coordinates = parse_coordinates(reader);
-    const double altitude_m = reader.parse_number("altitude_m", {-11'000, 60'000}, 0);
-    const double heading_deg = reader.parse_number("heading_deg", {-360, 360}, 0);
-    const double speed_kmh = reader.parse_number("speed_kmh", {0, 10'000}, 0);
-    if (kind == NodeKind::kGateway && speed_kmh != 0) {
-      throw InputError("{}: must be 0 for a gateway", reader.locate_field("speed_kmh"));
-    }
-    sites.push_back({name, coordinates.latitude_deg, coordinates.longitude_deg, altitude_m,
-                     heading_deg, speed_kmh});
-  }
+    sites.push_back(std::move(site));
+  });
   return sites;
 }
 
@@ -162,6 +174,14 @@ std::vector<Site> read_site_file(const InputFile& file, NodeKind kind) {
 
 std::int64_t get_max_site_count(NodeKind kind) {
   return kind == NodeKind::kGateway ? kMaxGateways : kMaxTerminals;
+}
+
+std::uint32_t count_sites(const SiteSource& source) {
+  if (!source.file) return source.count.value;
+  std::uint32_t site_count = 0;
+  for_each_file_site(*source.file, source.kind,
+                     [&](const Site&, const CsvReader&) { ++site_count; });
+  return site_count;
 }
 
 std::vector<Site> generate_sites(const SiteSource& source, std::uint64_t seed) {

@@ -25,6 +25,9 @@ struct SiteSource {
 
 std::int64_t get_max_site_count(NodeKind kind);
 
+/// Throws InputError if a row of the source's file has an invalid value. Stores no row.
+std::uint32_t count_sites(const SiteSource& source);
+
 /// A larger count appends sites and moves none. Throws InputError.
 std::vector<Site> generate_sites(const SiteSource& source, std::uint64_t seed);
 

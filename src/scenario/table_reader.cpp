@@ -147,9 +147,13 @@ std::vector<std::string> TableReader::read_strings(std::string_view key) const {
   return values;
 }
 
-InputFile TableReader::read_file(std::string_view key) const {
+InputFile TableReader::read_csv_file(std::string_view key) const {
   const Located<std::string> path = read_string(key);
   InputFile file = context_->files.add_file(path);
+  if (const std::int64_t line_count = count_lines(file.content); line_count > kMaxCsvLines) {
+    reject_key(key, "{} has {} lines; the limit is {}", file.path.string(), line_count,
+               kMaxCsvLines);
+  }
   record_setting(key, describe_file(path.value, file));
   return file;
 }

@@ -65,7 +65,7 @@ class TableReader {
                                    const std::optional<std::string>& default_value = {}) const;
   std::string read_name(const std::optional<std::string>& default_value = {}) const;
   std::vector<std::string> read_strings(std::string_view key) const;
-  InputFile read_file(std::string_view key) const;
+  InputFile read_csv_file(std::string_view key) const;
   std::vector<InputFile> read_files(std::string_view key) const;
   std::vector<std::int64_t> read_integers(std::string_view key,
                                           ValueRange<std::int64_t> range) const;

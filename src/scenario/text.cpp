@@ -23,11 +23,20 @@ void validate_utf8(std::string_view text, std::string_view file_name) {
       break;
   }
   iconv_close(converter);
-  const std::string_view valid_prefix(text.data(), input - text.data());
-  if (valid_prefix.size() < text.size()) {
+  const std::size_t valid_bytes = input - text.data();
+  if (valid_bytes < text.size()) {
     throw InputError("{}:{}: the text is not UTF-8; save it with the UTF-8 encoding", file_name,
-                     std::ranges::count(valid_prefix, '\n') + 1);
+                     count_lines(text.substr(0, valid_bytes + 1)));
   }
+}
+
+std::int64_t count_lines(std::string_view text) {
+  std::int64_t line_count = text.empty() ? 0 : 1;
+#pragma omp simd reduction(+ : line_count)
+  for (std::size_t i = 1; i < text.size(); ++i) {
+    line_count += (text[i - 1] == '\n') | ((text[i - 1] == '\r') & (text[i] != '\n'));
+  }
+  return line_count;
 }
 
 std::optional<std::string> find_name_error(std::string_view name) {

@@ -1,8 +1,10 @@
 #include <algorithm>
 
 #include "scenario/limits.h"
+#include "scenario/rate_skew.h"
 #include "scenario/sections.h"
 #include "scenario/sphere.h"
+#include "scenario/text.h"
 
 namespace orbitwarp {
 namespace {
@@ -69,7 +71,8 @@ void read_endpoints(const TableReader& table, FlowSource& source) {
   source.destination_region = read_region(table, "destination_region");
   if (pattern == TrafficPattern::kFile) {
     table.warn_unused({"flows", "pairs", "region", "destination_region"}, kWithThisPattern);
-    source.file = table.read_file("file");
+    source.file = table.read_csv_file("file");
+    source.flow_count = std::max<std::int64_t>(count_lines(source.file.content) - 1, 0);
   } else if (pattern == TrafficPattern::kPairs) {
     table.warn_unused({"flows", "file", "region", "destination_region"}, kWithThisPattern);
     source.pairs = table.read_string_pairs("pairs");
@@ -91,7 +94,14 @@ void read_rates(const TableReader& table, Protocol protocol, FlowSource& source)
                               : 0;
   if (has_rate) {
     source.prototype.rate_pps = rate_pps;
-    source.rate_skew = {rate_skew, table.locate_key("rate_skew")};
+    source.rate_skew = rate_skew;
+    const double first_rate_pps =
+        rate_pps * estimate_first_rate_factor(rate_skew, source.flow_count);
+    if (first_rate_pps > kMaxRatePps) {
+      table.reject_key("rate_skew",
+                       "gives the first flow {:.0f} packets per second; the limit is {}",
+                       first_rate_pps, kMaxRatePps);
+    }
   } else {
     table.warn_unused({"rate_pps", "rate_skew"},
                       protocol == Protocol::kTcp ? kWithThisProtocol : kWithThisPattern);
@@ -136,8 +146,8 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
     source.prototype.table = scenario.traffic.size();
     flow_count += source.flow_count;
     if (flow_count > kMaxFlows) {
-      table.reject_key("flows", "the scenario has {} flows; the limit is {}", flow_count,
-                       kMaxFlows);
+      table.reject_key(source.pattern.value == TrafficPattern::kFile ? "file" : "flows",
+                       "the scenario has {} flows; the limit is {}", flow_count, kMaxFlows);
     }
     traffic.has_seeded_phase = source.pattern.value != TrafficPattern::kPairs;
     scenario.traffic.push_back(std::move(traffic));
