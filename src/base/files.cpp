@@ -47,8 +47,20 @@ void sync_path(const std::filesystem::path& path) {
   if (fsync(file.get()) != 0) throw_system_error("cannot sync " + path.string());
 }
 
+void rename_durably(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
+  std::filesystem::rename(old_path, new_path);
+  sync_path(std::filesystem::absolute(new_path).parent_path());
+}
+
 void create_directories_durably(const std::filesystem::path& path) {
-  if (std::filesystem::is_directory(path)) return;
+  if (std::filesystem::is_directory(path)) {
+    // Each level is synced before the next is created, so no higher one can be unsynced. Neither
+    // can a directory that this user cannot change.
+    for (const std::filesystem::path& directory : {path / "..", path}) {
+      if (access(directory.c_str(), R_OK | W_OK) == 0) sync_path(directory);
+    }
+    return;
+  }
   const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
   create_directories_durably(parent);
   std::filesystem::create_directory(path);
@@ -66,12 +78,11 @@ void write_file_durably(const std::filesystem::path& path, ByteView content, mod
     const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
     write_all(file.get(), content, path.string());
     if (fsync(file.get()) != 0) throw_system_error("cannot sync " + path.string());
-    std::filesystem::rename(temporary_path, path);
+    rename_durably(temporary_path, path);
   } catch (...) {
     unlink(temporary_path.c_str());
     throw;
   }
-  sync_path(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace orbitwarp

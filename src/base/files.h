@@ -41,7 +41,11 @@ Bytes read_file(const std::filesystem::path& path);
 /// fsync(2) on a file or a directory.
 void sync_path(const std::filesystem::path& path);
 
-/// Creates `path` and its missing parents so that they survive a power loss.
+/// rename(2), and fsync(2) on the directory of `new_path`.
+void rename_durably(const std::filesystem::path& old_path, const std::filesystem::path& new_path);
+
+/// Creates `path` and its missing parents. They and the entries of `path` survive a power loss,
+/// even those that another thread, or a process that was killed, created without syncing them.
 void create_directories_durably(const std::filesystem::path& path);
 
 /// Returns false if `timeout` passes or a signal arrives first.

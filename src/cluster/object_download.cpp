@@ -12,9 +12,9 @@ constexpr Milliseconds kChunkTimeout = 5s;
 /// Passes the chunks of the object on one source to its argument.
 using ChunkReader = std::function<void(const std::function<void(ByteView)>&)>;
 
-/// Calls `receive` for one source after another, until it returns the object's checksum.
+/// Calls `receive` for one source after another, while it throws Error.
 void try_sources(RpcClientPool& clients, const std::string& run_id, const LocatedObject& located,
-                 const std::function<std::string(const ChunkReader&)>& receive) {
+                 const std::function<void(const ChunkReader&)>& receive) {
   std::string failure = "no node that is up has a copy";
   for (const Endpoint& source : located.sources) {
     const ChunkReader read_chunks = [&](const auto& consume) {
@@ -25,10 +25,9 @@ void try_sources(RpcClientPool& clients, const std::string& run_id, const Locate
       });
     };
     try {
-      if (receive(read_chunks) == located.object.checksum) return;
-      failure = fmt::format("the copy on {} is corrupt", source.host);
+      return receive(read_chunks);
     } catch (const Error& error) {
-      failure = error.what();
+      failure = fmt::format("{}: {}", source.host, error.what());
     }
   }
   throw UnavailableError("cannot read object {} of run {}: {}", located.object.name, run_id,
@@ -43,26 +42,22 @@ Bytes download_bytes(RpcClientPool& clients, const std::string& run_id,
   try_sources(clients, run_id, located, [&](const ChunkReader& read_chunks) {
     content.clear();
     read_chunks([&](ByteView chunk) { content.append(chunk); });
-    return compute_checksum(content);
+    if (compute_checksum(content) != located.object.checksum) throw Error("the copy is corrupt");
   });
   return content;
 }
 
 void download_file(RpcClientPool& clients, const std::string& run_id, const LocatedObject& located,
                    const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / located.object.name;
   if (is_object_intact(directory, located.object)) {
-    sync_path(path);
-  } else {
-    const std::string temporary_name = fmt::format("{}.{}.tmp", located.object.name, gettid());
-    try_sources(clients, run_id, located, [&](const ChunkReader& read_chunks) {
-      ObjectWriter writer(directory, temporary_name);
-      read_chunks([&](ByteView chunk) { writer.append(chunk); });
-      return writer.finish().checksum;
-    });
-    std::filesystem::rename(directory / temporary_name, path);
+    sync_path(directory / located.object.name);
+    return sync_path(directory);
   }
-  sync_path(directory);
+  try_sources(clients, run_id, located, [&](const ChunkReader& read_chunks) {
+    ObjectWriter writer(directory, fmt::format("{}.{}.tmp", located.object.name, gettid()));
+    read_chunks([&](ByteView chunk) { writer.append(chunk); });
+    writer.finish_as(located.object);
+  });
 }
 
 }  // namespace orbitwarp

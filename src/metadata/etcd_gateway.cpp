@@ -1,6 +1,7 @@
 #include "metadata/etcd_gateway.h"
 
 #include <httplib.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
 
 #include <csignal>
@@ -88,6 +89,8 @@ EtcdReply EtcdGateway::post_request(const MemberAddress& member, const std::stri
   connection->set_read_timeout(timeout);
   // With this header, a member that has no leader refuses at once instead of blocking.
   const httplib::Headers headers = {{"Grpc-Metadata-Hasleader", "true"}};
+  // SSL_get_error(3) requires an empty error queue, and httplib never clears it.
+  ERR_clear_error();
   const httplib::Result response =
       connection->Post("/v3/" + method, headers, request.dump(), "application/json");
   if (response) release_connection(member, std::move(connection));

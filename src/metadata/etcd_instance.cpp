@@ -76,10 +76,8 @@ EtcdInstance::EtcdInstance(const MemberOptions& options)
       scratch_directory_(options.data_directory / "scratch"),
       snapshot_path_(options.data_directory / "snapshot.db"),
       log_path_(options.data_directory / "etcd.log") {
-  fs::create_directories(incarnations_directory_);
+  create_directories_durably(incarnations_directory_);
   fs::permissions(options.data_directory, fs::perms::owner_all);
-  sync_path(options.data_directory);
-  sync_path(options.data_directory / "..");
 }
 
 DataPosition EtcdInstance::read_position() const {
@@ -124,8 +122,7 @@ void EtcdInstance::start_from_snapshot(const RestorePlan& plan) {
       format_peer_url(options_.self), peer_urls));
   sync_tree(restored);
   fs::remove_all(get_incarnation_directory(plan.incarnation));
-  fs::rename(restored, get_incarnation_directory(plan.incarnation));
-  sync_path(incarnations_directory_);
+  rename_durably(restored, get_incarnation_directory(plan.incarnation));
   delete_incarnations_except(plan.incarnation);
   start_server(plan.incarnation, peer_urls);
 }
@@ -169,11 +166,13 @@ void EtcdInstance::reset_scratch_directory() const {
 
 void EtcdInstance::delete_incarnations_except(std::uint64_t kept_incarnation) const {
   reset_scratch_directory();
-  // The rename is atomic, so that a crash cannot leave a partly deleted data directory.
+  // The rename is atomic and synced, so that a power loss cannot leave a partly deleted data
+  // directory.
   for (const fs::directory_entry& entry : fs::directory_iterator(incarnations_directory_)) {
     if (entry.path() == get_incarnation_directory(kept_incarnation)) continue;
     fs::rename(entry, scratch_directory_ / entry.path().filename());
   }
+  sync_path(incarnations_directory_);
   reset_scratch_directory();
 }
 

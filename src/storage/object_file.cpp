@@ -1,6 +1,5 @@
 #include "storage/object_file.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -8,13 +7,10 @@
 
 #include "base/errors.h"
 #include "base/files.h"
-#include "storage/direct_file_writer.h"
+#include "storage/direct_file.h"
 
 namespace orbitwarp {
 namespace {
-
-/// Small enough to stay in the L2 cache between the read, the checksum and the consumer.
-constexpr std::size_t kReadChunkBytes = 256 << 10;
 
 std::string format_checksum(XXH128_hash_t hash) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
@@ -32,10 +28,17 @@ class StreamingChecksum {
     size_bytes_ += bytes.size();
   }
 
-  std::uint64_t get_size_bytes() const { return size_bytes_; }
-
   ObjectInfo describe_object(const std::string& name) const {
     return {name, size_bytes_, format_checksum(XXH3_128bits_digest(state_.get()))};
+  }
+
+  /// Throws Error, starting with `description`, unless the content is that of `expected`.
+  void check_content(const ObjectInfo& expected, std::string_view description) const {
+    const ObjectInfo actual = describe_object(expected.name);
+    if (actual == expected) return;
+    throw Error(
+        "{} is corrupt: expected {} bytes with checksum {}, found {} bytes with checksum {}",
+        description, expected.size_bytes, expected.checksum, actual.size_bytes, actual.checksum);
   }
 
  private:
@@ -78,6 +81,14 @@ ObjectInfo ObjectWriter::finish() {
   return writer.checksum.describe_object(writer.path.filename());
 }
 
+void ObjectWriter::finish_as(const ObjectInfo& object) {
+  Implementation& writer = *implementation_;
+  writer.checksum.check_content(object, "the copy of " + object.name);
+  writer.file.finish();
+  rename_durably(writer.path, writer.path.parent_path() / object.name);
+  writer.is_finished = true;
+}
+
 ObjectInfo write_object(const std::filesystem::path& directory, const std::string& name,
                         ByteView content) {
   ObjectWriter writer(directory, name);
@@ -110,21 +121,13 @@ Bytes read_object(const std::filesystem::path& directory, const ObjectInfo& obje
 void stream_object(const std::filesystem::path& directory, const ObjectInfo& object,
                    const std::function<void(ByteView)>& consume) {
   const std::filesystem::path path = directory / object.name;
-  const FileDescriptor file = open_file(path, O_RDONLY);
+  DirectFileReader file(path);
   StreamingChecksum checksum;
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kReadChunkBytes);
-  while (const ssize_t count =
-             TEMP_FAILURE_RETRY(read(file.get(), buffer.get(), kReadChunkBytes))) {
-    if (count < 0) throw_system_error("cannot read " + path.string());
-    const ByteView chunk(buffer.get(), count);
+  for (ByteView chunk; !(chunk = file.read_chunk()).empty();) {
     checksum.append(chunk);
     consume(chunk);
   }
-  if (const ObjectInfo actual = checksum.describe_object(object.name); actual != object) {
-    throw Error(
-        "{} is corrupt: expected {} bytes with checksum {}, found {} bytes with checksum {}",
-        path.string(), object.size_bytes, object.checksum, actual.size_bytes, actual.checksum);
-  }
+  checksum.check_content(object, path.native());
 }
 
 }  // namespace orbitwarp

@@ -25,6 +25,10 @@ class ObjectWriter {
   /// Makes the content and the directory entry durable.
   ObjectInfo finish();
 
+  /// Like `finish`, but renames the file to `object.name`. Throws Error if the content is not that
+  /// of `object`.
+  void finish_as(const ObjectInfo& object);
+
  private:
   struct Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -17,9 +17,10 @@ inline constexpr const char* kNodeLockFileName = "node.lock";
 inline FileDescriptor lock_node_directory(const std::filesystem::path& data_directory) {
   FileDescriptor file = open_file(data_directory / kNodeLockFileName, O_RDWR | O_CREAT);
   struct flock lock = {.l_type = F_WRLCK};
-  if (fcntl(file.get(), F_SETLK, &lock) != 0)
-    throw InputError("another node is using {}", data_directory.string());
-  return file;
+  if (fcntl(file.get(), F_SETLK, &lock) == 0) return file;
+  if (errno != EACCES && errno != EAGAIN)
+    throw_system_error("cannot lock " + data_directory.string());
+  throw InputError("another node is using {}", data_directory.string());
 }
 
 inline std::optional<int> find_node_process(const std::filesystem::path& data_directory) {
