@@ -79,23 +79,33 @@ void export_handovers(const ExportRequest& request) {
   });
 }
 
-/// A stationary site keeps its exact coordinates.
-GeodeticPosition locate_node(const Scenario& catalog, const Ephemeris& ephemeris, NodeId node,
-                             TimeNs time_ns) {
-  if (node < catalog.get_satellite_count() || ephemeris.get_site_track(node).is_moving()) {
-    return ephemeris.get_geodetic_position(node, time_ns);
+/// By node, the position fields of a stationary site, with its exact coordinates. Empty for a node
+/// that moves.
+std::vector<std::string> format_stationary_positions(const Scenario& catalog,
+                                                     const Ephemeris& ephemeris) {
+  std::vector<std::string> positions(catalog.get_node_count());
+  for (NodeId node = catalog.get_satellite_count(); node < positions.size(); ++node) {
+    if (ephemeris.get_site_track(node).is_moving()) continue;
+    const Site& site = catalog.get_site(node);
+    positions[node] = CsvWriter::format_fields(
+        site.latitude_deg, std::remainder(site.longitude_deg, 360), site.altitude_m / 1000);
   }
-  const Site& site = catalog.get_site(node);
-  return {site.latitude_deg, std::remainder(site.longitude_deg, 360), site.altitude_m / 1000};
+  return positions;
 }
 
 void export_positions(const ExportRequest& request) {
   constexpr auto kHeader = "epoch,node,latitude_deg,longitude_deg,altitude_km";
   const Scenario& catalog = request.catalog;
   const Ephemeris ephemeris(catalog);
+  const std::vector<std::string> stationary_positions =
+      format_stationary_positions(catalog, ephemeris);
   export_epochs(request, kHeader, [&](CsvWriter& csv, Epoch epoch) {
     for (NodeId node = 0; node < catalog.get_node_count(); ++node) {
-      const auto position = locate_node(catalog, ephemeris, node, catalog.get_boundary_ns(epoch));
+      if (!stationary_positions[node].empty()) {
+        csv.write_row(epoch, node, CsvLiteral{stationary_positions[node]});
+        continue;
+      }
+      const auto position = ephemeris.get_geodetic_position(node, catalog.get_boundary_ns(epoch));
       csv.write_row(epoch, node, position.latitude_deg, position.longitude_deg,
                     position.altitude_km);
     }

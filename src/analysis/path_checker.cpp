@@ -1,14 +1,18 @@
 #include "analysis/path_checker.h"
 
 #include "results/link_utilization.h"
+#include "results/record_hash.h"
 
 namespace orbitwarp {
 namespace {
 
 /// How far a propagation delay may be from the exact one.
 constexpr double kDelayToleranceNs = 10;
+constexpr std::size_t kLinkCacheSize = 4096;
+/// A DistanceInterpolator costs four exact distances.
+constexpr std::uint64_t kMinInterpolatedHopCount = 3;
 
-[[noreturn]] void reject_record(const HopRecord& hop, std::string_view reason) {
+[[noreturn, gnu::noinline]] void reject_record(const HopRecord& hop, std::string_view reason) {
   throw Error(
       "hop {} of packet {} of flow {}, from node {} to node {} (enqueue_ns {}, send_ns {}, "
       "arrive_ns {}): {}",
@@ -30,6 +34,16 @@ TimeNs compute_serialization_ns(std::int64_t size_bytes, std::int64_t rate_bps) 
   return (static_cast<__uint128_t>(size_bytes) * 8 * kSecond + rate_bps - 1) / rate_bps;
 }
 
+[[gnu::noinline]] void check_exact_propagation(const Ephemeris& ephemeris, const HopRecord& hop) {
+  const double exact_ns = std::max<double>(
+      ephemeris.get_distance_km(hop.from_node, hop.to_node, hop.send_ns) * kLightNsPerKm,
+      kMicrosecond);
+  if (std::abs(static_cast<double>(hop.arrive_ns - hop.send_ns) - exact_ns) > kDelayToleranceNs) {
+    reject_record(hop, fmt::format("the propagation delay is {} ns, but the orbits give {:.1f} ns",
+                                   hop.arrive_ns - hop.send_ns, exact_ns));
+  }
+}
+
 }  // namespace
 
 TimeNs compute_max_propagation_ns(const VerificationContext& context) {
@@ -41,8 +55,11 @@ TimeNs compute_max_propagation_ns(const VerificationContext& context) {
 PathChecker::PathChecker(const VerificationContext& context)
     : context_(context),
       scenario_(context.scenario),
+      relay_count_(scenario_.gateways.relay ? scenario_.get_router_count()
+                                            : scenario_.get_satellite_count()),
       links_(scenario_.get_satellite_count(),
-             compute_max_propagation_ns(context) / scenario_.epoch_ns + 2) {}
+             compute_max_propagation_ns(context) / scenario_.epoch_ns + 2),
+      link_cache_(kLinkCacheSize) {}
 
 void PathChecker::begin_epoch(Epoch epoch) {
   links_.add_epoch(context_.reader.read_links_without_counters(epoch));
@@ -60,46 +77,72 @@ bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) cons
          ends_hold(scenario_.terminals);
 }
 
-void PathChecker::check_link(const HopRecord& hop) const {
+[[gnu::noinline]] PathChecker::CachedLink PathChecker::describe_link(const HopRecord& hop) const {
+  const Epoch epoch = hop.send_ns / scenario_.epoch_ns;
   const std::optional<Epoch> first_epoch =
-      links_.find_first_epoch(hop.send_ns / scenario_.epoch_ns, hop.from_node, hop.to_node);
+      links_.find_first_epoch(epoch, hop.from_node, hop.to_node);
   if (!first_epoch) reject_record(hop, "the link does not exist at send_ns");
-  TimeNs usable_ns = *first_epoch * scenario_.epoch_ns;
-  if (const NodeId site = std::max(hop.from_node, hop.to_node);
-      usable_ns > 0 && site >= scenario_.get_satellite_count()) {
-    usable_ns += scenario_.get_site_table(site).setup_ns;
-  }
-  check_rule(hop.enqueue_ns >= usable_ns, hop, "the link is not usable from enqueue_ns on");
 
-  const double exact_ns = std::max<double>(
-      context_.ephemeris.get_distance_km(hop.from_node, hop.to_node, hop.send_ns) * kLightNsPerKm,
-      kMicrosecond);
-  if (std::abs(static_cast<double>(hop.arrive_ns - hop.send_ns) - exact_ns) > kDelayToleranceNs) {
-    reject_record(hop, fmt::format("the propagation delay is {} ns, but the orbits give {:.1f} ns",
-                                   hop.arrive_ns - hop.send_ns, exact_ns));
+  CachedLink link{.from_node = hop.from_node, .to_node = hop.to_node};
+  link.start_ns =
+      hop.send_ns - hop.send_ns % scenario_.epoch_ns % DistanceInterpolator::kIntervalNs;
+  link.end_ns =
+      std::min(link.start_ns + DistanceInterpolator::kIntervalNs, (epoch + 1) * scenario_.epoch_ns);
+  link.usable_ns = *first_epoch * scenario_.epoch_ns;
+  std::int64_t queue_bytes = scenario_.lasers.queue_bytes;
+  if (const NodeId site = std::max(hop.from_node, hop.to_node);
+      site >= scenario_.get_satellite_count()) {
+    const SiteTable& sites = scenario_.get_site_table(site);
+    queue_bytes = sites.queue_bytes;
+    if (link.usable_ns > 0) link.usable_ns += sites.setup_ns;
+  }
+  link.max_wait_ns = compute_serialization_ns(
+      queue_bytes, get_link_rate_bps(scenario_, hop.from_node, hop.to_node));
+  return link;
+}
+
+inline PathChecker::CachedLink& PathChecker::find_link(const HopRecord& hop) {
+  CachedLink& link =
+      link_cache_[hash_words(hop.from_node, hop.to_node, 0, 0, 0, 0) % kLinkCacheSize];
+  if (link.from_node != hop.from_node || link.to_node != hop.to_node ||
+      hop.send_ns < link.start_ns || hop.send_ns >= link.end_ns) {
+    link = describe_link(hop);
+  }
+  return link;
+}
+
+inline void PathChecker::check_propagation(const HopRecord& hop, CachedLink& link) const {
+  if (++link.hop_count == kMinInterpolatedHopCount) {
+    link.distance.emplace(context_.ephemeris, hop.from_node, hop.to_node, link.start_ns);
+  }
+  const TimeNs delay_ns = hop.arrive_ns - hop.send_ns;
+  if (!link.distance || delay_ns < kMicrosecond ||
+      !link.distance->is_near(hop.send_ns - link.start_ns, delay_ns * (1 / kLightNsPerKm),
+                              kDelayToleranceNs / kLightNsPerKm)) {
+    check_exact_propagation(context_.ephemeris, hop);
   }
 }
 
-void PathChecker::check_transmission(const HopRecord& hop) const {
-  const NodeId higher_node = std::max(hop.from_node, hop.to_node);
-  const std::int64_t queue_bytes = higher_node < scenario_.get_satellite_count()
-                                       ? scenario_.lasers.queue_bytes
-                                       : scenario_.get_site_table(higher_node).queue_bytes;
-  const std::int64_t rate_bps = get_link_rate_bps(scenario_, hop.from_node, hop.to_node);
-  const TimeNs wait_ns =
-      hop.send_ns - hop.enqueue_ns - compute_serialization_ns(hop.size_bytes, rate_bps);
+inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& link) const {
+  check_rule(hop.enqueue_ns >= link.usable_ns, hop, "the link is not usable from enqueue_ns on");
+  if (std::exchange(link.size_bytes, hop.size_bytes) != hop.size_bytes) {
+    link.serialization_ns = compute_serialization_ns(
+        hop.size_bytes, get_link_rate_bps(scenario_, hop.from_node, hop.to_node));
+  }
+  const TimeNs wait_ns = hop.send_ns - hop.enqueue_ns - link.serialization_ns;
   check_rule(wait_ns >= 0, hop, "send_ns is earlier than the serialization time allows");
-  check_rule(wait_ns == 0 || wait_ns <= compute_serialization_ns(queue_bytes, rate_bps), hop,
+  check_rule(wait_ns <= link.max_wait_ns, hop,
              "the queueing delay is longer than queue_bytes allows");
 }
 
-void PathChecker::check_hop(const HopRecord& hop, PacketPath& path) const {
+[[gnu::flatten]] void PathChecker::check_hop(const HopRecord& hop, PacketPath& path) {
   check_rule(hop.arrive_ns >= epoch_start_ns_ && hop.arrive_ns < epoch_end_ns_, hop,
              "arrive_ns is outside the epoch that holds the hop");
   check_rule(hop.enqueue_ns >= 0 && hop.enqueue_ns < hop.send_ns && hop.send_ns < hop.arrive_ns,
              hop, "the times do not increase");
-  check_link(hop);
-  check_transmission(hop);
+  CachedLink& link = find_link(hop);
+  check_propagation(hop, link);
+  check_transmission(hop, link);
 
   const Flow& flow = scenario_.flows[hop.flow];
   check_rule(hop.hop == path.hop_count, hop,
@@ -113,10 +156,8 @@ void PathChecker::check_hop(const HopRecord& hop, PacketPath& path) const {
     check_rule(hop.from_node == previous.to_node && hop.size_bytes == previous.size_bytes &&
                    is_valid_enqueue_time(previous.arrive_ns, hop.enqueue_ns),
                hop, "from_node, size_bytes or enqueue_ns does not continue the previous hop");
-    const NodeId relay_count =
-        scenario_.gateways.relay ? scenario_.get_router_count() : scenario_.get_satellite_count();
     check_rule(
-        hop.from_node < relay_count && hop.from_node != get_packet_destination(flow, hop.packet),
+        hop.from_node < relay_count_ && hop.from_node != get_packet_destination(flow, hop.packet),
         hop, "from_node may not relay this packet");
   }
   ++path.hop_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "analysis/distance_interpolator.h"
 #include "analysis/link_history.h"
 #include "analysis/verify_checks.h"
 
@@ -22,20 +23,44 @@ class PathChecker {
   void begin_epoch(Epoch epoch);
 
   /// Checks `hop` by itself and as the continuation of `path`, and appends it to `path`.
-  void check_hop(const HopRecord& hop, PacketPath& path) const;
+  void check_hop(const HopRecord& hop, PacketPath& path);
   void check_packet(const PacketRecord& packet) const;
   /// Checks that `packet` ended after exactly the hops of `path`.
   void check_path_end(const PacketRecord& packet, const PacketPath& path) const;
 
  private:
-  void check_link(const HopRecord& hop) const;
-  void check_transmission(const HopRecord& hop) const;
+  /// What holds for all hops that are sent in one direction of a link in [start_ns, end_ns).
+  struct CachedLink {
+    NodeId from_node = kNoNode;
+    NodeId to_node = kNoNode;
+    TimeNs start_ns = 0;
+    TimeNs end_ns = 0;
+    /// The earliest valid `enqueue_ns`.
+    TimeNs usable_ns = 0;
+    TimeNs max_wait_ns = 0;
+    /// Of the last hop.
+    std::uint16_t size_bytes = 0;
+    TimeNs serialization_ns = 0;
+    std::uint64_t hop_count = 0;
+    /// Present once the link has had enough hops to repay it.
+    std::optional<DistanceInterpolator> distance;
+  };
+
+  /// Both reject `hop` if its link does not exist.
+  CachedLink describe_link(const HopRecord& hop) const;
+  CachedLink& find_link(const HopRecord& hop);
+  void check_propagation(const HopRecord& hop, CachedLink& link) const;
+  void check_transmission(const HopRecord& hop, CachedLink& link) const;
   /// True if a packet that reaches a node at `ready_ns` can be queued there at `enqueue_ns`.
   bool is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) const;
 
   const VerificationContext& context_;
   const Scenario& scenario_;
+  /// Only the nodes below this may relay.
+  NodeId relay_count_;
   LinkHistory links_;
+  /// Direct-mapped. The packets of a flow mostly repeat one path.
+  std::vector<CachedLink> link_cache_;
   TimeNs epoch_start_ns_ = 0;
   TimeNs epoch_end_ns_ = 0;
 };

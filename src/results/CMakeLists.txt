@@ -1,1 +1,2 @@
 orbitwarp_add_module(results orbitwarp_orbit orbitwarp_storage)
+target_compile_options(orbitwarp_results PRIVATE -fopenmp-simd)

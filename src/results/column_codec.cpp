@@ -95,11 +95,14 @@ void decompress_widths(ByteView stored, std::span<std::uint8_t> widths) {
 
 bool has_mantissa_size(std::span<const std::uint8_t> widths, std::size_t size_bytes) {
   std::size_t bit_count = 0;
-  for (const unsigned width : widths) {
-    if (width > 64) return false;
-    bit_count += width - (width != 0 ? 1 : 0);
+  std::uint8_t max_width = 0;
+#pragma omp simd reduction(+ : bit_count) reduction(max : max_width)
+  for (std::size_t i = 0; i < widths.size(); ++i) {
+    const std::uint8_t width = widths[i];
+    max_width = width > max_width ? width : max_width;
+    bit_count += static_cast<std::uint8_t>(width - (width != 0 ? 1 : 0));
   }
-  return (bit_count + 7) / 8 == size_bytes;
+  return max_width <= 64 && (bit_count + 7) / 8 == size_bytes;
 }
 
 }  // namespace

@@ -58,13 +58,14 @@ class ColumnDecoder {
     Column& column = columns_[column_index];
     if (column.width_index == column.end_width_index) throw_malformed_page();
     const unsigned width = widths_[column.width_index++];
-    const unsigned bit_count = width - (width != 0 ? 1 : 0);
+    if (width == 0) return 0;
+    const unsigned bit_count = width - 1;
     std::uint64_t mantissa = load_bits(column.bit_offset);
     if (bit_count > 56) [[unlikely]] {
       mantissa |= load_bits(column.bit_offset + 32) << 32;
     }
     column.bit_offset += bit_count;
-    return (mantissa & ((1ULL << bit_count) - 1)) | std::uint64_t{width - bit_count} << bit_count;
+    return (mantissa & ((1ULL << bit_count) - 1)) | 1ULL << bit_count;
   }
 
   bool code_flag(std::size_t column, bool /*condition*/) { return read_value(column) == 0; }

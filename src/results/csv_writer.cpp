@@ -15,12 +15,6 @@ CsvWriter::CsvWriter(ByteSink sink, std::string_view header)
 
 void CsvWriter::flush() { sink_({buffer_.data(), std::exchange(used_bytes_, 0)}); }
 
-std::string CsvWriter::escape_text(std::string_view text) {
-  std::string field(get_max_field_bytes(text), '\0');
-  field.resize(format_field(field.data(), text) - field.data());
-  return field;
-}
-
 void CsvWriter::reserve_bytes(std::size_t size_bytes) {
   flush();
   if (buffer_.size() < size_bytes) buffer_.resize(size_bytes);

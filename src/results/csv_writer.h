@@ -23,19 +23,20 @@ class CsvWriter {
   CsvWriter(ByteSink sink, std::string_view header);
 
   void write_row(const auto&... fields) {
-    const std::size_t max_row_bytes = ((get_max_field_bytes(fields) + 1) + ...);
+    const std::size_t max_row_bytes = get_max_row_bytes(fields...);
     if (buffer_.size() - used_bytes_ < max_row_bytes) reserve_bytes(max_row_bytes);
-    char* output = buffer_.data() + used_bytes_;
-    ((output = format_field(output, fields), *output++ = ','), ...);
-    output[-1] = '\n';
-    used_bytes_ = output - buffer_.data();
+    used_bytes_ = format_row(buffer_.data() + used_bytes_, fields...) - buffer_.data();
   }
 
   /// Must follow the last row.
   void flush();
 
-  /// One text field, for rows whose columns are known only at run time.
-  static std::string escape_text(std::string_view text);
+  /// A part of a row, for use as a CsvLiteral.
+  static std::string format_fields(const auto&... fields) {
+    std::string text(get_max_row_bytes(fields...), '\0');
+    text.resize(format_row(text.data(), fields...) - text.data() - 1);
+    return text;
+  }
 
  private:
   static constexpr std::size_t kMaxNumberBytes = 24;
@@ -48,6 +49,15 @@ class CsvWriter {
     return value ? get_max_field_bytes(*value) : 0;
   }
 
+  static std::size_t get_max_row_bytes(const auto&... fields) {
+    return ((get_max_field_bytes(fields) + 1) + ...);
+  }
+
+  static char* format_row(char* output, const auto&... fields) {
+    ((output = format_field(output, fields), *output++ = ','), ...);
+    output[-1] = '\n';
+    return output;
+  }
   static char* format_field(char* output, std::integral auto number) {
     return std::to_chars(output, output + kMaxNumberBytes, number).ptr;
   }

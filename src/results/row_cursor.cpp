@@ -9,18 +9,28 @@ namespace orbitwarp {
 namespace {
 
 /// Sets the fields that are not stored. Returns false if a field is out of range.
-bool complete_row(const Scenario& /*catalog*/, auto& /*row*/) { return true; }
+bool complete_row(const Flow& /*flow*/, NodeId /*node_count*/, auto& /*row*/) { return true; }
 
-bool complete_row(const Scenario& catalog, HopRecord& row) {
-  return std::max(row.from_node, row.to_node) < catalog.get_node_count();
+bool complete_row(const Flow& /*flow*/, NodeId node_count, HopRecord& row) {
+  return std::max(row.from_node, row.to_node) < node_count;
 }
 
-bool complete_row(const Scenario& catalog, PacketRecord& row) {
+bool complete_row(const Flow& flow, NodeId node_count, PacketRecord& row) {
   if (row.outcome == Outcome::kDelivered) {
-    row.last_node = get_packet_destination(catalog.flows[row.flow], row.packet);
+    row.last_node = get_packet_destination(flow, row.packet);
   }
-  return static_cast<std::size_t>(row.outcome) < kOutcomeNames.size() &&
-         row.last_node < catalog.get_node_count();
+  return static_cast<std::size_t>(row.outcome) < kOutcomeNames.size() && row.last_node < node_count;
+}
+
+template <typename Row>
+void complete_rows(const Scenario& catalog, std::span<Row> rows) {
+  const std::span<const Flow> flows = catalog.flows;
+  const NodeId node_count = catalog.get_node_count();
+  for (Row& row : rows) {
+    if (row.flow >= flows.size() || !complete_row(flows[row.flow], node_count, row)) {
+      throw Error("the trace has an invalid row for flow {}", row.flow);
+    }
+  }
 }
 
 /// Decodes the rows of `flows` from pages that are in order.
@@ -89,14 +99,17 @@ class RowCursor<Row>::Merger {
 
   /// Empty after the last row. Valid until the next call.
   std::span<const Row> read_batch() {
-    batch_.clear();
-    while (batch_.size() < kBatchRows && !heap_.empty()) {
+    std::size_t row_count = 0;
+    while (row_count < batch_.size() && !heap_.empty()) {
       PageStream<Row>& stream = *heap_.front().stream;
-      Row& row = batch_.emplace_back(stream.get_row());
-      if (row.flow >= catalog_.flows.size() || !complete_row(catalog_, row)) {
-        throw Error("the trace has an invalid row for flow {}", row.flow);
-      }
-      if (stream.read_next_row()) {
+      // A stream often has several consecutive rows, such as the hops of a packet in one worker.
+      const __uint128_t max_key = get_second_key();
+      bool has_row = false;
+      do {
+        batch_[row_count++] = stream.get_row();
+        has_row = stream.read_next_row();
+      } while (has_row && row_count < batch_.size() && get_row_key(stream.get_row()) <= max_key);
+      if (has_row) {
         heap_.front().key = get_row_key(stream.get_row());
         sift_down();
       } else {
@@ -104,7 +117,9 @@ class RowCursor<Row>::Merger {
         heap_.pop_back();
       }
     }
-    return batch_;
+    const std::span<Row> rows(batch_.data(), row_count);
+    complete_rows(catalog_, rows);
+    return rows;
   }
 
   /// Moves all remaining rows into a temporary file, and returns its pages.
@@ -130,6 +145,11 @@ class RowCursor<Row>::Merger {
     std::unique_ptr<PageStream<Row>> stream;
   };
 
+  __uint128_t get_second_key() const {
+    if (heap_.size() == 1) return ~__uint128_t{0};
+    return heap_.size() == 2 ? heap_[1].key : std::min(heap_[1].key, heap_[2].key);
+  }
+
   /// Unlike pop_heap with push_heap, this stops at once while one stream stays the least.
   void sift_down() {
     for (std::size_t parent = 0, child = 1; child < heap_.size(); child = 2 * parent + 1) {
@@ -144,7 +164,7 @@ class RowCursor<Row>::Merger {
   const Scenario& catalog_;
   FlowRange flows_;
   std::vector<HeapEntry> heap_;
-  std::vector<Row> batch_;
+  std::array<Row, kBatchRows> batch_;
 };
 
 template <typename Row>

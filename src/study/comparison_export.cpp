@@ -52,7 +52,7 @@ Json encode_variant(const Variant& variant) {
 }
 
 std::string format_csv_field(const Json& value) {
-  if (value.is_string()) return CsvWriter::escape_text(value.get<std::string>());
+  if (value.is_string()) return CsvWriter::format_fields(value.get<std::string>());
   return value.is_null() ? "" : value.dump();
 }
 
@@ -93,7 +93,7 @@ std::string format_comparison_csv(std::span<const MetricResult> results) {
     std::vector<std::string> names;
     std::vector<std::string> fields;
     for (const auto& item : row.items()) {
-      names.push_back(CsvWriter::escape_text(item.key()));
+      names.push_back(CsvWriter::format_fields(item.key()));
       fields.push_back(format_csv_field(item.value()));
     }
     if (text.empty()) text = fmt::format("{}\n", fmt::join(names, ","));

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "analysis/path_checker.h"
 #include "base/temporary_directory.h"
 #include "base/version.h"
 #include "orbit/ephemeris.h"
@@ -109,6 +110,28 @@ TEST_F(VerifyTest, AcceptsDelayWithinTolerance) {
 TEST_F(VerifyTest, RejectsWrongPropagationDelay) {
   hops_[1].arrive_ns += 11;
   expect_violation("propagation delay");
+}
+
+TEST_F(VerifyTest, ChecksDelayAndSizeOnALinkWithEarlierHops) {
+  write_run();
+  const RunReader reader(path_);
+  const Ephemeris ephemeris(loaded_.scenario);
+  const Statistics statistics = reader.read_statistics();
+  const VerificationContext context{reader, loaded_.scenario, ephemeris, statistics, 1};
+  PathChecker checker(context);
+  checker.begin_epoch(0);
+  const auto check_hop = [&](TimeNs delay_error_ns, std::uint16_t size_bytes) {
+    HopRecord hop = hops_[0];
+    hop.arrive_ns += delay_error_ns;
+    hop.size_bytes = size_bytes;
+    PacketPath path;
+    checker.check_hop(hop, path);
+  };
+  for (TimeNs error_ns = -9; error_ns <= 9; ++error_ns)
+    EXPECT_NO_THROW(check_hop(error_ns, kPacketBytes));
+  EXPECT_THROW(check_hop(11, kPacketBytes), Error);
+  EXPECT_THROW(check_hop(-11, kPacketBytes), Error);
+  EXPECT_THROW(check_hop(0, kPacketBytes + 1), Error);
 }
 
 TEST_F(VerifyTest, RejectsHopWithoutLink) {
