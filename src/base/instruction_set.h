@@ -2,6 +2,9 @@
 
 #include <cstdint>
 
+/// Inlines all that a function calls, and compiles it a second time for processors with AVX2.
+#define ORBITWARP_HOT_LOOP __attribute__((flatten, target_clones("arch=x86-64-v3", "default")))
+
 namespace orbitwarp {
 
 /// Each set includes those before it. kAvx512 stands for the F, BW and VL extensions.

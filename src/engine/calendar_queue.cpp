@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
 
 #include "base/errors.h"
+#include "engine/bucket_sort.h"
 
 namespace orbitwarp {
 namespace {
@@ -15,7 +15,6 @@ constexpr double kTargetEventsPerBucket = 250;
 constexpr int kMinBucketBits = 13;
 /// About 1 ms: most links are longer, so few events fall into the current bucket.
 constexpr int kMaxBucketBits = 20;
-constexpr std::size_t kMinRadixSortEntries = 24;
 
 bool is_after(const Event* left, const Event* right) { return is_before(*right, *left); }
 
@@ -26,33 +25,14 @@ Event& pop_earliest(std::vector<Event*>& heap) {
   return event;
 }
 
-/// Sorts `input` into `output` by the top 2 * kDigitBits bits.
-template <int kDigitBits>
-void radix_sort(std::span<const std::uint64_t> input, std::uint64_t* buffer,
-                std::uint64_t* output) {
-  constexpr std::size_t kDigitCount = 1 << kDigitBits;
-  const auto get_high_digit = [](std::uint64_t entry) { return entry >> (64 - kDigitBits); };
-  const auto get_low_digit = [&](std::uint64_t entry) {
-    return get_high_digit(entry << kDigitBits);
-  };
-  std::array<std::uint32_t, kDigitCount> low_offsets{};
-  std::array<std::uint32_t, kDigitCount> high_offsets{};
-  for (const std::uint64_t entry : input) {
-    ++low_offsets[get_low_digit(entry)];
-    ++high_offsets[get_high_digit(entry)];
-  }
-  std::exclusive_scan(low_offsets.begin(), low_offsets.end(), low_offsets.begin(), 0U);
-  std::exclusive_scan(high_offsets.begin(), high_offsets.end(), high_offsets.begin(), 0U);
-  for (const std::uint64_t entry : input) buffer[low_offsets[get_low_digit(entry)]++] = entry;
-  for (const std::uint64_t entry : std::span(buffer, input.size())) {
-    output[high_offsets[get_high_digit(entry)]++] = entry;
-  }
-}
-
 }  // namespace
 
 CalendarQueue::CalendarQueue()
-    : pool_arena_(kMaxPendingEvents * sizeof(Event)), pool_(pool_arena_.allocate<Event>(0).data()) {
+    : pool_arena_(kMaxPendingEvents * sizeof(Event)),
+      pool_(pool_arena_.allocate<Event>(0).data()),
+      sorted_(1, kSentinel) {
+  // A source route makes the stages of the pipeline cheap.
+  pool_arena_.construct<Event>(1, Event{.is_source_routed = true});
   reset(0, 0);
 }
 
@@ -76,6 +56,7 @@ void CalendarQueue::schedule_outside_ring(const Event& event) {
   std::vector<Event*>& heap = is_late ? late_events_ : distant_events_;
   heap.push_back(&pool_[get_slot(event)]);
   std::ranges::push_heap(heap, is_after);
+  if (is_late) limit_ = std::min(limit_, static_cast<Entry>(event.time_ns) << (64 - bucket_bits_));
 }
 
 void CalendarQueue::throw_causality_violation(const Event& event) const {
@@ -87,7 +68,8 @@ void CalendarQueue::throw_causality_violation(const Event& event) const {
 
 TimeNs CalendarQueue::get_next_time_ns() const {
   TimeNs next_ns = late_events_.empty() ? kInfiniteTime : late_events_.front()->time_ns;
-  if (cursor_ < sorted_.size()) next_ns = std::min(next_ns, get_event(sorted_[cursor_]).time_ns);
+  if (sorted_[cursor_] != kSentinel)
+    next_ns = std::min(next_ns, get_event(sorted_[cursor_]).time_ns);
   if (next_ns != kInfiniteTime) return next_ns;
   for (std::uint64_t distance = 1; distance <= ring_mask_; ++distance) {
     const std::vector<Entry>& bucket = ring_[(current_bucket_ + distance) & ring_mask_];
@@ -96,27 +78,36 @@ TimeNs CalendarQueue::get_next_time_ns() const {
   return distant_events_.empty() ? kInfiniteTime : distant_events_.front()->time_ns;
 }
 
-Event& CalendarQueue::take_late_event() { return pop_earliest(late_events_); }
-
-std::span<Event* const> CalendarQueue::take_batch(TimeNs bound_ns) {
+bool CalendarQueue::find_bucket(TimeNs bound_ns) {
   // The current bucket never passes that of `bound_ns`, where further events may yet be scheduled.
-  while (cursor_ == sorted_.size() && late_events_.empty() &&
+  while (sorted_[cursor_] == kSentinel && late_events_.empty() &&
          current_bucket_ < static_cast<std::uint64_t>(bound_ns >> bucket_bits_)) {
     open_next_bucket();
   }
-  const TimeNs bound_offset_ns = bound_ns - static_cast<TimeNs>(current_bucket_ << bucket_bits_);
-  const int offset_shift = 64 - bucket_bits_;
-  std::size_t count = 0;
-  for (const Entry entry :
-       std::span(sorted_).subspan(cursor_, std::min(kBatchSize, sorted_.size() - cursor_))) {
-    if (static_cast<TimeNs>(entry >> offset_shift) >= bound_offset_ns) break;
-    batch_[count++] = &get_event(entry);
-  }
-  cursor_ += count;
-  if (count == 0 && !late_events_.empty() && late_events_.front()->time_ns < bound_ns) {
-    batch_[count++] = &take_late_event();
-  }
-  return std::span(batch_).first(count);
+  bucket_end_ns_ = static_cast<TimeNs>((current_bucket_ + 1) << bucket_bits_);
+  update_limit(bound_ns);
+  return sorted_[cursor_] < limit_ ||
+         (!late_events_.empty() && late_events_.front()->time_ns < bound_ns);
+}
+
+void CalendarQueue::update_limit(TimeNs bound_ns) {
+  if (!late_events_.empty()) bound_ns = std::min(bound_ns, late_events_.front()->time_ns);
+  const TimeNs offset_ns =
+      std::max<TimeNs>(bound_ns - static_cast<TimeNs>(current_bucket_ << bucket_bits_), 0);
+  limit_ = offset_ns >> bucket_bits_ != 0 ? kSentinel
+                                          : static_cast<Entry>(offset_ns) << (64 - bucket_bits_);
+}
+
+bool CalendarQueue::is_next(Entry entry, TimeNs bound_ns) const {
+  return entry != kSentinel && get_event(entry).time_ns < bound_ns &&
+         (late_events_.empty() || !is_before(*late_events_.front(), get_event(entry)));
+}
+
+Event* CalendarQueue::take_late_event(TimeNs bound_ns) {
+  if (late_events_.empty() || late_events_.front()->time_ns >= bound_ns) return nullptr;
+  Event& event = pop_earliest(late_events_);
+  update_limit(bound_ns);
+  return &event;
 }
 
 void CalendarQueue::open_next_bucket() {
@@ -129,32 +120,14 @@ void CalendarQueue::open_next_bucket() {
 }
 
 void CalendarQueue::sort_current_bucket() {
-  constexpr int kDigitBits = 8;
   const auto is_entry_before = [this](Entry left, Entry right) {
     return (left ^ right) >> 32 != 0 ? left < right : get_event(left).key < get_event(right).key;
   };
   std::vector<Entry>& bucket = ring_[current_bucket_ & ring_mask_];
   cursor_ = 0;
-  if (bucket.size() < kMinRadixSortEntries) {
-    sorted_ = bucket;
-    std::ranges::sort(sorted_, is_entry_before);
-  } else {
-    sorted_.resize(bucket.size());
-    sort_buffer_.resize(bucket.size());
-    radix_sort<kDigitBits>(bucket, sort_buffer_.data(), sorted_.data());
-    // Few entries share both digits. Those runs get the full comparison.
-    const auto have_equal_digits = [](Entry left, Entry right) {
-      return (left ^ right) >> (64 - 2 * kDigitBits) == 0;
-    };
-    const auto end = sorted_.end();
-    for (auto run = sorted_.begin();
-         (run = std::adjacent_find(run, end, have_equal_digits)) != end;) {
-      const auto run_end = std::find_if_not(
-          run + 2, end, [&](Entry entry) { return have_equal_digits(*run, entry); });
-      std::sort(run, run_end, is_entry_before);
-      run = run_end;
-    }
-  }
+  sorted_.resize(std::max(sorted_.size(), bucket.size() + 3 * kStageDistance));
+  sort_uniform_keys(bucket, sorted_.data(), bin_offsets_, is_entry_before);
+  std::fill_n(&sorted_[bucket.size()], 3 * kStageDistance, kSentinel);
   bucket.clear();
 }
 

@@ -1,11 +1,12 @@
 // The pending events of one worker.
 //
 // An event stays in one slot of a pool for its whole life, and is changed in place from hop to hop.
-// The calendar holds 8-byte entries: a ring of unsorted buckets, of which the current one is radix
+// The calendar holds 8-byte entries: a ring of unsorted buckets, of which the current one is
 // sorted when the clock reaches it. Two heaps take the rare events that fall into the current
 // bucket or beyond the ring.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -26,19 +27,16 @@ class CalendarQueue {
   /// Sets the clock of an empty queue, and sizes the buckets for the expected event rate.
   void reset(TimeNs start_ns, double events_per_second);
 
-  /// Builds `make_event()` in the pool. The caller must pass the result to schedule or release.
-  template <typename MakeEvent>
-  Event& emplace(MakeEvent make_event) {
+  /// A slot of the pool. The caller must fill it, and pass it to schedule or release.
+  Event& allocate() {
     if (free_slots_.size() <= kStageDistance) grow_pool();
-    Event* slot = &pool_[free_slots_.back()];
+    Event& slot = pool_[free_slots_.back()];
     free_slots_.pop_back();
     prefetch(&pool_[*(free_slots_.end() - kStageDistance)]);
-    return *new (slot) Event(make_event());
+    return slot;
   }
 
-  Event& store(const Event& event) {
-    return emplace([&] { return event; });
-  }
+  Event& store(const Event& event) { return allocate() = event; }
 
   void release(const Event& event) { free_slots_.push_back(get_slot(event)); }
 
@@ -53,6 +51,10 @@ class CalendarQueue {
     prefetch(&entry + kCacheLineBytes / sizeof entry);
   }
 
+  TimeNs get_bucket_ns() const { return TimeNs{1} << bucket_bits_; }
+  /// An event at or after this time cannot run before the next call of `finish`, below.
+  TimeNs get_bucket_end_ns() const { return bucket_end_ns_; }
+
   /// The time of the earliest event, or kInfiniteTime.
   TimeNs get_next_time_ns() const;
 
@@ -61,29 +63,36 @@ class CalendarQueue {
   ///
   /// Events pass through a software pipeline, so that two dependent cache misses of each overlap
   /// the execution of others: `preload(event)`, some events later `hint = resolve(event)`, and some
-  /// events later `execute(event, hint)`, which must schedule or release the event.
-  template <typename Preload, typename Resolve, typename Execute>
-  void execute_until(TimeNs bound_ns, Preload preload, Resolve resolve, Execute execute);
+  /// events later `execute(event, hint)`, which must schedule or release the event. The first two
+  /// stages also see a dummy event. `finish()` follows the last event of each bucket, and of the
+  /// call.
+  template <typename Preload, typename Resolve, typename Execute, typename Finish>
+  void execute_until(TimeNs bound_ns, Preload preload, Resolve resolve, Execute execute,
+                     Finish finish);
 
  private:
-  static constexpr std::size_t kBatchSize = 512;
   /// The number of events between two stages of the pipeline.
-  static constexpr std::size_t kStageDistance = 8;
+  static constexpr std::size_t kStageDistance = 12;
 
   /// The time within the bucket in the high bits, and the slot in the low 32.
   using Entry = std::uint64_t;
+  /// Follows every real entry, and refers to the dummy event in slot 0.
+  static constexpr Entry kSentinel = ~Entry{0} << 32;
 
   std::uint32_t get_slot(const Event& event) const { return &event - pool_; }
   Event& get_event(Entry entry) const { return pool_[static_cast<std::uint32_t>(entry)]; }
 
   void grow_pool();
   void schedule_outside_ring(const Event& event);
-  /// Removes the next events before `bound_ns`. Only events in `late_events_` can fall between
-  /// them.
-  std::span<Event* const> take_batch(TimeNs bound_ns);
-  Event& take_late_event();
+  /// Opens buckets until one has an event left, and returns false if none before `bound_ns` has.
+  bool find_bucket(TimeNs bound_ns);
   void open_next_bucket();
   void sort_current_bucket();
+  void update_limit(TimeNs bound_ns);
+  /// True if `entry`, the first of the current bucket, is the next event before `bound_ns`.
+  bool is_next(Entry entry, TimeNs bound_ns) const;
+  /// Null if `late_events_` has none before `bound_ns`.
+  Event* take_late_event(TimeNs bound_ns);
   void advance_clock(const Event& event) {
     if (event.time_ns < clock_ns_) [[unlikely]] {
       throw_causality_violation(event);
@@ -100,45 +109,65 @@ class CalendarQueue {
   int bucket_bits_ = 0;
   std::uint64_t ring_mask_ = 0;
   std::uint64_t current_bucket_ = 0;
+  TimeNs bucket_end_ns_ = 0;
   std::vector<std::vector<Entry>> ring_;
-  /// The current bucket. Entries before `cursor_` have been taken.
+  /// The current bucket, followed by sentinels. Entries before `cursor_` have been taken.
   std::vector<Entry> sorted_;
   std::size_t cursor_ = 0;
-  std::vector<Entry> sort_buffer_;
+  /// Entries below this precede the bound and all of `late_events_`.
+  Entry limit_ = 0;
+  std::vector<std::uint16_t> bin_offsets_;
   /// Min-heaps of the events scheduled into the current bucket, and beyond the ring.
   std::vector<Event*> late_events_;
   std::vector<Event*> distant_events_;
-  std::array<Event*, kBatchSize> batch_{};
 };
 
-template <typename Preload, typename Resolve, typename Execute>
+template <typename Preload, typename Resolve, typename Execute, typename Finish>
 void CalendarQueue::execute_until(TimeNs bound_ns, Preload preload, Resolve resolve,
-                                  Execute execute) {
+                                  Execute execute, Finish finish) {
   using Hint = std::invoke_result_t<Resolve, const Event&>;
-  std::array<Hint, 2 * kStageDistance> hints{};
-  for (auto batch = take_batch(bound_ns); !batch.empty(); batch = take_batch(bound_ns)) {
-    // A position before the start of the batch wraps around, and so fails the range checks too.
-    for (std::size_t position = -3 * kStageDistance; position != batch.size();) {
-      const std::size_t resolved = position + kStageDistance;
-      const std::size_t preloaded = resolved + kStageDistance;
-      if (preloaded + kStageDistance < batch.size()) prefetch(batch[preloaded + kStageDistance]);
-      if (preloaded < batch.size()) preload(*batch[preloaded]);
-      if (resolved < batch.size()) hints[resolved % hints.size()] = resolve(*batch[resolved]);
-      if (position >= batch.size()) {
-        ++position;
-        continue;
+  std::array<Hint, std::bit_ceil(kStageDistance + 1)> hints{};
+  while (find_bucket(bound_ns)) {
+    const Entry* const entries = sorted_.data();
+    Event* const pool = pool_;
+    const auto get_sorted = [=](std::size_t index) -> Event& {
+      return pool[static_cast<std::uint32_t>(entries[index])];
+    };
+    const auto resolve_sorted = [&](std::size_t index) {
+      hints[index % hints.size()] = resolve(get_sorted(index));
+    };
+    const Entry* const next_entries = ring_[(current_bucket_ + 1) & ring_mask_].data();
+    std::size_t cursor = cursor_;
+    const auto fill_stage = [&](std::size_t count, auto run_stage) {
+      for (std::size_t index = cursor; index < cursor + count && entries[index] != kSentinel;
+           ++index) {
+        run_stage(index);
       }
-      Event* event = batch[position];
-      Hint hint = hints[position % hints.size()];
-      if (!late_events_.empty() && is_before(*late_events_.front(), *event)) [[unlikely]] {
-        event = &take_late_event();
-        hint = resolve(*event);
+    };
+    fill_stage(3 * kStageDistance, [&](std::size_t index) { prefetch(&get_sorted(index)); });
+    fill_stage(2 * kStageDistance, [&](std::size_t index) { preload(get_sorted(index)); });
+    fill_stage(kStageDistance, resolve_sorted);
+
+    for (;;) {
+      Event* event = nullptr;
+      Hint hint{};
+      if (entries[cursor] < limit_ || is_next(entries[cursor], bound_ns)) [[likely]] {
+        prefetch(next_entries + cursor);
+        prefetch(&get_sorted(cursor + 3 * kStageDistance));
+        preload(get_sorted(cursor + 2 * kStageDistance));
+        resolve_sorted(cursor + kStageDistance);
+        event = &get_sorted(cursor);
+        hint = hints[cursor++ % hints.size()];
       } else {
-        ++position;
+        event = take_late_event(bound_ns);
+        if (event == nullptr) break;
+        hint = resolve(*event);
       }
       advance_clock(*event);
       execute(*event, hint);
     }
+    cursor_ = cursor;
+    finish();
   }
   clock_ns_ = std::max(clock_ns_, bound_ns);
 }

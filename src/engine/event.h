@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/arena.h"
+#include "engine/source_route.h"
 #include "orbitwarp/types.h"
 
 namespace orbitwarp {
@@ -47,9 +48,15 @@ struct alignas(kCacheLineBytes) Event {
   bool is_hop_sampled : 1;
   bool is_forwarded : 1;
   std::uint16_t size_bytes;
-  std::uint16_t traffic_table;
-  /// The header of the packet's protocol.
-  std::array<std::int64_t, 3> payload;
+  std::uint16_t traffic_table : 10;
+  /// `route` applies.
+  bool is_source_routed : 1;
+  union {
+    /// The header of the packet's protocol.
+    std::array<std::int64_t, 3> payload;
+    /// For a packet without a payload.
+    SourceRoute route;
+  };
 
   FlowId get_flow() const { return key >> kPacketIdBits; }
   PacketId get_packet() const { return key & kTimerPacketId; }

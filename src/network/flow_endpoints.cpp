@@ -75,9 +75,32 @@ void FlowEndpoints::save_snapshots(SnapshotWriter& writer) const {
   }
 }
 
-std::span<const Event> FlowEndpoints::respond_to_packet(std::uint32_t index, const Event& packet) {
+void FlowEndpoints::count_deliveries(std::span<const PacketRecord> packets) {
+  // Two stages of prefetches precede each update.
+  constexpr std::size_t kDistance = 16;
+  for (std::size_t index = -2 * kDistance; index != packets.size(); ++index) {
+    const auto find_delivery = [&](std::size_t distance) {
+      const bool exists = index + distance < packets.size() &&
+                          packets[index + distance].outcome == Outcome::kDelivered;
+      return exists ? &packets[index + distance] : nullptr;
+    };
+    if (const PacketRecord* packet = find_delivery(2 * kDistance)) {
+      prefetch_receiver_index(packet->last_node, packet->flow, packet->packet);
+    }
+    if (const PacketRecord* packet = find_delivery(kDistance)) {
+      prefetch(&receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)]);
+    }
+    if (const PacketRecord* packet = find_delivery(0)) {
+      receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)].add_delivery(
+          packet->packet, packet->ended_ns - packet->created_ns, packet->size_bytes);
+    }
+  }
+}
+
+std::span<const Event> FlowEndpoints::respond_to_packet(const Event& packet) {
   responses_.clear();
   const PacketId id = packet.get_packet();
+  const std::uint32_t index = get_receiver_index(packet.node, packet.get_flow(), id);
   if (get_protocol(packet.traffic_table) == Protocol::kTcp) {
     const TcpPacket segment{std::bit_cast<TcpHeader>(packet.payload), packet.size_bytes};
     tcp_slots_[index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
@@ -108,8 +131,9 @@ Event& FlowEndpoints::add_response(std::uint32_t index, const Event& cause, std:
   if (responder.packets_created++ == 0) {
     responder.column = next_hops_.find_column(cause.node, responder.info.peer);
   }
-  Event& response = responses_.emplace_back(make_packet(
-      {responder.info, cause.node, responder.column}, counter, cause.time_ns, recorder_));
+  Event& response = responses_.emplace_back();
+  create_packet(response, make_prototype({responder.info, cause.node, responder.column}), counter,
+                cause.time_ns, recorder_);
   response.has_payload = true;
   return response;
 }

@@ -25,24 +25,22 @@ class FlowEndpoints {
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
-  // These two load, in this order, the endpoint that will receive a packet at its destination.
-  void prefetch_receiver_index(const Event& packet) const {
-    prefetch(&first_indices_[packet.node]);
-    prefetch(&get_receiver_ordinal(packet));
+  // These two load, in this order, the TCP endpoint that will receive a packet at its destination.
+  void prefetch_endpoint_index(const Event& packet) const {
+    if (has_tcp_) prefetch_receiver_index(packet.node, packet.get_flow(), packet.get_packet());
   }
-  void prefetch_receiver(const Event& packet) const {
-    const std::uint32_t index = get_receiver_index(packet);
-    prefetch(&receivers_[index]);
-    if (has_tcp_) prefetch(&tcp_slots_[index]);
+  void prefetch_endpoint(const Event& packet) const {
+    if (!has_tcp_) return;
+    const std::uint32_t index =
+        get_receiver_index(packet.node, packet.get_flow(), packet.get_packet());
+    prefetch(&tcp_slots_[index]);
+    prefetch(&responders_[index]);
   }
 
   // These two return the packets created in response, which stay valid until the next call.
   std::span<const Event> deliver_packet(const Event& packet) {
-    const std::uint32_t index = get_receiver_index(packet);
-    receivers_[index].add_delivery(packet.get_packet(), packet.time_ns - packet.created_ns,
-                                   packet.size_bytes);
-    if (get_protocol(packet.traffic_table) == Protocol::kUdp) return {};
-    return respond_to_packet(index, packet);
+    if (get_protocol(packet.traffic_table) != Protocol::kUdp) return respond_to_packet(packet);
+    return {};
   }
   std::span<const Event> expire_timer(const Event& timer);
 
@@ -51,6 +49,8 @@ class FlowEndpoints {
     if (has_tcp_ && get_protocol(packet.traffic_table) == Protocol::kTcp) record_tcp_header(packet);
   }
 
+  /// Updates the statistics of the receivers. Takes all packets, in the order in which they ended.
+  void count_deliveries(std::span<const PacketRecord> packets);
   void record_activity() const;
   void save_snapshots(SnapshotWriter& writer) const;
 
@@ -76,16 +76,20 @@ class FlowEndpoints {
     return model_.scenario.traffic[traffic_table].protocol;
   }
 
-  const std::uint32_t& get_receiver_ordinal(const Event& packet) const {
-    return model_.receiver_ordinals[2 * packet.get_flow() + 1 - packet.key % 2];
+  const std::uint32_t& get_receiver_ordinal(FlowId flow, PacketId packet) const {
+    return model_.receiver_ordinals[2 * flow + 1 - packet % 2];
   }
-  std::uint32_t get_receiver_index(const Event& packet) const {
-    return first_indices_[packet.node] + get_receiver_ordinal(packet);
+  std::uint32_t get_receiver_index(NodeId site, FlowId flow, PacketId packet) const {
+    return first_indices_[site] + get_receiver_ordinal(flow, packet);
+  }
+  void prefetch_receiver_index(NodeId site, FlowId flow, PacketId packet) const {
+    prefetch(&first_indices_[site]);
+    prefetch(&get_receiver_ordinal(flow, packet));
   }
 
   /// `state` is null at time 0.
   void add_site(NodeId site, ByteReader* state);
-  std::span<const Event> respond_to_packet(std::uint32_t index, const Event& packet);
+  std::span<const Event> respond_to_packet(const Event& packet);
   Event& add_response(std::uint32_t index, const Event& cause, std::uint64_t counter);
   void consume_tcp_output(std::uint32_t index, const Event& cause);
   void schedule_timer(std::uint32_t index, NodeId site);

@@ -18,7 +18,7 @@ enum LinkClassIndex : std::uint8_t {
 };
 
 /// The parameters that all transmitters of one kind share.
-struct LinkClass {
+struct alignas(64) LinkClass {
   /// By packet size, which spares each hop a division.
   std::vector<TimeNs> serialization_ns;
   /// The serialization time of a full queue.

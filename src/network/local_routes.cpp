@@ -6,14 +6,26 @@ namespace orbitwarp {
 
 void LocalRoutes::begin_epoch(const RouteTable& routes, std::span<const NodeId> nodes) {
   routes_ = &routes;
-  const std::span routers(nodes.begin(), std::ranges::lower_bound(nodes, routes.router_count));
-  const std::uint32_t batch_count =
-      routes.low_bytes.size() / routes.router_count / RouteTable::kBatchColumns;
+  routers_ = {nodes.begin(), std::ranges::lower_bound(nodes, routes.router_count)};
   // Router 0 stands in for the terminals, so its row must exist even if another worker runs it.
   rows_[0] = {};
+  for (const NodeId router : routers_) rows_[router] = {routes.columns[router]};
+  std::array<std::uint8_t, kHalfBatch> escapes;
+  escapes.fill(kEscapeCode | kEscapeCode << 4);
+  batches_.assign(routes.low_bytes.size() / routes.router_count / RouteTable::kBatchColumns,
+                  escapes);
+  constexpr std::uint64_t kBatchesPerLookup = 32;
+  copy_threshold_ = 1 + routers_.size() * batches_.size() / kBatchesPerLookup;
+}
+
+void LocalRoutes::copy_rows() {
+  copy_threshold_ = UINT64_MAX;
+  const RouteTable& routes = *routes_;
+  const std::span routers = routers_;
+  const std::uint32_t batch_count = batches_.size();
   batches_.resize(std::max<std::size_t>(routers.size(), 1) * batch_count);
   for (std::uint32_t index = 0; index < routers.size(); ++index) {
-    rows_[routers[index]] = {routes.columns[routers[index]], index * batch_count};
+    rows_[routers[index]].first_batch = index * batch_count;
   }
 
   const std::uint8_t min_code = routes.high_bytes.empty() ? 0 : kEscapeCode;

@@ -18,8 +18,14 @@ class LocalRoutes {
  public:
   explicit LocalRoutes(NodeId router_count) : rows_(router_count) {}
 
-  /// Copies the rows of the routers among the sorted `nodes`. `routes` must outlive the epoch.
+  /// Until copy_rows, lookups for the routers among the sorted `nodes` go to `routes`. The
+  /// arguments must outlive the epoch.
   void begin_epoch(const RouteTable& routes, std::span<const NodeId> nodes);
+
+  /// Makes the copy once `lookup_count` lookups in this epoch have cost about as much.
+  void copy_rows_if_due(std::uint64_t lookup_count) {
+    if (lookup_count >= copy_threshold_) copy_rows();
+  }
 
   // For a router of another worker, these return an unspecified value.
   std::uint32_t get_own_column(NodeId router) const { return rows_[router].own_column; }
@@ -30,6 +36,15 @@ class LocalRoutes {
       return routes_->get_next_port(router, column);
     }
     return code - 1;
+  }
+
+  bool has_copy() const { return copy_threshold_ == UINT64_MAX; }
+
+  /// Without a copy, lookups are too rare for anything to be in the cache.
+  void prefetch_shared_entry(NodeId router, std::uint32_t column) const {
+    prefetch(&rows_[router]);
+    prefetch(&batches_[column / RouteTable::kBatchColumns]);
+    prefetch(&routes_->low_bytes[routes_->get_entry(router, column)]);
   }
 
   void prefetch_entry(NodeId router, std::uint32_t column) const {
@@ -52,7 +67,11 @@ class LocalRoutes {
                    [column % kHalfBatch];
   }
 
+  void copy_rows();
+
   const RouteTable* routes_ = nullptr;
+  std::span<const NodeId> routers_;
+  std::uint64_t copy_threshold_ = 0;
   /// By router.
   std::vector<Row> rows_;
   LargeVector<std::array<std::uint8_t, kHalfBatch>> batches_;

@@ -44,10 +44,21 @@ class NextHopSelector {
 
   /// Starts loading what get_planned_transmitter will read.
   void prefetch_route(const Event& packet) const {
+    if (!local_routes_.has_copy()) {
+      if (packet.node < routes_.router_count)
+        local_routes_.prefetch_shared_entry(packet.node, packet.column);
+      transmitters_.prefetch_first(packet.node);
+      return transmitters_.prefetch_first(packet.destination);
+    }
     const RouteLookup lookup = classify_node(packet);
     local_routes_.prefetch_entry(lookup.router, lookup.column);
     transmitters_.prefetch_first(lookup.transmitter_node);
     transmitters_.prefetch_shared_downlink(packet.node & lookup.target_mask);
+  }
+
+  /// See LocalRoutes.
+  void copy_routes_if_due(std::uint64_t lookup_count) {
+    local_routes_.copy_rows_if_due(lookup_count);
   }
 
   /// Starts loading what apply_forwarder will read.

@@ -10,12 +10,14 @@ PartitionSimulator::PartitionSimulator(const NetworkModel& model, const MachineL
     : model_(model),
       worker_(worker),
       is_owner_(worker < layout.owner_count),
+      checks_transfers_(is_owner_ && layout.halo_count > 0),
       outbox_(outbox),
       recorder_(recorder),
       transmitters_(model),
       next_hops_(model, transmitters_),
       sources_(model, next_hops_, queue_, recorder),
       endpoints_(model, next_hops_, queue_, recorder, is_owner_),
+      max_ended_packets_(std::max<std::size_t>(32768 / layout.owner_count, 256)),
       sampled_event_counts_(
           std::make_unique_for_overwrite<std::uint64_t[]>(model.scenario.get_router_count())) {}
 
@@ -23,19 +25,26 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   epoch_ = epoch;
   start_ns_ = epoch.plan->start_ns;
   end_ns_ = epoch.plan->end_ns;
+  const TimeNs setup_end_ns =
+      start_ns_ + std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
   totals_ = {};
+  route_lookup_count_ = 0;
   earliest_export_ns_ = kInfiniteTime;
   deferred_packets_.clear();
   for (const NodeId node : epoch.nodes)
     sampled_event_counts_[epoch.node_map.host_routers[node]] = 0;
 
   queue_.reset(start_ns_, epoch.predicted_events_per_second);
-  transmitters_.begin_epoch(*epoch.plan, epoch.nodes, epoch.node_map, worker_);
+  transmitters_.begin_epoch(*epoch.plan, epoch.nodes, epoch.node_map, worker_,
+                            queue_.get_bucket_ns());
   next_hops_.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
-  sources_.begin_epoch(end_ns_);
+  sources_.begin_epoch(*epoch.plan);
   endpoints_.begin_epoch(end_ns_);
   const bool has_failure = model_.failures.has_failure_during(start_ns_, end_ns_);
-  fast_path_start_ns_ = has_failure ? kInfiniteTime : next_hops_.get_convergence_ns();
+  planned_route_start_ns_ = has_failure ? kInfiniteTime : next_hops_.get_convergence_ns();
+  fast_path_start_ns_ = checks_transfers_ || model_.forwarder != nullptr
+                            ? kInfiniteTime
+                            : std::max(planned_route_start_ns_, setup_end_ns);
   if (has_failure) schedule_failures();
 }
 
@@ -74,6 +83,7 @@ void PartitionSimulator::restore_snapshots(ByteView records) {
     throw Error("the snapshot of node {} has a record of unknown kind {}", record.node,
                 static_cast<int>(record.kind));
   });
+  propagate_packets();
 }
 
 void PartitionSimulator::restore_packet(ByteReader& payload) {
@@ -84,8 +94,15 @@ void PartitionSimulator::restore_packet(ByteReader& payload) {
   if (transmission.phase == Phase::kScheduled) {
     schedule_packet(packet, packet.time_ns, packet.kind);
   } else if (transmission.phase == Phase::kPropagating) {
+    if (packet.time_ns >= end_ns_) return defer_packet(packet, transmission);
+    if (is_owner_) {
+      const HopRecord hop = make_hop_record(packet, transmission);
+      recorder_.record_hop(hop, packet.is_hop_sampled);
+      ++totals_.packet_events;
+      if (checks_transfers_) totals_.transfer_balance += hash_arrival(packet);
+    }
     // Every worker that runs the receiver has its own copy of the snapshot.
-    propagate_packet(packet, transmission, /*is_local=*/true);
+    queue_.schedule(packet);
   } else {
     resume_queued_packet(packet, transmission);
   }
@@ -110,12 +127,16 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
 }
 
 void PartitionSimulator::defer_packet(Event& packet, const Transmission& transmission) {
+  // Routes end with the epoch.
+  packet.is_source_routed = false;
+  if (!packet.has_payload) packet.payload = {};
   if (is_owner_) deferred_packets_.emplace_back(packet, transmission);
   queue_.release(packet);
 }
 
 std::uint64_t PartitionSimulator::finish_epoch(std::span<LinkCounters> counters,
                                                SnapshotWriter& writer) {
+  record_ended_packets(SIZE_MAX);
   transmitters_.write_counters(counters);
   transmitters_.save_snapshots(writer);
   next_hops_.save_snapshots(epoch_.nodes, writer);

@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "base/instruction_set.h"
 #include "base/random.h"
 #include "engine/event_codec.h"
 
@@ -10,6 +11,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::uint32_t kMaxHopCount = 255;
+constexpr TimeNs kMinSourceStepNs = 2 * kMillisecond;
 
 /// True if the event is a packet that may have a next hop.
 bool is_routable(const Event& event) {
@@ -21,16 +23,11 @@ bool is_delivery(const Event& event) {
   return event.kind == EventKind::kArrival && event.node == event.destination;
 }
 
-std::uint64_t hash_arrival(const Event& packet) {
-  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
-  return (packet.time_ns * kOddMultiplier + packet.node) ^ packet.key;
-}
-
 }  // namespace
 
 void PartitionSimulator::receive_events(ByteView events) {
   for (ByteReader reader(events); !reader.is_empty();) {
-    queue_.schedule(queue_.emplace([&] { return decode_event(reader); }));
+    queue_.schedule(queue_.store(decode_event(reader)));
   }
 }
 
@@ -40,31 +37,42 @@ TimeNs PartitionSimulator::take_earliest_time_ns() {
 }
 
 // The fast path is inlined into this loop. Functions off that path are marked noinline.
-[[gnu::flatten]] void PartitionSimulator::execute_until(TimeNs bound_ns) {
-  for (;;) {
+ORBITWARP_HOT_LOOP void PartitionSimulator::execute_until(TimeNs bound_ns) {
+  for (TimeNs step_end_ns = 0; step_end_ns < bound_ns;) {
+    // Each interruption of the queue drains its pipeline, so a step covers many blocks.
+    step_end_ns = std::min(bound_ns, sources_.get_next_time_ns() + kMinSourceStepNs);
+    while (sources_.get_next_time_ns() < step_end_ns) sources_.schedule_next_block();
+    next_hops_.copy_routes_if_due(route_lookup_count_);
     queue_.execute_until(
-        std::min(bound_ns, sources_.get_next_time_ns()),
-        [this](const Event& event) { preload_event(event); },
+        step_end_ns, [this](const Event& event) { preload_event(event); },
         [this](const Event& event) { return resolve_event(event); },
-        [this](Event& event, Transmitter* planned) { execute_event(event, planned); });
-    if (sources_.get_next_time_ns() >= bound_ns) return;
-    sources_.schedule_next_interval();
+        [this](Event& event, Transmitter* planned) { execute_event(event, planned); },
+        [this] { propagate_packets(); });
   }
 }
 
 void PartitionSimulator::preload_event(const Event& event) const {
-  if (is_routable(event)) {
+  if (event.is_source_routed) [[likely]] {
+    transmitters_.prefetch_first(event.node);
+    transmitters_.prefetch_first(event.destination);
+  } else if (is_routable(event)) {
     next_hops_.prefetch_route(event);
   } else if (is_delivery(event)) {
-    endpoints_.prefetch_receiver_index(event);
+    endpoints_.prefetch_endpoint_index(event);
   }
 }
 
-Transmitter* PartitionSimulator::resolve_event(const Event& event) const {
+Transmitter* PartitionSimulator::resolve_event(const Event& event) {
+  if (event.is_source_routed) [[likely]] {
+    Transmitter* planned = transmitters_.follow_source_route(event);
+    prefetch(planned);
+    return planned;
+  }
   if (!is_routable(event)) {
-    if (is_delivery(event)) endpoints_.prefetch_receiver(event);
+    if (is_delivery(event)) endpoints_.prefetch_endpoint(event);
     return nullptr;
   }
+  ++route_lookup_count_;
   if (model_.forwarder != nullptr) next_hops_.prefetch_forwarder_input(event);
   Transmitter* planned = next_hops_.get_planned_transmitter(event);
   prefetch(planned);
@@ -72,18 +80,23 @@ Transmitter* PartitionSimulator::resolve_event(const Event& event) const {
 }
 
 void PartitionSimulator::execute_event(Event& event, Transmitter* planned) {
-  if (++totals_.executed_events % kLoadSamplePeriod == 0) [[unlikely]] {
-    ++sampled_event_counts_[epoch_.node_map.host_routers[event.node]];
+  if (planned == nullptr || event.time_ns < fast_path_start_ns_) [[unlikely]] {
+    return dispatch_event(event, planned);
   }
-  if (has_halo() && event.kind == EventKind::kArrival)
-    totals_.transfer_balance -= hash_arrival(event);
-  if (planned == nullptr || event.time_ns < fast_path_start_ns_) return dispatch_event(event);
-  Transmitter* transmitter = next_hops_.apply_forwarder(event, planned);
-  if (transmitter == nullptr) return end_packet(event, Outcome::kNoRoute);
-  enqueue_packet(event, *transmitter);
+  enqueue_packet(event, *planned);
 }
 
-[[gnu::noinline]] void PartitionSimulator::dispatch_event(Event& event) {
+[[gnu::noinline]] void PartitionSimulator::dispatch_event(Event& event, Transmitter* planned) {
+  if (checks_transfers_ && event.kind == EventKind::kArrival)
+    totals_.transfer_balance -= hash_arrival(event);
+  if (event.time_ns >= planned_route_start_ns_) {
+    if (is_delivery(event)) return deliver_packet(event);
+    if (planned != nullptr) {
+      Transmitter* transmitter = next_hops_.apply_forwarder(event, planned);
+      return transmitter == nullptr ? end_packet(event, Outcome::kNoRoute)
+                                    : offer_packet(event, *transmitter);
+    }
+  }
   switch (event.kind) {
     case EventKind::kArrival:
     case EventKind::kRoute:
@@ -103,97 +116,160 @@ void PartitionSimulator::process_packet(Event& packet) {
   if (model_.failures.is_failed(packet.node, packet.time_ns)) {
     return end_packet(packet, Outcome::kNodeFailed);
   }
-  if (packet.node == packet.destination) {
-    route_responses(endpoints_.deliver_packet(packet));
-    return end_packet(packet, Outcome::kDelivered);
-  }
+  if (packet.node == packet.destination) return deliver_packet(packet);
+  // The packet may now leave its planned route.
+  packet.is_source_routed = false;
   if (packet.hop_count == kMaxHopCount) return end_packet(packet, Outcome::kTtlExpired);
   const NextHop next_hop = next_hops_.select_next_hop(packet);
   if (next_hop.transmitter == nullptr) return end_packet(packet, next_hop.drop_reason);
-  enqueue_packet(packet, *next_hop.transmitter);
+  offer_packet(packet, *next_hop.transmitter);
+}
+
+inline void PartitionSimulator::deliver_packet(Event& packet) {
+  route_responses(endpoints_.deliver_packet(packet));
+  end_packet(packet, Outcome::kDelivered);
 }
 
 inline void PartitionSimulator::route_responses(std::span<const Event> responses) {
   for (const Event& response : responses) process_packet(queue_.store(response));
 }
 
+[[gnu::flatten]] void PartitionSimulator::offer_packet(Event& packet, Transmitter& transmitter) {
+  const LinkClass& link_class = model_.link_classes[transmitter.link_class];
+  const TimeNs setup_end_ns = start_ns_ + link_class.setup_ns;
+  if (packet.time_ns >= setup_end_ns || !transmitter.is_new)
+    return enqueue_packet(packet, transmitter);
+  if (!link_class.hold_during_setup) return end_packet(packet, Outcome::kLinkSetup);
+  if (!drop_at_failure(packet, setup_end_ns))
+    schedule_packet(packet, setup_end_ns, EventKind::kRoute);
+}
+
 void PartitionSimulator::enqueue_packet(Event& packet, Transmitter& transmitter) {
   const LinkClass& link_class = model_.link_classes[transmitter.link_class];
   const TimeNs now_ns = packet.time_ns;
-  if (now_ns < start_ns_ + link_class.setup_ns) [[unlikely]] {
-    if (transmitter.is_new) return hold_packet(packet, link_class);
-  }
   TimeNs& busy_until_ns = transmitters_.get_busy_until_ns(transmitter);
   const TimeNs wait_ns = std::max(busy_until_ns, now_ns) - now_ns;
-  if (wait_ns > link_class.max_wait_ns) [[unlikely]] {
-    transmitters_.count_drop(transmitter);
-    return end_packet(packet, Outcome::kQueueFull);
+  if (wait_ns > transmitter.max_queue_ns) [[unlikely]] {
+    if (wait_ns > link_class.max_wait_ns) {
+      transmitters_.count_drop(transmitter);
+      return end_packet(packet, Outcome::kQueueFull);
+    }
+    transmitter.max_queue_ns = wait_ns;
   }
-  transmitter.max_queue_ns = std::max(transmitter.max_queue_ns, wait_ns);
   const TimeNs send_ns = now_ns + wait_ns + link_class.serialization_ns[packet.size_bytes];
   busy_until_ns = send_ns;
-  if (transmitter.can_fail && drop_at_failure(packet, send_ns)) [[unlikely]] {
-    return;
+  if (transmitter.needs_checks || send_ns >= end_ns_) [[unlikely]] {
+    return send_unless_failed(packet, transmitter, send_ns);
   }
-  send_packet(packet, transmitter, now_ns, send_ns);
+  add_sent_packet(packet, transmitter, now_ns, send_ns);
 }
 
-[[gnu::noinline]] void PartitionSimulator::hold_packet(Event& packet, const LinkClass& link_class) {
-  if (!link_class.hold_during_setup) return end_packet(packet, Outcome::kLinkSetup);
-  const TimeNs setup_end_ns = start_ns_ + link_class.setup_ns;
-  if (drop_at_failure(packet, setup_end_ns)) return;
-  schedule_packet(packet, setup_end_ns, EventKind::kRoute);
+[[gnu::noinline]] void PartitionSimulator::send_unless_failed(Event& packet,
+                                                              Transmitter& transmitter,
+                                                              TimeNs send_ns) {
+  if (!drop_at_failure(packet, send_ns)) send_packet(packet, transmitter, packet.time_ns, send_ns);
 }
 
 void PartitionSimulator::send_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns,
                                      TimeNs send_ns) {
-  // With 32 bits, GCC spills and reloads it with different widths, which stalls every hop.
-  const std::uint64_t sender = packet.node;
-  const NodeId receiver = transmitter.receiver;
-  if (send_ns >= end_ns_) [[unlikely]] {
-    return defer_packet(packet, {enqueue_ns, send_ns, receiver, Phase::kQueued});
+  if (send_ns >= end_ns_) {
+    return defer_packet(packet, {enqueue_ns, send_ns, transmitter.receiver, Phase::kQueued});
   }
   const double loss_probability = model_.link_classes[transmitter.link_class].loss_probability;
-  if (loss_probability > 0 && is_lost(packet, loss_probability)) [[unlikely]] {
+  if (loss_probability > 0 && is_lost(packet, loss_probability)) {
     transmitters_.count_drop(transmitter);
     return schedule_drop(packet, send_ns, Outcome::kLinkLoss);
   }
-  transmitter.bytes_sent += packet.size_bytes;
-  const TimeNs delay_ns = transmitter.curve.is_fitted()
-                              ? transmitter.curve.get_delay_ns(send_ns - start_ns_)
-                              : transmitters_.get_unfitted_delay_ns(transmitter, send_ns);
-  packet.time_ns = send_ns + delay_ns;
-  packet.node = receiver;
-  ++packet.hop_count;
-  packet.kind = EventKind::kArrival;
-  propagate_packet(packet, {enqueue_ns, send_ns, static_cast<NodeId>(sender), Phase::kPropagating},
-                   transmitter.is_local);
+  add_sent_packet(packet, transmitter, enqueue_ns, send_ns);
+  if (send_ns + transmitters_.get_delay_ns(transmitter, send_ns) < queue_.get_bucket_end_ns())
+    propagate_packets();
 }
 
-void PartitionSimulator::propagate_packet(Event& packet, const Transmission& transmission,
-                                          bool is_local) {
-  if (packet.time_ns >= end_ns_) [[unlikely]] {
-    return defer_packet(packet, Transmission(transmission));
+void PartitionSimulator::add_sent_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns,
+                                         TimeNs send_ns) {
+  SentPacket& sent = *sent_end_++;
+  sent.packet = &packet;
+  sent.transmitter = &transmitter;
+  sent.transmission.enqueue_ns = enqueue_ns;
+  sent.transmission.send_ns = send_ns;
+  if (&sent == &sent_packets_.back()) [[unlikely]] {
+    propagate_packets();
   }
-  if (is_owner_) {
-    ++totals_.packet_events;
-    if (has_halo()) totals_.transfer_balance += hash_arrival(packet);
-    recorder_.record_hop({.packet = packet.get_packet(),
-                          .enqueue_ns = transmission.enqueue_ns,
-                          .send_ns = transmission.send_ns,
-                          .arrive_ns = packet.time_ns,
-                          .flow = packet.get_flow(),
-                          .from_node = transmission.peer,
-                          .to_node = packet.node,
-                          .size_bytes = packet.size_bytes,
-                          .hop = static_cast<std::uint8_t>(packet.hop_count - 1)},
-                         packet.is_hop_sampled);
-  }
-  if (is_local) return queue_.schedule(packet);
-  export_packet(packet, transmission.peer);
 }
 
-[[gnu::noinline]] void PartitionSimulator::export_packet(Event& packet, NodeId sender) {
+template <typename Record, typename GetNode>
+void PartitionSimulator::count_events(std::span<Record> records, GetNode get_node) {
+  for (std::size_t index = -totals_.executed_events % kLoadSamplePeriod; index < records.size();
+       index += kLoadSamplePeriod) {
+    ++sampled_event_counts_[epoch_.node_map.host_routers[get_node(records[index])]];
+  }
+  totals_.executed_events += records.size();
+}
+
+[[gnu::noinline]] void PartitionSimulator::propagate_packets() {
+  const std::span packets =
+      compute_arrivals({sent_packets_.data(), std::exchange(sent_end_, sent_packets_.data())});
+  count_events(packets, [](const SentPacket& sent) { return sent.transmission.peer; });
+  if (is_owner_) record_hops(packets);
+  schedule_arrivals(packets);
+}
+
+ORBITWARP_HOT_LOOP std::span<PartitionSimulator::SentPacket> PartitionSimulator::compute_arrivals(
+    std::span<SentPacket> packets) {
+  const TimeNs start_ns = start_ns_;
+  SentPacket* end = packets.data() + packets.size();
+  for (SentPacket* sent = packets.data(); sent != end; ++sent) {
+    Event& packet = *sent->packet;
+    Transmitter& transmitter = *sent->transmitter;
+    const TimeNs send_ns = sent->transmission.send_ns;
+    TimeNs arrive_ns = send_ns;
+    if (transmitter.needs_checks) [[unlikely]] {
+      arrive_ns += transmitters_.get_delay_ns(transmitter, send_ns);
+    } else {
+      arrive_ns += transmitter.curve.get_long_delay_ns(send_ns - start_ns);
+    }
+    transmitter.bytes_sent += packet.size_bytes;
+    sent->transmission.peer = packet.node;
+    packet.time_ns = arrive_ns;
+    packet.node = transmitter.receiver;
+    ++packet.hop_count;
+    packet.kind = EventKind::kArrival;
+    if (arrive_ns >= end_ns_) [[unlikely]] {
+      sent->transmission.phase = Phase::kPropagating;
+      defer_packet(packet, sent->transmission);
+      *sent-- = *--end;
+    }
+  }
+  return {packets.data(), end};
+}
+
+ORBITWARP_HOT_LOOP void PartitionSimulator::record_hops(std::span<const SentPacket> packets) {
+  totals_.packet_events += packets.size();
+  recorder_.record_hops(
+      packets,
+      [](const SentPacket& sent) { return make_hop_record(*sent.packet, sent.transmission); },
+      [](const SentPacket& sent) { return sent.packet->is_hop_sampled; });
+  if (!checks_transfers_) return;
+  for (const SentPacket& sent : packets) totals_.transfer_balance += hash_arrival(*sent.packet);
+}
+
+ORBITWARP_HOT_LOOP void PartitionSimulator::schedule_arrivals(std::span<const SentPacket> packets) {
+  // Two lists replace a branch that could not be predicted.
+  std::array<const Event*, kMaxSentPackets> local_packets;
+  std::array<const SentPacket*, kMaxSentPackets> exported_packets;
+  std::size_t local_count = 0;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    local_packets[local_count] = packets[index].packet;
+    exported_packets[index - local_count] = &packets[index];
+    local_count += packets[index].transmitter->is_local ? 1 : 0;
+  }
+  for (const Event* packet : std::span(local_packets).first(local_count)) queue_.schedule(*packet);
+  for (const SentPacket* sent : std::span(exported_packets).first(packets.size() - local_count)) {
+    export_packet(*sent->packet, sent->transmission.peer);
+  }
+}
+
+void PartitionSimulator::export_packet(Event& packet, NodeId sender) {
   const NodeMap& node_map = epoch_.node_map;
   earliest_export_ns_ = std::min(earliest_export_ns_, packet.time_ns);
   if (is_owner_ && node_map.layout.machine_count > 1) {
@@ -206,20 +282,29 @@ void PartitionSimulator::propagate_packet(Event& packet, const Transmission& tra
   queue_.release(packet);
 }
 
-[[gnu::noinline]] void PartitionSimulator::end_packet(Event& packet, Outcome outcome) {
+[[gnu::noinline, gnu::flatten]] void PartitionSimulator::end_packet(Event& packet,
+                                                                    Outcome outcome) {
   if (is_owner_) {
-    recorder_.record_packet_end({.packet = packet.get_packet(),
-                                 .created_ns = packet.created_ns,
-                                 .ended_ns = packet.time_ns,
-                                 .flow = packet.get_flow(),
-                                 .last_node = packet.node,
-                                 .size_bytes = packet.size_bytes,
-                                 .hop_count = static_cast<std::uint8_t>(packet.hop_count),
-                                 .outcome = outcome},
-                                packet.traffic_table);
+    ended_packets_.emplace_back(packet.get_packet(), packet.created_ns, packet.time_ns,
+                                packet.get_flow(), NodeId{packet.node}, packet.size_bytes,
+                                static_cast<std::uint8_t>(packet.hop_count), outcome,
+                                std::uint16_t{packet.traffic_table});
+    if (ended_packets_.size() == max_ended_packets_) record_ended_packets(SIZE_MAX);
     endpoints_.record_header(packet);
   }
   queue_.release(packet);
+}
+
+[[gnu::noinline]] void PartitionSimulator::record_ended_packets(std::size_t max_count) {
+  const std::span pending = std::span(ended_packets_).subspan(recorded_count_);
+  const std::span packets = pending.first(std::min(max_count, pending.size()));
+  count_events(packets, [](const PacketRecord& packet) { return packet.last_node; });
+  endpoints_.count_deliveries(packets);
+  recorder_.record_packet_ends(packets);
+  recorded_count_ += packets.size();
+  if (recorded_count_ < ended_packets_.size()) return;
+  ended_packets_.clear();
+  recorded_count_ = 0;
 }
 
 [[gnu::noinline]] void PartitionSimulator::schedule_drop(Event& packet, TimeNs time_ns,

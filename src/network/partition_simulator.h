@@ -24,7 +24,7 @@ struct PartitionEpoch {
 
 struct PartitionTotals {
   std::uint64_t packet_events = 0;
-  /// Events of all kinds.
+  /// Events that sent or ended a packet.
   std::uint64_t executed_events = 0;
   /// Hashes of the arrivals that were recorded as hops, less those that were executed.
   std::uint64_t transfer_balance = 0;
@@ -84,23 +84,57 @@ class PartitionSimulator {
     Phase phase = Phase::kScheduled;
   };
 
-  bool has_halo() const { return epoch_.node_map.layout.halo_count > 0; }
+  /// A packet that will certainly cross its link.
+  struct SentPacket {
+    Event* packet;
+    Transmitter* transmitter;
+    Transmission transmission;
+  };
+  static constexpr std::size_t kMaxSentPackets = 64;
+
+  /// `packet` is the arrival.
+  static HopRecord make_hop_record(const Event& packet, const Transmission& transmission) {
+    return {packet.get_packet(),
+            transmission.enqueue_ns,
+            transmission.send_ns,
+            packet.time_ns,
+            packet.get_flow(),
+            transmission.peer,
+            packet.node,
+            packet.size_bytes,
+            static_cast<std::uint8_t>(packet.hop_count - 1)};
+  }
+
+  static std::uint64_t hash_arrival(const Event& packet) {
+    constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+    return (packet.time_ns * kOddMultiplier + packet.node) ^ packet.key;
+  }
 
   void preload_event(const Event& event) const;
   /// Returns the transmitter on the planned route of a packet, or null for any other event.
-  Transmitter* resolve_event(const Event& event) const;
+  Transmitter* resolve_event(const Event& event);
 
   // Each function that takes a mutable event schedules or releases it.
   void execute_event(Event& event, Transmitter* planned);
-  void dispatch_event(Event& event);
+  void dispatch_event(Event& event, Transmitter* planned);
   void process_packet(Event& packet);
+  void deliver_packet(Event& packet);
   void route_responses(std::span<const Event> responses);
+  void offer_packet(Event& packet, Transmitter& transmitter);
   void enqueue_packet(Event& packet, Transmitter& transmitter);
-  void hold_packet(Event& packet, const LinkClass& link_class);
   void send_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns, TimeNs send_ns);
-  void propagate_packet(Event& packet, const Transmission& transmission, bool is_local);
+  void send_unless_failed(Event& packet, Transmitter& transmitter, TimeNs send_ns);
+  void add_sent_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns, TimeNs send_ns);
+  void propagate_packets();
+  /// Turns the events into arrivals, and returns those of this epoch.
+  std::span<SentPacket> compute_arrivals(std::span<SentPacket> packets);
+  void record_hops(std::span<const SentPacket> packets);
+  void schedule_arrivals(std::span<const SentPacket> packets);
+  template <typename Record, typename GetNode>
+  void count_events(std::span<Record> records, GetNode get_node);
   void export_packet(Event& packet, NodeId sender);
   void end_packet(Event& packet, Outcome outcome);
+  void record_ended_packets(std::size_t max_count);
   void schedule_drop(Event& packet, TimeNs time_ns, Outcome outcome);
   void schedule_packet(Event& packet, TimeNs time_ns, EventKind kind);
   void defer_packet(Event& packet, const Transmission& transmission);
@@ -115,6 +149,7 @@ class PartitionSimulator {
   const NetworkModel& model_;
   PartitionIndex worker_;
   bool is_owner_;
+  bool checks_transfers_;
   Outbox& outbox_;
   EpochRecorder& recorder_;
 
@@ -128,9 +163,20 @@ class PartitionSimulator {
   TimeNs start_ns_ = 0;
   TimeNs end_ns_ = 0;
   /// From this time on, no rule precedes the planned route of a packet in transit.
+  TimeNs planned_route_start_ns_ = 0;
+  /// From this time on, such a packet also needs nothing but enqueue_packet.
   TimeNs fast_path_start_ns_ = 0;
   TimeNs earliest_export_ns_ = kInfiniteTime;
   PartitionTotals totals_;
+  std::uint64_t route_lookup_count_ = 0;
+  /// Hops are completed in batches, so that the processor need not wait for each one's delay.
+  std::array<SentPacket, kMaxSentPackets> sent_packets_{};
+  SentPacket* sent_end_ = sent_packets_.data();
+  /// Ends are recorded in large batches, which share their TLB misses. The first `recorded_count_`
+  /// are done.
+  LargeVector<PacketRecord> ended_packets_;
+  std::size_t recorded_count_ = 0;
+  std::size_t max_ended_packets_;
   /// The packets whose next step is in a later epoch.
   std::vector<std::pair<Event, Transmission>> deferred_packets_;
   /// By router. Only the entries of this worker's routers are used.

@@ -12,8 +12,10 @@ TransmitterTable::TransmitterTable(const NetworkModel& model)
           std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())) {}
 
 void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
-                                   const NodeMap& node_map, PartitionIndex worker) {
+                                   const NodeMap& node_map, PartitionIndex worker,
+                                   TimeNs bucket_ns) {
   plan_ = &plan;
+  bucket_ns_ = bucket_ns;
   transmitters_.clear();
   details_.clear();
   first_indices_[0] = 1;
@@ -32,14 +34,16 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
   const Link& link = plan_->links[link_index];
   const bool is_from_node_b = sender == link.node_b;
   details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
-  return transmitters_.emplace_back(
-      Transmitter{.curve = link.curve,
-                  .queue_index = static_cast<std::uint32_t>(transmitters_.size()),
-                  .receiver = is_from_node_b ? link.node_a : link.node_b,
-                  .link_class = link_class,
-                  .is_new = link.previous_index == kNoLink && plan_->epoch > 0,
-                  .is_local = true,
-                  .can_fail = !model_.failures.get_failures(sender).empty()});
+  return transmitters_.emplace_back(Transmitter{
+      .curve = link.curve,
+      .queue_index = static_cast<std::uint32_t>(transmitters_.size()),
+      .receiver = is_from_node_b ? link.node_a : link.node_b,
+      .link_class = link_class,
+      .is_new = link.previous_index == kNoLink && plan_->epoch > 0,
+      .is_local = true,
+      .needs_checks = !model_.failures.get_failures(sender).empty() ||
+                      model_.link_classes[link_class].loss_probability > 0 ||
+                      !link.curve.is_certainly_above(bucket_ns_, plan_->end_ns - plan_->start_ns)});
 }
 
 void TransmitterTable::add_router(NodeId router, const NodeMap& node_map, PartitionIndex worker) {
@@ -81,8 +85,9 @@ Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) 
   return get_first(sender) + (port - ports.begin());
 }
 
-TimeNs TransmitterTable::get_unfitted_delay_ns(const Transmitter& transmitter,
-                                               TimeNs send_ns) const {
+TimeNs TransmitterTable::get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const {
+  if (transmitter.curve.is_fitted())
+    return transmitter.curve.get_delay_ns(send_ns - plan_->start_ns);
   const LinkIndex link = details_[&transmitter - transmitters_.data()].counter_index / 2;
   return plan_->get_delay_ns(model_.ephemeris, plan_->links[link], send_ns);
 }

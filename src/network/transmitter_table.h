@@ -6,6 +6,8 @@
 
 #include "base/large_vector.h"
 #include "base/prefetch.h"
+#include "base/select.h"
+#include "engine/event.h"
 #include "engine/node_map.h"
 #include "engine/snapshot.h"
 #include "network/network_model.h"
@@ -27,8 +29,9 @@ struct alignas(kCacheLineBytes) Transmitter {
   bool is_new : 1 = false;
   /// The receiver runs in this worker, and no other machine needs the packets.
   bool is_local : 1 = false;
-  /// The sender has an unplanned failure at some time of the run.
-  bool can_fail : 1 = false;
+  /// The sender may fail, the link may lose packets or has no fitted curve, or a packet may arrive
+  /// within the calendar bucket in which it is sent.
+  bool needs_checks : 1 = false;
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 
@@ -45,7 +48,7 @@ class TransmitterTable {
   /// Builds idle transmitters for `nodes`, which run in `worker`. The arguments must outlive the
   /// epoch.
   void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes, const NodeMap& node_map,
-                   PartitionIndex worker);
+                   PartitionIndex worker, TimeNs bucket_ns);
 
   /// The first transmitter of `node`, which must run in this worker.
   Transmitter* get_first(NodeId node) { return transmitters_.data() + first_indices_[node]; }
@@ -54,6 +57,21 @@ class TransmitterTable {
   /// `router` is 0 or runs in this worker.
   void prefetch_shared_downlink(NodeId router) const {
     prefetch(transmitters_.data() + get_shared_downlink_index(router));
+  }
+
+  /// The next transmitter of a source-routed packet, or null at the end of its route. Free of
+  /// branches, since the kinds of hop alternate unpredictably.
+  Transmitter* follow_source_route(const Event& packet) {
+    const std::uint32_t code = packet.route.get_code(packet.hop_count);
+    const std::uint32_t first_index = first_indices_[packet.node];
+    const std::uint32_t port_index = first_index + code;
+    const std::uint32_t downlink_index = first_indices_[packet.destination] + kDownlinkOffset;
+    const std::uint32_t index =
+        select_if_equal(code, SourceRoute::kDownlinkCode, downlink_index, port_index);
+    prefetch(transmitters_.data() +
+             select_if_equal(code, SourceRoute::kDownlinkCode, first_index - 1, code));
+    return select_if_equal<Transmitter*>(code, SourceRoute::kEndCode, nullptr,
+                                         transmitters_.data() + index);
   }
 
   /// Null if there is no such link.
@@ -67,8 +85,7 @@ class TransmitterTable {
     ++details_[&transmitter - transmitters_.data()].drops;
   }
 
-  /// The propagation delay on a link without a fitted curve.
-  TimeNs get_unfitted_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const;
+  TimeNs get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const;
 
   /// Makes all transmitters of `node` idle.
   void clear_queues(NodeId node);
@@ -100,6 +117,7 @@ class TransmitterTable {
 
   const NetworkModel& model_;
   const EpochPlan* plan_ = nullptr;
+  TimeNs bucket_ns_ = 0;
   /// By node. Only the entries of this worker's nodes are written, so most pages stay untouched.
   std::unique_ptr<std::uint32_t[]> first_indices_;
   LargeVector<Transmitter> transmitters_;

@@ -27,9 +27,25 @@ struct DelayCurve {
   }
 
   TimeNs get_delay_ns(TimeNs epoch_offset_ns) const {
-    const double squared_delay = get_squared_delay(convert_to_seconds(epoch_offset_ns));
-    const double delay = std::sqrt(std::max(squared_delay, double{kMicrosecond * kMicrosecond}));
-    return static_cast<TimeNs>(delay + 0.5);  // NOLINT(bugprone-incorrect-roundings): positive
+    return to_delay_ns(std::max(get_squared_delay(convert_to_seconds(epoch_offset_ns)),
+                                double{kMicrosecond * kMicrosecond}));
+  }
+
+  /// get_delay_ns for a link that is known to be longer than a microsecond.
+  TimeNs get_long_delay_ns(TimeNs epoch_offset_ns) const {
+    return to_delay_ns(get_squared_delay(convert_to_seconds(epoch_offset_ns)));
+  }
+
+  static TimeNs to_delay_ns(double squared_delay) {
+    return static_cast<TimeNs>(std::sqrt(squared_delay) +
+                               0.5);  // NOLINT(bugprone-incorrect-roundings)
+  }
+
+  /// A quick test that the curve is fitted, and exceeds `delay_ns` for the first `length_ns`.
+  bool is_certainly_above(TimeNs delay_ns, TimeNs length_ns) const {
+    const DelayCurve falling{constant, std::min(linear, 0.0), std::min(quadratic, 0.0),
+                             std::min(cubic, 0.0F), std::min(quartic, 0.0F)};
+    return falling.get_delay_ns(length_ns) > delay_ns + kMicrosecond;
   }
 
   /// A lower bound of get_delay_ns over the closed interval: at least 1 microsecond, and within

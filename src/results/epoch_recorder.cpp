@@ -89,7 +89,8 @@ void EpochRecorder::save_series_row(const PacketRecord& packet) {
   save_row(series_, row);
 }
 
-inline void EpochRecorder::process_packet_end(const PacketRecord& packet, std::uint16_t table) {
+inline void EpochRecorder::process_packet_end(const PacketRecord& packet) {
+  const std::uint16_t table = packet.traffic_table;
   totals_.packet_digest += hash_record(packet);
   TableStatistics& statistics = tables_[table].statistics;
   if (packet.outcome == Outcome::kDelivered) {
@@ -104,11 +105,8 @@ inline void EpochRecorder::process_packet_end(const PacketRecord& packet, std::u
   if (packet.flow < tables_[table].end_series_flow) save_series_row(packet);
 }
 
-void EpochRecorder::process_staged_packets() {
-  const std::size_t count = std::exchange(staged_packet_count_, 0);
-  for (std::size_t index = 0; index < count; ++index) {
-    process_packet_end(staged_packets_[index], staged_tables_[index]);
-  }
+void EpochRecorder::record_packet_ends(std::span<const PacketRecord> packets) {
+  for (const PacketRecord& packet : packets) process_packet_end(packet);
 }
 
 void EpochRecorder::record_tcp_header(FlowId flow, PacketId packet, std::uint32_t sequence_number,
@@ -180,7 +178,6 @@ void EpochRecorder::flush_large_buffers() {
 
 Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   process_staged_hops();
-  process_staged_packets();
   check_deliveries();
   flush_rows(packets_);
   flush_rows(hops_);

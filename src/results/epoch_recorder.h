@@ -35,21 +35,23 @@ class EpochRecorder {
     return hop_sampler_.is_sampled(flow, packet);
   }
 
-  /// Called for every packet event.
-  void record_hop(const HopRecord& hop, bool is_sampled) {
-    ++totals_.packet_events;
-    totals_.hop_digest += hash_record(hop);
-    if (is_sampled) [[unlikely]] {
-      staged_hops_[staged_hop_count_++] = hop;
-      if (staged_hop_count_ == kStagedRows) process_staged_hops();
+  /// Takes every packet event: `get_record(hop)` for each of `hops`.
+  void record_hops(const auto& hops, auto get_record, auto is_sampled) {
+    std::uint64_t digest = 0;
+    for (const auto& hop : hops) {
+      digest += hash_record(get_record(hop));
+      if (is_sampled(hop)) [[unlikely]] {
+        stage_hop(hop, get_record);
+      }
     }
+    totals_.packet_events += hops.size();
+    totals_.hop_digest += digest;
   }
-  /// Called for every packet that ends. `table` is the traffic table of its flow.
-  void record_packet_end(const PacketRecord& packet, std::uint16_t table) {
-    staged_packets_[staged_packet_count_] = packet;
-    staged_tables_[staged_packet_count_] = table;
-    if (++staged_packet_count_ == kStagedRows) process_staged_packets();
+  void record_hop(const HopRecord& hop, bool is_sampled) {
+    record_hops(std::span(&hop, 1), std::identity(), [=](const HopRecord&) { return is_sampled; });
   }
+  /// Takes every packet that ends.
+  void record_packet_ends(std::span<const PacketRecord> packets);
   /// Called for every TCP packet that ends, with the values of a real TCP header.
   void record_tcp_header(FlowId flow, PacketId packet, std::uint32_t sequence_number,
                          std::uint32_t acknowledgment_number, std::uint8_t flags);
@@ -78,13 +80,16 @@ class EpochRecorder {
     std::uint64_t end_series_flow = 0;
   };
 
-  /// Records are processed in batches, so that their cache misses overlap, and so that no load has
+  /// Hops are processed in batches, so that their cache misses overlap, and so that no load has
   /// to wait for the caller's stores. See journal/trace-format.md.
   static constexpr std::size_t kStagedRows = 64;
 
+  [[gnu::noinline]] void stage_hop(const auto& hop, auto get_record) {
+    staged_hops_[staged_hop_count_++] = get_record(hop);
+    if (staged_hop_count_ == kStagedRows) process_staged_hops();
+  }
   void process_staged_hops();
-  void process_staged_packets();
-  void process_packet_end(const PacketRecord& packet, std::uint16_t table);
+  void process_packet_end(const PacketRecord& packet);
   void save_series_row(const PacketRecord& packet);
   template <typename Row>
   void save_row(RowBuffer<Row>& buffer, const Row& row);
@@ -94,7 +99,6 @@ class EpochRecorder {
   TableStatistics& find_table(FlowId flow) { return tables_[flows_[flow].table].statistics; }
 
   EpochStatistics totals_;
-  std::size_t staged_packet_count_ = 0;
   std::size_t staged_hop_count_ = 0;
   Epoch epoch_ = 0;
   PacketSampler packet_sampler_;
@@ -105,8 +109,6 @@ class EpochRecorder {
   std::vector<Table> tables_;
   std::unordered_map<FlowId, std::uint64_t> drops_by_flow_;
   StatisticsEncoder statistics_;
-  std::array<PacketRecord, kStagedRows> staged_packets_;
-  std::array<std::uint16_t, kStagedRows> staged_tables_{};
   std::array<HopRecord, kStagedRows> staged_hops_;
   RowBuffer<PacketRecord> packets_;
   RowBuffer<HopRecord> hops_;

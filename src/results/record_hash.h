@@ -9,8 +9,10 @@ namespace orbitwarp {
 
 /// The two halves of the 128-bit product, combined.
 inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
-  const __uint128_t product = static_cast<__uint128_t>(left) * right;
-  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+  // With __uint128_t, GCC 12 moves each product through the stack.
+  std::uint64_t high = 0;
+  asm("mulq %2" : "+a"(left), "=d"(high) : "r"(right) : "cc");
+  return left ^ high;
 }
 
 /// Four multiplications. The constants are the fractional bits of the square roots of the first

@@ -44,6 +44,8 @@ struct PacketRecord {
   std::uint16_t size_bytes = 0;
   std::uint8_t hop_count = 0;
   Outcome outcome = Outcome::kDelivered;
+  /// That of the flow. It is given to the recorder, and is not stored.
+  std::uint16_t traffic_table = 0;
 };
 
 struct HopRecord {

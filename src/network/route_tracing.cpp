@@ -1,0 +1,59 @@
+#include "network/route_tracing.h"
+
+#include <vector>
+
+#include "plan/route_target.h"
+
+namespace orbitwarp {
+namespace {
+
+struct Trace {
+  Event* packet;
+  NodeId router;
+  NodeId target;
+  std::uint32_t column;
+  std::uint16_t hop;
+  PortIndex port = kNoPort;
+};
+
+/// Adds the hop from `trace.router`, and returns true if another may follow.
+bool extend_route(const EpochPlan& plan, Trace& trace) {
+  SourceRoute& route = trace.packet->route;
+  if (trace.port < SourceRoute::kDownlinkCode && trace.hop + 2U < SourceRoute::kMaxLength) {
+    route.set_code(trace.hop++, trace.port);
+    trace.router = plan.get_ports(trace.router)[trace.port].neighbor;
+    if (trace.router != trace.target) return true;
+  }
+  if (trace.router == trace.target && trace.packet->destination != trace.target) {
+    route.set_code(trace.hop++, SourceRoute::kDownlinkCode);
+  }
+  route.set_code(trace.hop, SourceRoute::kEndCode);
+  return false;
+}
+
+}  // namespace
+
+void trace_routes(const EpochPlan& plan, std::span<Event* const> packets) {
+  std::vector<Trace> traces;
+  traces.reserve(packets.size());
+  for (Event* packet : packets) {
+    if (packet->column == kUnroutableColumn) continue;
+    packet->is_source_routed = true;
+    const NodeId router = get_access_router(plan, packet->node);
+    // A terminal's uplink is its port 0.
+    const std::uint16_t hop = router == packet->node ? 0 : 1;
+    traces.push_back(
+        {packet, router, get_access_router(plan, packet->destination), packet->column, hop});
+  }
+  // All routes advance by one hop at a time, so that their cache misses overlap.
+  while (!traces.empty()) {
+    for (Trace& trace : traces) trace.port = plan.routes.get_next_port(trace.router, trace.column);
+    std::size_t open_count = 0;
+    for (Trace trace : traces) {
+      if (extend_route(plan, trace)) traces[open_count++] = trace;
+    }
+    traces.resize(open_count);
+  }
+}
+
+}  // namespace orbitwarp
