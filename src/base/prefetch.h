@@ -20,4 +20,9 @@ inline void prefetch_bytes(ByteView bytes) {
   if (!bytes.empty()) prefetch(&bytes.back());
 }
 
+/// Starts taking a line from the other cores' caches. Processors without the instruction ignore it.
+inline void prefetch_for_writing(const void* address) {
+  asm volatile("prefetchw (%0)" : : "r"(address));
+}
+
 }  // namespace orbitwarp

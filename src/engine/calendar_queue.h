@@ -51,6 +51,7 @@ class CalendarQueue {
     prefetch(&entry + kCacheLineBytes / sizeof entry);
   }
 
+  TimeNs get_clock_ns() const { return clock_ns_; }
   TimeNs get_bucket_ns() const { return TimeNs{1} << bucket_bits_; }
   /// An event at or after this time cannot run before the next call of `finish`, below.
   TimeNs get_bucket_end_ns() const { return bucket_end_ns_; }

@@ -30,15 +30,22 @@ class Outbox {
 
   std::size_t get_size_bytes() const { return size_bytes_; }
 
-  /// Calls `send(receiver, records)` for each receiver with records, and empties the outbox.
-  template <typename Send>
-  void flush(Send send) {
-    for (const PartitionIndex receiver : receivers_) {
-      send(receiver, ByteView(buffers_[receiver]));
-      buffers_[receiver].clear();
-    }
+  /// Calls `visit(receiver, records)` for each receiver with records.
+  template <typename Visit>
+  void for_each_receiver(Visit visit) const {
+    for (const PartitionIndex receiver : receivers_) visit(receiver, ByteView(buffers_[receiver]));
+  }
+
+  void clear() {
+    for (const PartitionIndex receiver : receivers_) buffers_[receiver].clear();
     receivers_.clear();
     size_bytes_ = 0;
+  }
+
+  template <typename Send>
+  void flush(Send send) {
+    for_each_receiver(send);
+    clear();
   }
 
  private:

@@ -51,6 +51,21 @@ ORBITWARP_HOT_LOOP void PartitionSimulator::execute_until(TimeNs bound_ns) {
   }
 }
 
+bool PartitionSimulator::work_ahead() {
+  constexpr std::size_t kEndsPerStep = 256;
+  const TimeNs clock_ns = queue_.get_clock_ns();
+  // At the start, snapshots may still be missing.
+  if (clock_ns == start_ns_) return false;
+  if (ended_packets_.size() >= recorded_count_ + kEndsPerStep) {
+    record_ended_packets(2 * kEndsPerStep);
+  } else if (sources_.can_schedule_ahead(clock_ns)) {
+    sources_.schedule_next_block();
+  } else {
+    return false;
+  }
+  return true;
+}
+
 void PartitionSimulator::preload_event(const Event& event) const {
   if (event.is_source_routed) [[likely]] {
     transmitters_.prefetch_first(event.node);

@@ -51,6 +51,9 @@ class PartitionSimulator {
   /// Schedules an array of events. Throws Error if one is in the past.
   void receive_events(ByteView events);
   void execute_until(TimeNs bound_ns);
+  /// Does a few microseconds of the work that later calls of execute_until would do, and returns
+  /// false if there is none.
+  bool work_ahead();
   /// See LogicalProcess.
   TimeNs take_earliest_time_ns();
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/prefetch.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -33,6 +35,24 @@ void MachineBus::send(PartitionIndex receiver, Frame frame,
                       const std::function<void()>& make_progress) const {
   frame.machine = receiver - get_receiver(receiver);
   send_with_backoff(get_inbox(receiver), get_notifier(receiver), frame, make_progress);
+}
+
+void MachineBus::send_all(std::span<AddressedFrame> frames,
+                          const std::function<void()>& make_progress) const {
+  for (const AddressedFrame& entry : frames) prefetch_for_writing(&get_inbox(entry.receiver));
+  for (auto& [receiver, frame, reservation] : frames) {
+    frame.machine = receiver - get_receiver(receiver);
+    reservation = get_inbox(receiver).try_reserve(frame);
+  }
+  for (const auto& [receiver, frame, reservation] : frames) {
+    if (reservation) reservation->write_frame(frame);
+  }
+  for (const auto& [receiver, frame, reservation] : frames) {
+    if (reservation) reservation->commit();
+  }
+  for (const auto& [receiver, frame, reservation] : frames) {
+    if (!reservation) send(receiver, frame, make_progress);
+  }
 }
 
 void MachineBus::send_to_collector(const Frame& frame) const {

@@ -68,6 +68,14 @@ class MachineBus {
   /// `make_progress`, which must empty the caller's own inbox: the receiver may be blocked on it.
   void send(PartitionIndex receiver, Frame frame, const std::function<void()>& make_progress) const;
 
+  struct AddressedFrame {
+    PartitionIndex receiver;
+    Frame frame;
+    std::optional<Inbox::Reservation> reservation;
+  };
+  /// Does what `send` does for each of `frames`, in any order, with overlapping cache misses.
+  void send_all(std::span<AddressedFrame> frames, const std::function<void()>& make_progress) const;
+
   /// The collector of the machine process receives the output of the workers.
   void send_to_collector(const Frame& frame) const;
   Inbox& get_collector_inbox() const { return inboxes_.back(); }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 
 #include "base/arena.h"
 #include "transport/frame.h"
@@ -16,12 +17,24 @@ class alignas(kCacheLineBytes) Inbox {
  public:
   Inbox(Arena& shared_arena, std::size_t capacity_bytes);
 
-  /// Returns false if the inbox is full. Throws Error if the frame exceeds the capacity.
+  /// Room for one frame. The receiver waits until it is committed.
+  struct Reservation {
+    std::span<char> bytes;
+    std::atomic<std::uint64_t>* written_bytes;
+
+    void write_frame(const Frame& frame) const;
+    void commit() const { written_bytes->fetch_add(bytes.size()); }
+  };
+
+  /// Empty if the inbox is full. Throws Error if the frame exceeds the capacity.
+  std::optional<Reservation> try_reserve(const Frame& frame);
+
+  /// The three steps at once. Returns false if the inbox is full.
   bool try_send(const Frame& frame);
 
   bool is_empty() const { return reservation_.load() < 2; }
 
-  /// Calls `visit(Frame)` for at least all frames whose try_send returned before this call.
+  /// Calls `visit(Frame)` for at least all frames that were committed before this call.
   template <typename Visit>
   void receive(Visit visit) {
     if (!is_empty()) for_each_frame(swap_buffers(), visit);

@@ -31,8 +31,10 @@ void Notifier::sleep_unless(Topic topic, const std::function<bool()>& is_ready) 
   topic_.store(0);
 }
 
-Waiter::Waiter(Notifier& notifier, unsigned processes_per_core, std::function<void()> before_sleep)
+Waiter::Waiter(Notifier& notifier, unsigned processes_per_core, std::function<bool()> run_idle_step,
+               std::function<void()> before_sleep)
     : notifier_(notifier),
+      run_idle_step_(std::move(run_idle_step)),
       before_sleep_(std::move(before_sleep)),
       spin_limit_(processes_per_core == 1 ? kSpinLimit : 0us),
       slow_yield_threshold_(kSlowYield + kYieldTimePerProcess * processes_per_core),
@@ -44,6 +46,9 @@ double Waiter::take_waiting_seconds() {
 }
 
 void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
+  while (run_idle_step_()) {
+    if (is_ready()) return;
+  }
   const Clock::time_point start = Clock::now();
   Clock::time_point now = start;
   do {

@@ -42,8 +42,10 @@ class alignas(kCacheLineBytes) Notifier {
 class Waiter {
  public:
   /// `processes_per_core` counts the processes that poll; with 0, this one sleeps at once.
-  /// `before_sleep` runs before each futex wait.
-  Waiter(Notifier& notifier, unsigned processes_per_core, std::function<void()> before_sleep);
+  /// `run_idle_step` replaces waiting until it returns false. `before_sleep` runs before each futex
+  /// wait.
+  Waiter(Notifier& notifier, unsigned processes_per_core, std::function<bool()> run_idle_step,
+         std::function<void()> before_sleep);
 
   template <typename Condition>
   void wait_until(Topic topic, Condition is_ready) {
@@ -62,6 +64,7 @@ class Waiter {
   Clock::time_point yield_processor(Clock::time_point start);
 
   Notifier& notifier_;
+  std::function<bool()> run_idle_step_;
   std::function<void()> before_sleep_;
   Clock::duration spin_limit_;
   Clock::duration slow_yield_threshold_;

@@ -44,11 +44,12 @@ void measure_replay(const char* name, const Scenario& catalog, const std::vector
 void measure_recorder(const RunReader& reader) {
   const Scenario& catalog = reader.get_catalog();
   measure_replay("packet", catalog, load_rows(reader, &PacketRecord::ended_ns),
-                 [&](EpochRecorder& recorder, const PacketRecord& packet) {
+                 [&](EpochRecorder& recorder, PacketRecord packet) {
                    int table = -1;
                    for (const TrafficTable& traffic : catalog.traffic)
                      table += packet.flow >= traffic.first_flow ? 1 : 0;
-                   recorder.record_packet_end(packet, table);
+                   packet.traffic_table = table;
+                   recorder.record_packet_ends({&packet, 1});
                  });
   const std::vector<HopRecord> hops = load_rows(reader, &HopRecord::arrive_ns);
   for (const bool is_sampled : {false, true}) {

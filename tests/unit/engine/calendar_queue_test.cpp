@@ -34,22 +34,25 @@ RC_GTEST_PROP(CalendarQueue, ExecutesInTheOrderOfAnOrderedSet, (std::uint32_t se
     for (int count = 0; count < 200; ++count) add_event(clock_ns + draw_delay_ns() - 1);
     RC_ASSERT(queue.get_next_time_ns() == expected.begin()->first);
     clock_ns += draw_delay_ns();
-    queue.execute_until(clock_ns, preload_nothing, get_key,
-                        [&](Event& event, std::uint64_t resolved_key) {
-                          RC_ASSERT(resolved_key == event.key);
-                          RC_ASSERT(std::pair(event.time_ns, event.key) ==
-                                    expected.extract(expected.begin()).value());
-                          RC_ASSERT(event.time_ns < clock_ns);
-                          if (random() % 2 == 0) add_event(event.time_ns + draw_delay_ns());
-                          queue.release(event);
-                        });
+    queue.execute_until(
+        clock_ns, preload_nothing, get_key,
+        [&](Event& event, std::uint64_t resolved_key) {
+          RC_ASSERT(resolved_key == event.key);
+          RC_ASSERT(std::pair(event.time_ns, event.key) ==
+                    expected.extract(expected.begin()).value());
+          RC_ASSERT(event.time_ns < clock_ns);
+          if (random() % 2 == 0) add_event(event.time_ns + draw_delay_ns());
+          queue.release(event);
+        },
+        [] {});
     RC_ASSERT(expected.lower_bound({clock_ns, 0}) == expected.begin());
   }
 }
 
 TEST(CalendarQueue, RefusesAnEventBeforeTheClock) {
   CalendarQueue queue;
-  queue.execute_until(kSecond, preload_nothing, get_key, [](Event&, std::uint64_t) {});
+  queue.execute_until(
+      kSecond, preload_nothing, get_key, [](Event&, std::uint64_t) {}, [] {});
   queue.schedule(queue.store({.time_ns = kSecond}));
   for (const TimeNs time_ns : {kSecond - 1, kMillisecond}) {
     EXPECT_THAT([&] { queue.schedule(queue.store({.time_ns = time_ns})); },
