@@ -27,12 +27,11 @@ std::span<SeriesRecord> coalesce_series_rows(std::span<SeriesRecord> rows) {
 }  // namespace
 
 EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
-                             std::size_t max_buffered_rows, TaskQueue* deferred_tasks)
+                             std::size_t max_buffered_rows)
     : packet_sampler_(scenario.output.packet_sample),
       hop_sampler_(scenario.output.hop_sample),
       series_interval_ns_(scenario.output.series_interval_ns),
       sink_(std::move(sink)),
-      deferred_tasks_(deferred_tasks),
       flows_(scenario.flows),
       packets_(scenario.flows.size(), max_buffered_rows),
       hops_(scenario.flows.size(), max_buffered_rows),
@@ -48,32 +47,16 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
 }
 
 template <typename Row>
-SteppedTask EpochRecorder::encode_rows(RowBuffer<Row>* buffer,
-                                       std::span<std::vector<Row>> partitions, Epoch epoch) {
-  constexpr std::size_t kRowsPerStep = 1024;
-  RowSorter<Row> sorter;
-  RowWriter<Row> writer(epoch, std::ref(sink_));
-  for (std::span<Row> rows : partitions) {
-    if (rows.empty()) continue;
-    rows = sorter.sort_rows(rows);
-    if constexpr (std::is_same_v<Row, SeriesRecord>) rows = coalesce_series_rows(rows);
-    for (std::size_t first = 0; first < rows.size(); first += kRowsPerStep) {
-      co_await kEndOfStep;
-      writer.write_rows(rows.subspan(first, std::min(kRowsPerStep, rows.size() - first)));
-    }
-  }
-  writer.flush();
-  buffer->release_partitions();
-}
-
-template <typename Row>
 void EpochRecorder::flush_rows(RowBuffer<Row>& buffer) {
   if (buffer.is_empty()) return;
-  TaskQueue immediate_tasks;
-  TaskQueue& tasks = deferred_tasks_ != nullptr ? *deferred_tasks_ : immediate_tasks;
-  while (buffer.has_taken_partitions()) tasks.run_step();
-  tasks.add_task(encode_rows(&buffer, buffer.take_partitions(), epoch_));
-  immediate_tasks.run_all();
+  RowSorter<Row> sorter;
+  RowWriter<Row> writer(epoch_, std::ref(sink_));
+  buffer.drain_partitions([&](std::span<Row> rows) {
+    rows = sorter.sort_rows(rows);
+    if constexpr (std::is_same_v<Row, SeriesRecord>) rows = coalesce_series_rows(rows);
+    writer.write_rows(rows);
+  });
+  writer.flush();
 }
 
 template <typename Row>
@@ -184,6 +167,13 @@ void EpochRecorder::check_deliveries() const {
       "{} packets and {} ns; if a flow exceeds 2^32 packets or 2^64 ns in one epoch, reduce "
       "epoch_s",
       epoch_, packet_count, delay_sum_ns, totals_.packets_delivered, totals_.delay_sum_ns);
+}
+
+void EpochRecorder::flush_large_buffers() {
+  constexpr double kLargeShare = 0.3;
+  if (packets_.is_filled_to(kLargeShare)) flush_rows(packets_);
+  if (hops_.is_filled_to(kLargeShare)) flush_rows(hops_);
+  if (tcp_headers_.is_filled_to(kLargeShare)) flush_rows(tcp_headers_);
 }
 
 Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {

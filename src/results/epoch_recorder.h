@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/task_queue.h"
 #include "results/flow_receiver.h"
 #include "results/record_hash.h"
 #include "results/row_buffer.h"
@@ -25,11 +24,9 @@ class EpochRecorder {
   static constexpr std::size_t kDefaultMaxBufferedRows = std::size_t{1} << 20;
 
   /// A table's rows, of at most 48 bytes each, go to `sink` whenever there are `max_buffered_rows`.
-  /// Fewer rows compress less well. With `deferred_tasks`, their encoding is added to that queue,
-  /// which the recorder runs only if it is out of buffers.
+  /// Fewer rows compress less well.
   EpochRecorder(const Scenario& scenario, BlockSink sink,
-                std::size_t max_buffered_rows = kDefaultMaxBufferedRows,
-                TaskQueue* deferred_tasks = nullptr);
+                std::size_t max_buffered_rows = kDefaultMaxBufferedRows);
 
   void begin_epoch(Epoch epoch);
 
@@ -66,9 +63,14 @@ class EpochRecorder {
   void record_endpoint(FlowId flow, unsigned direction, std::uint64_t packets_created,
                        const FlowReceiver& receiver, std::uint64_t tcp_goodput_bytes);
 
+  /// True if recording will soon pause to encode a block.
+  bool is_nearly_full() const { return packets_.is_filled_to(0.9) || hops_.is_filled_to(0.9); }
+  /// Encodes now the rows that would otherwise cause such a pause before long.
+  void flush_large_buffers();
+
   /// Flushes the remaining blocks, and returns the argument of RunStatistics::add_worker_epoch.
   /// `packets_in_flight` is a count of the packets that the worker hands to the next epoch.
-  /// Throws Error if the endpoints' deliveries are not those given to record_packet_ends.
+  /// Throws Error if the endpoints' deliveries are not those given to record_packet_end.
   Bytes finish_epoch(std::uint64_t packets_in_flight);
 
  private:
@@ -93,9 +95,6 @@ class EpochRecorder {
   void save_row(RowBuffer<Row>& buffer, const Row& row);
   template <typename Row>
   void flush_rows(RowBuffer<Row>& buffer);
-  template <typename Row>
-  SteppedTask encode_rows(RowBuffer<Row>* buffer, std::span<std::vector<Row>> partitions,
-                          Epoch epoch);
   void check_deliveries() const;
   TableStatistics& find_table(FlowId flow) { return tables_[flows_[flow].table].statistics; }
 
@@ -106,7 +105,6 @@ class EpochRecorder {
   PacketSampler hop_sampler_;
   TimeNs series_interval_ns_;
   BlockSink sink_;
-  TaskQueue* deferred_tasks_;
   std::span<const Flow> flows_;
   std::vector<Table> tables_;
   std::unordered_map<FlowId, std::uint64_t> drops_by_flow_;

@@ -14,10 +14,10 @@ class RowBuffer {
   RowBuffer(std::size_t flow_count, std::size_t max_row_count)
       : flow_shift_(std::bit_width(flow_count / kMaxPartitions)),
         max_row_count_(max_row_count),
-        partitions_((flow_count >> flow_shift_) + 1),
-        taken_partitions_(partitions_.size()) {}
+        partitions_((flow_count >> flow_shift_) + 1) {}
 
   bool is_empty() const { return row_count_ == 0; }
+  bool is_filled_to(double share) const { return row_count_ >= share * max_row_count_; }
   bool is_full() const { return row_count_ >= max_row_count_; }
 
   void add_row(const Row& row) {
@@ -28,29 +28,18 @@ class RowBuffer {
     ++row_count_;
   }
 
-  /// Removes all rows, and returns them by partition in the order of flows. They stay valid until
-  /// release_partitions, which must precede the next call.
-  std::span<std::vector<Row>> take_partitions() {
-    partitions_.swap(taken_partitions_);
-    row_count_ = 0;
-    has_taken_partitions_ = true;
-    return taken_partitions_;
-  }
-
-  bool has_taken_partitions() const { return has_taken_partitions_; }
-
-  void release_partitions() {
+  /// Calls `consume(std::span<Row>)` for each partition in the order of flows, and removes all
+  /// rows.
+  void drain_partitions(auto consume) {
     std::size_t capacity = 0;
-    for (std::vector<Row>& rows : taken_partitions_) {
+    for (std::vector<Row>& rows : partitions_) {
+      if (!rows.empty()) consume(std::span(rows));
       rows.clear();
       capacity += rows.capacity();
     }
     // Growth doubles a capacity, so more than that is left over from flows that are idle now.
-    if (capacity > 3 * max_row_count_)
-      taken_partitions_ = decltype(partitions_)(partitions_.size());
-    // A caller that never adds rows meanwhile needs the memory of only one set.
-    if (row_count_ == 0) partitions_.swap(taken_partitions_);
-    has_taken_partitions_ = false;
+    if (capacity > 3 * max_row_count_) partitions_ = decltype(partitions_)(partitions_.size());
+    row_count_ = 0;
   }
 
  private:
@@ -61,8 +50,6 @@ class RowBuffer {
   std::size_t row_count_ = 0;
   std::size_t max_row_count_;
   std::vector<std::vector<Row>> partitions_;
-  std::vector<std::vector<Row>> taken_partitions_;
-  bool has_taken_partitions_ = false;
 };
 
 }  // namespace orbitwarp

@@ -46,7 +46,7 @@ double Waiter::take_waiting_seconds() {
 }
 
 void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
-  while (run_idle_step_()) {
+  while (has_own_core() && run_idle_step_()) {
     if (is_ready()) return;
   }
   const Clock::time_point start = Clock::now();

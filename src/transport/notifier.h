@@ -42,8 +42,8 @@ class alignas(kCacheLineBytes) Notifier {
 class Waiter {
  public:
   /// `processes_per_core` counts the processes that poll; with 0, this one sleeps at once.
-  /// `run_idle_step` replaces waiting until it returns false. `before_sleep` runs before each futex
-  /// wait.
+  /// On a core of its own, `run_idle_step` replaces waiting until it returns false. `before_sleep`
+  /// runs before each futex wait.
   Waiter(Notifier& notifier, unsigned processes_per_core, std::function<bool()> run_idle_step,
          std::function<void()> before_sleep);
 

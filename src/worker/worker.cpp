@@ -47,15 +47,19 @@ class Worker final : private LogicalProcess {
         is_owner_(index < settings_.layout.owner_count),
         waiter_(
             bus_.get_notifier(index), count_polling_processes_per_core(settings_, is_owner_),
-            [this] { return run_idle_step(); }, [this] { receive_events(); }),
+            [this] { return simulator_.work_ahead(); },
+            [this] {
+              receive_events();
+              flush_rows_together();
+            }),
         event_outbox_(settings_.layout),
         snapshot_outbox_(settings_.layout),
         recorder_(
             machine.scenario,
             [this](ByteView block) {
-              bus_.send_to_collector({FrameKind::kTraceBlock, output_epoch_, block});
+              bus_.send_to_collector({FrameKind::kTraceBlock, epoch_, block});
             },
-            get_max_buffered_rows(settings_.layout), defers_work() ? &output_tasks_ : nullptr),
+            get_max_buffered_rows(settings_.layout)),
         simulator_(machine.model, settings_.layout, index, event_outbox_, recorder_),
         events_per_second_(settings_.events_per_second / settings_.layout.owner_count) {}
 
@@ -73,9 +77,8 @@ class Worker final : private LogicalProcess {
       // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
       charge_time(profile_.handoff_s);
-      finish_output(packets_in_flight);
+      report_epoch(packets_in_flight);
     }
-    output_tasks_.run_all();
   }
 
  private:
@@ -154,38 +157,17 @@ class Worker final : private LogicalProcess {
     checkpoint_chunks_.back().append(record);
   }
 
-  void finish_output(std::uint64_t packets_in_flight) {
-    output_tasks_.run_all();
-    Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
-    charge_time(profile_.output_s);
-    output_tasks_.add_task(report_epoch({profile_, simulator_.get_totals().transfer_balance},
-                                        std::move(statistics),
-                                        std::exchange(checkpoint_chunks_, {})));
-    output_age_.restart();
-    if (!defers_work()) output_tasks_.run_all();
-  }
-
-  SteppedTask report_epoch(EpochReport report, Bytes statistics,
-                           std::vector<Bytes> checkpoint_chunks) {
-    for (const Bytes& chunk : checkpoint_chunks) {
-      bus_.send_to_collector({FrameKind::kCheckpointChunk, output_epoch_,
+  void report_epoch(std::uint64_t packets_in_flight) {
+    for (const Bytes& chunk : std::exchange(checkpoint_chunks_, {})) {
+      bus_.send_to_collector({FrameKind::kCheckpointChunk, epoch_,
                               encode_checkpoint_chunk(CheckpointChunkKind::kSnapshots, chunk)});
-      co_await kEndOfStep;
     }
+    charge_time(profile_.checkpoint_s);
+    const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
+    charge_time(profile_.output_s);
+    const EpochReport report{profile_, is_owner_ ? simulator_.get_totals().transfer_balance : 0};
     bus_.send_to_collector(
-        {FrameKind::kEpochReport, output_epoch_++, Bytes(view_bytes(report)) + statistics});
-  }
-
-  bool defers_work() const {
-    return waiter_.has_own_core() && settings_.layout.get_partition_count() > 2;
-  }
-
-  bool run_idle_step() {
-    if (!waiter_.has_own_core()) return false;
-    if (simulator_.work_ahead()) return true;
-    if (output_tasks_.is_empty()) return false;
-    output_tasks_.run_step();
-    return true;
+        {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
   }
 
   void send_frame(PartitionIndex receiver, const Frame& frame) {
@@ -223,12 +205,19 @@ class Worker final : private LogicalProcess {
     }
   }
 
+  /// A worker that encodes rows stalls all others, so they had better encode theirs meanwhile.
+  void flush_rows_together() {
+    if (recorder_.is_nearly_full()) ++bus_.get_flush_count();
+    const std::uint64_t flush_count = bus_.get_flush_count();
+    if (std::exchange(flush_count_, flush_count) != flush_count) recorder_.flush_large_buffers();
+  }
+
   void receive_events() override {
     bus_.get_inbox(index_).receive([this](const Frame& frame) { accept_frame(frame); });
   }
 
   void execute_until(TimeNs bound_ns) override {
-    if (output_epoch_ < epoch_ && output_age_.get_elapsed_s() > 1) output_tasks_.run_all();
+    flush_rows_together();
     simulator_.execute_until(bound_ns);
     send_events();
     bus_.get_progress(index_).packet_events.store(
@@ -245,9 +234,6 @@ class Worker final : private LogicalProcess {
   Waiter waiter_;
   Outbox event_outbox_;
   Outbox snapshot_outbox_;
-  TaskQueue output_tasks_;
-  Epoch output_epoch_ = settings_.job.first_epoch;
-  Stopwatch output_age_;
   std::vector<MachineBus::AddressedFrame> event_frames_;
   EpochRecorder recorder_;
   PartitionSimulator simulator_;
