@@ -131,6 +131,8 @@ double CsvReader::parse_number(std::string_view column, ValueRange<double> range
                                std::optional<double> default_value) {
   const std::string_view text = get_text(column);
   if (text.empty() && default_value) return *default_value;
+  if (text.empty())
+    throw InputError("{}: expected a number, but the field is empty", locate_field(column));
   const std::optional<double> value = parse_decimal(std::string(text));
   if (!value) {
     throw InputError(

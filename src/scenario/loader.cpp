@@ -89,6 +89,7 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   scenario.terminals.sites = generate_sites(terminals, scenario.seed);
   draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
+  warn_about_empty_matrices(root, flows, scenario);
   return scenario;
 }
 

@@ -21,6 +21,10 @@ SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& sce
 /// `[[traffic]]`, without the flows.
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario);
 
+/// Needs the flows.
+void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSource> sources,
+                               const Scenario& scenario);
+
 /// The `satellite_fraction` of each table, or 0 for one that lists its nodes.
 struct SatelliteFractions {
   std::vector<double> outages;

@@ -155,4 +155,14 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
   return sources;
 }
 
+void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSource> sources,
+                               const Scenario& scenario) {
+  const std::vector<TableReader> tables = root.read_tables("traffic");
+  for (std::size_t i = 0; i < tables.size(); ++i) {
+    if (sources[i].pattern.value == TrafficPattern::kFile && scenario.traffic[i].flow_count == 0) {
+      tables[i].warn_unused({"file"}, "because it has no rows");
+    }
+  }
+}
+
 }  // namespace orbitwarp

@@ -111,6 +111,12 @@ TEST_F(LoaderTest, WarnsAboutKeysWithoutEffect) {
               HasSubstr("expected a number"));
 }
 
+TEST_F(LoaderTest, WarnsAboutAMatrixWithoutRows) {
+  extend_scenario("[[traffic]]\nname = 'matrix'\npattern = 'file'\nfile = 'matrix.csv'");
+  write_input("matrix.csv", "source,destination,rate_pps\n,,\n");
+  EXPECT_THAT(load_inputs().warnings, ElementsAre(HasSubstr("matrix.file: has no effect")));
+}
+
 TEST_F(LoaderTest, BundleLoadsWithoutTheOriginalFiles) {
   write_input("a/sites.csv", "name,latitude_deg,longitude_deg\ng,1,2\n");
   write_input("b/sites.csv", "name,latitude_deg,longitude_deg\nt,3,4\nu,5,6\n");
