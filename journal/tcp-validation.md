@@ -48,3 +48,32 @@ expired, and the estimate fell from 9.66 to 0.46 Mbit/s for the rest of the trac
   into a valid, tiny rate.
 - A quick test channel gave NewReno 9.25 against ns-3's 8.79 in one lossless setting: ns-3 halved twice after slow start, and that
   channel once. The real engine gives 8.79. Lossless runs can hinge on one drop.
+
+## Reading the code against the RFCs
+
+TCP was first written without the texts at hand. It was later read against RFC 5681 (section 3 up to step 4 of fast recovery),
+6298, 6582 (section 3) and 6675 (sections 4 and 5), and against section 4 of the working group's draft of 31 January 2023 for
+RFC 9438, whose published text was not available. The sentence of RFC 6928 on lost SYNs was read in a quotation. HyStart++ and
+BBR were not read against their sources.
+
+| rule | outcome |
+|---|---|
+| 5681: slow start, byte counting, `ssthresh` after a loss and a repeated timeout, limited transmit, inflation | agrees. Reducing from the window where that is below the flight size is within "no more than" |
+| 5681: a window of one segment after a lost SYN | **differs**: the model fixes the initial window at 10 |
+| 6298: estimator and its order of updates, Karn's rule, back-off, 3 s after a lost SYN | agrees, with the model's minimum of 200 ms |
+| 6582: `recover`, partial and full ACKs, one restart of the timer | agrees. The window is never deflated below `ssthresh`, and no limit applies to the burst after a full ACK |
+| 6675: `IsLost`, `SetPipe`, rules 1 to 3 of `NextSeg`, entry and exit | agrees |
+| 6675: rule 4, the rescue retransmission (a SHOULD) | **differs**: it can come one ACK earlier, and never repeats a retransmission |
+| 9438: the cubic function, its target, the Reno-friendly region, decrease, fast convergence, timeout | agrees, except for the two boundary cases in `docs/tcp.md` |
+
+Both marked rules were then implemented literally, and compared on `small.toml` with 500 CUBIC flows of 120 kB transfers,
+`think_s = 3` and 1% loss on the terminals' links. Without loss, these figures were equal in all three variants.
+
+| variant | transfers | mean time | 99th percentile | retransmissions per transfer |
+|---|---|---|---|---|
+| as it is | 18,681 | 214 ms | 1,152 ms | 1.13 |
+| one segment after two lost SYNs | 18,681 | 214 ms | 1,152 ms | 1.13 |
+| and the literal rescue rule | 18,684 | 214 ms | 1,137 ms | 1.21 |
+
+Either change needs a new model version, under which no stored checkpoint resumes. That is more than the difference is
+worth, so both are documented and tested as they are. They should go into the next model version.

@@ -209,7 +209,7 @@ bool TcpTransfer::send_next_segment(TimeNs now_ns, TcpOutput& output) {
   return true;
 }
 
-// NextSeg of RFC 6675.
+// NextSeg of RFC 6675. docs/tcp.md states how the rescue retransmission differs.
 SegmentNumber TcpTransfer::take_next_segment(TimeNs now_ns) {
   SegmentNumber segment = scoreboard_.resend_lost_segment(now_ns);
   if (segment != kNoSegment) return segment;

@@ -96,6 +96,20 @@ TEST(TcpEndpoint, RescueRetransmissionRepairsALostTail) {
               ElementsAre(Pair(200, 2), Pair(300, 9)));
 }
 
+TEST(TcpEndpoint, RescueRetransmissionDoesNotRepeatARetransmission) {
+  EXPECT_THAT(run_exchange(make_reno_settings(10), {2, 4}).retransmissions,
+              ElementsAre(Pair(200, 2), Pair(200, 4)));
+}
+
+TEST(TcpEndpoint, LostSynsDoNotReduceTheInitialWindow) {
+  TestNetwork network(make_tcp_scenario(make_reno_settings(10)), [](const SentPacket& packet) {
+    return packet.time_ns < 3 * kSecond ? std::nullopt : std::optional(kRttNs / 2);
+  });
+  network.run_until(10 * kSecond);
+  EXPECT_THAT(network.get_output().transfers,
+              ElementsAre(FieldsAre(0, 0, 0, 3 * kSecond + 2 * kRttNs, 10'000, 2)));
+}
+
 TEST(TcpEndpoint, TimeoutStartsAtTheMinimumAndDoubles) {
   // Only two segments follow segment 7, which is too few for a fast retransmission.
   EXPECT_THAT(run_exchange(make_reno_settings(10), {7, 7, 7}).retransmissions,
