@@ -9,7 +9,8 @@
 namespace orbitwarp {
 namespace {
 
-constexpr unsigned long long kMaxContentBytes = 4ULL << 30;
+/// A block with content takes at least 4 bytes.
+constexpr std::size_t kMaxCompressionRatio = ZSTD_BLOCKSIZE_MAX / 4;
 
 std::size_t check_zstd_result(std::size_t result) {
   if (ZSTD_isError(result) != 0) throw Error("zstd: {}", ZSTD_getErrorName(result));
@@ -21,6 +22,8 @@ std::size_t check_zstd_result(std::size_t result) {
 Bytes compress_bytes(ByteView bytes, int level) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
+  // After a failed compression, the context refuses ZSTD_c_checksumFlag until it is reset.
+  check_zstd_result(ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only));
   check_zstd_result(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level));
   check_zstd_result(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1));
   Bytes frame(ZSTD_compressBound(bytes.size()), '\0');
@@ -32,7 +35,8 @@ Bytes compress_bytes(ByteView bytes, int level) {
 Bytes decompress_bytes(ByteView frame) {
   // The error values of ZSTD_getFrameContentSize are above the limit too.
   const unsigned long long content_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (content_size > kMaxContentBytes) throw Error("zstd: the frame header is corrupt");
+  if (content_size > kMaxCompressionRatio * frame.size())
+    throw Error("zstd: the frame header is corrupt");
   Bytes content(content_size, '\0');
   check_zstd_result(ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()));
   return content;
