@@ -13,8 +13,10 @@ namespace {
 
 /// METIS fails on parts of fewer vertices.
 constexpr std::size_t kMinGroupsPerPart = 4;
-/// The sum of the vertex weights, and of the edge weights, given to METIS.
+/// The sum of the edge weights given to METIS, and the greatest sum of the vertex weights.
 constexpr double kTotalWeight = 1 << 22;
+/// METIS multiplies the target weight of a part by the actual weight of another in 32 bits.
+constexpr double kMaxPartWeight = 1 << 14;
 constexpr double kImbalanceTolerance = 1.05;
 
 struct MetisGraph {
@@ -64,12 +66,7 @@ std::vector<std::uint32_t> run_metis(MetisGraph graph, std::span<const double> g
                                      std::span<const double> part_shares) {
   idx_t vertex_count = group_shares.size();
   idx_t part_count = part_shares.size();
-  // A vertex that fills a part makes METIS bisect empty graphs. move_overload corrects the error.
-  const double max_share = 0.5 / part_count;
-  std::vector<idx_t> vertex_weights;
-  for (const double share : group_shares) {
-    vertex_weights.push_back(1 + kTotalWeight * std::min(share, max_share));
-  }
+  std::vector<idx_t> vertex_weights = compute_vertex_weights(group_shares, part_shares);
   std::vector<real_t> target_weights(part_shares.begin(), part_shares.end());
   std::vector<idx_t> parts(vertex_count);
   idx_t constraint_count = 1;
@@ -109,7 +106,39 @@ std::vector<double> to_shares(const Range& values) {
   return shares;
 }
 
+/// Reduces the greatest `shares` to `max_share`, and scales the others up so that the sum stays 1.
+std::vector<double> limit_shares(std::span<const double> shares, double max_share) {
+  std::vector<double> result(shares.begin(), shares.end());
+  std::ranges::sort(result);
+  double scale = 1;
+  double unlimited_sum = 0;
+  for (std::size_t i = 0; i < result.size(); ++i) {
+    unlimited_sum += result[i];
+    scale = std::max(scale, (1 - max_share * (result.size() - 1 - i)) / unlimited_sum);
+  }
+  std::ranges::transform(shares, result.begin(),
+                         [&](double share) { return std::min(scale * share, max_share); });
+  return result;
+}
+
 }  // namespace
+
+std::vector<std::int32_t> compute_vertex_weights(std::span<const double> group_shares,
+                                                 std::span<const double> part_shares) {
+  const double total_weight =
+      std::min(kTotalWeight, kMaxPartWeight / std::ranges::max(part_shares));
+  // A vertex that fills a part makes METIS bisect empty graphs, and report that on standard output.
+  // move_overload corrects the error.
+  const double max_share = 0.5 / part_shares.size();
+  std::vector<std::int32_t> weights;
+  // Many weights are below 1, so the rounding error carries over to the next vertex.
+  double remainder = 0;
+  for (const double share : limit_shares(group_shares, max_share)) {
+    remainder += total_weight * share;
+    remainder -= weights.emplace_back(remainder);
+  }
+  return weights;
+}
 
 std::vector<std::uint32_t> partition_groups(const RouterGraph& graph, const RouterGroups& groups,
                                             std::span<const std::uint32_t> part_sizes) {

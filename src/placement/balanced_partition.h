@@ -12,4 +12,9 @@ namespace orbitwarp {
 std::vector<std::uint32_t> partition_groups(const RouterGraph& graph, const RouterGroups& groups,
                                             std::span<const std::uint32_t> part_sizes);
 
+/// The integer weights that partition_groups() gives to METIS. Both arguments are positive and sum
+/// to 1, and there are at least two groups per part.
+std::vector<std::int32_t> compute_vertex_weights(std::span<const double> group_shares,
+                                                 std::span<const double> part_shares);
+
 }  // namespace orbitwarp
