@@ -9,6 +9,9 @@
 namespace orbitwarp {
 namespace {
 
+constexpr std::size_t kBufferBytes = 1 << 20;
+constexpr std::size_t kBlockBytes = 4096;
+
 /// A file system without direct I/O rejects the flag, and transfers then use the page cache.
 void set_direct_io(const FileDescriptor& file, bool is_enabled) {
   fcntl(file.get(), F_SETFL, is_enabled ? O_DIRECT : 0);
@@ -26,36 +29,40 @@ ssize_t transfer_bytes(const FileDescriptor& file, const Transfer& transfer) {
 
 }  // namespace
 
-DirectBuffer::DirectBuffer() {
-  if (madvise(data, kSizeBytes, MADV_DONTFORK) != 0) {
+DirectBuffer::DirectBuffer(std::size_t size_bytes)
+    : arena(size_bytes), bytes(arena.allocate<char>(size_bytes)) {
+  if (madvise(bytes.data(), size_bytes, MADV_DONTFORK) != 0) {
     throw_system_error("cannot set MADV_DONTFORK on a file buffer");
   }
 }
 
+// A direct read touches its whole buffer, which would dominate the cost of a small file.
 DirectFileReader::DirectFileReader(const std::filesystem::path& path)
-    : path_(path), file_(open_file(path, O_RDONLY)) {
+    : path_(path),
+      file_(open_file(path, O_RDONLY)),
+      buffer_(std::min(kBufferBytes, round_up(file_size(path) + 1, kBlockBytes))) {
   set_direct_io(file_, true);
 }
 
 ByteView DirectFileReader::read_chunk() {
   const ssize_t count = transfer_bytes(
-      file_, [&] { return read(file_.get(), buffer_.data, DirectBuffer::kSizeBytes); });
+      file_, [&] { return read(file_.get(), buffer_.bytes.data(), buffer_.bytes.size()); });
   if (count < 0) throw_system_error("cannot read " + path_.string());
-  return {buffer_.data, static_cast<std::size_t>(count)};
+  return {buffer_.bytes.data(), static_cast<std::size_t>(count)};
 }
 
 DirectFileWriter::DirectFileWriter(const std::filesystem::path& path)
-    : path_(path), file_(open_file(path, O_WRONLY | O_CREAT | O_TRUNC)) {
+    : path_(path), file_(open_file(path, O_WRONLY | O_CREAT | O_TRUNC)), buffer_(kBufferBytes) {
   set_direct_io(file_, true);
 }
 
 void DirectFileWriter::append(ByteView bytes) {
   while (!bytes.empty()) {
     const std::size_t count =
-        bytes.copy(buffer_.data + buffered_bytes_, DirectBuffer::kSizeBytes - buffered_bytes_);
+        bytes.copy(buffer_.bytes.data() + buffered_bytes_, kBufferBytes - buffered_bytes_);
     bytes.remove_prefix(count);
     buffered_bytes_ += count;
-    if (buffered_bytes_ == DirectBuffer::kSizeBytes) flush_buffer();
+    if (buffered_bytes_ == kBufferBytes) flush_buffer();
   }
 }
 
@@ -65,7 +72,7 @@ void DirectFileWriter::finish() {
 }
 
 void DirectFileWriter::flush_buffer() {
-  for (ByteView bytes(buffer_.data, std::exchange(buffered_bytes_, 0)); !bytes.empty();) {
+  for (ByteView bytes(buffer_.bytes.data(), std::exchange(buffered_bytes_, 0)); !bytes.empty();) {
     const ssize_t count =
         transfer_bytes(file_, [&] { return write(file_.get(), bytes.data(), bytes.size()); });
     if (count < 0) throw_system_error("cannot write " + path_.string());

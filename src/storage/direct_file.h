@@ -13,12 +13,10 @@ namespace orbitwarp {
 
 /// Memory that meets the requirements of O_DIRECT: aligned to a page, and not copied by fork(2).
 struct DirectBuffer {
-  static constexpr std::size_t kSizeBytes = 1 << 20;
+  explicit DirectBuffer(std::size_t size_bytes);
 
-  DirectBuffer();
-
-  Arena arena{kSizeBytes};
-  char* data = arena.allocate<char>(kSizeBytes).data();
+  Arena arena;
+  std::span<char> bytes;
 };
 
 class DirectFileReader {
