@@ -1,9 +1,14 @@
 #!/usr/bin/env python3
-"""Measures the control plane on this machine.
+"""Measures the control plane, on a cluster that it starts on this machine.
 
 reaction   time to `halted` and until events run again, after a pause, a crash and a lost node
 queue      latency of `status` with 1,000 queued runs
 fetch      speed of `fetch` against a plain copy of the same files
+overhead   wall time of `submit --wait` against `run` without checkpoints, on the reference
+
+For `overhead` on real machines, pass the file of an idle cluster. Run it on the node on which the
+runs start (the fourth of four; the output names it). Both commands then use the same cores, and it
+reports the CPU time of that node's daemon and etcd.
 """
 
 import argparse
@@ -19,6 +24,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 PROGRAM = REPOSITORY / "build/release/bin/orbitwarp"
@@ -99,12 +105,69 @@ def measure_fetch(directory: Path, duration_s: float) -> None:
             shutil.rmtree(copied)
 
 
+def read_cpu_s(pid: int) -> float:
+    """Without the process's children. 0 for pid 0, which stands for a node without etcd."""
+    ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15] if pid else []
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def read_local_node_cpu_s() -> dict[str, float]:
+    def is_local(node: Any) -> bool:
+        command_line = Path(f"/proc/{node['pid']}/cmdline")
+        return command_line.exists() and f"{node['name']}\0" in command_line.read_text()
+
+    nodes = json.loads(run_command(PROGRAM, "cluster", "status", "--json"))["nodes"]
+    return {
+        f"{node['name']} {process}": read_cpu_s(node[key])
+        for node in filter(is_local, nodes)
+        for process, key in [("daemon", "pid"), ("etcd", "etcd_pid")]
+    }
+
+
+def time_run_and_submit(output: Path, arguments: list[str]) -> tuple[float, float]:
+    summary = output / "stats/summary.json"
+    run_s = time_command(
+        PROGRAM, "run", *arguments, "--checkpoint-interval-s=3600", "--output", output
+    )
+    expected_summary = summary.read_text()
+    process_count = json.loads((output / "run.json").read_text())["processes"]
+    shutil.rmtree(output)
+
+    initial_cpu_s = read_local_node_cpu_s()
+    start_s = time.monotonic()
+    run_id = run_command(PROGRAM, "submit", *arguments, f"--processes={process_count}", "--wait")
+    submit_s = time.monotonic() - start_s
+    final_cpu_s = read_local_node_cpu_s()
+    run_command(PROGRAM, "fetch", run_id, "--output", output)
+    if summary.read_text() != expected_summary:
+        sys.exit(f"the summary of {run_id} differs from that of `run`")
+    size_gb = sum(path.stat().st_size for path in output.glob("objects/*")) / 1e9
+    print(run_command(PROGRAM, "logs", run_id))
+    print(f"run {run_s:.2f} s, submit {submit_s:.2f} s, output {size_gb:.2f} GB")
+    for name, cpu_s in final_cpu_s.items():
+        print(f"  {name}: {(cpu_s - initial_cpu_s[name]) / size_gb:.2f} CPU s/GB")
+    run_command(PROGRAM, "delete", run_id)
+    shutil.rmtree(output)
+    return run_s, submit_s
+
+
+def measure_overhead(directory: Path, duration_s: float, cluster_file: str | None) -> None:
+    arguments = [str(REPOSITORY / "scenarios/reference.toml"), f"--set=duration_s={duration_s}"]
+    if cluster_file:
+        os.environ["ORBITWARP_CLUSTER"] = cluster_file
+    with contextlib.nullcontext() if cluster_file else start_cluster(directory / "cluster"):
+        pairs = [time_run_and_submit(directory / "output", arguments) for _ in range(3)]
+    run_s, submit_s = map(statistics.median, zip(*pairs))
+    print(f"medians: run {run_s:.2f} s, submit {submit_s:.2f} s: {submit_s / run_s - 1:+.1%}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("benchmark", choices=["reaction", "queue", "fetch"])
-    parser.add_argument("--duration-s", type=float, default=1200, help="of the run to fetch")
+    parser.add_argument("benchmark", choices=["reaction", "queue", "fetch", "overhead"])
+    parser.add_argument("--duration-s", type=float, default=1200, help="of the reference")
+    parser.add_argument("--cluster", help="for overhead: the file of a running cluster")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent) / options.benchmark
@@ -112,6 +175,8 @@ def main() -> None:
             measure_reaction(directory)
         elif options.benchmark == "queue":
             measure_queue(directory)
+        elif options.benchmark == "overhead":
+            measure_overhead(directory, options.duration_s, options.cluster)
         else:
             measure_fetch(directory, options.duration_s)
 
