@@ -12,6 +12,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::uint32_t kMaxLocalNodes = 256;
+constexpr std::uint32_t kMaxNodePort = 65'000;
 constexpr std::uint16_t kRunPortOffset = 10;
 
 struct ClusterArguments {
@@ -19,7 +20,8 @@ struct ClusterArguments {
   std::string directory;
   std::string node_name;
   std::vector<std::string> hosts;
-  std::uint32_t port = kDefaultNodePort;
+  std::optional<std::string> host;
+  std::optional<std::uint32_t> port;
   std::uint32_t node_count = 0;
   std::uint32_t slot_count = kMaxProcessesPerMachine;
   std::uint32_t core_count = count_available_cores();
@@ -50,9 +52,43 @@ void print_cluster_status(const nlohmann::json& status) {
 void change_membership(const ClusterArguments& arguments, Membership membership) {
   LeaderConnection connection(arguments.cluster_file);
   while (!connection.call_leader(SetMembershipRequest{arguments.node_name, membership})) {
-    fmt::print(stderr, "waiting for the runs and the copies on {}\n", arguments.node_name);
+    fmt::print(stderr, "waiting until {} is no longer needed\n", arguments.node_name);
     std::this_thread::sleep_for(1s);
   }
+}
+
+void add_node(const ClusterArguments& arguments) {
+  ClusterFile file = read_cluster_file(arguments.cluster_file);
+  const bool is_local = file.listen_address == kLoopbackAddress;
+  const std::string host =
+      arguments.host.value_or(is_local ? kLoopbackAddress : arguments.node_name);
+  file.add_node(arguments.node_name, host, arguments.port.value_or(file.choose_port(host)));
+  write_cluster_file(file);
+}
+
+void remove_node(const ClusterArguments& arguments) {
+  change_membership(arguments, Membership::kRemoved);
+  ClusterFile file = read_cluster_file(arguments.cluster_file);
+  std::erase_if(file.nodes,
+                [&](const MemberAddress& node) { return node.name == arguments.node_name; });
+  write_cluster_file(file);
+}
+
+void warn_if_single_node(std::size_t node_count) {
+  if (node_count > 1) return;
+  fmt::print(stderr,
+             "warning: output is saved on two nodes, so this cluster refuses runs until `orbitwarp "
+             "cluster add` gives it a second\n");
+}
+
+void initialize_cluster(const ClusterArguments& arguments) {
+  const std::uint16_t port = arguments.port.value_or(kDefaultNodePort);
+  ClusterFile file{.path = std::filesystem::absolute(arguments.directory) / kClusterFileName};
+  file.first_run_port = port + kRunPortOffset;
+  for (const std::string& host : arguments.hosts) file.add_node(host, host, port);
+  create_cluster(file);
+  fmt::print("{}\n", file.path.string());
+  warn_if_single_node(file.nodes.size());
 }
 
 void force_recovery(const ClusterArguments& arguments) {
@@ -81,6 +117,7 @@ void add_lifecycle_commands(CLI::App& cluster, const Arguments& arguments) {
     fmt::print("{}\n", start_local_cluster(arguments->directory, arguments->node_count,
                                            arguments->slot_count)
                            .string());
+    warn_if_single_node(arguments->node_count);
   });
 
   CLI::App& down =
@@ -96,16 +133,9 @@ void add_lifecycle_commands(CLI::App& cluster, const Arguments& arguments) {
       ->delimiter(',');
   init.add_option("--output", arguments->directory, "Directory to copy to every machine")
       ->required();
-  init.add_option("--port", arguments->port, "First of the 74 ports of each node")
-      ->transform(create_count_validator(65'000))
-      ->capture_default_str();
-  init.callback([=] {
-    ClusterFile file{.path = std::filesystem::absolute(arguments->directory) / kClusterFileName};
-    file.first_run_port = arguments->port + kRunPortOffset;
-    for (const std::string& host : arguments->hosts) file.add_node(host, host, arguments->port);
-    create_cluster(file);
-    fmt::print("{}\n", file.path.string());
-  });
+  init.add_option("--port", arguments->port, "First of the 74 ports of each node (default: 7400)")
+      ->transform(create_count_validator(kMaxNodePort));
+  init.callback([=] { initialize_cluster(*arguments); });
 }
 
 void add_maintenance_commands(CLI::App& cluster, const Arguments& arguments) {
@@ -114,19 +144,21 @@ void add_maintenance_commands(CLI::App& cluster, const Arguments& arguments) {
     CLI::App& command = *cluster.add_subcommand(name, description);
     command.add_option("NODE", arguments->node_name, "Name of the node")->required();
     add_cluster_option(command, arguments->cluster_file)->required();
-    command.callback(callback);
+    return command.callback(callback);
   };
-  add_node_command("add", "Add a host to the cluster file; it joins when its node starts", [=] {
-    ClusterFile file = read_cluster_file(arguments->cluster_file);
-    file.add_node(arguments->node_name, arguments->node_name, file.nodes.front().rpc_port);
-    write_cluster_file(file);
-  });
+  CLI::App* add = add_node_command("add", "Add a node to the cluster file; it joins when it starts",
+                                   [=] { add_node(*arguments); });
+  add->add_option("--host", arguments->host, "Host name or IPv4 address (default: NODE)");
+  add->add_option("--port", arguments->port,
+                  "First of the node's 3 ports (default: that of the first node, or the next on a "
+                  "shared host)")
+      ->transform(create_count_validator(kMaxNodePort));
   add_node_command("drain", "Wait until a node has no runs and no needed copies",
                    [=] { change_membership(*arguments, Membership::kDraining); });
   add_node_command("undrain", "Let a drained node take runs again",
                    [=] { change_membership(*arguments, Membership::kActive); });
-  add_node_command("remove", "Drain a node and remove it for good",
-                   [=] { change_membership(*arguments, Membership::kRemoved); });
+  add_node_command("remove", "Drain a node and remove it from the cluster and the cluster file",
+                   [=] { remove_node(*arguments); });
   add_node_command("recover",
                    "Restore etcd, through a live node, after two members are lost for good",
                    [=] { force_recovery(*arguments); });

@@ -42,12 +42,29 @@ const MemberAddress& ClusterFile::find_node(const std::string& name) const {
   return *node;
 }
 
+std::uint16_t ClusterFile::choose_port(const std::string& host) const {
+  int port = 0;
+  for (const MemberAddress& node : nodes) {
+    if (node.host == host) port = std::max(port, node.rpc_port + kPortsPerNode);
+  }
+  return port != 0 ? port : nodes.front().rpc_port;
+}
+
 void ClusterFile::add_node(const std::string& name, const std::string& host, std::uint16_t port) {
-  if (host.empty() || host.find_first_not_of(kHostCharacters) != std::string::npos) {
-    throw InputError("\"{}\" is not a host name or an IPv4 address", host);
+  for (const std::string& text : {host, name}) {
+    if (text.empty() || text.front() == '.' ||
+        text.find_first_not_of(kHostCharacters) != std::string::npos) {
+      throw InputError("\"{}\" is not a host name or an IPv4 address", text);
+    }
   }
   if (std::ranges::count(nodes, name, &MemberAddress::name) > 0) {
     throw InputError("the cluster already has a node named \"{}\"", name);
+  }
+  for (const MemberAddress& node : nodes) {
+    if (node.host == host && std::abs(node.rpc_port - port) < kPortsPerNode) {
+      throw InputError("port {} of {} overlaps ports {} to {} of {}", port, name, node.rpc_port,
+                       node.etcd_peer_port, node.name);
+    }
   }
   nodes.push_back(make_member_address(name, host, port));
 }
@@ -66,6 +83,12 @@ ClusterFile read_cluster_file(const std::filesystem::path& path) {
     cluster.add_node(read_key<std::string>(table, "name"), read_key<std::string>(table, "host"),
                      read_key<std::uint16_t>(table, "port"));
   }
+  const bool began_with_one_member = root["initial_member_count"].value_or(0) == 1;
+  cluster.initial_member_count =
+      began_with_one_member ? 1 : count_metadata_members(cluster.nodes.size());
+  if (root.contains("max_unfinished_runs")) {
+    cluster.max_unfinished_runs = read_key<std::uint32_t>(root, "max_unfinished_runs");
+  }
   return cluster;
 }
 
@@ -78,12 +101,15 @@ void write_cluster_file(const ClusterFile& cluster) {
   text << toml::table{{"format_version", kFormatVersion},
                       {"listen_address", cluster.listen_address},
                       {"first_run_port", cluster.first_run_port},
+                      {"initial_member_count", static_cast<int>(cluster.initial_member_count)},
+                      {"max_unfinished_runs", cluster.max_unfinished_runs},
                       {"nodes", nodes}}
        << '\n';
   write_file_durably(cluster.path, text.view());
 }
 
-void create_cluster(const ClusterFile& cluster) {
+void create_cluster(ClusterFile cluster) {
+  cluster.initial_member_count = count_metadata_members(cluster.nodes.size());
   if (exists(cluster.path)) throw InputError("{} already exists", cluster.path.string());
   create_directories_durably(cluster.path.parent_path());
   generate_credentials(cluster.get_credentials_directory());

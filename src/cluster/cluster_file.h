@@ -14,6 +14,9 @@ inline constexpr std::uint16_t kDefaultNodePort = 7400;
 /// Each run on several machines listens on one of this many ports of each of its nodes.
 inline constexpr std::uint16_t kRunPortCount = 64;
 
+inline constexpr std::uint16_t kPortsPerNode = 3;
+inline constexpr const char* kLoopbackAddress = "127.0.0.1";
+
 /// A node listens on `port`, and its etcd member on the next two.
 inline MemberAddress make_member_address(const std::string& name, const std::string& host,
                                          std::uint16_t port) {
@@ -21,7 +24,7 @@ inline MemberAddress make_member_address(const std::string& name, const std::str
           static_cast<std::uint16_t>(port + 2)};
 }
 
-/// The first this many nodes run etcd.
+/// How many of `node_count` nodes run etcd.
 inline std::size_t count_metadata_members(std::size_t node_count) { return node_count < 3 ? 1 : 3; }
 
 struct ClusterFile {
@@ -30,6 +33,11 @@ struct ClusterFile {
   /// 0 lets the kernel choose the ports of runs.
   std::uint16_t first_run_port = 0;
   std::vector<MemberAddress> nodes;
+  /// When the cluster was created, the first this many nodes ran etcd. Adding a node must not
+  /// change it: files that disagree would form different quorums.
+  std::size_t initial_member_count = 0;
+  /// A further submission is refused.
+  std::uint32_t max_unfinished_runs = 2000;
 
   std::filesystem::path get_credentials_directory() const {
     return path.parent_path() / "credentials";
@@ -38,7 +46,11 @@ struct ClusterFile {
   /// Throws InputError if there is no such node.
   const MemberAddress& find_node(const std::string& name) const;
 
-  /// Throws InputError for a repeated name.
+  /// The port for a further node on `host`: that of the first node, or the next after those of the
+  /// host.
+  std::uint16_t choose_port(const std::string& host) const;
+
+  /// Throws InputError for an invalid or repeated name, or for ports that another node has.
   void add_node(const std::string& name, const std::string& host, std::uint16_t port);
 };
 
@@ -46,7 +58,8 @@ struct ClusterFile {
 ClusterFile read_cluster_file(const std::filesystem::path& path);
 void write_cluster_file(const ClusterFile& cluster);
 
-/// Writes the file and new credentials beside it. Throws InputError if either exists.
-void create_cluster(const ClusterFile& cluster);
+/// Chooses the etcd members, and writes the file and new credentials beside it. Throws InputError
+/// if either exists.
+void create_cluster(ClusterFile cluster);
 
 }  // namespace orbitwarp

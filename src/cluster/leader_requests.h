@@ -19,12 +19,18 @@ struct SubmitRunRequest {
                          manifest)
 };
 
+inline constexpr Milliseconds kMaxStatusWait = 500ms;
+
 struct RunStatusRequest {
   static constexpr const char* kMethod = "run_status";
   using Response = std::vector<RunStatus>;
   /// Absent: all runs.
   std::optional<std::string> run_id;
-  ORBITWARP_JSON_MEMBERS(RunStatusRequest, run_id)
+  /// Delays the response until the run has ended, at most by kMaxStatusWait.
+  bool waits_for_end = false;
+  ORBITWARP_JSON_MEMBERS(RunStatusRequest, run_id, waits_for_end)
+
+  Milliseconds get_max_wait() const { return waits_for_end ? kMaxStatusWait : 0ms; }
 };
 
 struct SavedOutput {
@@ -72,7 +78,8 @@ enum class Membership : std::uint8_t {
   kRemoved,
 };
 
-/// The response is false while the node still has runs or needed copies. kRemoved drains it first.
+/// The response is false while the node still has runs or needed copies. kRemoved drains it first,
+/// and also waits until its etcd member has been replaced.
 struct SetMembershipRequest {
   static constexpr const char* kMethod = "set_membership";
   using Response = bool;

@@ -17,9 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLoopback = "127.0.0.1";
-constexpr std::uint32_t kPortsPerNode = 3;
-
 /// The first of `count` free ports below the ephemeral range, where a connection could take one
 /// while its node is down.
 std::uint16_t find_free_ports(std::uint32_t count) {
@@ -27,7 +24,7 @@ std::uint16_t find_free_ports(std::uint32_t count) {
     const std::uint16_t first_port = 10'000 + generate_nonce() % 22'000;
     try {
       for (std::uint32_t offset = 0; offset < count; ++offset)
-        create_listener({kLoopback, static_cast<std::uint16_t>(first_port + offset)});
+        create_listener({kLoopbackAddress, static_cast<std::uint16_t>(first_port + offset)});
       return first_port;
     } catch (const std::system_error&) {
       if (attempt == 100) throw;
@@ -52,16 +49,29 @@ void start_node(const ClusterFile& cluster, const std::string& name, std::uint32
                 .working_directory = "/"});
 }
 
+/// Throws UnavailableError unless the leader's `status` shows the current process of every node.
+void check_nodes_are_up(const ClusterFile& cluster, const nlohmann::json& status) {
+  for (const MemberAddress& node : cluster.nodes) {
+    const fs::path data_directory = cluster.path.parent_path() / node.name;
+    const std::optional<int> pid = find_node_process(data_directory);
+    if (std::ranges::none_of(status.at("nodes"), [&](const nlohmann::json& entry) {
+          return entry.at("state") == "up" && entry.at("pid") == pid;
+        })) {
+      throw UnavailableError("a node did not join; see {}.log", data_directory.string());
+    }
+  }
+}
+
 }  // namespace
 
 fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count,
                              std::uint32_t slot_count) {
   fs::path path = absolute(directory) / kClusterFileName;
   if (!exists(path)) {
-    ClusterFile cluster{.path = path, .listen_address = kLoopback};
+    ClusterFile cluster{.path = path, .listen_address = kLoopbackAddress};
     const std::uint16_t first_port = find_free_ports(kPortsPerNode * node_count);
     for (std::uint32_t index = 0; index < node_count; ++index) {
-      cluster.add_node(fmt::format("local-{}", index), kLoopback,
+      cluster.add_node(fmt::format("local-{}", index), kLoopbackAddress,
                        first_port + kPortsPerNode * index);
     }
     create_cluster(cluster);
@@ -73,27 +83,19 @@ fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count
                      node_count);
   }
   for (const MemberAddress& node : cluster.nodes) start_node(cluster, node.name, slot_count);
-  retry_while_unavailable([&] {
-    const nlohmann::json status = connection.call_leader(ClusterStatusRequest());
-    for (const nlohmann::json& node : status.at("nodes")) {
-      if (node.at("state") == "up" &&
-          node.at("pid") == find_node_process(directory / node.at("name")))
-        continue;
-      throw UnavailableError("a node did not start; see {}.log",
-                             (directory / node.at("name")).string());
-    }
-  });
+  retry_while_unavailable(
+      [&] { check_nodes_are_up(cluster, connection.call_leader(ClusterStatusRequest())); });
   return path;
 }
 
 void stop_local_cluster(const fs::path& directory) {
-  const ClusterFile cluster = read_cluster_file(directory / kClusterFileName);
-  for (const MemberAddress& node : cluster.nodes) {
-    if (const std::optional<int> pid = find_node_process(directory / node.name))
-      kill(*pid, SIGKILL);
+  read_cluster_file(directory / kClusterFileName);
+  // A removed node is no longer in the file, but may still be running.
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (const std::optional<int> pid = find_node_process(entry)) kill(*pid, SIGKILL);
   }
-  for (const MemberAddress& node : cluster.nodes) {
-    while (find_node_process(directory / node.name)) std::this_thread::sleep_for(10ms);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    while (find_node_process(entry)) std::this_thread::sleep_for(10ms);
   }
 }
 

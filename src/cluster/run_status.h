@@ -49,7 +49,8 @@ struct RunStatus {
   bool has_ended() const { return state >= RunState::kFinished; }
 };
 
-/// Called about ten times a second. Returning false ends the operation that calls it.
+/// Called at least twice a second while the run is healthy. Returning false ends the operation that
+/// calls it.
 using StatusObserver = std::function<bool(const RunStatus&)>;
 
 std::string_view get_state_name(RunState state);

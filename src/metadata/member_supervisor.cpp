@@ -73,7 +73,8 @@ MemberSupervisor::MemberSupervisor(const MemberAddress& self, EtcdInstance& etcd
 MetadataStatus MemberSupervisor::get_status() const {
   const MemberState state = exchange_.get_state();
   const std::lock_guard lock(mutex_);
-  return {state.member_set.members, etcd_pid_, state.phase == MemberPhase::kVoter, description_};
+  return {state.member_set.members, state.member_set.previous_members, etcd_pid_,
+          state.phase == MemberPhase::kVoter, description_};
 }
 
 void MemberSupervisor::run_sessions() {
@@ -297,6 +298,14 @@ void MemberSupervisor::finish_member_change() {
     return !member.is_learner && contains_peer_url(member_set.members, member.peer_url);
   });
   if (voter_count < member_set.members.size()) return;
+  // Removing a live member before a dead one could end the quorum.
+  std::vector<MemberAddress> dead_members = member_set.previous_members;
+  std::erase_if(dead_members, [&](const MemberAddress& member) {
+    return EtcdMembership(gateway_, member).has_quorum();
+  });
+  std::ranges::partition(obsolete, [&](const RaftMember& member) {
+    return contains_peer_url(dead_members, member.peer_url);
+  });
   for (const RaftMember& member : obsolete) membership.remove_member(member.id);
 
   const MemberSet finished{.version = member_set.version + 1, .members = member_set.members};

@@ -18,6 +18,8 @@ namespace orbitwarp {
 
 struct MetadataStatus {
   std::vector<MemberAddress> members;
+  /// The members before an unfinished change, or none.
+  std::vector<MemberAddress> previous_members;
   /// The process id of this node's etcd, or 0.
   int etcd_pid = 0;
   /// Whether this node runs a voting member.

@@ -1,8 +1,11 @@
 """A cluster from `orbitwarp cluster up`, driven through the command line."""
 
 import json
+import os
+import signal
 import tomllib
 
+from inspection import is_running, read_files, read_json
 from program import SCENARIOS, run_orbitwarp, wait_until
 
 SHORT_RUN = [SCENARIOS / "small.toml", "--set=duration_s=4", "--set=epoch_s=1"]
@@ -24,7 +27,11 @@ class LoopbackCluster:
         self.file = directory / "cluster.toml"
 
     def __enter__(self):
-        self.start_nodes()
+        try:
+            self.start_nodes()
+        except AssertionError:
+            self.stop_nodes()
+            raise
         return self
 
     def __exit__(self, *exception):
@@ -49,6 +56,21 @@ class LoopbackCluster:
     def get_cluster_status(self):
         return json.loads(self.run_command("cluster", "status", "--json").stdout)
 
+    def add_node(self, name):
+        self.run_command("cluster", "add", name)
+        self.node_count += 1
+        self.start_nodes()
+
+    def remove_node(self, name):
+        self.run_command("cluster", "remove", name, timeout_s=120)
+        self.node_count -= 1
+
+    def kill_nodes(self, *names):
+        pids = [node["pid"] for node in self.get_cluster_status()["nodes"] if node["name"] in names]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, pids)))
+
     def get_node_port(self, node_index):
         return tomllib.loads(self.file.read_text())["nodes"][node_index]["port"]
 
@@ -60,3 +82,28 @@ class LoopbackCluster:
 
     def list_copies(self, run_id, object_name="*"):
         return sorted(self.directory.glob(f"*/runs/{run_id}/objects/{object_name}"))
+
+
+class SavedRun:
+    """A run that has ended, with the output that it had before a fault."""
+
+    def __init__(self, cluster, directory, run_id=None):
+        self.cluster = cluster
+        self.directory = directory
+        self.id = run_id or cluster.submit_run(*SHORT_RUN, "--wait")
+        self.expected_output = self.fetch_output("before")
+        manifest = read_json(directory / "before/manifest.json")
+        self.trace_name = manifest["segments"][0]["traces"][0]["name"]
+        wait_until(lambda: cluster.get_cluster_status()["under_replicated_objects"] == 0)
+
+    def fetch_output(self, directory_name):
+        output_directory = self.directory / directory_name
+        self.cluster.run_command("fetch", self.id, "--output", output_directory)
+        packets = run_orbitwarp("export", output_directory, "packets").stdout
+        return read_files(output_directory / "stats"), packets
+
+    def list_trace_copies(self):
+        return self.cluster.list_copies(self.id, self.trace_name)
+
+    def check_output(self):
+        assert self.fetch_output("after") == self.expected_output

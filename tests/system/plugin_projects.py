@@ -34,6 +34,20 @@ def build_new_plugin(directory, kind, replacements=()):
     return directory / "custom.toml"
 
 
+def build_forwarding_plugin(directory, function_body):
+    """Adds a per-packet half with `function_body` to the routing template."""
+    function = (
+        "PortIndex choose_port(const ForwardingContext& context, std::span<std::byte>) const {"
+        f"{function_body}}}"
+    )
+    replacements = [
+        ("orbitwarp/routing.h", "orbitwarp/forwarding.h"),
+        ("public RoutingScheme", "public ForwardingScheme"),
+        ("private:", f"{function}\nprivate:"),
+    ]
+    return build_new_plugin(directory, "routing", replacements)
+
+
 def build_example_plugins(directory):
     """Builds a copy of examples/plugins, and returns the path of its scenario."""
     shutil.copytree(

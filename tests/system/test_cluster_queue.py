@@ -1,4 +1,6 @@
-"""Submitting, queueing, fetching, cancelling and deleting runs on a healthy cluster."""
+"""Submitting, queueing, fetching, cancelling and deleting runs."""
+
+import shutil
 
 import pytest
 from inspection import is_running, read_files, read_json
@@ -74,3 +76,33 @@ def test_cancel_keeps_saved_output_and_delete_removes_it(cluster, tmp_path):
     cluster.run_command("delete", run_id)
     cluster.run_command("status", run_id, expected_status=2)
     wait_until(lambda: not list(cluster.directory.glob(f"*/runs/{run_id}")))
+
+
+def test_cluster_status_shows_disk_use(cluster):
+    total_gb = shutil.disk_usage(cluster.directory).total / 1e9
+    assert cluster.run_command("cluster", "status").stdout.count(f"/{total_gb:.1f} ") == 3
+
+
+def test_submission_past_the_queue_limit_is_refused(tmp_path):
+    with LoopbackCluster(tmp_path, 2) as cluster:
+        cluster.stop_nodes()
+        cluster.file.write_text(cluster.file.read_text().replace("runs = 2000", "runs = 2"))
+        cluster.start_nodes()
+        run_ids = [cluster.submit_run(*LONG_RUN, f"--key={key}") for key in "ab"]
+        refusal = cluster.run_command("submit", *SHORT_RUN, expected_status=1)
+        assert "limit of 2 unfinished runs" in refusal.stderr
+        assert cluster.submit_run(*LONG_RUN, "--key=a") == run_ids[0]
+        cluster.run_command("cancel", run_ids[0])
+        cluster.submit_run(*SHORT_RUN, "--wait")
+
+
+def test_run_stays_halted_while_only_one_node_is_up(tmp_path):
+    with LoopbackCluster(tmp_path, 2) as cluster:
+        run_id = cluster.submit_run(*LONG_RUN, "--machines=2")
+        cluster.wait_for_commit(run_id)
+        cluster.kill_nodes("local-1")
+        wait_until(lambda: "fewer than two nodes" in cluster.get_run_status(run_id)["reason"])
+        status = cluster.get_run_status(run_id)
+        assert status["state"] == "halted"
+        cluster.start_nodes()
+        cluster.wait_for_commit(run_id, status["committed_ns"])

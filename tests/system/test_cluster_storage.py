@@ -1,37 +1,15 @@
-"""Saved output through lost copies, lost disks, restarts and the removal of a node."""
+"""Saved output through lost copies, lost disks and restarts."""
 
+import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
-from inspection import is_running, read_files, read_json
-from loopback_cluster import LONG_RUN, SHORT_RUN, LoopbackCluster
-from program import PROGRAM, run_orbitwarp, wait_until
-
-
-class SavedRun:
-    """A finished run, with the output that it had before a fault."""
-
-    def __init__(self, cluster, directory):
-        self.cluster = cluster
-        self.directory = directory
-        self.id = cluster.submit_run(*SHORT_RUN, "--wait")
-        self.expected_output = self.fetch_output("before")
-        manifest = read_json(directory / "before/manifest.json")
-        self.trace_name = manifest["segments"][0]["traces"][0]["name"]
-        wait_until(lambda: cluster.get_cluster_status()["under_replicated_objects"] == 0)
-
-    def fetch_output(self, directory_name):
-        output_directory = self.directory / directory_name
-        self.cluster.run_command("fetch", self.id, "--output", output_directory)
-        packets = run_orbitwarp("export", output_directory, "packets").stdout
-        return read_files(output_directory / "stats"), packets
-
-    def list_trace_copies(self):
-        return self.cluster.list_copies(self.id, self.trace_name)
-
-    def check_output(self):
-        assert self.fetch_output("after") == self.expected_output
+from inspection import is_running
+from loopback_cluster import LONG_RUN, LoopbackCluster, SavedRun
+from plugin_projects import build_forwarding_plugin
+from program import PROGRAM, wait_until
 
 
 def test_corrupt_and_missing_copies_are_rebuilt(tmp_path):
@@ -58,6 +36,34 @@ def test_output_is_recomputed_when_both_copies_are_lost(tmp_path):
         run.check_output()
 
 
+def test_lost_output_of_failed_and_cancelled_runs_is_recomputed(tmp_path):
+    crashing_scenario = build_forwarding_plugin(
+        tmp_path / "plugin",
+        "if (context.time_ns > 20 * kSecond) abort(); return context.planned_port;",
+    )
+    with LoopbackCluster(tmp_path / "cluster", 2) as cluster:
+        options = ["--set=epoch_s=1", "--checkpoint-interval-s=0"]
+        failed_id = cluster.submit_run(crashing_scenario, *options)
+        cancelled_id = cluster.submit_run(*LONG_RUN)
+        cluster.wait_for_commit(cancelled_id)
+        cluster.run_command("cancel", cancelled_id)
+        cluster.wait_for_state(failed_id, "failed")
+        assert re.search("crashed 5 times.*Aborted", cluster.get_run_status(failed_id)["reason"])
+        runs = {
+            "failed": SavedRun(cluster, tmp_path / "failed", failed_id),
+            "cancelled": SavedRun(cluster, tmp_path / "cancelled", cancelled_id),
+        }
+        cluster.stop_nodes()
+        for run in runs.values():
+            for copy in run.list_trace_copies():
+                copy.unlink()
+        cluster.start_nodes()
+        for state, run in runs.items():
+            wait_until(lambda: cluster.list_copies(run.id, "00000000-*.trace"))
+            cluster.wait_for_state(run.id, state)
+            run.check_output()
+
+
 def test_only_etcd_member_reads_markers_before_it_answers_with_an_empty_disk(tmp_path):
     with LoopbackCluster(tmp_path / "cluster", 2) as cluster:
         run = SavedRun(cluster, tmp_path)
@@ -77,6 +83,9 @@ def test_run_continues_after_cluster_down_and_up(tmp_path):
         run_id = cluster.submit_run(*LONG_RUN)
         cluster.wait_for_commit(run_id)
         status = cluster.get_run_status(run_id)
+        # Anonymous shared memory, unlike these two kinds, ends with its last process.
+        mappings = Path(f"/proc/{status['workers'][0]['pid']}/maps").read_text()
+        assert not re.search("/dev/shm/|/SYSV", mappings)
         nodes = cluster.get_cluster_status()["nodes"]
         pids = [node[key] for node in nodes for key in ("pid", "etcd_pid")]
         cluster.stop_nodes()
@@ -85,28 +94,3 @@ def test_run_continues_after_cluster_down_and_up(tmp_path):
         committed_ns = cluster.get_run_status(run_id)["committed_ns"]
         assert committed_ns >= status["committed_ns"]
         cluster.wait_for_commit(run_id, committed_ns)
-
-
-def test_removed_node_leaves_two_copies_on_the_others(tmp_path):
-    with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
-        run = SavedRun(cluster, tmp_path)
-        removed_name = run.list_trace_copies()[0].parents[3].name
-        cluster.run_command("cluster", "remove", removed_name)
-        names = {node["name"] for node in cluster.get_cluster_status()["nodes"]}
-        assert len(names) == 3 and removed_name not in names
-        assert len(names & {copy.parents[3].name for copy in run.list_trace_copies()}) == 2
-        run.check_output()
-
-
-def test_drained_node_takes_copies_only_after_undrain(tmp_path):
-    with LoopbackCluster(tmp_path, 3) as cluster:
-
-        def list_holders_of_new_run():
-            run_id = cluster.submit_run(*SHORT_RUN, "--wait")
-            return {copy.parents[3].name for copy in cluster.list_copies(run_id)}
-
-        cluster.run_command("cluster", "drain", "local-2")
-        assert list_holders_of_new_run() == {"local-0", "local-1"}
-        cluster.run_command("cluster", "undrain", "local-2")
-        cluster.run_command("cluster", "drain", "local-1")
-        assert list_holders_of_new_run() == {"local-0", "local-2"}

@@ -5,22 +5,8 @@ import re
 import subprocess
 
 import pytest
-from plugin_projects import build_example_plugins, build_new_plugin
+from plugin_projects import build_example_plugins, build_forwarding_plugin, build_new_plugin
 from program import SCENARIOS, run_orbitwarp
-
-
-def build_forwarding_plugin(directory, function_body):
-    """Adds a per-packet half with `function_body` to the routing template."""
-    function = (
-        "PortIndex choose_port(const ForwardingContext& context, std::span<std::byte>) const {"
-        f"{function_body}}}"
-    )
-    replacements = [
-        ("orbitwarp/routing.h", "orbitwarp/forwarding.h"),
-        ("public RoutingScheme", "public ForwardingScheme"),
-        ("private:", f"{function}\nprivate:"),
-    ]
-    return build_new_plugin(directory, "routing", replacements)
 
 
 def run_and_read_summary(scenario, output_directory, *arguments):

@@ -1,7 +1,6 @@
 #include "cluster/client/cluster_client.h"
 
 #include <sstream>
-#include <thread>
 
 #include "base/parallel.h"
 #include "cluster/client/leader_connection.h"
@@ -61,17 +60,15 @@ std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOpt
 }
 
 RunStatus ClusterClient::get_run_status(const std::string& run_id) {
-  return leader_->call_leader(RunStatusRequest{run_id}).at(0);
+  return leader_->query_statuses({run_id}).at(0);
 }
 
-std::vector<RunStatus> ClusterClient::list_runs() {
-  return leader_->call_leader(RunStatusRequest());
-}
+std::vector<RunStatus> ClusterClient::list_runs() { return leader_->query_statuses({}); }
 
 RunStatus ClusterClient::wait_for_run(const std::string& run_id, const StatusObserver& observer) {
-  for (RunStatus status{.id = run_id};; std::this_thread::sleep_for(100ms)) {
+  for (RunStatus status{.id = run_id};;) {
     try {
-      status = get_run_status(run_id);
+      status = leader_->query_statuses({.run_id = run_id, .waits_for_end = true}).at(0);
     } catch (const UnavailableError& error) {
       status.state = RunState::kHalted;
       status.reason = error.what();

@@ -1,5 +1,6 @@
 #include "cluster/client/leader_connection.h"
 
+#include <future>
 #include <thread>
 
 namespace orbitwarp {
@@ -8,53 +9,119 @@ namespace {
 constexpr Milliseconds kFailoverTimeout = 30s;
 /// A paused node accepts connections, so a short probe precedes each request.
 constexpr Milliseconds kFirstProbeTimeout = 500ms;
+constexpr Milliseconds kStatusHedgeDelay = 250ms;
+constexpr Milliseconds kRetryInterval = 100ms;
+
+/// The failed attempts of one operation.
+class FailureHistory {
+ public:
+  /// Throws UnavailableError once failures have lasted longer than a failover. Its message is that
+  /// of the last reachable node, if any, since such a node knows the cause.
+  void record_failure(const std::string& message, bool is_reachable = true) {
+    if (!first_failure_time_) first_failure_time_ = SteadyClock::now();
+    if (is_reachable || message_.empty()) message_ = message;
+    if (has_elapsed(*first_failure_time_, kFailoverTimeout)) throw UnavailableError("{}", message_);
+  }
+
+ private:
+  std::optional<SteadyClock::time_point> first_failure_time_;
+  std::string message_;
+};
+
+/// One request to one node, on a thread of its own. Destruction cancels it.
+class NodeCall {
+ public:
+  NodeCall(RpcClientPool& clients, const MemberAddress& node, const RequestEnvelope& request,
+           Milliseconds probe_timeout, WakeupEvent& end_event)
+      : client_(clients.get_client(get_endpoint(node))),
+        task_(std::bind_front(&NodeCall::call_node, this, node.name, std::cref(request),
+                              probe_timeout)),
+        thread_([this, &end_event] {
+          task_();
+          end_event.notify();
+        }) {}
+
+  ~NodeCall() {
+    for (; !has_ended(); response_.wait_for(1ms)) client_.cancel_calls();
+  }
+
+  bool has_ended() const { return response_.wait_for(0s) == std::future_status::ready; }
+  /// After the end: whether the node answered the probe.
+  bool is_reachable() const { return is_reachable_; }
+  /// Rethrows the call's exception.
+  const nlohmann::json& get_response() const { return response_.get(); }
+
+ private:
+  nlohmann::json call_node(const std::string& name, const RequestEnvelope& request,
+                           Milliseconds probe_timeout) {
+    const NodeReport report = client_.call_method(DescribeNodeRequest{name}, probe_timeout);
+    is_reachable_ = true;
+    try {
+      return client_.call_envelope(request, 2 * kRequestTimeout);
+    } catch (const UnavailableError& error) {
+      throw UnavailableError("{} (etcd: {})", error.what(), report.metadata_status);
+    }
+  }
+
+  RpcClient& client_;
+  bool is_reachable_ = false;
+  std::packaged_task<nlohmann::json()> task_;
+  std::shared_future<nlohmann::json> response_ = task_.get_future();
+  std::jthread thread_;
+};
 
 }  // namespace
 
 void retry_while_unavailable(const std::function<void()>& attempt) {
-  for (std::optional<SteadyClock::time_point> first_failure_time;;
-       std::this_thread::sleep_for(100ms)) {
+  for (FailureHistory failures;; std::this_thread::sleep_for(kRetryInterval)) {
     try {
       return attempt();
-    } catch (const UnavailableError&) {
-      if (!first_failure_time) first_failure_time = SteadyClock::now();
-      if (has_elapsed(*first_failure_time, kFailoverTimeout)) throw;
+    } catch (const UnavailableError& error) {
+      failures.record_failure(error.what());
     }
   }
 }
 
 LeaderConnection::LeaderConnection(const std::filesystem::path& cluster_file)
-    : cluster_(read_cluster_file(cluster_file)),
-      clients_(create_tls_context(cluster_.get_credentials_directory())) {}
+    : cluster_(read_cluster_file(cluster_file)) {}
 
-nlohmann::json LeaderConnection::call_envelope(const RequestEnvelope& request) {
-  nlohmann::json response;
-  Milliseconds probe_timeout = kFirstProbeTimeout;
-  retry_while_unavailable([&] {
-    std::string failure;
-    const std::size_t first_index = node_index_;
-    for (std::size_t offset = 0; offset < cluster_.nodes.size(); ++offset) {
-      const std::size_t index = (first_index + offset) % cluster_.nodes.size();
-      const MemberAddress& node = cluster_.nodes[index];
-      RpcClient& client = clients_.get_client(get_endpoint(node));
-      std::optional<NodeReport> report;
+std::vector<RunStatus> LeaderConnection::query_statuses(const RunStatusRequest& request) {
+  return call_envelope(status_clients_, wrap_request(request),
+                       kStatusHedgeDelay + request.get_max_wait());
+}
+
+nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
+                                               const RequestEnvelope& request,
+                                               Milliseconds hedge_delay) {
+  const std::vector<MemberAddress>& nodes = cluster_.nodes;
+  const std::size_t first_index = node_index_;
+  WakeupEvent end_event;
+  std::map<std::size_t, NodeCall> calls;
+  FailureHistory failures;
+  for (std::size_t attempt = 0;; ++attempt) {
+    const std::size_t index = (first_index + attempt) % nodes.size();
+    const Milliseconds probe_timeout = kFirstProbeTimeout * (1 + attempt / nodes.size());
+    calls.try_emplace(index, clients, nodes[index], request,
+                      std::min(probe_timeout, 2 * kSilenceTimeout), end_event);
+    // The delay grows, so that an overloaded cluster gets few further requests.
+    end_event.wait_for({}, hedge_delay * std::ssize(calls));
+    for (auto entry = calls.begin(); entry != calls.end();) {
+      const auto& [call_index, call] = *entry++;
+      if (!call.has_ended()) continue;
       try {
-        report = client.call_method(DescribeNodeRequest{node.name}, probe_timeout);
-        response = client.call_envelope(request, 2 * kRequestTimeout);
-        node_index_ = index;
-        return;
+        const nlohmann::json& response = call.get_response();
+        node_index_ = call_index;
+        return response;
       } catch (const UnavailableError& error) {
-        failure = fmt::format("{}: {}", node.name, error.what());
-        if (!report) continue;
-        failure += fmt::format(" (etcd: {})", report->metadata_status);
-        node_index_ = index + 1;
-        break;
+        failures.record_failure(
+            fmt::format("the cluster is unavailable: {}: {}", nodes[call_index].name, error.what()),
+            call.is_reachable());
+        if (call.is_reachable() || attempt % nodes.size() == nodes.size() - 1)
+          std::this_thread::sleep_for(kRetryInterval);
+        calls.erase(std::prev(entry));
       }
     }
-    probe_timeout = std::min(probe_timeout + kFirstProbeTimeout, 2 * kSilenceTimeout);
-    throw UnavailableError("the cluster is unavailable: {}", failure);
-  });
-  return response;
+  }
 }
 
 }  // namespace orbitwarp

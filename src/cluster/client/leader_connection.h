@@ -21,15 +21,25 @@ class LeaderConnection {
 
   template <typename Request>
   typename Request::Response call_leader(const Request& request, ByteView attachment = {}) {
-    return call_envelope(wrap_request(request, attachment))
+    return call_envelope(clients_, wrap_request(request, attachment), 2 * kRequestTimeout)
         .template get<typename Request::Response>();
   }
 
+  /// Asks further nodes while the first has not answered, since a node that is cut off from the
+  /// others takes seconds to notice that.
+  std::vector<RunStatus> query_statuses(const RunStatusRequest& request);
+
  private:
-  nlohmann::json call_envelope(const RequestEnvelope& request);
+  /// Calls the next node after each failure, and whenever `hedge_delay` per pending call passes
+  /// without an answer.
+  nlohmann::json call_envelope(RpcClientPool& clients, const RequestEnvelope& request,
+                               Milliseconds hedge_delay);
 
   const ClusterFile cluster_;
-  RpcClientPool clients_;
+  const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
+  RpcClientPool clients_{tls_context_};
+  /// Separate, because cancelling a redundant query closes all of a pool's connections to its node.
+  RpcClientPool status_clients_{tls_context_};
   /// The node that answered last.
   std::atomic<std::size_t> node_index_ = 0;
 };

@@ -55,8 +55,9 @@ std::string describe_shortage(const Resources& needed, const Resources& free,
 Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
                        const NodeResources& capacities, const NodeResources& free) {
   std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
-  std::ranges::stable_sort(candidates, std::greater(), [](const auto& node) {
-    return std::tuple(node.second.cores, node.second.slots, node.second.disk_bytes >> 30);
+  std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
+    return std::tuple(node.second.cores, node.second.slots, !capacities.at(node.first).runs_etcd,
+                      node.second.disk_bytes >> 30);
   });
   NodeResources layout;
   std::string shortage = fmt::format("{} are available", capacities.size());

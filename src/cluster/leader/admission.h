@@ -13,6 +13,8 @@ struct Resources {
   std::int64_t cores = 0;
   std::int64_t memory_bytes = 0;
   std::int64_t disk_bytes = 0;
+  /// Of a node. etcd takes CPU time from the workers, so an otherwise equal node is preferred.
+  bool runs_etcd = false;
 };
 
 /// By node name: what a run holds, or what the nodes offer.

@@ -1,6 +1,9 @@
 #include "cluster/leader/coordinator.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
+
+#include <ranges>
 
 #include "base/failpoint.h"
 #include "base/parallel.h"
@@ -75,9 +78,9 @@ void Coordinator::start_generation() {
     ++manifest_.execution.machines;
   }
   leader_.store.append_log(
-      run_id_, fmt::format("generation {} starts at epoch {} with {} processes on {} machines",
+      run_id_, fmt::format("generation {} starts at epoch {} with {} processes on {} machines: {}",
                            record_.generation, job.first_epoch, manifest_.execution.processes,
-                           endpoints.size()));
+                           endpoints.size(), fmt::join(std::views::keys(layout_), ", ")));
 
   std::vector<ObjectInfo> objects = manifest_.list_state_objects();
   objects.push_back(record_.input_bundle);

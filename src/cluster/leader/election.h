@@ -18,14 +18,21 @@ class Election {
   nlohmann::json route_request(const RequestEnvelope& request);
 
  private:
+  /// Records this node and its current address. Returns false if that has to be repeated.
+  bool register_node();
   /// Leads until the lease ends, if kLeaderKey still has `expected_revision`.
   void serve_term(Revision expected_revision);
   void keep_lease(const std::stop_token& stop_token, LeaseId lease);
-  RunStatus get_status_without_leader(const MetadataEntry& entry, const NodeRecord& leader);
+  RunStatus get_status_without_leader(const std::string& run_id, const NodeRecord& leader);
 
   const LeaderHost host_;
+  /// The value of kLeaderKey while this node leads.
+  const Bytes own_record_ = encode_json(NodeRecord{host_.self.name, get_endpoint(host_.self)});
   RpcClientPool& clients_;
   std::atomic<std::shared_ptr<Leader>> leader_;
+  /// The last value of kLeaderKey. It may be outdated, since a leader confirms its term before it
+  /// answers.
+  std::atomic<std::shared_ptr<const NodeRecord>> known_leader_;
   std::atomic<bool> holds_lease_ = false;
 };
 

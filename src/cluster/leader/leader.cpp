@@ -4,14 +4,10 @@
 #include "base/hash.h"
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
+#include "metadata/member_state.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
-namespace {
-
-constexpr std::int64_t kMaxUnfinishedRuns = 2000;
-
-}  // namespace
 
 Leader::Leader(const LeaderHost& host, Revision revision)
     : host_(host),
@@ -39,6 +35,11 @@ const LeaderContext& Leader::recover_state() {
 void Leader::stop() {
   stop_source_.request_stop();
   nodes_.get_clients().shut_down();
+}
+
+bool Leader::has_lost_leadership() const {
+  return runs_.has_lost_leadership() ||
+         nodes_.get_node(host_.self.name).membership == Membership::kRemoved;
 }
 
 void Leader::refresh_nodes() {
@@ -73,9 +74,9 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   }
   decode_input_bundle(input_bundle);
   scheduler_.check_demand(request.demand);
-  if (std::ranges::count_if(runs_.list_records(), &RunRecord::needs_execution) >=
-      kMaxUnfinishedRuns) {
-    throw Error("the queue is full: it holds the limit of {} unfinished runs", kMaxUnfinishedRuns);
+  const std::uint32_t limit = host_.cluster.max_unfinished_runs;
+  if (std::ranges::count_if(runs_.list_records(), &RunRecord::needs_execution) >= limit) {
+    throw Error("the queue is full: it holds the limit of {} unfinished runs", limit);
   }
 
   const ObjectInfo manifest = upload_object(nodes_, host_.self.name, id, "initial.manifest",
@@ -102,7 +103,10 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
 }
 
 std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) const {
-  if (request.run_id) return {scheduler_.get_status(runs_.get_record(*request.run_id))};
+  if (request.run_id) {
+    runs_.wait_for_end(*request.run_id, request.get_max_wait());
+    return {scheduler_.get_status(runs_.get_record(*request.run_id))};
+  }
   std::vector<RunStatus> statuses;
   for (const RunRecord& listed : runs_.list_records()) {
     const RunRecord record = *runs_.find_record(listed.id);
@@ -157,39 +161,54 @@ nlohmann::json Leader::describe_cluster() const {
 }
 
 bool Leader::set_membership(const SetMembershipRequest& request) {
-  const std::vector<NodeState> nodes = nodes_.list_nodes();
-  const auto node = std::ranges::find(nodes, request.name, &NodeState::name);
-  if (node == nodes.end()) throw InputError("the cluster has no node \"{}\"", request.name);
+  const NodeState node = nodes_.get_node(request.name);
   if (request.membership == Membership::kActive) {
-    store_node_record({node->name, node->endpoint, Membership::kActive});
+    store_node_record({node.name, node.endpoint, Membership::kActive});
     return true;
   }
-
-  // The current etcd members come first, so that only the removed one is replaced.
-  std::vector<MemberAddress> remaining = host_.metadata.get_status().members;
-  for (const NodeState& other : nodes) {
-    if (other.accepts_work() &&
-        std::ranges::count(remaining, other.name, &MemberAddress::name) == 0) {
-      remaining.push_back(
-          make_member_address(other.name, other.endpoint.host, other.endpoint.port));
-    }
+  if (node.membership == Membership::kRemoved) return true;
+  if (node.membership == Membership::kActive) {
+    const std::size_t active_count =
+        std::ranges::count(nodes_.list_nodes(), Membership::kActive, &NodeState::membership);
+    if (active_count <= kCopyCount)
+      throw InputError("without {}, fewer than two nodes would remain", node.name);
+    store_node_record({node.name, node.endpoint, Membership::kDraining});
   }
-  std::erase_if(remaining,
-                [&](const MemberAddress& member) { return member.name == request.name; });
-  if (remaining.size() < kCopyCount)
-    throw InputError("without {}, fewer than two nodes would remain", request.name);
-
-  if (node->membership == Membership::kActive)
-    store_node_record({node->name, node->endpoint, Membership::kDraining});
-  if (scheduler_.count_used_slots(request.name) > 0 ||
-      replicator_.count_under_replicated_objects() > 0)
+  if (scheduler_.count_used_slots(node.name) > 0 ||
+      replicator_.count_under_replicated_objects() > 0) {
     return false;
-  if (request.membership == Membership::kRemoved) {
-    remaining.resize(count_metadata_members(remaining.size()));
-    host_.metadata.set_members(remaining);
-    store_node_record({node->name, node->endpoint, Membership::kRemoved});
   }
+  if (request.membership == Membership::kDraining) return true;
+
+  const MetadataStatus metadata = host_.metadata.get_status();
+  if (contains_member(metadata.members, node.name)) {
+    host_.metadata.set_members(select_metadata_members());
+    return false;
+  }
+  if (contains_member(metadata.previous_members, node.name)) return false;
+  store_node_record({node.name, node.endpoint, Membership::kRemoved});
   return true;
+}
+
+std::vector<MemberAddress> Leader::select_metadata_members() const {
+  std::vector<MemberAddress> selected;
+  for (const NodeState& node : nodes_.list_nodes()) {
+    if (node.accepts_work())
+      selected.push_back(make_member_address(node.name, node.endpoint.host, node.endpoint.port));
+  }
+  const std::vector<MemberAddress> members = host_.metadata.get_status().members;
+  std::ranges::stable_partition(
+      selected, [&](const MemberAddress& node) { return contains_member(members, node.name); });
+  selected.resize(std::min(selected.size(), count_metadata_members(selected.size())));
+  return selected;
+}
+
+void Leader::add_metadata_members() {
+  const MetadataStatus metadata = host_.metadata.get_status();
+  const std::vector<MemberAddress> selected = select_metadata_members();
+  if (metadata.previous_members.empty() && selected.size() > metadata.members.size()) {
+    host_.metadata.set_members(selected);
+  }
 }
 
 void Leader::store_node_record(const NodeRecord& record) {

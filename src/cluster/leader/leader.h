@@ -26,9 +26,12 @@ class Leader {
 
   /// Makes all blocked and later operations fail.
   void stop();
-  bool has_lost_leadership() const { return runs_.has_lost_leadership(); }
+  /// Also true once this node has been removed.
+  bool has_lost_leadership() const;
   /// Reads the nodes that have registered or changed their membership.
   void refresh_nodes();
+  /// Gives etcd three members once three nodes accept work.
+  void add_metadata_members();
 
   /// Answers a request of leader_requests.h.
   nlohmann::json handle_request(const RequestEnvelope& request);
@@ -44,6 +47,8 @@ class Leader {
   nlohmann::json describe_cluster() const;
   bool set_membership(const SetMembershipRequest& request);
   void store_node_record(const NodeRecord& record);
+  /// One or three of the nodes that accept work, the current members first.
+  std::vector<MemberAddress> select_metadata_members() const;
 
   const LeaderHost& host_;
   std::stop_source stop_source_;

@@ -42,6 +42,12 @@ void NodeDirectory::poll_node(const std::string& name) {
   node.is_contacted = true;
 }
 
+NodeState NodeDirectory::get_node(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  if (!nodes_.contains(name)) throw InputError("the cluster has no node \"{}\"", name);
+  return nodes_.at(name);
+}
+
 std::vector<NodeState> NodeDirectory::list_nodes() const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeState> nodes;

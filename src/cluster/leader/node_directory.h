@@ -35,10 +35,10 @@ class NodeDirectory {
   /// Adds or updates a node.
   void register_node(const NodeRecord& record);
 
-  bool is_node_up(const std::string& name) const {
-    const std::scoped_lock lock(mutex_);
-    return nodes_.at(name).is_up();
-  }
+  bool is_node_up(const std::string& name) const { return get_node(name).is_up(); }
+
+  /// Also finds a removed node. Throws InputError for an unknown one.
+  NodeState get_node(const std::string& name) const;
 
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;

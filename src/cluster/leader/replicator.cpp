@@ -14,6 +14,8 @@ namespace {
 /// The inputs allow a recomputation, so they must outlive both copies of the output.
 constexpr std::size_t kInputCopyCount = 5;
 constexpr std::uint64_t kScrubBytesPerMillisecond = 20'000;
+/// Repairs wait for the scrub, so a request ends with the object that passes this size.
+constexpr std::uint64_t kScrubRequestBytes = 32 << 20;
 constexpr Milliseconds kMinScrubInterval = 500ms;
 
 }  // namespace
@@ -27,7 +29,7 @@ Replicator::Replicator(const LeaderContext& leader) : leader_(leader) {
           adopted_fingerprint = fingerprint;
         }
         check_due_runs();
-        scrub_next_run();
+        scrub_next_objects();
       } catch (const std::exception& error) {
         spdlog::warn("replicator: {}", error.what());
       }
@@ -83,26 +85,35 @@ void Replicator::check_due_runs() {
 }
 
 /// A node that discards an object changes its store version, which causes the repair.
-void Replicator::scrub_next_run() {
-  const SteadyClock::time_point start_time = SteadyClock::now();
-  if (checks_.empty() || start_time < next_scrub_time_) return;
+void Replicator::scrub_next_objects() {
+  if (checks_.empty() || SteadyClock::now() < next_scrub_time_) return;
+  if (pending_scrub_.objects.empty()) pending_scrub_ = start_next_scrub();
+  ScrubObjectsRequest request{pending_scrub_.run_id};
+  std::uint64_t size_bytes = 0;
+  for (auto& pending = pending_scrub_.objects; !pending.empty() && size_bytes < kScrubRequestBytes;
+       pending.pop_back()) {
+    size_bytes += request.objects.emplace_back(pending.back()).size_bytes;
+  }
+  if (request.objects.empty()) return;
+  leader_.nodes.broadcast(request, kTransferTimeout);
+  next_scrub_time_ =
+      SteadyClock::now() + kMinScrubInterval + Milliseconds(size_bytes / kScrubBytesPerMillisecond);
+}
+
+ScrubObjectsRequest Replicator::start_next_scrub() {
   auto& [run_id, check] = *std::ranges::min_element(
       checks_, {}, [](const auto& entry) { return entry.second.scrub_time; });
   {
     const std::scoped_lock lock(mutex_);
-    check.scrub_time = start_time;
+    check.scrub_time = SteadyClock::now();
     check.is_due = true;
   }
   const RunRecord record = *leader_.runs.find_record(run_id);
-  if (record.is_deleted || check.under_replicated_count > 0) return;
+  if (record.is_deleted || check.under_replicated_count > 0) return {};
   std::vector<ObjectInfo> objects =
       ObjectLocations(leader_.nodes, run_id).download_manifest(record.manifest).list_objects();
   objects.insert(objects.end(), {record.manifest, record.initial_manifest, record.input_bundle});
-  leader_.nodes.broadcast(ScrubObjectsRequest{run_id, objects}, kTransferTimeout);
-  std::uint64_t size_bytes = 0;
-  for (const ObjectInfo& object : objects) size_bytes += object.size_bytes;
-  next_scrub_time_ =
-      SteadyClock::now() + kMinScrubInterval + Milliseconds(size_bytes / kScrubBytesPerMillisecond);
+  return {run_id, objects};
 }
 
 void Replicator::check_run(const std::string& run_id, Check& check) {
@@ -166,7 +177,7 @@ std::size_t Replicator::replicate_object(const std::string& run_id,
 void Replicator::handle_lost_output(const RunRecord& record, Check& check) const {
   if (!check.loss_time) check.loss_time = SteadyClock::now();
   const bool can_recompute = record.committed_epoch > 0 && record.model_version == kModelVersion &&
-                             record.end_state != RunState::kFailed;
+                             record.manifest != check.recomputed_manifest;
   if (record.needs_recomputation || !can_recompute || !has_elapsed(*check.loss_time, kLossTimeout))
     return;
   leader_.store.append_log(record.id, "both copies of saved output are lost; recomputing it");
@@ -174,6 +185,7 @@ void Replicator::handle_lost_output(const RunRecord& record, Check& check) const
     current.needs_recomputation = true;
     ++current.generation;
   });
+  if (record.end_state == RunState::kFailed) check.recomputed_manifest = record.manifest;
 }
 
 /// Only objects of fenced generations are garbage. They can never be committed, so this is safe

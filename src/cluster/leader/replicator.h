@@ -27,11 +27,16 @@ class Replicator {
     bool is_due = false;
     /// Since when some object has had no copy on any node that is up.
     std::optional<SteadyClock::time_point> loss_time;
+    /// The manifest whose output was last recomputed for a failed run. Repeating a recomputation
+    /// that has failed itself would never end.
+    ObjectInfo recomputed_manifest;
   };
 
   std::uint64_t get_node_fingerprint() const;
   void check_due_runs();
-  void scrub_next_run();
+  void scrub_next_objects();
+  /// Lists the objects of the run that was scrubbed longest ago.
+  ScrubObjectsRequest start_next_scrub();
   void check_run(const std::string& run_id, Check& check);
   /// Returns the number of copies on active nodes afterwards.
   std::size_t replicate_object(const std::string& run_id, const ObjectLocations& locations,
@@ -44,6 +49,8 @@ class Replicator {
   mutable std::mutex mutex_;
   /// By run id. Only the replicator's thread writes it.
   std::map<std::string, Check> checks_;
+  /// The objects that the current scrub has yet to check.
+  ScrubObjectsRequest pending_scrub_;
   SteadyClock::time_point next_scrub_time_;
   std::jthread thread_;
 };

@@ -45,6 +45,13 @@ RunRecord RunTable::get_record(const std::string& id) const {
   return *record;
 }
 
+void RunTable::wait_for_end(const std::string& id, Milliseconds timeout) const {
+  std::unique_lock lock(mutex_);
+  record_changed_.wait_for(lock, timeout, [&] {
+    return !entries_.contains(id) || !entries_.at(id).record.needs_execution();
+  });
+}
+
 std::uint32_t RunTable::get_generation(const std::string& id) const {
   const std::scoped_lock lock(mutex_);
   return entries_.at(id).record.generation;
@@ -84,6 +91,7 @@ RunRecord RunTable::update_record(const std::string& id,
   }
   if (saves_data) crash_at_failpoint("commit_after_markers");
   lock.lock();
+  record_changed_.notify_all();
   return entry.record = record;
 }
 
@@ -124,12 +132,14 @@ void RunTable::retry_until_success(const std::function<bool()>& attempt) {
   throw UnavailableError("{} is no longer the leader", leader_name_);
 }
 
+/// Readers of the record wait for this, so a silent node is skipped early. A slow disk completes
+/// its write meanwhile, and confirms it to the next attempt.
 void RunTable::store_markers(const RunRecord& record) {
-  NodeDirectory::store_copies(nodes_.rank_copy_targets(leader_name_), kCopyCount,
-                              [&](const NodeState& node) {
-                                nodes_.call_node(node.endpoint, StoreMarkerRequest{record});
-                                crash_at_failpoint("commit_after_first_marker");
-                              });
+  NodeDirectory::store_copies(
+      nodes_.rank_copy_targets(leader_name_), kCopyCount, [&](const NodeState& node) {
+        nodes_.call_node(node.endpoint, StoreMarkerRequest{record}, kSilenceTimeout);
+        crash_at_failpoint("commit_after_first_marker");
+      });
 }
 
 bool RunTable::adopt_markers() {

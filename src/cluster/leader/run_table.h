@@ -25,6 +25,9 @@ class RunTable {
   /// Throws InputError for an unknown or deleted run.
   RunRecord get_record(const std::string& id) const;
 
+  /// Returns once the run needs no execution, or after `timeout`.
+  void wait_for_end(const std::string& id, Milliseconds timeout) const;
+
   // These two do not wait for changes in progress.
   std::uint32_t get_generation(const std::string& id) const;
   /// In the order of submission.
@@ -62,6 +65,7 @@ class RunTable {
   const std::stop_token stop_token_;
   std::atomic<bool> has_lost_leadership_ = false;
   mutable std::mutex mutex_;
+  mutable std::condition_variable record_changed_;
   /// Entries are never erased.
   std::map<std::string, Entry> entries_;
 };

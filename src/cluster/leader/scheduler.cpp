@@ -13,7 +13,7 @@ constexpr std::int64_t kDiskReserveBytes = 64 << 20;
 
 Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes) {
   return {report.slots, report.cores, static_cast<std::int64_t>(report.memory_bytes),
-          static_cast<std::int64_t>(disk_bytes) - kDiskReserveBytes};
+          static_cast<std::int64_t>(disk_bytes) - kDiskReserveBytes, report.etcd_pid != 0};
 }
 
 double get_remaining_share(const RunRecord& record) {
@@ -51,7 +51,8 @@ void Scheduler::check_demand(const RunDemand& demand) const {
   }
   if (capacities.size() < kCopyCount) {
     throw InputError(
-        "output is saved on two nodes, but the cluster has {}; add a node or use `orbitwarp run`",
+        "output is saved on two nodes, but the cluster has {}; add one with `orbitwarp cluster "
+        "add`, or use `orbitwarp run`",
         capacities.size());
   }
   const Admission admission = choose_layout(demand, capacities, capacities);
@@ -116,7 +117,8 @@ void Scheduler::start_waiting_runs() {
   }
 
   for (auto& [id, admission] : admit_runs(queue, capacities)) {
-    if (capacities.size() < kCopyCount) admission = {.reason = "fewer than two nodes are up"};
+    if (capacities.size() < kCopyCount)
+      admission = {.reason = "fewer than two nodes are up, and output is saved on two"};
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
     run.waiting_reason = admission.reason;

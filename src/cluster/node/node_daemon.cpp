@@ -41,14 +41,13 @@ class NodeDaemon {
       const MetadataPeerRequest call{{request.begin(), request.end()}};
       return Bytes(view_range_bytes(clients_.get_client(get_endpoint(peer)).call_method(call, 2s)));
     };
-    return {
-        .self = self_,
-        .listen_address = cluster_.listen_address,
-        .initial_members = {cluster_.nodes.begin(),
-                            cluster_.nodes.begin() + count_metadata_members(cluster_.nodes.size())},
-        .data_directory = store_.get_data_directory() / "metadata",
-        .credentials_directory = cluster_.get_credentials_directory(),
-        .call_peer = call_peer};
+    return {.self = self_,
+            .listen_address = cluster_.listen_address,
+            .initial_members = {cluster_.nodes.begin(),
+                                cluster_.nodes.begin() + cluster_.initial_member_count},
+            .data_directory = store_.get_data_directory() / "metadata",
+            .credentials_directory = cluster_.get_credentials_directory(),
+            .call_peer = call_peer};
   }
 
   NodeReport describe_node(const DescribeNodeRequest& request) const {

@@ -22,6 +22,7 @@ void send_request(TlsConnection& connection, const RequestEnvelope& request) {
                                        {"model_version", kModelVersion},
                                        {"method", request.method},
                                        {"body", request.body},
+                                       {"is_forwarded", request.is_forwarded},
                                        {"has_attachment", !request.attachment.empty()}}));
   if (!request.attachment.empty()) connection.send_message(request.attachment);
 }
@@ -36,7 +37,8 @@ RequestEnvelope receive_request(TlsConnection& connection) {
         "the node has model version {} and protocol version {}, but its caller has {} and {}",
         kModelVersion, kProtocolVersion, model_version, protocol_version);
   }
-  return {json.at("method"), std::move(json.at("body")), attachment};
+  return {json.at("method"), std::move(json.at("body")), attachment,
+          json.value("is_forwarded", false)};
 }
 
 void send_response(TlsConnection& connection, const nlohmann::json& body) {

@@ -21,6 +21,8 @@ struct RequestEnvelope {
   nlohmann::json body;
   /// If not empty, it travels as a second message.
   ByteView attachment;
+  /// A request is forwarded at most once.
+  bool is_forwarded = false;
 };
 
 template <typename Request>

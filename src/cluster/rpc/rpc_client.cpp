@@ -19,8 +19,11 @@ nlohmann::json RpcClient::call_envelope(const RequestEnvelope& request, Millisec
 
 void RpcClient::use_connection(Milliseconds timeout,
                                const std::function<void(TlsConnection&)>& exchange) {
-  const auto connection = acquire_connection(std::min(timeout, kConnectTimeout));
+  const auto connection = acquire_connection();
   try {
+    if (!connection->is_connected()) {
+      connection->connect_to(context_, server_, std::min(timeout, kConnectTimeout));
+    }
     connection->set_timeout(timeout);
     exchange(*connection);
   } catch (...) {
@@ -33,16 +36,11 @@ void RpcClient::use_connection(Milliseconds timeout,
   if (idle_connections_.size() > kMaxIdleConnections) idle_connections_.pop_back();
 }
 
-RpcClient::ConnectionList::iterator RpcClient::acquire_connection(Milliseconds timeout) {
-  std::unique_lock lock(mutex_);
+RpcClient::ConnectionList::iterator RpcClient::acquire_connection() {
+  const std::lock_guard lock(mutex_);
   idle_connections_.remove_if(
       [](const TlsConnection& connection) { return !connection.is_idle(); });
-  if (idle_connections_.empty() && !is_shut_down_) {
-    lock.unlock();
-    TlsConnection connection(context_, server_, timeout);
-    lock.lock();
-    idle_connections_.push_front(std::move(connection));
-  }
+  if (idle_connections_.empty()) idle_connections_.emplace_front();
   if (is_shut_down_) throw UnavailableError("the client of {} was shut down", server_.host);
   busy_connections_.splice(busy_connections_.begin(), idle_connections_, idle_connections_.begin());
   return busy_connections_.begin();

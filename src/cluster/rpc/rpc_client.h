@@ -35,7 +35,8 @@ class RpcClient {
  private:
   using ConnectionList = std::list<TlsConnection>;
 
-  ConnectionList::iterator acquire_connection(Milliseconds timeout);
+  /// Returns an element of `busy_connections_`, which may not be connected yet.
+  ConnectionList::iterator acquire_connection();
 
   const TlsContext context_;
   const Endpoint server_;

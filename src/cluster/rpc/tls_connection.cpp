@@ -6,12 +6,14 @@
 
 #include <csignal>
 
-#include "base/byte_stream.h"
 #include "transport/openssl_error.h"
 #include "transport/tls_context.h"
 
 namespace orbitwarp {
 namespace {
+
+/// Several TLS records share one system call.
+constexpr long kSendBufferBytes = 256 << 10;
 
 sockaddr resolve_endpoint(const Endpoint& endpoint) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
@@ -78,9 +80,11 @@ std::uint16_t get_listener_port(const FileDescriptor& listener) {
   return ntohs(address.sin_port);
 }
 
-TlsConnection::TlsConnection(const TlsContext& context, const Endpoint& server,
-                             Milliseconds timeout)
-    : peer_name_(fmt::format("{}:{}", server.host, server.port)), socket_(create_socket()) {
+TlsConnection::TlsConnection() : socket_(create_socket()) {}
+
+void TlsConnection::connect_to(const TlsContext& context, const Endpoint& server,
+                               Milliseconds timeout) {
+  peer_name_ = fmt::format("{}:{}", server.host, server.port);
   set_timeout(timeout);
   const sockaddr address = resolve_endpoint(server);
   if (connect(socket_.get(), &address, sizeof address) != 0) check_transfer(0);
@@ -99,6 +103,13 @@ void TlsConnection::perform_handshake(const TlsContext& context, int (*handshake
   check_openssl(session_ && SSL_set_fd(session_.get(), socket_.get()) == 1, "create a TLS session");
   SSL_set_read_ahead(session_.get(), 1);
   check_transfer(repeat_while_interrupted([&] { return handshake(session_.get()); }));
+
+  std::unique_ptr<BIO, decltype(&BIO_free)> buffer(BIO_new(BIO_f_buffer()), BIO_free);
+  BIO* socket = SSL_get_wbio(session_.get());
+  check_openssl(buffer && BIO_set_write_buffer_size(buffer.get(), kSendBufferBytes) == 1 &&
+                    BIO_up_ref(socket) == 1,
+                "create a send buffer");
+  SSL_set0_wbio(session_.get(), BIO_push(buffer.release(), socket));
 }
 
 void TlsConnection::set_timeout(Milliseconds timeout) {
@@ -108,16 +119,13 @@ void TlsConnection::set_timeout(Milliseconds timeout) {
 }
 
 void TlsConnection::send_message(ByteView message) {
-  // The length shares a TLS record with the start of the message.
-  Bytes first_record;
-  append_value<std::uint32_t>(first_record, message.size());
-  const ByteView prefix = message.substr(0, SSL3_RT_MAX_PLAIN_LENGTH - first_record.size());
-  first_record += prefix;
-  for (const ByteView bytes : {ByteView(first_record), message.substr(prefix.size())}) {
+  const std::uint32_t size_bytes = message.size();
+  for (const ByteView bytes : {view_bytes(size_bytes), message}) {
     if (bytes.empty()) continue;
     check_transfer(repeat_while_interrupted(
         [&] { return SSL_write(session_.get(), bytes.data(), bytes.size()); }));
   }
+  check_transfer(repeat_while_interrupted([&] { return BIO_flush(SSL_get_wbio(session_.get())); }));
 }
 
 ByteView TlsConnection::receive_message() {

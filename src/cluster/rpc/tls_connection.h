@@ -39,10 +39,13 @@ std::uint16_t get_listener_port(const FileDescriptor& listener);
 /// UnavailableError and leaves the connection unusable. Only `shut_down` is thread-safe.
 class TlsConnection {
  public:
-  /// Connects to a server.
-  TlsConnection(const TlsContext& context, const Endpoint& server, Milliseconds timeout);
+  /// Not yet connected.
+  TlsConnection();
   /// Authenticates the client of an accepted socket.
   TlsConnection(const TlsContext& context, FileDescriptor socket, Milliseconds timeout);
+
+  void connect_to(const TlsContext& context, const Endpoint& server, Milliseconds timeout);
+  bool is_connected() const { return session_ != nullptr; }
 
   /// The longest time for which a later transfer may make no progress.
   void set_timeout(Milliseconds timeout);
@@ -54,7 +57,7 @@ class TlsConnection {
   /// False if the peer has closed the connection or sent something.
   bool is_idle() const;
 
-  /// Makes current and later transfers fail.
+  /// Makes a `connect_to` in progress, and current and later transfers, fail.
   void shut_down();
 
  private:

@@ -30,6 +30,12 @@ TEST(AdmissionTest, DefaultLayoutIsOneMachineWithOneProcessPerCore) {
               ElementsAre(8));
 }
 
+TEST(AdmissionTest, NodeWithoutEtcdIsPreferred) {
+  const NodeResources nodes = {{"a", {.slots = 8, .cores = 8, .runs_etcd = true}},
+                               {"b", {.slots = 8, .cores = 8}}};
+  EXPECT_TRUE(choose_layout(RunDemand(), nodes, nodes).layout.contains("b"));
+}
+
 TEST(AdmissionTest, ExplicitProcessCountIsSplitEvenlyOverTheFewestMachines) {
   EXPECT_THAT(list_process_counts({1000, 3}, create_nodes(8, 1024)), ElementsAre(334, 333, 333));
   EXPECT_THAT(list_process_counts({5}, create_nodes(4, 2)), ElementsAre(2, 2, 1));

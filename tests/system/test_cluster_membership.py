@@ -1,0 +1,91 @@
+"""Adding, draining and removing nodes, and recovery from the loss of two etcd members."""
+
+import tomllib
+
+from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
+from program import run_orbitwarp, wait_until
+
+
+def list_voters(cluster):
+    nodes = cluster.get_cluster_status()["nodes"]
+    return [node["name"] for node in nodes if node["metadata_status"] == "voter"]
+
+
+def test_added_node_gets_an_address_of_its_own(tmp_path):
+    run_orbitwarp("cluster", "init", "--hosts=ada,bob", "--port=8000", "--output", tmp_path)
+    add = ["cluster", "add", "--cluster", tmp_path / "cluster.toml"]
+    for arguments in (["cyd"], ["ada-2", "--host=ada"], ["dan", "--host=127.0.0.4", "--port=9000"]):
+        run_orbitwarp(*add, *arguments)
+    for arguments in (["bob"], ["eve", "--host=bob", "--port=8002"], ["..", "--host=eve"]):
+        run_orbitwarp(*add, *arguments, expected_status=2)
+    assert tomllib.loads((tmp_path / "cluster.toml").read_text())["nodes"][2:] == [
+        {"name": "cyd", "host": "cyd", "port": 8000},
+        {"name": "ada-2", "host": "ada", "port": 8003},
+        {"name": "dan", "host": "127.0.0.4", "port": 9000},
+    ]
+
+
+def test_single_node_refuses_runs_and_grows_to_survive_its_own_loss(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 1) as cluster:
+        assert "cluster add" in cluster.run_command("submit", *SHORT_RUN, expected_status=2).stderr
+        cluster.add_node("local-1")
+        run = SavedRun(cluster, tmp_path)
+        cluster.add_node("local-2")
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+        cluster.kill_nodes("local-0")
+        run.check_output()
+
+
+def test_cluster_works_at_once_without_its_removed_leader_and_can_admit_it_again(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
+        run = SavedRun(cluster, tmp_path)
+        leader = cluster.get_cluster_status()["leader"]
+        cluster.remove_node(leader)
+        cluster.stop_nodes()
+        cluster.start_nodes()
+        run.check_output()
+
+        cluster.run_command("cluster", "undrain", leader)
+        cluster.add_node(leader)
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+
+
+def test_cluster_recovers_from_two_lost_members(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
+        run = SavedRun(cluster, tmp_path)
+        refusal = cluster.run_command("cluster", "recover", "local-1", expected_status=1)
+        assert "needs no recovery" in refusal.stderr
+        cluster.kill_nodes("local-0", "local-2")
+        cluster.run_command("cluster", "recover", "local-1")
+        run.check_output()
+        cluster.remove_node("local-0")
+        cluster.remove_node("local-2")
+        cluster.stop_nodes()
+        cluster.start_nodes()
+        cluster.submit_run(*SHORT_RUN, "--wait")
+
+
+def test_removed_node_leaves_two_copies_on_the_others(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
+        run = SavedRun(cluster, tmp_path)
+        removed_name = run.list_trace_copies()[0].parents[3].name
+        cluster.run_command("cluster", "remove", removed_name)
+        names = {node["name"] for node in cluster.get_cluster_status()["nodes"]}
+        assert len(names) == 3 and removed_name not in names
+        assert len(names & {copy.parents[3].name for copy in run.list_trace_copies()}) == 2
+        run.check_output()
+
+
+def test_drained_node_takes_copies_only_after_undrain(tmp_path):
+    with LoopbackCluster(tmp_path, 3) as cluster:
+
+        def list_holders_of_new_run():
+            run_id = cluster.submit_run(*SHORT_RUN, "--wait")
+            return {copy.parents[3].name for copy in cluster.list_copies(run_id)}
+
+        cluster.run_command("cluster", "drain", "local-2")
+        assert list_holders_of_new_run() == {"local-0", "local-1"}
+        cluster.run_command("cluster", "drain", "local-1", expected_status=2)
+        cluster.run_command("cluster", "undrain", "local-2")
+        cluster.run_command("cluster", "drain", "local-1")
+        assert list_holders_of_new_run() == {"local-0", "local-2"}
