@@ -4,9 +4,10 @@ import json
 import socket
 import ssl
 import struct
+from pathlib import Path
 
 import pytest
-from loopback_cluster import LoopbackCluster
+from loopback_cluster import LONG_RUN, LoopbackCluster
 from program import run_orbitwarp
 
 # The node's own port, and etcd's client and peer ports.
@@ -43,12 +44,35 @@ def read_log(cluster, run_id, model_version=1):
     return exchange_bytes(cluster, struct.pack("<I", len(message)) + message)
 
 
-@pytest.mark.parametrize("port_offset", PORT_OFFSETS)
-def test_port_refuses_missing_and_foreign_credentials(cluster, tmp_path, port_offset):
+def check_port_refuses_missing_and_foreign_credentials(port, tmp_path):
     run_orbitwarp("cluster", "init", "--hosts=127.0.0.1", "--output", tmp_path)
     for cluster_directory in (None, tmp_path):
         with pytest.raises((ssl.SSLError, ConnectionResetError)):
-            open_connection(cluster.get_node_port(0) + port_offset, cluster_directory).recv(1)
+            open_connection(port, cluster_directory).recv(1)
+
+
+@pytest.mark.parametrize("port_offset", PORT_OFFSETS)
+def test_node_port_requires_credentials(cluster, tmp_path, port_offset):
+    port = cluster.get_node_port(0) + port_offset
+    check_port_refuses_missing_and_foreign_credentials(port, tmp_path)
+
+
+def find_run_port(worker_pid):
+    """The worker's parent, the machine process, has the listening socket as descriptor 4."""
+    machine_pid = Path(f"/proc/{worker_pid}/stat").read_text().rpartition(") ")[2].split()[1]
+    inode = Path(f"/proc/{machine_pid}/fd/4").stat().st_ino
+    sockets = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    return next(int(fields[1][-4:], 16) for fields in sockets if fields[9] == str(inode))
+
+
+def test_run_port_requires_credentials_and_the_run_continues(cluster, tmp_path):
+    run_id = cluster.submit_run(*LONG_RUN, "--machines=2")
+    cluster.wait_for_commit(run_id)
+    port = find_run_port(cluster.get_run_status(run_id)["workers"][0]["pid"])
+    check_port_refuses_missing_and_foreign_credentials(port, tmp_path)
+    cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["committed_ns"])
+    cluster.run_command("cancel", run_id)
+    assert cluster.get_run_status(run_id)["restarts"] == 0
 
 
 def test_private_keys_are_private_to_their_owner(cluster):
