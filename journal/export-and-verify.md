@@ -56,7 +56,8 @@ of one binary then agreed within 0.1%. The gains are from two such rounds on 30 
 | returning at once for a value of width 0 | -5% | yes |
 | caching the serialization time, inlining the checks, vectorizing the sum of the widths | -3% | yes |
 
-Alone on one core, the time went from 15.5 s to 8.2 and 8.9 s: from 5.1 to about 9 M hops per CPU second.
+In alternating runs on a loaded machine, the rate went from 3.5 to 5.1 M hops per CPU second to 6.1 to 9.6 M on one core, and from
+3.7 to 5.1 M to 5.3 to 7.0 M on eight threads. What remains is spread over decoding, merging, hashing and the checks.
 
 The cubic changes no verdict. Its error has a bound of 0.1 ns that follows from the limits on altitude and speed. It accepts a
 hop only within 9.9 ns, and every other hop goes to the exact check with its 10 ns.
@@ -69,3 +70,4 @@ per hop, and 144 once the zeros, which most columns mostly hold, skipped the bit
 
 Five in six rows are stationary sites, whose three numbers were converted to text again in every epoch. Formatting them once
 took 600 s of the reference (2.9 M rows) from 0.84 to 0.36 CPU seconds, or from 3.5 to 8.0 M rows per second, with the same bytes.
+Later runs gave 6.5 to 9.0 M, and 5.0 to 6.3 M including a pipe and its reader. Start-up limits a run of two epochs to 1.6 M.

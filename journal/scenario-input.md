@@ -23,7 +23,7 @@ These are CPU times on a loaded machine:
 | the first flow's rate after `rate_skew` | 14 s, 1.9 GB | 0.03 s, 26 MB | estimate the sum of the weights |
 | a key of the last of 1,000 failures | 27 s, 1.8 GB | 0.03 s, 27 MB | read all tables, then draw satellites |
 | a value in a traffic file's first row | 29 s, 3.2 GB | 0.03 s, 27 MB | a pass that validates and stores nothing |
-| a value in row 10 million of a site file | 26 s, 2.0 GB | 2.5 to 3.9 s, 183 MB | the same |
+| a value in row 10 million of a site file | 26 s, 2.0 GB | 2.5 to 4.0 s, 183 MB | the same |
 | a name of 159 MiB | 1.9 s, 705 MB | 0.75 s, 191 MB | a limit on a row |
 
 Counting lines instead of rows overcounts empty rows, but tokenizing 160 MB takes seconds. For the same reason a value at the end
