@@ -18,13 +18,6 @@ constexpr int kMaxBucketBits = 20;
 
 bool is_after(const Event* left, const Event* right) { return is_before(*right, *left); }
 
-Event& pop_earliest(std::vector<Event*>& heap) {
-  std::ranges::pop_heap(heap, is_after);
-  Event& event = *heap.back();
-  heap.pop_back();
-  return event;
-}
-
 }  // namespace
 
 CalendarQueue::CalendarQueue()
@@ -52,11 +45,14 @@ void CalendarQueue::grow_pool() {
 
 void CalendarQueue::schedule_outside_ring(const Event& event) {
   if (event.time_ns < clock_ns_) throw_causality_violation(event);
-  const bool is_late = static_cast<std::uint64_t>(event.time_ns >> bucket_bits_) == current_bucket_;
-  std::vector<Event*>& heap = is_late ? late_events_ : distant_events_;
-  heap.push_back(&pool_[get_slot(event)]);
-  std::ranges::push_heap(heap, is_after);
-  if (is_late) limit_ = std::min(limit_, static_cast<Entry>(event.time_ns) << (64 - bucket_bits_));
+  if (static_cast<std::uint64_t>(event.time_ns >> bucket_bits_) != current_bucket_) {
+    DistantBucket& bucket = distant_buckets_[round_up(event.time_ns + 1, 1 << (kHorizonBits - 1))];
+    bucket.earliest_ns = std::min(bucket.earliest_ns, event.time_ns);
+    return bucket.events.push_back(&event);
+  }
+  late_events_.push_back(&pool_[get_slot(event)]);
+  std::ranges::push_heap(late_events_, is_after);
+  limit_ = std::min(limit_, static_cast<Entry>(event.time_ns) << (64 - bucket_bits_));
 }
 
 void CalendarQueue::throw_causality_violation(const Event& event) const {
@@ -71,11 +67,12 @@ TimeNs CalendarQueue::get_next_time_ns() const {
   if (sorted_[cursor_] != kSentinel)
     next_ns = std::min(next_ns, get_event(sorted_[cursor_]).time_ns);
   if (next_ns != kInfiniteTime) return next_ns;
+  if (!distant_buckets_.empty()) next_ns = distant_buckets_.begin()->second.earliest_ns;
   for (std::uint64_t distance = 1; distance <= ring_mask_; ++distance) {
     const std::vector<Entry>& bucket = ring_[(current_bucket_ + distance) & ring_mask_];
-    if (!bucket.empty()) return get_event(std::ranges::min(bucket)).time_ns;
+    if (!bucket.empty()) return std::min(next_ns, get_event(std::ranges::min(bucket)).time_ns);
   }
-  return distant_events_.empty() ? kInfiniteTime : distant_events_.front()->time_ns;
+  return next_ns;
 }
 
 bool CalendarQueue::find_bucket(TimeNs bound_ns) {
@@ -105,7 +102,9 @@ bool CalendarQueue::is_next(Entry entry, TimeNs bound_ns) const {
 
 Event* CalendarQueue::take_late_event(TimeNs bound_ns) {
   if (late_events_.empty() || late_events_.front()->time_ns >= bound_ns) return nullptr;
-  Event& event = pop_earliest(late_events_);
+  std::ranges::pop_heap(late_events_, is_after);
+  Event& event = *late_events_.back();
+  late_events_.pop_back();
   update_limit(bound_ns);
   return &event;
 }
@@ -114,9 +113,9 @@ void CalendarQueue::open_next_bucket() {
   ++current_bucket_;
   if (!ring_[current_bucket_ & ring_mask_].empty()) sort_current_bucket();
   const auto horizon_ns = static_cast<TimeNs>((current_bucket_ + ring_.size()) << bucket_bits_);
-  while (!distant_events_.empty() && distant_events_.front()->time_ns < horizon_ns) {
-    schedule(pop_earliest(distant_events_));
-  }
+  if (distant_buckets_.empty() || distant_buckets_.begin()->first > horizon_ns) return;
+  for (const Event* event : distant_buckets_.begin()->second.events) schedule(*event);
+  distant_buckets_.erase(distant_buckets_.begin());
 }
 
 void CalendarQueue::sort_current_bucket() {

@@ -2,12 +2,13 @@
 //
 // An event stays in one slot of a pool for its whole life, and is changed in place from hop to hop.
 // The calendar holds 8-byte entries: a ring of unsorted buckets, of which the current one is
-// sorted when the clock reaches it. Two heaps take the rare events that fall into the current
-// bucket or beyond the ring.
+// sorted when the clock reaches it. A heap takes the rare events that fall into the current bucket,
+// and a map of coarse buckets those beyond the ring.
 #pragma once
 
 #include <bit>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -80,6 +81,11 @@ class CalendarQueue {
   /// Follows every real entry, and refers to the dummy event in slot 0.
   static constexpr Entry kSentinel = ~Entry{0} << 32;
 
+  struct DistantBucket {
+    TimeNs earliest_ns = kInfiniteTime;
+    std::vector<const Event*> events;
+  };
+
   std::uint32_t get_slot(const Event& event) const { return &event - pool_; }
   Event& get_event(Entry entry) const { return pool_[static_cast<std::uint32_t>(entry)]; }
 
@@ -118,9 +124,10 @@ class CalendarQueue {
   /// Entries below this precede the bound and all of `late_events_`.
   Entry limit_ = 0;
   std::vector<std::uint16_t> bin_offsets_;
-  /// Min-heaps of the events scheduled into the current bucket, and beyond the ring.
+  /// A min-heap of the events scheduled into the current bucket.
   std::vector<Event*> late_events_;
-  std::vector<Event*> distant_events_;
+  /// By their end time. Each is half as long as the ring, and moves there once it fits.
+  std::map<TimeNs, DistantBucket> distant_buckets_;
 };
 
 template <typename Preload, typename Resolve, typename Execute, typename Finish>

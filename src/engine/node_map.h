@@ -26,10 +26,12 @@ struct MachineLayout {
   std::uint32_t halo_count = 0;
   std::uint32_t machine_count = 1;
   MachineIndex machine = 0;
-  /// On a single machine with far more owners than cores: the halo workers run every node, and feed
-  /// the owners the packets that these would send each other. Owners then rarely need to switch.
-  bool has_feeders = false;
+  /// The number of halo workers that a complete halo uses.
+  std::uint32_t feeder_count = 0;
 
+  MachineSet get_other_machines() const {
+    return (~MachineSet() >> (kMaxMachinesPerRun - machine_count)).reset(machine);
+  }
   std::uint32_t get_worker_count() const { return owner_count + halo_count; }
   std::uint32_t get_partition_count() const { return get_worker_count() + machine_count; }
   PartitionIndex get_machine_partition(MachineIndex index) const {
@@ -44,7 +46,8 @@ struct NodeMap {
   std::span<const NodeId> host_routers;
   /// By router: the local worker that runs it, or kNoPartition.
   std::span<const PartitionIndex> workers;
-  /// By router: the halo worker that runs it too. Empty unless `layout.has_feeders`.
+  /// By router: the halo worker that runs it too. Empty unless the halo is complete. Its workers
+  /// then *feed* the owners all packets from outside, so that owners rarely need to be scheduled.
   std::span<const PartitionIndex> feeders;
   /// By router: the other machines that run it. Empty in a run on one machine.
   std::span<const MachineSet> remote_machines;
@@ -52,17 +55,19 @@ struct NodeMap {
   /// Either element may be kNoPartition.
   using WorkerPair = std::array<PartitionIndex, 2>;
 
+  bool has_feeders() const { return !feeders.empty(); }
+
   /// The local workers that run `node`.
   WorkerPair get_workers(NodeId node) const {
     const NodeId router = host_routers[node];
-    return {workers[router], layout.has_feeders ? feeders[router] : kNoPartition};
+    return {workers[router], has_feeders() ? feeders[router] : kNoPartition};
   }
 
   /// The local workers that need the packets which `worker` sends on a link between routers. Only
   /// the first can be `worker` itself.
   WorkerPair get_dependent_workers(PartitionIndex worker, NodeId sender, NodeId receiver) const {
     const PartitionIndex owner = workers[receiver];
-    if (!layout.has_feeders || owner == worker) return {owner, kNoPartition};
+    if (!has_feeders() || owner == worker) return {owner, kNoPartition};
     if (worker < layout.owner_count) return {kNoPartition, kNoPartition};
     return {feeders[receiver], owner == workers[sender] ? kNoPartition : owner};
   }

@@ -27,14 +27,6 @@ struct Neighbor {
   TimeNs min_delay_ns = 0;
 };
 
-Halo compute_complete_halo(std::span<const std::uint32_t> owners, std::uint32_t machine) {
-  Halo halo{.layers = {{}}};
-  for (NodeId router = 0; router < owners.size(); ++router) {
-    if (owners[router] != machine) halo.layers[0].push_back(router);
-  }
-  return halo;
-}
-
 /// Dial's shortest paths from the owned routers, on link delays rounded down to whole layers.
 Halo compute_layered_halo(const GroupedValues<Neighbor>& neighbors,
                           std::span<const std::uint32_t> owners, std::uint32_t machine,
@@ -105,9 +97,7 @@ std::vector<Halo> compute_halos(const RouterGraph& graph, std::span<const std::u
   });
   std::vector<Halo> halos(machine_count);
   run_in_parallel(machine_count, thread_count, [&](std::size_t machine, unsigned) {
-    halos[machine] = depth == kCompleteHaloDepth
-                         ? compute_complete_halo(owners, machine)
-                         : compute_layered_halo(neighbors, owners, machine, depth);
+    halos[machine] = compute_layered_halo(neighbors, owners, machine, depth);
   });
   return halos;
 }

@@ -20,7 +20,7 @@ inline constexpr double kMinHaloSplitLoad = 200'000;
 /// The replicas of one machine.
 struct Halo {
   /// A packet at a router of `layers[i]` needs at least `i * kHaloLayerNs` to reach an owned
-  /// router. A complete halo has one layer. Each layer is sorted, and may be empty.
+  /// router. Each layer is sorted, and may be empty.
   std::vector<std::vector<NodeId>> layers;
   /// The least time from an event that the machine does not run to its effect on an owned router.
   TimeNs lookahead_ns = kInfiniteTime;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <numeric>
 #include <optional>
 #include <vector>
 
@@ -34,9 +33,7 @@ class MachineAssigner {
         thread_count_(thread_count) {}
 
   MachineAssignment assign_routers(const RouterGraph& graph) {
-    std::vector<NodeId> routers(graph.get_router_count());
-    std::iota(routers.begin(), routers.end(), 0);
-    const std::vector<std::uint32_t>& owners = partitioner_.update(graph, routers);
+    const std::vector<std::uint32_t>& owners = partitioner_.update(graph, graph.list_routers());
     if (halo_depth_) return {owners, *halo_depth_};
     return {owners, choose_halo_depth(graph, owners, costs_, thread_count_)};
   }

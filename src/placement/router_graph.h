@@ -1,5 +1,6 @@
 #pragma once
 
+#include <numeric>
 #include <optional>
 #include <vector>
 
@@ -33,6 +34,11 @@ class RouterGraph {
 
   const EpochPlan& get_plan() const { return plan_; }
   NodeId get_router_count() const { return scenario_.get_router_count(); }
+  std::vector<NodeId> list_routers() const {
+    std::vector<NodeId> routers(get_router_count());
+    std::iota(routers.begin(), routers.end(), 0);
+    return routers;
+  }
   bool is_satellite(NodeId router) const { return router < scenario_.get_satellite_count(); }
 
   TimeNs get_min_delay_ns(LinkIndex link, TimeNs from_ns, TimeNs to_ns) const {

@@ -14,7 +14,9 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
     : scenario_(scenario),
       layout_(layout),
       core_count_(core_count),
-      owner_partitioner_(mode, std::vector<std::uint32_t>(layout.owner_count, 1), core_count) {}
+      owner_partitioner_(mode, std::vector<std::uint32_t>(layout.owner_count, 1), core_count),
+      feeder_partitioner_(PartitionMode::kDynamic,
+                          std::vector<std::uint32_t>(layout.feeder_count, 1), core_count) {}
 
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
@@ -29,18 +31,15 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
                       .workers = workers};
 
-  if (layout_.machine_count > 1) {
+  if (assignment.halo_depth == kCompleteHaloDepth) {
+    place_feeders(graph, arena, placement.node_map);
+  } else if (layout_.machine_count > 1) {
     const std::vector<Halo> halos = compute_halos(graph, assignment.owners, layout_.machine_count,
                                                   assignment.halo_depth, core_count_);
     place_replicas(graph, halos[layout_.machine], router_workers);
     placement.node_map.remote_machines = find_remote_machines(assignment, halos, arena);
     placement.machine_lookahead_ns =
         std::ranges::min_element(halos, {}, &Halo::lookahead_ns)->lookahead_ns;
-  }
-  if (layout_.has_feeders) {
-    const auto feeders = arena.construct<PartitionIndex>(router_workers.size(), kNoPartition);
-    place_replicas(graph, {.layers = {owned_routers}}, feeders);
-    placement.node_map.feeders = feeders;
   }
   if (has_cut_links()) connect_workers(graph, assignment.owners, arena, placement, workers);
 
@@ -57,6 +56,15 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   find_snapshot_senders(placement.node_map, arena, workers);
   placement.migrated_satellites = remember_owners(graph, assignment, placement.node_map);
   return placement;
+}
+
+void WorkerPlacer::place_feeders(const RouterGraph& graph, Arena& arena, NodeMap& node_map) {
+  const auto feeders = arena.copy(feeder_partitioner_.update(graph, graph.list_routers()));
+  for (PartitionIndex& feeder : feeders) feeder += layout_.owner_count;
+  node_map.feeders = feeders;
+  if (layout_.machine_count == 1) return;
+  node_map.remote_machines =
+      arena.construct<MachineSet>(feeders.size(), layout_.get_other_machines());
 }
 
 std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, Arena& arena) const {

@@ -20,10 +20,11 @@ class WorkerPlacer {
                              Arena& arena);
 
  private:
-  bool has_cut_links() const { return layout_.owner_count > 1 || layout_.machine_count > 1; }
+  bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
   std::span<const MachineSet> find_remote_machines(const MachineAssignment& assignment,
                                                    std::span<const Halo> halos, Arena& arena) const;
+  void place_feeders(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
   void place_replicas(const RouterGraph& graph, const Halo& halo,
                       std::span<PartitionIndex> workers) const;
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
@@ -36,6 +37,7 @@ class WorkerPlacer {
   MachineLayout layout_;
   unsigned core_count_;
   Partitioner owner_partitioner_;
+  Partitioner feeder_partitioner_;
 
   // The previous epoch.
   std::vector<NodeId> previous_host_routers_;

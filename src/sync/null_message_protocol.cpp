@@ -42,6 +42,9 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
           ? kMaxStepNs
           : std::clamp(context.placement.worker_lookahead_ns / 2, kMinStepNs, kMaxStepNs);
 
+  const bool is_feeder =
+      context.placement.node_map.has_feeders() && context.worker >= bus.get_layout().owner_count;
+  TimeNs feeding_ns = 0;
   SyncCounts counts;
   const auto publish_promise = [&](Promise promise) {
     bus.get_progress(context.worker).promise = promise;
@@ -53,6 +56,10 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
   for (TimeNs clock_ns = context.placement.slices.get_start_ns(); clock_ns < end_ns;
        ++counts.rounds) {
     publish_promise(make_running_promise(clock_ns));
+    if (is_feeder && clock_ns >= feeding_ns) {
+      bus.notify_all(get_progress_topic(context.worker));
+      feeding_ns = (clock_ns / context.feeding_interval_ns + 1) * context.feeding_interval_ns;
+    }
     Limit limit = find_limit(context);
     for (; limit.safe_time_ns <= clock_ns; limit = find_limit(context)) {
       context.waiter.wait_until(get_progress_topic(limit.sender), [&] {

@@ -31,14 +31,16 @@ void Notifier::sleep_unless(Topic topic, const std::function<bool()>& is_ready) 
   topic_.store(0);
 }
 
-Waiter::Waiter(Notifier& notifier, unsigned processes_per_core, std::function<bool()> run_idle_step,
+Waiter::Waiter(Notifier& notifier, std::function<bool()> run_idle_step,
                std::function<void()> before_sleep)
     : notifier_(notifier),
       run_idle_step_(std::move(run_idle_step)),
-      before_sleep_(std::move(before_sleep)),
-      spin_limit_(processes_per_core == 1 ? kSpinLimit : 0us),
-      slow_yield_threshold_(kSlowYield + kYieldTimePerProcess * processes_per_core),
-      yield_resume_time_(processes_per_core == 0 ? Clock::time_point::max() : Clock::time_point()) {
+      before_sleep_(std::move(before_sleep)) {}
+
+void Waiter::set_contention(unsigned processes_per_core) {
+  spin_limit_ = processes_per_core == 1 ? kSpinLimit : 0us;
+  slow_yield_threshold_ =
+      processes_per_core == 0 ? 0us : kSlowYield + kYieldTimePerProcess * processes_per_core;
 }
 
 double Waiter::take_waiting_seconds() {

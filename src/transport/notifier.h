@@ -41,11 +41,14 @@ class alignas(kCacheLineBytes) Notifier {
 /// whole time slice beside a busy process. So slow yields suspend yielding for a growing period.
 class Waiter {
  public:
-  /// `processes_per_core` counts the processes that poll; with 0, this one sleeps at once.
   /// On a core of its own, `run_idle_step` replaces waiting until it returns false. `before_sleep`
   /// runs before each futex wait.
-  Waiter(Notifier& notifier, unsigned processes_per_core, std::function<bool()> run_idle_step,
+  Waiter(Notifier& notifier, std::function<bool()> run_idle_step,
          std::function<void()> before_sleep);
+
+  /// `processes_per_core` counts the processes that poll. With 0, the default, this one sleeps at
+  /// once.
+  void set_contention(unsigned processes_per_core);
 
   template <typename Condition>
   void wait_until(Topic topic, Condition is_ready) {
@@ -66,8 +69,8 @@ class Waiter {
   Notifier& notifier_;
   std::function<bool()> run_idle_step_;
   std::function<void()> before_sleep_;
-  Clock::duration spin_limit_;
-  Clock::duration slow_yield_threshold_;
+  Clock::duration spin_limit_{};
+  Clock::duration slow_yield_threshold_{};
   Clock::duration yield_suspension_{};
   Clock::time_point yield_resume_time_;
   Clock::duration waiting_time_{};

@@ -104,7 +104,9 @@ bool EpochPipeline::decide_segment_end(Epoch epoch) {
 }
 
 MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph) {
-  if (relay_ == nullptr) return {std::vector<std::uint32_t>(graph.get_router_count())};
+  if (relay_ == nullptr)
+    return {std::vector<std::uint32_t>(graph.get_router_count()),
+            machine_.settings.halo_depth.value_or(0)};
   if (!assigner_) {
     const NetworkModel& model = machine_.model;
     HaloCosts costs{.round_trip_s = relay_->get_mesh().measure_round_trip_s(),

@@ -32,11 +32,8 @@ Relay::Relay(const RunSettings& settings, const MachineBus& bus)
       mesh_(make_mesh_settings(settings.job)),
       // A worker empties its inbox even while it is blocked on the relay's.
       dispatcher_(bus, [this] { mesh_.poll({}); }),
-      peers_(settings.layout.machine_count) {
-  for (MachineIndex machine = 0; machine < peers_.size(); ++machine) {
-    other_machines_[machine] = machine != settings.layout.machine;
-  }
-}
+      other_machines_(settings.layout.get_other_machines()),
+      peers_(settings.layout.machine_count) {}
 
 void Relay::add_epoch(Epoch epoch, const Placement& placement) {
   const std::scoped_lock lock(mutex_);

@@ -20,6 +20,23 @@ constexpr double kMinLayeredEventsPerSecond = 1e7;
 constexpr unsigned kMaxUnfedOwnersPerCore = 16;
 constexpr double kMaxFedEventsPerSecond = 30'000;
 
+std::optional<std::uint32_t> resolve_halo_depth(const RunSettings& settings) {
+  const ExecutionOptions& options = settings.job.options;
+  const MachineLayout& layout = settings.layout;
+  const double depth = std::ceil(options.halo_ms * kMillisecond / kHaloLayerNs);
+  if (depth > kMaxLayeredHaloDepth) return kCompleteHaloDepth;
+  if (options.halo_ms >= 0)
+    return layout.machine_count == 1 ? 0 : static_cast<std::uint32_t>(depth);
+  // A window waits for every worker in every round, so replicas would gain nothing.
+  if (options.sync == SyncMode::kWindow) return 0;
+  if (layout.machine_count > 1) return std::nullopt;
+  const bool is_switch_bound =
+      options.sync == SyncMode::kAuto &&
+      layout.owner_count > kMaxUnfedOwnersPerCore * settings.core_count &&
+      settings.events_per_second < kMaxFedEventsPerSecond * layout.owner_count;
+  return is_switch_bound ? kCompleteHaloDepth : 0;
+}
+
 }  // namespace
 
 RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
@@ -33,32 +50,17 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
     throw Error("the run has {} machines; the limit is {}", layout.machine_count,
                 kMaxMachinesPerRun);
   }
-  const ExecutionOptions& options = job.options;
-  const bool uses_window_protocol = options.sync == SyncMode::kWindow;
-  if (layout.machine_count == 1 || (options.halo_ms < 0 && uses_window_protocol)) {
-    // A window waits for every machine in every round, so replicas would gain nothing.
-    halo_depth = 0;
-  } else if (options.halo_ms >= 0) {
-    const double depth = std::ceil(options.halo_ms * kMillisecond / kHaloLayerNs);
-    halo_depth =
-        depth > kMaxLayeredHaloDepth ? kCompleteHaloDepth : static_cast<std::uint32_t>(depth);
-  }
+  halo_depth = resolve_halo_depth(*this);
+  if (halo_depth == 0) return;
+  // One process per layer, and enough more to spread the heavy layers over the cores.
+  const std::uint32_t spare_count =
+      std::min<double>(events_per_second / kMinHaloSplitLoad, core_count - 1);
   if (halo_depth != kCompleteHaloDepth) {
     max_halo_layer_count = halo_depth.value_or(
         events_per_second < kMinLayeredEventsPerSecond ? 0 : kMaxAutomaticHaloDepth);
   }
-  // One process per layer, and enough more to spread the heavy layers over the cores.
-  const std::uint32_t spare_count =
-      std::min<double>(events_per_second / kMinHaloSplitLoad, core_count - 1);
-  if (halo_depth != 0) layout.halo_count = std::max(max_halo_layer_count, 1U) + spare_count;
-
-  const bool is_switch_bound = options.sync == SyncMode::kAuto &&
-                               layout.owner_count > kMaxUnfedOwnersPerCore * core_count &&
-                               events_per_second < kMaxFedEventsPerSecond * layout.owner_count;
-  layout.has_feeders =
-      layout.machine_count == 1 && !uses_window_protocol &&
-      (options.halo_ms < 0 ? is_switch_bound : options.halo_ms > kMaxLayeredHaloDepth);
-  if (layout.has_feeders) layout.halo_count = 1 + spare_count;
+  layout.feeder_count = 1 + spare_count;
+  layout.halo_count = std::max(max_halo_layer_count, 1U) + spare_count;
 }
 
 }  // namespace orbitwarp

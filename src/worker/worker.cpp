@@ -20,12 +20,24 @@ std::size_t get_max_buffered_rows(const MachineLayout& layout) {
   return std::clamp<std::size_t>((16 << 20) / layout.owner_count, 1 << 15, 1 << 20);
 }
 
+/// Longer intervals need more memory for the packets that wait for their owners.
+TimeNs get_feeding_interval_ns(const RunSettings& settings) {
+  constexpr double kEventsPerMachine = 3e6;
+  const double interval_s =
+      kEventsPerMachine * settings.layout.machine_count / settings.events_per_second;
+  return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
+}
+
 /// See Waiter.
-unsigned count_polling_processes_per_core(const RunSettings& settings, bool is_owner) {
-  const MachineLayout& layout = settings.layout;
-  if (layout.has_feeders) return is_owner ? 0 : 1;
-  const unsigned process_count = layout.get_worker_count() + (layout.machine_count > 1 ? 1 : 0);
-  return (process_count + settings.core_count - 1) / settings.core_count;
+unsigned count_polling_processes_per_core(const RunSettings& settings, const Placement& placement,
+                                          PartitionIndex worker) {
+  const PartitionIndex first_polling =
+      placement.node_map.has_feeders() ? settings.layout.owner_count : 0;
+  if (worker < first_polling || placement.workers[worker].nodes.empty()) return 0;
+  const auto count =
+      std::ranges::count_if(placement.workers.subspan(first_polling),
+                            [](const WorkerPlacement& other) { return !other.nodes.empty(); });
+  return (count + settings.core_count - 1) / settings.core_count;
 }
 
 bool uses_window_protocol(const RunSettings& settings, const Placement& placement) {
@@ -46,8 +58,7 @@ class Worker final : private LogicalProcess {
         index_(index),
         is_owner_(index < settings_.layout.owner_count),
         waiter_(
-            bus_.get_notifier(index), count_polling_processes_per_core(settings_, is_owner_),
-            [this] { return simulator_.work_ahead(); },
+            bus_.get_notifier(index), [this] { return simulator_.work_ahead(); },
             [this] {
               receive_events();
               flush_rows_together();
@@ -96,6 +107,7 @@ class Worker final : private LogicalProcess {
 
   void begin_epoch(const EpochContext& context) {
     const WorkerPlacement& placement = context.placement.workers[index_];
+    waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
     if (is_owner_) recorder_.begin_epoch(epoch_);
     simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_),
                             context.placement.node_map, placement.nodes, events_per_second_});
@@ -113,7 +125,8 @@ class Worker final : private LogicalProcess {
   }
 
   void execute_epoch(const EpochContext& context) {
-    const SyncContext sync{bus_, context.placement, index_, waiter_, *this};
+    const SyncContext sync{
+        bus_, context.placement, index_, waiter_, *this, get_feeding_interval_ns(settings_)};
     event_frame_count_ = 0;
     const SyncCounts counts = uses_window_protocol(settings_, context.placement)
                                   ? run_window_protocol(sync)
