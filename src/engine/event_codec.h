@@ -1,23 +1,21 @@
-// Events between partitions. Most have no payload, and travel without it.
+// Events between machines, where bytes cost more than instructions. Within a machine, events are
+// copied as they are.
 #pragma once
 
-#include "base/byte_stream.h"
+#include <functional>
+
+#include "base/bytes.h"
 #include "engine/event.h"
 
 namespace orbitwarp {
 
-inline ByteView encode_event(const Event& event) {
-  return view_bytes(event).substr(
-      0, event.has_payload || event.is_source_routed ? sizeof event : offsetof(Event, payload));
-}
+inline constexpr std::size_t kMaxEventsPerFrame = 1 << 14;
 
-/// Consumes one encoded event.
-inline Event decode_event(ByteReader& reader) {
-  Event event{};
-  std::memcpy(&event, reader.read_bytes(offsetof(Event, payload)).data(), offsetof(Event, payload));
-  if (event.has_payload || event.is_source_routed)
-    event.payload = reader.read_value<decltype(event.payload)>();
-  return event;
-}
+/// Packs an array of 1 to kMaxEventsPerFrame arrivals into about a third of its size. Omits the
+/// hops of a source route that a packet has made.
+Bytes pack_arrivals(ByteView events);
+
+/// Throws Error if `packed` is malformed.
+void unpack_arrivals(ByteView packed, const std::function<void(const Event&)>& visit);
 
 }  // namespace orbitwarp

@@ -17,7 +17,7 @@ struct SourceRoute {
   std::array<std::uint64_t, kMaxLength / 16> words;
 
   std::uint32_t get_code(std::uint32_t hop) const { return words[hop / 16] >> (4 * hop % 64) & 15; }
-  /// The code of `hop` must still be 0.
+  /// The code of `hop` must be 0 or `code`.
   void set_code(std::uint32_t hop, std::uint64_t code) {
     words[hop / 16] |= code << (4 * hop % 64);
   }

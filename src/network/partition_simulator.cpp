@@ -5,7 +5,6 @@
 
 #include "base/instruction_set.h"
 #include "base/random.h"
-#include "engine/event_codec.h"
 
 namespace orbitwarp {
 namespace {
@@ -27,7 +26,7 @@ bool is_delivery(const Event& event) {
 
 void PartitionSimulator::receive_events(ByteView events) {
   for (ByteReader reader(events); !reader.is_empty();) {
-    queue_.schedule(queue_.store(decode_event(reader)));
+    queue_.schedule(queue_.store(reader.read_value<Event>()));
   }
 }
 
@@ -288,12 +287,12 @@ void PartitionSimulator::export_packet(Event& packet, NodeId sender) {
   const NodeMap& node_map = epoch_.node_map;
   earliest_export_ns_ = std::min(earliest_export_ns_, packet.time_ns);
   if (is_owner_ && node_map.layout.machine_count > 1) {
-    outbox_.add(node_map.get_dependent_machines(sender, packet.node), encode_event(packet));
+    outbox_.add(node_map.get_dependent_machines(sender, packet.node), view_bytes(packet));
   }
   const auto [receiver, fed_owner] = node_map.get_dependent_workers(worker_, sender, packet.node);
-  outbox_.add(fed_owner, encode_event(packet));
+  outbox_.add(fed_owner, view_bytes(packet));
   if (receiver == worker_) return queue_.schedule(packet);
-  outbox_.add(receiver, encode_event(packet));
+  outbox_.add(receiver, view_bytes(packet));
   queue_.release(packet);
 }
 

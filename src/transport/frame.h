@@ -10,6 +10,7 @@ namespace orbitwarp {
 
 enum class FrameKind : std::uint16_t {
   // To a worker, directly or through the machine processes.
+  /// An array of events or, between machines, the result of pack_arrivals.
   kEvents,
   /// Snapshot records from which the frame's epoch starts.
   kSnapshots,

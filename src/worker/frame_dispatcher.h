@@ -27,10 +27,8 @@ class FrameDispatcher {
         add_record(record.node, record.bytes);
       });
     } else {
-      for (ByteReader reader(frame.payload); !reader.is_empty();) {
-        const Event event = decode_event(reader);
-        add_record(event.node, encode_event(event));
-      }
+      unpack_arrivals(frame.payload,
+                      [&](const Event& event) { add_record(event.node, view_bytes(event)); });
     }
     outbox_.flush([&](PartitionIndex worker, ByteView records) {
       bus_.send(worker, {frame.kind, frame.epoch, records}, make_progress_);

@@ -12,7 +12,7 @@
 namespace orbitwarp {
 namespace {
 
-/// Events, snapshots and checkpoint chunks leave a worker in pieces of about this size.
+/// Snapshots and checkpoint chunks leave a worker in pieces of about this size.
 constexpr std::size_t kChunkBytes = 1 << 20;
 
 /// The owners of a machine share one budget for the rows that await encoding.
@@ -189,19 +189,18 @@ class Worker final : private LogicalProcess {
 
   void send_events() {
     event_outbox_.for_each_receiver([this](PartitionIndex receiver, ByteView events) {
-      if (receiver < settings_.layout.get_worker_count()) ++event_frame_count_;
-      while (events.size() > 2 * kChunkBytes) {
-        ByteReader reader(events);
-        while (events.size() - reader.get_remaining().size() < kChunkBytes) decode_event(reader);
-        event_frames_.push_back(
-            {receiver,
-             {FrameKind::kEvents, epoch_, {events.begin(), reader.get_remaining().begin()}}});
-        events = reader.get_remaining();
+      const bool is_local = receiver < settings_.layout.get_worker_count();
+      if (is_local) ++event_frame_count_;
+      constexpr std::size_t kFrameBytes = kMaxEventsPerFrame * sizeof(Event);
+      for (std::size_t offset = 0; offset < events.size(); offset += kFrameBytes) {
+        ByteView payload = events.substr(offset, kFrameBytes);
+        if (!is_local) payload = packed_events_.emplace_back(pack_arrivals(payload));
+        event_frames_.push_back({receiver, {FrameKind::kEvents, epoch_, payload}});
       }
-      event_frames_.push_back({receiver, {FrameKind::kEvents, epoch_, events}});
     });
     bus_.send_all(event_frames_, [this] { receive_events(); });
     event_frames_.clear();
+    packed_events_.clear();
     event_outbox_.clear();
   }
 
@@ -248,6 +247,7 @@ class Worker final : private LogicalProcess {
   Outbox event_outbox_;
   Outbox snapshot_outbox_;
   std::vector<MachineBus::AddressedFrame> event_frames_;
+  std::deque<Bytes> packed_events_;
   EpochRecorder recorder_;
   PartitionSimulator simulator_;
 
