@@ -74,7 +74,7 @@ class CalendarQueue {
 
  private:
   /// The number of events between two stages of the pipeline.
-  static constexpr std::size_t kStageDistance = 12;
+  static constexpr std::size_t kStageDistance = 24;
 
   /// The time within the bucket in the high bits, and the slot in the low 32.
   using Entry = std::uint64_t;

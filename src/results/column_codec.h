@@ -17,7 +17,10 @@ class ColumnEncoder {
  public:
   explicit ColumnEncoder(std::size_t column_count) : columns_(column_count) {}
 
-  void append_value(std::size_t column, std::uint64_t value) { columns_[column].push_back(value); }
+  void append_value(std::size_t column, std::uint64_t value) {
+    // Unlike push_back, this lets `value` stay in a register.
+    columns_[column].emplace_back() = value;
+  }
 
   /// Stores and returns `condition`.
   bool code_flag(std::size_t column, bool condition) {

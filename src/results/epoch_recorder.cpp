@@ -70,12 +70,6 @@ void EpochRecorder::begin_epoch(Epoch epoch) {
   totals_ = {};
 }
 
-void EpochRecorder::process_staged_hops() {
-  for (const HopRecord& hop : std::span(staged_hops_).first(std::exchange(staged_hop_count_, 0))) {
-    save_row(hops_, hop);
-  }
-}
-
 void EpochRecorder::save_series_row(const PacketRecord& packet) {
   SeriesRecord row{.interval = static_cast<std::uint64_t>(packet.ended_ns / series_interval_ns_),
                    .flow = packet.flow};
@@ -177,7 +171,6 @@ void EpochRecorder::flush_large_buffers() {
 }
 
 Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
-  process_staged_hops();
   check_deliveries();
   flush_rows(packets_);
   flush_rows(hops_);

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <functional>
-#include <unordered_map>
 #include <vector>
 
 #include "base/bytes.h"
@@ -41,7 +42,7 @@ class EpochRecorder {
     for (const auto& hop : hops) {
       digest += hash_record(get_record(hop));
       if (is_sampled(hop)) [[unlikely]] {
-        stage_hop(hop, get_record);
+        save_hop(hop, get_record);
       }
     }
     totals_.packet_events += hops.size();
@@ -80,15 +81,16 @@ class EpochRecorder {
     std::uint64_t end_series_flow = 0;
   };
 
-  /// Hops are processed in batches, so that their cache misses overlap, and so that no load has
-  /// to wait for the caller's stores. See journal/trace-format.md.
-  static constexpr std::size_t kStagedRows = 64;
+  /// The identity would put evenly spaced flows into the same few slots.
+  struct FlowHash {
+    std::size_t operator()(FlowId flow) const { return fold_product(flow, 0x9E3779B97F4A7C15); }
+  };
 
-  [[gnu::noinline]] void stage_hop(const auto& hop, auto get_record) {
-    staged_hops_[staged_hop_count_++] = get_record(hop);
-    if (staged_hop_count_ == kStagedRows) process_staged_hops();
+  /// Keeps the record of a hop that is not saved in registers.
+  [[gnu::noinline]] void save_hop(const auto& hop, auto get_record) {
+    hops_.add_row(get_record(hop));
+    if (hops_.is_full()) flush_large_buffers();
   }
-  void process_staged_hops();
   void process_packet_end(const PacketRecord& packet);
   void save_series_row(const PacketRecord& packet);
   template <typename Row>
@@ -99,7 +101,6 @@ class EpochRecorder {
   TableStatistics& find_table(FlowId flow) { return tables_[flows_[flow].table].statistics; }
 
   EpochStatistics totals_;
-  std::size_t staged_hop_count_ = 0;
   Epoch epoch_ = 0;
   PacketSampler packet_sampler_;
   PacketSampler hop_sampler_;
@@ -107,9 +108,8 @@ class EpochRecorder {
   BlockSink sink_;
   std::span<const Flow> flows_;
   std::vector<Table> tables_;
-  std::unordered_map<FlowId, std::uint64_t> drops_by_flow_;
+  tsl::robin_map<FlowId, std::uint64_t, FlowHash> drops_by_flow_;
   StatisticsEncoder statistics_;
-  std::array<HopRecord, kStagedRows> staged_hops_;
   RowBuffer<PacketRecord> packets_;
   RowBuffer<HopRecord> hops_;
   RowBuffer<SeriesRecord> series_;

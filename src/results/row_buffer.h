@@ -22,7 +22,8 @@ class RowBuffer {
 
   void add_row(const Row& row) {
     std::vector<Row>& rows = partitions_[row.flow >> flow_shift_];
-    rows.push_back(row);
+    // Unlike push_back, this lets `row` stay in registers.
+    rows.emplace_back() = row;
     // There are more partitions than the hardware prefetcher follows.
     __builtin_prefetch(reinterpret_cast<const char*>(&rows.back()) + kPrefetchBytes, 1);
     ++row_count_;
