@@ -49,7 +49,11 @@ struct NodeMap {
   /// By router: the halo worker that runs it too. Empty unless the halo is complete. Its workers
   /// then *feed* the owners all packets from outside, so that owners rarely need to be scheduled.
   std::span<const PartitionIndex> feeders;
-  /// By router: the other machines that run it. Empty in a run on one machine.
+  /// True if the previous epoch had feeders too. They then hand off among themselves, and so wait
+  /// for neither an owner nor another machine.
+  bool continues_feeders = false;
+  /// By router: the other machines that need its owner's snapshot, and without feeders run it.
+  /// Empty in a run on one machine.
   std::span<const MachineSet> remote_machines;
 
   /// Either element may be kNoPartition.
@@ -63,6 +67,14 @@ struct NodeMap {
     return {workers[router], has_feeders() ? feeders[router] : kNoPartition};
   }
 
+  /// The local workers that need the snapshot which an owner, or a feeder, of the previous epoch
+  /// has of `node`.
+  WorkerPair get_snapshot_receivers(NodeId node, bool is_from_owner) const {
+    const auto [worker, feeder] = get_workers(node);
+    return {is_from_owner ? worker : kNoPartition,
+            is_from_owner != continues_feeders ? feeder : kNoPartition};
+  }
+
   /// The local workers that need the packets which `worker` sends on a link between routers. Only
   /// the first can be `worker` itself.
   WorkerPair get_dependent_workers(PartitionIndex worker, NodeId sender, NodeId receiver) const {
@@ -72,7 +84,6 @@ struct NodeMap {
     return {feeders[receiver], owner == workers[sender] ? kNoPartition : owner};
   }
 
-  /// The other machines that run `node`.
   MachineSet get_remote_machines(NodeId node) const {
     return remote_machines.empty() ? MachineSet() : remote_machines[host_routers[node]];
   }
@@ -80,8 +91,9 @@ struct NodeMap {
   /// The machines that need the owner's packets on a link between routers: those that run the
   /// receiver and cannot compute the sender's packets themselves.
   MachineSet get_dependent_machines(NodeId sender, NodeId receiver) const {
-    return remote_machines.empty() ? MachineSet()
-                                   : remote_machines[receiver] & ~remote_machines[sender];
+    return remote_machines.empty() || has_feeders()
+               ? MachineSet()
+               : remote_machines[receiver] & ~remote_machines[sender];
   }
 };
 

@@ -130,14 +130,13 @@ void PartitionSimulator::defer_packet(Event& packet, const Transmission& transmi
   // Routes end with the epoch.
   packet.is_source_routed = false;
   if (!packet.has_payload) packet.payload = {};
-  if (is_owner_) deferred_packets_.emplace_back(packet, transmission);
+  if (is_owner_ || epoch_.node_map.has_feeders())
+    deferred_packets_.emplace_back(packet, transmission);
   queue_.release(packet);
 }
 
-std::uint64_t PartitionSimulator::finish_epoch(std::span<LinkCounters> counters,
-                                               SnapshotWriter& writer) {
+std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer) {
   record_ended_packets(SIZE_MAX);
-  transmitters_.write_counters(counters);
   transmitters_.save_snapshots(writer);
   next_hops_.save_snapshots(epoch_.nodes, writer);
   sources_.save_snapshots(writer);
@@ -148,9 +147,13 @@ std::uint64_t PartitionSimulator::finish_epoch(std::span<LinkCounters> counters,
       append_value(payload, deferred.second);
     });
   }
+  return deferred_packets_.size();
+}
+
+void PartitionSimulator::record_totals(std::span<LinkCounters> counters) {
+  transmitters_.write_counters(counters);
   sources_.record_created_packets();
   endpoints_.record_activity();
-  return deferred_packets_.size();
 }
 
 std::uint64_t PartitionSimulator::estimate_busiest_router_events() const {

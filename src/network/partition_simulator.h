@@ -33,7 +33,7 @@ struct PartitionTotals {
 /// Simulates the nodes of one worker by the rules of docs/packet-rules.md.
 ///
 /// An epoch is: begin_epoch; start_nodes or restore_snapshots; any sequence of receive_events and
-/// execute_until, up to the end of the epoch; and, for an owner, finish_epoch.
+/// execute_until, up to the end of the epoch; save_snapshots; and record_totals.
 ///
 /// The sender records a hop, since it knows all the fields. A hop that arrives in a later epoch
 /// travels with the snapshot of its receiver, which records it then.
@@ -57,9 +57,10 @@ class PartitionSimulator {
   /// See LogicalProcess.
   TimeNs take_earliest_time_ns();
 
-  /// Writes the link counters and the snapshots, records the activity of the flows, and returns the
-  /// number of packets in the snapshots.
-  std::uint64_t finish_epoch(std::span<LinkCounters> counters, SnapshotWriter& writer);
+  /// For an owner or a feeder. Returns the number of packets in the snapshots.
+  std::uint64_t save_snapshots(SnapshotWriter& writer);
+  /// For an owner. Writes the link counters, and records the activity of the flows.
+  void record_totals(std::span<LinkCounters> counters);
 
   const PartitionTotals& get_totals() const { return totals_; }
   /// The most events that one router and its terminals executed in this epoch.

@@ -10,17 +10,16 @@ namespace orbitwarp {
 namespace {
 
 // The wall-time model; journal/halo.md has the measurements.
-constexpr double kSecondsPerEvent = 130e-9;
+constexpr double kSecondsPerEvent = 90e-9;
 /// A promise crosses the layers one process after another.
 constexpr double kSecondsPerLayer = 0.6e-3;
 constexpr double kFrameHandlingSeconds = 0.3e-3;
 /// An exchange waits for the slowest frame between any two busy machines.
 constexpr double kRoundTripsPerExchange = 1.4;
 /// The events that one machine can send within the time of a round trip.
-constexpr double kSentEventsPerRoundTrip = 2800;
+constexpr double kSentEventsPerRoundTrip = 8000;
 /// The share of the lookahead that one exchange of frames gains, since promises are sent in steps.
 constexpr double kLookaheadEfficiency = 0.75;
-constexpr double kSnapshotBytesPerSecond = 150e6;
 
 struct Neighbor {
   NodeId router = 0;
@@ -66,9 +65,8 @@ Halo compute_layered_halo(const GroupedValues<Neighbor>& neighbors,
 }
 
 /// Wall seconds per simulated second. `loads` is the event rate that each machine runs.
-double predict_slowdown(const RouterGraph& graph, const HaloCosts& costs,
-                        std::span<const double> loads, double total_load, std::uint32_t layer_count,
-                        TimeNs lookahead_ns) {
+double predict_slowdown(const HaloCosts& costs, std::span<const double> loads,
+                        std::uint32_t layer_count, TimeNs lookahead_ns) {
   double compute_s = 0;
   for (std::size_t machine = 0; machine < loads.size(); ++machine) {
     compute_s = std::max(compute_s, loads[machine] * kSecondsPerEvent / costs.core_counts[machine]);
@@ -77,11 +75,8 @@ double predict_slowdown(const RouterGraph& graph, const HaloCosts& costs,
   const double waiting_s =
       exchange_count * (costs.round_trip_s * kRoundTripsPerExchange + kFrameHandlingSeconds +
                         layer_count * kSecondsPerLayer);
-  const EpochPlan& plan = graph.get_plan();
-  const double handoff_s = costs.snapshot_bytes * std::ranges::max(loads) / total_load /
-                           kSnapshotBytesPerSecond * kSecond / (plan.end_ns - plan.start_ns);
   // Computing and waiting overlap only in part.
-  return std::sqrt(compute_s * compute_s + waiting_s * waiting_s) + handoff_s;
+  return std::sqrt(compute_s * compute_s + waiting_s * waiting_s);
 }
 
 }  // namespace
@@ -107,9 +102,12 @@ std::uint32_t choose_halo_depth(const RouterGraph& graph, std::span<const std::u
   const std::size_t machine_count = costs.core_counts.size();
   const std::vector<double>& router_loads = graph.get_load().router_events;
   const double total_load = std::reduce(router_loads.begin(), router_loads.end());
+  std::vector<double> loads(machine_count);
+  for (NodeId router = 0; router < owners.size(); ++router)
+    loads[owners[router]] += router_loads[router];
   std::uint32_t best_depth = kCompleteHaloDepth;
-  double best_slowdown = predict_slowdown(graph, costs, std::vector(machine_count, total_load),
-                                          total_load, 0, kInfiniteTime);
+  double best_slowdown = predict_slowdown(
+      costs, std::vector(machine_count, total_load + std::ranges::max(loads)), 0, kInfiniteTime);
 
   const TimeNs min_cut_delay_ns = graph.get_min_cut_delay_ns(owners);
   double cut_load = 0;
@@ -118,15 +116,12 @@ std::uint32_t choose_halo_depth(const RouterGraph& graph, std::span<const std::u
       cut_load += graph.get_load().link_packets[edge.link];
   }
   const double sending_s = cut_load / machine_count / kSentEventsPerRoundTrip * costs.round_trip_s;
-  std::vector<double> loads(machine_count);
-  for (NodeId router = 0; router < owners.size(); ++router)
-    loads[owners[router]] += router_loads[router];
   const std::vector<Halo> halos =
       compute_halos(graph, owners, machine_count, costs.max_depth, thread_count);
   for (std::uint32_t depth = 0;; ++depth) {
     const double slowdown =
-        sending_s + predict_slowdown(graph, costs, loads, total_load, depth,
-                                     std::max(min_cut_delay_ns, depth * kHaloLayerNs));
+        sending_s +
+        predict_slowdown(costs, loads, depth, std::max(min_cut_delay_ns, depth * kHaloLayerNs));
     if (slowdown < best_slowdown) {
       best_slowdown = slowdown;
       best_depth = depth;

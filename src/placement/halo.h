@@ -36,8 +36,6 @@ struct HaloCosts {
   double round_trip_s = 0;
   /// By machine.
   std::vector<std::uint32_t> core_counts;
-  /// The size of the snapshots of all nodes.
-  double snapshot_bytes = 0;
   /// The number of layers for which there are processes.
   std::uint32_t max_depth = 0;
 };

@@ -32,7 +32,7 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                       .workers = workers};
 
   if (assignment.halo_depth == kCompleteHaloDepth) {
-    place_feeders(graph, arena, placement.node_map);
+    place_feeders(graph, assignment, arena, placement.node_map);
   } else if (layout_.machine_count > 1) {
     const std::vector<Halo> halos = compute_halos(graph, assignment.owners, layout_.machine_count,
                                                   assignment.halo_depth, core_count_);
@@ -58,13 +58,17 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   return placement;
 }
 
-void WorkerPlacer::place_feeders(const RouterGraph& graph, Arena& arena, NodeMap& node_map) {
+void WorkerPlacer::place_feeders(const RouterGraph& graph, const MachineAssignment& assignment,
+                                 Arena& arena, NodeMap& node_map) {
   const auto feeders = arena.copy(feeder_partitioner_.update(graph, graph.list_routers()));
   for (PartitionIndex& feeder : feeders) feeder += layout_.owner_count;
   node_map.feeders = feeders;
+  node_map.continues_feeders = !previous_feeders_.empty();
   if (layout_.machine_count == 1) return;
   node_map.remote_machines =
-      arena.construct<MachineSet>(feeders.size(), layout_.get_other_machines());
+      node_map.continues_feeders
+          ? find_remote_machines(assignment, {}, arena)
+          : arena.construct<MachineSet>(feeders.size(), layout_.get_other_machines());
 }
 
 std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, Arena& arena) const {
@@ -143,11 +147,15 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
   std::vector<std::vector<PartitionIndex>> senders(workers.size());
   std::vector<bool> is_listed(workers.size() * layout_.get_partition_count());
   const auto add_sender = [&](NodeId node, NodeId previous_router) {
-    const PartitionIndex sender = previous_owners_[previous_router];
-    for (const PartitionIndex worker : node_map.get_workers(node)) {
-      if (worker == kNoPartition || is_listed[sender * workers.size() + worker]) continue;
-      is_listed[sender * workers.size() + worker] = true;
-      senders[worker].push_back(sender);
+    for (const bool is_owner : {true, false}) {
+      for (const PartitionIndex worker : node_map.get_snapshot_receivers(node, is_owner)) {
+        if (worker == kNoPartition) continue;
+        const PartitionIndex sender =
+            (is_owner ? previous_owners_ : previous_feeders_)[previous_router];
+        if (is_listed[sender * workers.size() + worker]) continue;
+        is_listed[sender * workers.size() + worker] = true;
+        senders[worker].push_back(sender);
+      }
     }
   };
   for (NodeId node = 0; node < previous_host_routers_.size(); ++node) {
@@ -169,6 +177,7 @@ std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
                                             const NodeMap& node_map) {
   const bool is_first_epoch = previous_owners_.empty();
   previous_host_routers_.assign(node_map.host_routers.begin(), node_map.host_routers.end());
+  previous_feeders_.assign(node_map.feeders.begin(), node_map.feeders.end());
   if (has_cut_links()) previous_edges_ = graph.get_edges();
   previous_owners_.resize(graph.get_router_count());
   std::uint32_t migrated_count = 0;

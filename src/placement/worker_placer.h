@@ -24,7 +24,8 @@ class WorkerPlacer {
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
   std::span<const MachineSet> find_remote_machines(const MachineAssignment& assignment,
                                                    std::span<const Halo> halos, Arena& arena) const;
-  void place_feeders(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
+  void place_feeders(const RouterGraph& graph, const MachineAssignment& assignment, Arena& arena,
+                     NodeMap& node_map);
   void place_replicas(const RouterGraph& graph, const Halo& halo,
                       std::span<PartitionIndex> workers) const;
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
@@ -43,6 +44,8 @@ class WorkerPlacer {
   std::vector<NodeId> previous_host_routers_;
   /// By router: the local worker or the other machine that owned it.
   std::vector<PartitionIndex> previous_owners_;
+  /// By router. Empty if it had none.
+  std::vector<PartitionIndex> previous_feeders_;
   std::vector<RouterEdge> previous_edges_;
 };
 

@@ -3,7 +3,6 @@
 #include "base/compression.h"
 #include "base/serialization.h"
 #include "results/topology_blocks.h"
-#include "scenario/arrivals.h"
 #include "worker/checkpoint_format.h"
 
 namespace orbitwarp {
@@ -108,11 +107,8 @@ MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph) {
     return {std::vector<std::uint32_t>(graph.get_router_count()),
             machine_.settings.halo_depth.value_or(0)};
   if (!assigner_) {
-    const NetworkModel& model = machine_.model;
     HaloCosts costs{.round_trip_s = relay_->get_mesh().measure_round_trip_s(),
                     .max_depth = machine_.settings.max_halo_layer_count};
-    costs.snapshot_bytes =
-        sizeof(ArrivalState) * (model.sources.values.size() + model.receivers.values.size());
     for (const MachineInfo& info : job_.machines) costs.core_counts.push_back(info.core_count);
     assigner_.emplace(job_.options.partition, process_counts_, machine_.settings.halo_depth, costs,
                       machine_.settings.core_count);

@@ -20,7 +20,9 @@ class FrameDispatcher {
   void dispatch_frame(const Frame& frame, const NodeMap& node_map) {
     const auto add_record = [&](NodeId node, ByteView record) {
       if (node >= node_map.host_routers.size()) throw Error("a frame names unknown node {}", node);
-      for (const PartitionIndex worker : node_map.get_workers(node)) outbox_.add(worker, record);
+      for (const PartitionIndex worker :
+           node_map.get_snapshot_receivers(node, /*is_from_owner=*/true))
+        outbox_.add(worker, record);
     };
     if (frame.kind == FrameKind::kSnapshots) {
       for_each_snapshot_record(frame.payload, [&](const SnapshotRecord& record) {

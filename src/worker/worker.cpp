@@ -72,7 +72,10 @@ class Worker final : private LogicalProcess {
             },
             get_max_buffered_rows(settings_.layout)),
         simulator_(machine.model, settings_.layout, index, event_outbox_, recorder_),
-        events_per_second_(settings_.events_per_second / settings_.layout.owner_count) {}
+        events_per_second_(settings_.events_per_second /
+                           (is_owner_
+                                ? settings_.layout.owner_count * settings_.layout.machine_count
+                                : settings_.layout.feeder_count)) {}
 
   void run_epochs() {
     for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
@@ -84,7 +87,9 @@ class Worker final : private LogicalProcess {
       execute_epoch(context);
       charge_time(profile_.events_s);
       crash_at_failpoint("before_handoff");
-      const std::uint64_t packets_in_flight = is_owner_ ? send_snapshots(context) : 0;
+      const std::uint64_t packets_in_flight =
+          is_owner_ || context.placement.node_map.has_feeders() ? send_snapshots(context) : 0;
+      if (is_owner_) simulator_.record_totals(context.counters);
       // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
       charge_time(profile_.handoff_s);
@@ -151,14 +156,14 @@ class Worker final : private LogicalProcess {
       });
     };
     SnapshotWriter writer([&](NodeId node, ByteView record) {
-      if (context.is_checkpointed) add_to_checkpoint(record);
+      if (is_owner_ && context.is_checkpointed) add_to_checkpoint(record);
       if (next_map == nullptr) return;
-      for (const PartitionIndex worker : next_map->get_workers(node))
+      for (const PartitionIndex worker : next_map->get_snapshot_receivers(node, is_owner_))
         snapshot_outbox_.add(worker, record);
-      snapshot_outbox_.add(next_map->get_remote_machines(node), record);
+      if (is_owner_) snapshot_outbox_.add(next_map->get_remote_machines(node), record);
       if (snapshot_outbox_.get_size_bytes() >= kChunkBytes) flush_snapshots();
     });
-    const std::uint64_t packets_in_flight = simulator_.finish_epoch(context.counters, writer);
+    const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
     flush_snapshots();
     return packets_in_flight;
   }
