@@ -16,8 +16,9 @@ using FailureKind = MachineFailed::Kind;
 constexpr Milliseconds kRootCauseTimeout = 700ms;
 constexpr Milliseconds kRateWindow = 5s;
 constexpr std::size_t kMaxHaltReasons = 3;
-/// A longer gap between polls means that the monitoring process itself was suspended.
-constexpr SteadyClock::duration kMaxPollInterval = 1s;
+/// Polling a silent node takes kSilenceTimeout. A longer gap between polls than this means that the
+/// monitoring process itself was suspended.
+constexpr SteadyClock::duration kMaxPollInterval = kSilenceTimeout + 500ms;
 
 }  // namespace
 
