@@ -25,11 +25,34 @@ def send_signal(pids: list[int], signal: Signals) -> None:
             os.kill(pid, signal)
 
 
+def has_active_thread(pid: int) -> bool:
+    """A thread completes its file system call before it stops."""
+    try:
+        paths = list(Path(f"/proc/{pid}/task").glob("*/stat"))
+        return any(path.read_text().rpartition(") ")[2][0] in "RD" for path in paths)
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 @contextlib.contextmanager
 def pause_processes(pids: list[int]) -> Iterator[None]:
     send_signal(pids, SIGSTOP)
     yield
     send_signal(pids, SIGCONT)
+
+
+@contextlib.contextmanager
+def freeze_disk(node: Node) -> Iterator[None]:
+    """Waits until all processes of `node` have stopped, also those that it forks meanwhile."""
+
+    def stop_processes() -> bool:
+        pids = node.list_pids()
+        send_signal(pids, SIGSTOP)
+        return not any(map(has_active_thread, pids)) and node.list_pids() == pids
+
+    wait_until(f"all processes of {node.name} have stopped", stop_processes)
+    yield
+    send_signal(node.list_pids(), SIGCONT)
 
 
 @contextlib.contextmanager
@@ -204,7 +227,7 @@ class FaultInjector:
                 return path.read_bytes() == corrupt_contents[path]
             return False
 
-        with self._record_fault("flip bits", [node]), pause_processes(node.list_pids()):
+        with self._record_fault("flip bits", [node]), freeze_disk(node):
             for path in node.list_objects():
                 content = bytearray(path.read_bytes())
                 content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
@@ -221,7 +244,7 @@ class FaultInjector:
         """The node is an etcd member, and the old copy lacks at least one accepted run."""
         (node,), _ = self._select_etcd_members(1)
         backup = self.cluster.directory / "backup"
-        with pause_processes(node.list_pids()):
+        with freeze_disk(node):
             shutil.copytree(node.disk, backup)
         run_count = len(wait_until("a status", self.cluster.list_runs))
         wait_until("a new run", lambda: len(self.cluster.list_runs()) > run_count)
