@@ -124,13 +124,14 @@ def read_local_node_cpu_s() -> dict[str, float]:
     }
 
 
-def time_run_and_submit(output: Path, arguments: list[str]) -> tuple[float, float]:
+def time_run_and_submit(output: Path, options: argparse.Namespace) -> tuple[float, float]:
+    arguments = [f"{REPOSITORY}/scenarios/reference.toml", f"--set=duration_s={options.duration_s}"]
     summary = output / "stats/summary.json"
     run_s = time_command(
         PROGRAM, "run", *arguments, "--checkpoint-interval-s=3600", "--output", output
     )
     expected_summary = summary.read_text()
-    process_count = json.loads((output / "run.json").read_text())["processes"]
+    process_count = options.processes or json.loads((output / "run.json").read_text())["processes"]
     shutil.rmtree(output)
 
     initial_cpu_s = read_local_node_cpu_s()
@@ -151,13 +152,12 @@ def time_run_and_submit(output: Path, arguments: list[str]) -> tuple[float, floa
     return run_s, submit_s
 
 
-def measure_overhead(directory: Path, duration_s: float, cluster_file: str | None) -> None:
-    arguments = [str(REPOSITORY / "scenarios/reference.toml"), f"--set=duration_s={duration_s}"]
-    if cluster_file:
-        os.environ["ORBITWARP_CLUSTER"] = cluster_file
-    with contextlib.nullcontext() if cluster_file else start_cluster(directory / "cluster"):
-        pairs = [time_run_and_submit(directory / "output", arguments) for _ in range(3)]
-    run_s, submit_s = map(statistics.median, zip(*pairs))
+def measure_overhead(directory: Path, options: argparse.Namespace) -> None:
+    if options.cluster:
+        os.environ["ORBITWARP_CLUSTER"] = options.cluster
+    with contextlib.nullcontext() if options.cluster else start_cluster(directory / "cluster"):
+        pairs = [time_run_and_submit(directory / "output", options) for _ in range(3)]
+    run_s, submit_s = (statistics.median(pair[index] for pair in pairs) for index in (0, 1))
     print(f"medians: run {run_s:.2f} s, submit {submit_s:.2f} s: {submit_s / run_s - 1:+.1%}")
 
 
@@ -168,6 +168,7 @@ def main() -> None:
     parser.add_argument("benchmark", choices=["reaction", "queue", "fetch", "overhead"])
     parser.add_argument("--duration-s", type=float, default=1200, help="of the reference")
     parser.add_argument("--cluster", help="for overhead: the file of a running cluster")
+    parser.add_argument("--processes", type=int, help="for overhead: of `submit`, if not as `run`")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent) / options.benchmark
@@ -176,7 +177,7 @@ def main() -> None:
         elif options.benchmark == "queue":
             measure_queue(directory)
         elif options.benchmark == "overhead":
-            measure_overhead(directory, options.duration_s, options.cluster)
+            measure_overhead(directory, options)
         else:
             measure_fetch(directory, options.duration_s)
 

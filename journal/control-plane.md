@@ -33,3 +33,29 @@ The first three were reproduced by a test before they were fixed.
 
 When the leader's machine was destroyed, the reference restarted on the seven that remained and took all their cores. A run with the
 default layout then stayed halted for 212 s, waiting for cores of its own. A run that has started now shares cores.
+
+## A client whose first node is cut off
+
+On real machines such a client took up to 16 s to see `halted`. The node passed the probe, and then spent 5 s or more on each etcd read.
+A short timeout per node was rejected on paper: a healthy node needs over 1 s to find the leader silent, and every cut-off node would
+add that much. A status query is now hedged: after 250 ms it also asks the next node, with a growing delay, and the first answer wins.
+Every attempt starts after the call did, so the answer is still linearizable. Nodes also forward to the cached leader without reading
+etcd first, and a commit marker waits 1.5 s, not 3 s, for a silent node. Ten partitions in two `network` campaigns showed as `halted`
+after 1.1 to 1.7 s.
+
+Their logs showed that a run whose only machine was cut off replayed after 16 s, not 10 s. The monitor counted at most 1 s per poll, to
+discount its own suspension, but a poll of a silent node takes 1.6 s.
+
+Letting a new leader adopt running generations was considered again and not built. A node discards the reports that the old leader has
+received, and a takeover would be a second way to start a generation, without the fence that the first has. It would save little:
+execution blocks after 8 uncommitted segments, which is about the length of the failover.
+
+## Changing the nodes
+
+| fault | fix |
+|---|---|
+| The etcd members followed from the number of nodes in the file, so a third node believed in three members while the others believed in one | the file records the initial count, and the leader grows etcd to three |
+| `remove` returned before the node's etcd member was replaced | it waits |
+| `remove` kept dead nodes as members, so after `recover` the change could never finish | members are chosen among the nodes that are up, and dead members leave Raft first |
+| Two of three nodes could be drained, which halted every run | the second is refused |
+| A removed name could never return | `undrain` admits it |

@@ -1,12 +1,73 @@
 # The cost of checkpoints and the second copy
 
+## Problem
+
 The target is 5% of the wall time. The table has the first 300 s of `reference.toml` on 8 processes of one 8-core machine,
-in three alternating pairs.
+in three alternating pairs. `bench/cluster.py overhead` now repeats this.
 
 | command | wall time |
 |---|---|
 | `run --checkpoint-interval-s 3600` | 17.9, 19.5, 17.8 s |
 | `submit --machines 1 --wait` on `cluster up --local 3` | 22.4, 21.8, 21.0 s |
 
-The medians differ by 3.9 s, or 22%. That includes submission and start-up, and both copies share the cores and the disk of
-the run, so it overstates the cost on separate machines. The difference has not been profiled.
+The medians differ by 22%. All figures below come from one 8-core machine under other load (load average 5 to 30), so they are
+mostly CPU times, and higher than on an idle machine.
+
+## Where the time goes
+
+**Not into latency.** `submit --wait` of a trivial run takes 0.13 to 0.49 s, with or without the changes below.
+
+**A CPU second of the daemon costs about a second of wall time.** The workers advance in lockstep, so preempting one stops all. Four
+workers on four cores took a median of 5.1 s for 45 s of the reference. With a daemon on the same cores that spent 1.0 CPU s sending,
+they took 6.3 s.
+
+For 300 s of the reference on 4 processes (0.66 GB of output), on the node that ran it, one run each:
+
+| | before | after |
+|---|---|---|
+| daemon | 3.5 CPU s | 2.4 CPU s, although it was also the leader |
+| etcd, mean of the three members | 3.2 CPU s | 1.2 CPU s |
+| bytes read | 2.08 GB | 1.22 GB |
+| TCP segments on the whole machine | 81,000 | 38,000 |
+
+For 120 s, in three alternating pairs, the daemon took 1.27, 1.44 and 1.46 CPU s before, and 0.83, 0.73 and 0.78 after.
+
+## Each change by itself
+
+The control plane, during `submit --wait` of a run without output, as a share of one core per etcd member:
+
+| change, cumulative | etcd | kept |
+|---|---|---|
+| before: `--wait` polls ten times a second, with two linearizable reads each | 8.9, 8.2, 7.7% | |
+| a long poll of 0.5 s, forwarded to the cached leader | 5.9, 6.2, 5.8% | yes |
+| the leader key and the node list are read once a second, not four times | 4.5, 5.1, 4.9% | yes |
+| `GOMAXPROCS=1` | 4.0, 4.0, 3.8% | no. In the only campaigns with it, at a load average above 50, etcd lost its quorum for a minute. 15 busy processes per core did not reproduce that, but 1% is not worth the doubt |
+
+What remains is more than expected, so a run now prefers a node without etcd.
+
+Sending, as the daemons' CPU time per GB during a `fetch` with a cold cache:
+
+| change, cumulative | CPU s/GB | kept |
+|---|---|---|
+| before | 0.98, 0.98, 1.17 | |
+| read with `O_DIRECT` | 1.18, 0.91, 1.17 | yes, for the scrub ([durability-assumptions.md](durability-assumptions.md)) |
+| 16 TLS records per `write` | 1.03, 1.03, 1.16 | yes: no gain on loopback, but fewer and larger segments for a real interface |
+| XXH3 with AVX-512 | 1.21, 0.90, 1.20 | no |
+| ChaCha20 instead of AES-GCM | 0.91, 1.07, 1.10 | no |
+
+The wrong guess was the page cache: its copy was 21 to 31% of the profile, but that was mostly the first access to data that is in no
+CPU cache, and the cost moved to the checksum and the send buffer. Encryption is 40%, and the kernel 36%.
+
+The scrub used to read a whole run at once, and so reread a growing run. It now reads about 32 MiB per request, which accounts for the
+fall in bytes read. Its CPU time was not measured by itself.
+
+## Hiding the rest: failed
+
+The sender yielded after every 60 KB, in the hope of running only while a worker waits. In the four-core experiment above, the medians
+of six runs were 6.3 s as it is, 6.6 s with `SCHED_BATCH` and 6.5 s with `SCHED_IDLE`.
+
+## What is left
+
+At about 1 CPU s/GB, the reference's 2.75 GB cost roughly 3 s (computed). That is under 5% only of a run that takes a minute. Each
+segment also copies about 8 MB of checkpoint and statistics. Not tried: leaving one core to the daemon (`overhead --processes 7`), a
+longer default checkpoint interval, and encrypting in the workers, where all cores would share the cost.
