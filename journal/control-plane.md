@@ -40,8 +40,8 @@ On real machines such a client took up to 16 s to see `halted`. The node passed 
 A short timeout per node was rejected on paper: a healthy node needs over 1 s to find the leader silent, and every cut-off node would
 add that much. A status query is now hedged: after 250 ms it also asks the next node, with a growing delay, and the first answer wins.
 Every attempt starts after the call did, so the answer is still linearizable. Nodes also forward to the cached leader without reading
-etcd first, and a commit marker waits 1.5 s, not 3 s, for a silent node. Ten partitions in two `network` campaigns showed as `halted`
-after 1.1 to 1.7 s.
+etcd first, and a commit marker waits 1.5 s, not 3 s, for a silent node. Of 15 partitions in three `network` campaigns, 14 showed as `halted`
+after 1.1 to 1.8 s. One that split the nodes two and two took 3.5 s; its cause was not traced.
 
 Their logs showed that a run whose only machine was cut off replayed after 16 s, not 10 s. The monitor counted at most 1 s per poll, to
 discount its own suspension, but a poll of a silent node takes 1.6 s.
