@@ -324,6 +324,8 @@ void PartitionSimulator::export_packet(Event& packet, NodeId sender) {
 [[gnu::noinline]] void PartitionSimulator::schedule_drop(Event& packet, TimeNs time_ns,
                                                          Outcome outcome) {
   packet.outcome = static_cast<std::uint32_t>(outcome);
+  // resolve_event follows a source route without reading `kind`.
+  packet.is_source_routed = false;
   schedule_packet(packet, time_ns, EventKind::kDrop);
 }
 
