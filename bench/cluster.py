@@ -131,12 +131,13 @@ def time_run_and_submit(output: Path, options: argparse.Namespace) -> tuple[floa
         PROGRAM, "run", *arguments, "--checkpoint-interval-s=3600", "--output", output
     )
     expected_summary = summary.read_text()
-    process_count = options.processes or json.loads((output / "run.json").read_text())["processes"]
+    if not options.cluster:  # The default layout would get a third of the cores.
+        arguments.append(f"--processes={len(os.sched_getaffinity(0))}")
     shutil.rmtree(output)
 
     initial_cpu_s = read_local_node_cpu_s()
     start_s = time.monotonic()
-    run_id = run_command(PROGRAM, "submit", *arguments, f"--processes={process_count}", "--wait")
+    run_id = run_command(PROGRAM, "submit", *arguments, "--wait")
     submit_s = time.monotonic() - start_s
     final_cpu_s = read_local_node_cpu_s()
     run_command(PROGRAM, "fetch", run_id, "--output", output)
@@ -168,7 +169,6 @@ def main() -> None:
     parser.add_argument("benchmark", choices=["reaction", "queue", "fetch", "overhead"])
     parser.add_argument("--duration-s", type=float, default=1200, help="of the reference")
     parser.add_argument("--cluster", help="for overhead: the file of a running cluster")
-    parser.add_argument("--processes", type=int, help="for overhead: of `submit`, if not as `run`")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent) / options.benchmark

@@ -69,5 +69,9 @@ of six runs were 6.3 s as it is, 6.6 s with `SCHED_BATCH` and 6.5 s with `SCHED_
 ## What is left
 
 At about 1 CPU s/GB, the reference's 2.75 GB cost roughly 3 s (computed). That is under 5% only of a run that takes a minute. Each
-segment also copies about 8 MB of checkpoint and statistics. Not tried: leaving one core to the daemon (`overhead --processes 7`), a
-longer default checkpoint interval, and encrypting in the workers, where all cores would share the cost.
+segment also copies about 8 MB of checkpoint and statistics.
+
+So the default layout now leaves cores free. On real 8-core machines, 240 s of the reference took 13.5 and 11.5 s on 8 processes, 11.3 and
+11.0 s on 7, and about 10.5 s with `run`. `heavy.toml` on 8 machines took 13.9 s with 8 processes each, and 10.0 s with 5.
+
+Not tried: a longer default checkpoint interval, and encrypting in the workers, where all cores would share the cost.

@@ -20,13 +20,18 @@ void subtract_layout(NodeResources& free, const NodeResources& layout) {
 /// What the machine with `index` needs on a node with `capacity`.
 Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
                              std::int64_t index, const Resources& capacity) {
+  const std::int64_t useful_count = std::clamp<std::int64_t>(
+      demand.useful_process_count / machine_count, 1, std::min(capacity.cores, capacity.slots));
+  // Preempting one worker stalls all, so the copies and the traffic between machines get cores of
+  // their own.
+  const std::int64_t spare_core_count = capacity.cores * (machine_count > 1 ? 3 : 1) / 8;
   const std::int64_t process_count =
       demand.process_count ? (*demand.process_count + machine_count - 1 - index) / machine_count
-                           : std::clamp<std::int64_t>(demand.useful_process_count / machine_count,
-                                                      1, std::min(capacity.cores, capacity.slots));
+                           : std::min(useful_count, capacity.cores - spare_core_count);
+  const std::int64_t core_count =
+      demand.process_count ? std::min(process_count, capacity.cores) : useful_count;
   // A node holds its own output, and as much again for its partner.
-  return {process_count,
-          machine_count > 1 ? capacity.cores : std::min(process_count, capacity.cores),
+  return {process_count, machine_count > 1 ? capacity.cores : core_count,
           static_cast<std::int64_t>(demand.machine_memory_bytes +
                                     process_count * demand.process_memory_bytes),
           static_cast<std::int64_t>(2 * demand.disk_bytes / machine_count)};

@@ -25,9 +25,13 @@ std::vector<std::int64_t> list_process_counts(const RunDemand& demand, const Nod
   return counts;
 }
 
-TEST(AdmissionTest, DefaultLayoutIsOneMachineWithOneProcessPerCore) {
-  EXPECT_THAT(list_process_counts({.useful_process_count = 26}, create_nodes(8, 1024)),
-              ElementsAre(8));
+TEST(AdmissionTest, DefaultLayoutReservesCoresForCopiesAndTheNetwork) {
+  const NodeResources nodes = create_nodes(8, 1024);
+  RunDemand demand{.useful_process_count = 26};
+  EXPECT_THAT(list_process_counts(demand, nodes), ElementsAre(7));
+  EXPECT_EQ(choose_layout(demand, nodes, nodes).layout.begin()->second.cores, 8);
+  demand.machine_count = 2;
+  EXPECT_THAT(list_process_counts(demand, nodes), ElementsAre(5, 5));
 }
 
 TEST(AdmissionTest, NodeWithoutEtcdIsPreferred) {
