@@ -133,11 +133,17 @@ Bytes pack_arrivals(ByteView events) {
 void unpack_arrivals(ByteView packed, const std::function<void(const Event&)>& visit) {
   BitReader reader(packed);
   const std::size_t count = reader.code_bits(0, kCountBits);
+  if (count == 0 || count > kMaxEventsPerFrame) {
+    throw Error("a frame has {} events; expected 1 to {}", count, kMaxEventsPerFrame);
+  }
   FieldRanges ranges;
   code_ranges(reader, ranges);
   for (std::size_t index = 0; index < count; ++index) {
     Event event{.kind = EventKind::kArrival};
     code_event(reader, ranges, event);
+    if ((event.time_ns | event.created_ns) < 0) throw Error("a packet has a negative time");
+    if (event.has_payload && event.is_source_routed)
+      throw Error("a packet has both a payload and a source route");
     visit(event);
   }
 }

@@ -15,7 +15,7 @@ inline constexpr std::size_t kMaxEventsPerFrame = 1 << 14;
 /// hops of a source route that a packet has made.
 Bytes pack_arrivals(ByteView events);
 
-/// Throws Error if `packed` is malformed.
+/// Throws Error if `packed` is malformed. Does not check the fields against a scenario.
 void unpack_arrivals(ByteView packed, const std::function<void(const Event&)>& visit);
 
 }  // namespace orbitwarp

@@ -55,6 +55,24 @@ RC_GTEST_PROP(DelayCurveTest, ClosePassIsAccurateAndBounded, ()) {
   }
 }
 
+RC_GTEST_PROP(DelayCurveTest, IsNeverCertainlyAboveOneOfItsDelays, ()) {
+  const auto draw_term = [] { return 1e8F * static_cast<float>(draw_integer(-1000, 1001)); };
+  const DelayCurve curve{1e12, draw_term(), draw_term(), draw_term(), draw_term()};
+  const TimeNs length_ns = draw_integer(1, 3000) * kMillisecond;
+  for (TimeNs offset_ns = 0; offset_ns <= length_ns; offset_ns += length_ns / 100) {
+    RC_ASSERT(!curve.is_certainly_above(curve.get_delay_ns(offset_ns), length_ns));
+  }
+}
+
+TEST(DelayCurveTest, IsCertainlyAboveOnlyIfFittedAndUntilItFalls) {
+  EXPECT_FALSE(DelayCurve().is_certainly_above(0, kSecond));
+  // 2 ms at the start, and 1 ms after 3 s.
+  const DelayCurve curve{4e12, -1e12};
+  EXPECT_TRUE(curve.is_certainly_above(kMillisecond, 2 * kSecond));
+  EXPECT_FALSE(curve.is_certainly_above(kMillisecond, 3 * kSecond));
+  EXPECT_FALSE(curve.is_certainly_above(0, 5 * kSecond));
+}
+
 TEST(DelayCurveTest, BoundFindsMinimaInsideTheInterval) {
   // 1e8 * (1 + (t - 1)^2 (t - 3)^2), which is least at 1 s and 3 s.
   const DelayCurve curve{10e8, -24e8, 22e8, -8e8, 1e8};
