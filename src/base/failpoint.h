@@ -14,4 +14,7 @@ bool is_failpoint_active(std::string_view name);
 /// If the failpoint is active, deactivates it and kills the calling process with SIGKILL.
 void crash_at_failpoint(std::string_view name);
 
+/// Blocks while the failpoint is active.
+void pause_at_failpoint(std::string_view name);
+
 }  // namespace orbitwarp

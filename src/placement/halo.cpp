@@ -1,8 +1,10 @@
 #include "placement/halo.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
+#include "base/failpoint.h"
 #include "base/grouped_values.h"
 #include "base/parallel.h"
 
@@ -99,6 +101,13 @@ std::vector<Halo> compute_halos(const RouterGraph& graph, std::span<const std::u
 
 std::uint32_t choose_halo_depth(const RouterGraph& graph, std::span<const std::uint32_t> owners,
                                 const HaloCosts& costs, unsigned thread_count) {
+  if (is_failpoint_active("cycle_halo_depth")) {
+    // Each of the three kinds of halo follows each other one, and the complete one itself.
+    const std::uint32_t layered = std::min(costs.max_depth, 8U);
+    const std::array depths{
+        kCompleteHaloDepth, kCompleteHaloDepth, 0U, layered, 0U, kCompleteHaloDepth, layered};
+    return depths[graph.get_plan().epoch % depths.size()];
+  }
   const std::size_t machine_count = costs.core_counts.size();
   const std::vector<double>& router_loads = graph.get_load().router_events;
   const double total_load = std::reduce(router_loads.begin(), router_loads.end());

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "base/failpoint.h"
 #include "placement/machine_assigner.h"
 #include "scenario/estimate.h"
 
@@ -52,12 +53,13 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   }
   halo_depth = resolve_halo_depth(*this);
   if (halo_depth == 0) return;
+  const double halo_load =
+      is_failpoint_active("overstate_halo_load") ? kMinLayeredEventsPerSecond : events_per_second;
   // One process per layer, and enough more to spread the heavy layers over the cores.
-  const std::uint32_t spare_count =
-      std::min<double>(events_per_second / kMinHaloSplitLoad, core_count - 1);
+  const std::uint32_t spare_count = std::min<double>(halo_load / kMinHaloSplitLoad, core_count - 1);
   if (halo_depth != kCompleteHaloDepth) {
-    max_halo_layer_count = halo_depth.value_or(
-        events_per_second < kMinLayeredEventsPerSecond ? 0 : kMaxAutomaticHaloDepth);
+    max_halo_layer_count =
+        halo_depth.value_or(halo_load < kMinLayeredEventsPerSecond ? 0 : kMaxAutomaticHaloDepth);
   }
   layout.feeder_count = 1 + spare_count;
   layout.halo_count = std::max(max_halo_layer_count, 1U) + spare_count;

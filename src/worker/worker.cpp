@@ -79,6 +79,7 @@ class Worker final : private LogicalProcess {
 
   void run_epochs() {
     for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
+      pause_at_failpoint("before_epoch_" + std::to_string(epoch_));
       using Role = ExecutionProfile::Role;
       profile_ = {.role = is_owner_ ? Role::kOwnerWorker : Role::kHaloWorker};
       const EpochContext& context = wait_for_context(epoch_);

@@ -25,4 +25,8 @@ void crash_at_failpoint(std::string_view name) {
   if (unlink(get_failpoint_path(name).c_str()) == 0) raise(SIGKILL);
 }
 
+void pause_at_failpoint(std::string_view name) {
+  while (is_failpoint_active(name)) usleep(10'000);
+}
+
 }  // namespace orbitwarp

@@ -6,7 +6,7 @@ import signal
 import tomllib
 
 from inspection import is_running, read_files, read_json
-from program import SCENARIOS, run_orbitwarp, wait_until
+from program import FAILPOINT_PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 
 SHORT_RUN = [SCENARIOS / "small.toml", "--set=duration_s=4", "--set=epoch_s=1"]
 # Outlasts every test, and writes little.
@@ -82,6 +82,28 @@ class LoopbackCluster:
 
     def list_copies(self, run_id, object_name="*"):
         return sorted(self.directory.glob(f"*/runs/{run_id}/objects/{object_name}"))
+
+
+class FailpointCluster(LoopbackCluster):
+    """Its failpoints are the files in `failpoint_directory`."""
+
+    def __init__(self, directory):
+        super().__init__(directory / "cluster", node_count=3)
+        self.failpoint_directory = directory / "failpoints"
+        self.failpoint_directory.mkdir()
+
+    def start_nodes(self):
+        arguments = ["--local", self.node_count, "--data", self.directory, "--slots=8"]
+        environment = os.environ | {"ORBITWARP_FAILPOINTS": self.failpoint_directory}
+        run_orbitwarp("cluster", "up", *arguments, program=FAILPOINT_PROGRAM, env=environment)
+
+    def set_failpoints(self, names):
+        """Activates `names`, and then deactivates all others."""
+        for name in names:
+            (self.failpoint_directory / name).touch()
+        for path in self.failpoint_directory.iterdir():
+            if path.name not in names:
+                path.unlink()
 
 
 class SavedRun:

@@ -8,13 +8,14 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("ORBITWARP_BUILD_DIRECTORY", REPOSITORY / "build/release"))
 PROGRAM = BUILD_DIRECTORY / "bin/orbitwarp"
+FAILPOINT_PROGRAM = BUILD_DIRECTORY / "bin/orbitwarp_failpoints"
 SCENARIOS = REPOSITORY / "scenarios"
 
 
-def run_orbitwarp(*arguments, expected_status=0, timeout_s=600, **options):
+def run_orbitwarp(*arguments, expected_status=0, timeout_s=600, program=PROGRAM, **options):
     """Returns the completed process, after asserting its exit status."""
     result = subprocess.run(
-        [PROGRAM, *map(str, arguments)],
+        [program, *map(str, arguments)],
         capture_output=True,
         text=True,
         timeout=timeout_s,

@@ -196,9 +196,28 @@ class ScenarioGenerator(random.Random):
         }
 
 
-def write_random_scenario(directory, seed):
+class DenseScenarioGenerator(ScenarioGenerator):
+    """Thousands of flows, and few of the rules that take a packet off its source route."""
+
+    def draw_traffic(self, index):
+        table = super().draw_traffic(index)
+        if index == 0 and table["protocol"] != "tcp" and "flows" in table:
+            table |= {"flows": self.randint(1000, 3000), "rate_pps": 3000 / self.duration_ms}
+        return table
+
+    def draw_scenario(self):
+        scenario = super().draw_scenario()
+        if self.random() < 0.7:
+            scenario["failures"] = []
+            scenario["routing"] = {}
+            scenario["handover"]["location_update_ms"] = None
+        scenario["routing"]["scheme"] = self.choice(["shortest_delay", "min_hop", "load_aware"])
+        return scenario
+
+
+def write_random_scenario(directory, seed, is_dense=False):
     """Returns the path of the scenario and its settings."""
-    generator = ScenarioGenerator(seed)
+    generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
     scenario = generator.draw_scenario()
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")

@@ -1,6 +1,7 @@
 """Compares the engine with the reference simulator, record for record, on random scenarios.
 
-Each run has a random layout and one or two crashes, and resumes on another layout after each.
+Each run has a random layout. A local run has one or two crashes, and resumes on another layout
+after each. A cluster run has one crash in a random epoch, and restarts from a checkpoint.
 """
 
 import argparse
@@ -12,23 +13,29 @@ import signal
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
 from itertools import zip_longest
 from pathlib import Path
 
-from program import BUILD_DIRECTORY, run_orbitwarp
+from loopback_cluster import FailpointCluster
+from program import BUILD_DIRECTORY, FAILPOINT_PROGRAM, run_orbitwarp, wait_until
 from random_scenarios import count_satellites, write_random_scenario
 
 TABLES = ["hops", "packets", "rtt", "links"]
 CRASH_FAILPOINTS = ["before_handoff", "run_before_commit", "run_after_commit"]
+# These give a light scenario several feeders, a layered halo, and changes of the automatic depth.
+HALO_FAILPOINTS = ["overstate_halo_load", "cycle_halo_depth"]
 
 
-def run_with_failpoint(failpoint, *arguments):
-    """Runs the program with one active failpoint, and returns the completed process."""
+def run_with_failpoints(failpoints, *arguments):
+    """Runs the program with `failpoints` active, and returns the completed process."""
     with tempfile.TemporaryDirectory() as directory:
-        (Path(directory) / failpoint).touch()
+        for failpoint in failpoints:
+            (Path(directory) / failpoint).touch()
         return subprocess.run(
-            [BUILD_DIRECTORY / "bin/orbitwarp_failpoints", *map(str, arguments)],
+            [FAILPOINT_PROGRAM, *map(str, arguments)],
             env={**os.environ, "ORBITWARP_FAILPOINTS": directory},
             capture_output=True,
             text=True,
@@ -36,32 +43,63 @@ def run_with_failpoint(failpoint, *arguments):
         )
 
 
-def draw_layout(generator, settings):
+def draw_layout(generator, settings, machine_count=1):
     satellite_count = count_satellites(settings["shells"])
     # Only the window protocol skips idle time. The others take a round per microsecond if a
     # partition separates satellites that coincide, as in a formation or an equatorial shell.
     may_coincide = any(not shell.get("inclination_deg") for shell in settings["shells"])
     protocols = ["window"]
-    if settings["duration_s"] < 0.2 or not may_coincide:
+    if not may_coincide or (settings["duration_s"] < 0.2 and machine_count == 1):
         protocols += ["auto", "null-message"]
+    halo_ms = generator.choice([None, None, 0, 3, 100, 100])
     return [
-        f"--processes={min(satellite_count, generator.choice([1, 2, 3, 7]))}",
+        f"--processes={min(satellite_count, max(machine_count, generator.choice([1, 2, 3, 7])))}",
         f"--sync={generator.choice(protocols)}",
         f"--partition={generator.choice(['dynamic', 'static', 'random'])}",
+        "--checkpoint-interval-s=0",
+        *([] if halo_ms is None else [f"--halo-ms={halo_ms}"]),
     ]
 
 
-def compare_with_reference(directory, seed):
-    """Asserts that the results are equal, and returns the rows of each table as text."""
-    scenario, settings = write_random_scenario(directory, seed)
-    generator = random.Random(f"layout {seed}")
-    output = directory / "run"
-    arguments = ["run", scenario, "--output", output, "--resume", "--checkpoint-interval-s=0"]
-    for failpoint in generator.choices(CRASH_FAILPOINTS, k=generator.randint(1, 2)):
-        result = run_with_failpoint(failpoint, *arguments, *draw_layout(generator, settings))
-        assert result.returncode in (0, -signal.SIGKILL), result.stderr
-    run_orbitwarp(*arguments, *draw_layout(generator, settings))
+def draw_halo_failpoints(generator):
+    return [name for name in HALO_FAILPOINTS if generator.random() < 0.7]
 
+
+def run_locally(scenario, settings, generator, output):
+    for crash in [*generator.choices(CRASH_FAILPOINTS, k=generator.randint(1, 2)), None]:
+        failpoints = draw_halo_failpoints(generator) + ([crash] if crash else [])
+        arguments = [scenario, "--output", output, "--resume", *draw_layout(generator, settings)]
+        result = run_with_failpoints(failpoints, "run", *arguments)
+        expected_statuses = [0, -signal.SIGKILL] if crash else [0]
+        assert result.returncode in expected_statuses, result.stderr
+
+
+def run_on_cluster(cluster, arguments, failpoints, crash_epoch, output):
+    """Kills a worker in `crash_epoch`, once an earlier epoch is committed."""
+    cluster.set_failpoints([*failpoints, f"before_epoch_{crash_epoch}"])
+    run_id = cluster.submit_run(*arguments)
+
+    def get_status():
+        status = cluster.get_run_status(run_id)
+        assert status["state"] != "failed", status
+        return status
+
+    try:
+        wait_until(lambda: get_status()["committed_ns"] > 0)
+        cluster.set_failpoints([*failpoints, "before_handoff"])
+        wait_until(lambda: get_status()["state"] == "finished")
+    except AssertionError:
+        cluster.run_command("cancel", run_id)
+        raise
+    cluster.run_command("fetch", run_id, "--output", output)
+    cluster.run_command("delete", run_id)
+    restart_count = json.loads((output / "run.json").read_text())["restarts"]
+    assert restart_count >= 1, "the crash caused no restart"
+
+
+def compare_with_reference(scenario, output):
+    """Asserts that the results are equal, and returns the rows of each table as text."""
+    directory = output.parent
     subprocess.run([BUILD_DIRECTORY / "bin/reference_simulator", scenario, directory], check=True)
     tables = {table: (directory / table).read_text().splitlines() for table in TABLES}
     for table, expected_rows in tables.items():
@@ -77,11 +115,26 @@ def compare_with_reference(directory, seed):
     return tables
 
 
-def check_seed(seed):
+def compare_random_scenario(directory, seed, is_dense=False, cluster=None):
+    scenario, settings = write_random_scenario(directory, seed, is_dense)
+    generator = random.Random(f"layout {seed}")
+    output = directory / "run"
+    if cluster is None:
+        run_locally(scenario, settings, generator, output)
+    else:
+        machine_count = min(generator.choice([2, 3]), count_satellites(settings["shells"]))
+        layout = [f"--machines={machine_count}", *draw_layout(generator, settings, machine_count)]
+        crash_epoch = generator.randrange(1, round(settings["duration_s"] / settings["epoch_s"]))
+        failpoints = draw_halo_failpoints(generator)
+        run_on_cluster(cluster, [scenario, *layout], failpoints, crash_epoch, output)
+    return compare_with_reference(scenario, output)
+
+
+def check_seed(seed, is_dense, cluster):
     """Returns False, and keeps the files, if the comparison fails."""
     directory = Path(tempfile.mkdtemp(prefix=f"orbitwarp-seed{seed}-"))
     try:
-        compare_with_reference(directory, seed)
+        compare_random_scenario(directory, seed, is_dense, cluster)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)
         return False
@@ -89,15 +142,24 @@ def check_seed(seed):
     return True
 
 
+def count_passing_seeds(options, seeds):
+    with tempfile.TemporaryDirectory() as directory:
+        with FailpointCluster(Path(directory)) if options.cluster else nullcontext() as cluster:
+            return sum(check_seed(seed, options.dense, cluster) for seed in seeds)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("count", type=int, help="the number of scenarios")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("--dense", action="store_true", help="use thousands of source-routed flows")
+    parser.add_argument("--cluster", action="store_true", help="use 2 or 3 nodes on this machine")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.count)
-    with ThreadPoolExecutor(options.jobs) as executor:
-        passed_count = sum(executor.map(check_seed, seeds))
+    shares = [range(first, seeds.stop, options.jobs) for first in seeds[: options.jobs]]
+    with ProcessPoolExecutor(options.jobs) as executor:
+        passed_count = sum(executor.map(partial(count_passing_seeds, options), shares))
     print(f"{passed_count} of {options.count} scenarios agree")
     return 0 if passed_count == options.count else 1
 

@@ -6,10 +6,11 @@ from itertools import pairwise, product
 from pathlib import Path
 
 import pytest
+from loopback_cluster import FailpointCluster
 from plugin_projects import build_example_plugins
 from program import run_orbitwarp
 from random_scenarios import write_random_scenario
-from reference_comparison import run_with_failpoint
+from reference_comparison import HALO_FAILPOINTS, run_on_cluster, run_with_failpoints
 
 SCENARIO = Path(__file__).with_name("all_options.toml")
 TABLES = "nodes links packets hops rtt tcp handovers positions series transfers".split()
@@ -74,9 +75,14 @@ def test_results_do_not_depend_on_layout(tmp_path, baseline):
         assert partition != "random" or execution["migrated_satellites"] > 0
 
 
-def test_results_do_not_depend_on_feeders(tmp_path, baseline):
-    layout = ["--processes=20", "--halo-ms=100", "--partition=random"]
-    run_orbitwarp("run", *baseline.arguments, "--output", tmp_path, *layout)
+@pytest.mark.parametrize(
+    "sync, failpoints", [("auto", []), ("auto", HALO_FAILPOINTS), ("window", HALO_FAILPOINTS)]
+)
+def test_results_do_not_depend_on_feeders(tmp_path, baseline, sync, failpoints):
+    layout = ["--processes=20", "--halo-ms=100", "--partition=random", "--sync", sync]
+    arguments = [*baseline.arguments, "--output", tmp_path, *layout]
+    result = run_with_failpoints(failpoints, "run", *arguments)
+    assert result.returncode == 0, result.stderr
     baseline.assert_identical(tmp_path)
     assert json.loads((tmp_path / "run.json").read_text())["halo_events"] > 0
 
@@ -85,7 +91,7 @@ def test_results_do_not_depend_on_feeders(tmp_path, baseline):
 def test_results_do_not_depend_on_sigkill_and_resume(tmp_path, baseline, halo_ms):
     output = tmp_path / "run"
     arguments = ["run", *baseline.arguments, "--output", output, "--checkpoint-interval-s=0"]
-    result = run_with_failpoint("run_after_commit", *arguments, "--processes=7")
+    result = run_with_failpoints(["run_after_commit"], *arguments, "--processes=7")
     assert result.returncode == -signal.SIGKILL
     manifest = json.loads((output / "manifest.json").read_text())
     assert 0 < manifest["committed_ns"] < manifest["duration_ns"]
@@ -113,10 +119,24 @@ def test_results_do_not_depend_on_machines_or_halo(tmp_path, baseline, request):
         baseline.assert_identical(tmp_path / layout)
 
 
+@pytest.mark.parametrize("baseline", ["storm"], indirect=True)
+def test_results_do_not_depend_on_changes_of_halo_or_restart_with_feeders(tmp_path, baseline):
+    layout = ["--machines=3", "--processes=5", "--partition=random", "--checkpoint-interval-s=0"]
+    arguments = [*baseline.arguments, *layout]
+    with FailpointCluster(tmp_path) as cluster:
+        for crash_epoch in (1, 5):
+            output = tmp_path / f"crash{crash_epoch}"
+            run_on_cluster(cluster, arguments, HALO_FAILPOINTS, crash_epoch, output)
+            baseline.assert_identical(output)
+            epochs = json.loads((output / "run.json").read_text())["epochs"]
+            has_halo = [epoch["halo_events"] > 0 for epoch in epochs]
+            assert has_halo == [True, True, False, True, False, True, True]
+
+
 @pytest.mark.parametrize("sync", ["window", "null-message"])
 def test_overstated_lookahead_trips_causality_check(tmp_path, sync):
     arguments = ["run", SCENARIO, "--output", tmp_path / "run", "--processes=3", "--sync", sync]
-    result = run_with_failpoint("overstate_lookahead", *arguments)
+    result = run_with_failpoints(["overstate_lookahead"], *arguments)
     assert result.returncode == 1
     assert "causality violation" in result.stderr
 

@@ -3,7 +3,7 @@
 import tomllib
 
 import pytest
-from reference_comparison import compare_with_reference
+from reference_comparison import compare_random_scenario
 
 # By seed: the edge cases that its scenario must contain.
 EXPECTED_EDGE_CASES = {
@@ -54,6 +54,6 @@ def find_edge_cases(scenario, tables):
 
 @pytest.mark.parametrize("seed", EXPECTED_EDGE_CASES)
 def test_engine_agrees_with_reference_simulator(tmp_path, seed):
-    tables = compare_with_reference(tmp_path, seed)
+    tables = compare_random_scenario(tmp_path, seed)
     scenario = tomllib.loads((tmp_path / "random.toml").read_text())
     assert find_edge_cases(scenario, tables) >= set(EXPECTED_EDGE_CASES[seed].split())

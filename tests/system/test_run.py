@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from inspection import is_running, read_files, read_json
-from program import PROGRAM, SCENARIOS, run_orbitwarp, wait_until
+from program import FAILPOINT_PROGRAM, PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 
 RUN_ARGUMENTS = [
     "run",
@@ -76,7 +76,7 @@ def test_stopped_run_resumes_on_another_process_count(tmp_path, expected_statist
 def test_run_resumes_after_a_crash_at_each_step(tmp_path, expected_statistics, failpoint):
     (tmp_path / failpoint).touch()
     crashed = subprocess.run(
-        [f"{PROGRAM}_failpoints", *RUN_ARGUMENTS, "--output", tmp_path / "output"],
+        [FAILPOINT_PROGRAM, *RUN_ARGUMENTS, "--output", tmp_path / "output"],
         env={**os.environ, "ORBITWARP_FAILPOINTS": str(tmp_path)},
     )
     assert crashed.returncode == -signal.SIGKILL

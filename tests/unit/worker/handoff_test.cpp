@@ -72,6 +72,8 @@ TEST(Handoff, AWorkerExecutesTheNextEpochWhileADistantOneIsDelayed) {
 // These replace the empty failpoints of the base library.
 bool is_failpoint_active(std::string_view /*name*/) { return false; }
 
+void pause_at_failpoint(std::string_view /*name*/) {}
+
 void crash_at_failpoint(std::string_view name) {
   if (name == "before_handoff" && handoff_latch != nullptr) handoff_latch->wait();
 }
