@@ -19,7 +19,8 @@ void print_run_summary(const std::filesystem::path& run_directory) {
   auto summary = nlohmann::json::parse(read_file(run_directory / "stats/summary.json"));
   const auto execution = nlohmann::json::parse(read_file(run_directory / "run.json"));
   fmt::print(
-      "Simulated {} s in {:.2f} s on {} processes: {} packet events, {} handovers, digest {}\n\n",
+      "Simulated {} s in {:.2f} s with --processes {}: {} packet events, {} handovers, digest "
+      "{}\n\n",
       summary["simulated_ns"].get<double>() / 1e9, execution.at("wall_s").get<double>(),
       execution.at("processes").dump(), summary["packet_events"].dump(),
       summary["handovers"].dump(), summary["digest"].get<std::string>());

@@ -18,6 +18,8 @@ PartitionSimulator::PartitionSimulator(const NetworkModel& model, const MachineL
       sources_(model, next_hops_, queue_, recorder),
       endpoints_(model, next_hops_, queue_, recorder, is_owner_),
       max_ended_packets_(std::max<std::size_t>(32768 / layout.owner_count, 256)),
+      // One router can match the load of a worker only if there are many workers.
+      load_sample_period_(is_owner_ && layout.owner_count * layout.machine_count > 32 ? 128 : 1024),
       sampled_event_counts_(
           std::make_unique_for_overwrite<std::uint64_t[]>(model.scenario.get_router_count())) {}
 
@@ -162,7 +164,7 @@ std::uint64_t PartitionSimulator::estimate_busiest_router_events() const {
     sample_count =
         std::max(sample_count, sampled_event_counts_[epoch_.node_map.host_routers[node]]);
   }
-  return sample_count * kLoadSamplePeriod;
+  return sample_count * load_sample_period_;
 }
 
 }  // namespace orbitwarp

@@ -78,9 +78,7 @@ void PartitionSimulator::preload_event(const Event& event) const {
 
 Transmitter* PartitionSimulator::resolve_event(const Event& event) {
   if (event.is_source_routed) [[likely]] {
-    Transmitter* planned = transmitters_.follow_source_route(event);
-    prefetch(planned);
-    return planned;
+    return transmitters_.follow_source_route(event);
   }
   if (!is_routable(event)) {
     if (is_delivery(event)) endpoints_.prefetch_endpoint(event);
@@ -213,8 +211,8 @@ void PartitionSimulator::add_sent_packet(Event& packet, Transmitter& transmitter
 
 template <typename Record, typename GetNode>
 void PartitionSimulator::count_events(std::span<Record> records, GetNode get_node) {
-  for (std::size_t index = -totals_.executed_events % kLoadSamplePeriod; index < records.size();
-       index += kLoadSamplePeriod) {
+  for (std::size_t index = -totals_.executed_events & (load_sample_period_ - 1);
+       index < records.size(); index += load_sample_period_) {
     ++sampled_event_counts_[epoch_.node_map.host_routers[get_node(records[index])]];
   }
   totals_.executed_events += records.size();

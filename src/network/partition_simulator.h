@@ -67,9 +67,6 @@ class PartitionSimulator {
   std::uint64_t estimate_busiest_router_events() const;
 
  private:
-  /// The load of each router is estimated from one event in this many.
-  static constexpr std::uint64_t kLoadSamplePeriod = 128;
-
   /// What a packet in flight is doing at an epoch boundary. The values are stored in checkpoints.
   enum class Phase : std::uint32_t {
     /// Its event is due at its node.
@@ -183,6 +180,8 @@ class PartitionSimulator {
   std::size_t max_ended_packets_;
   /// The packets whose next step is in a later epoch.
   std::vector<std::pair<Event, Transmission>> deferred_packets_;
+  /// The load of each router is estimated from one event in this many: a power of two.
+  std::uint64_t load_sample_period_;
   /// By router. Only the entries of this worker's routers are used.
   std::unique_ptr<std::uint64_t[]> sampled_event_counts_;
 };

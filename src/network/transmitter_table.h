@@ -59,8 +59,8 @@ class TransmitterTable {
     prefetch(transmitters_.data() + get_shared_downlink_index(router));
   }
 
-  /// The next transmitter of a source-routed packet, or null at the end of its route. Free of
-  /// branches, since the kinds of hop alternate unpredictably.
+  /// Starts loading the next transmitter of a source-routed packet, and returns it, or null at the
+  /// end of its route. Free of branches, since the kinds of hop alternate unpredictably.
   Transmitter* follow_source_route(const Event& packet) {
     const std::uint32_t code = packet.route.get_code(packet.hop_count);
     const std::uint32_t first_index = first_indices_[packet.node];
@@ -70,6 +70,8 @@ class TransmitterTable {
         select_if_equal(code, SourceRoute::kDownlinkCode, downlink_index, port_index);
     prefetch(transmitters_.data() +
              select_if_equal(code, SourceRoute::kDownlinkCode, first_index - 1, code));
+    // Not after the selection: a prefetch of null walks the page table every time.
+    prefetch(transmitters_.data() + select_if_equal(code, SourceRoute::kEndCode, code, index));
     return select_if_equal<Transmitter*>(code, SourceRoute::kEndCode, nullptr,
                                          transmitters_.data() + index);
   }
