@@ -87,6 +87,10 @@ class ForwardingScheme : public RoutingScheme {
 
   /// The size of `node_state`.
   virtual std::size_t get_node_state_bytes() const { return 0; }
+
+  /// True if choose_port reads neither `packet`, `size_bytes`, `time_ns`, `queue_delays_ns` nor
+  /// `node_state`. The engine may then ask once per flow and epoch, which halves the time of a run.
+  virtual bool is_constant_per_flow() const { return false; }
 };
 
 /// A ForwardingScheme whose state at each router is one `NodeState`, with all bytes zero at time 0.

@@ -80,8 +80,8 @@ TimeNs NextHopSelector::get_route_update_ns(NodeId router) const {
 
 NextHop NextHopSelector::follow_current_routes(const Event& packet) {
   if (packet.column == kUnroutableColumn) return {};
-  Transmitter* planned = get_planned_transmitter(packet);
-  return {planned == nullptr ? nullptr : apply_forwarder(packet, planned)};
+  const bool asks_forwarder = model_.forwarder != nullptr && is_in_transit(packet);
+  return {asks_forwarder ? call_forwarder(packet) : get_planned_transmitter(packet)};
 }
 
 NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target) {
@@ -102,7 +102,7 @@ NextHop NextHopSelector::leave_old_target(Event& packet) {
 }
 
 void NextHopSelector::prefetch_forwarder_input(const Event& packet) const {
-  if (!is_in_transit(packet)) return;
+  if (!is_in_transit(packet)) return prefetch(get_planned_transmitter(packet));
   model_.forwarder->prefetch_route(*plan_, packet.node, packet.column);
   const std::size_t port_count = plan_->get_ports(packet.node).size();
   for (const Transmitter& transmitter :

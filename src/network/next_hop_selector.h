@@ -29,7 +29,7 @@ class NextHopSelector {
   /// The Event::column of a packet at `node` for `destination`.
   std::uint32_t find_column(NodeId node, NodeId destination) const;
 
-  /// From this time on, select_next_hop is get_planned_transmitter followed by apply_forwarder.
+  /// From this time on, select_next_hop is get_planned_transmitter, unless a forwarder decides.
   TimeNs get_convergence_ns() const { return convergence_ns_; }
 
   /// The transmitter on the planned route of a packet with a routable column, or null.
@@ -45,7 +45,7 @@ class NextHopSelector {
   /// Starts loading what get_planned_transmitter will read.
   void prefetch_route(const Event& packet) const {
     if (!local_routes_.has_copy()) {
-      if (packet.node < routes_.router_count)
+      if (model_.forwarder == nullptr && packet.node < routes_.router_count)
         local_routes_.prefetch_shared_entry(packet.node, packet.column);
       transmitters_.prefetch_first(packet.node);
       return transmitters_.prefetch_first(packet.destination);
@@ -61,14 +61,8 @@ class NextHopSelector {
     local_routes_.copy_rows_if_due(lookup_count);
   }
 
-  /// Starts loading what apply_forwarder will read.
+  /// Starts loading what select_next_hop will read if there is a forwarder.
   void prefetch_forwarder_input(const Event& packet) const;
-
-  /// Lets the per-packet half of the routing scheme, if any, replace `planned`. Null drops the
-  /// packet.
-  Transmitter* apply_forwarder(const Event& packet, Transmitter* planned) {
-    return model_.forwarder != nullptr && is_in_transit(packet) ? call_forwarder(packet) : planned;
-  }
 
   /// The general case, for a packet that is not at its destination. May mark it as forwarded.
   NextHop select_next_hop(Event& packet);

@@ -105,7 +105,7 @@ void PacketSources::find_routes(std::span<const std::uint32_t> indices) {
   for (Event* prototype : prototypes) {
     prototype->column = next_hops_.find_column(prototype->node, prototype->destination);
   }
-  if (count > 0 && model_.forwarder == nullptr) trace_routes(*plan_, prototypes);
+  if (count > 0) trace_routes(*plan_, model_.forwarder, prototypes);
 }
 
 void PacketSources::schedule_packets(std::span<const std::uint32_t> indices) {

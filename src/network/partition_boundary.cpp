@@ -44,9 +44,8 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   endpoints_.begin_epoch(end_ns_);
   const bool has_failure = model_.failures.has_failure_during(start_ns_, end_ns_);
   planned_route_start_ns_ = has_failure ? kInfiniteTime : next_hops_.get_convergence_ns();
-  fast_path_start_ns_ = checks_transfers_ || model_.forwarder != nullptr
-                            ? kInfiniteTime
-                            : std::max(planned_route_start_ns_, setup_end_ns);
+  fast_path_start_ns_ =
+      checks_transfers_ ? kInfiniteTime : std::max(planned_route_start_ns_, setup_end_ns);
   if (has_failure) schedule_failures();
 }
 

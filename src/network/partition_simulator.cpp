@@ -84,8 +84,11 @@ Transmitter* PartitionSimulator::resolve_event(const Event& event) {
     if (is_delivery(event)) endpoints_.prefetch_endpoint(event);
     return nullptr;
   }
+  if (model_.forwarder != nullptr) {
+    next_hops_.prefetch_forwarder_input(event);
+    return nullptr;
+  }
   ++route_lookup_count_;
-  if (model_.forwarder != nullptr) next_hops_.prefetch_forwarder_input(event);
   Transmitter* planned = next_hops_.get_planned_transmitter(event);
   prefetch(planned);
   return planned;
@@ -103,11 +106,7 @@ void PartitionSimulator::execute_event(Event& event, Transmitter* planned) {
     totals_.transfer_balance -= hash_arrival(event);
   if (event.time_ns >= planned_route_start_ns_) {
     if (is_delivery(event)) return deliver_packet(event);
-    if (planned != nullptr) {
-      Transmitter* transmitter = next_hops_.apply_forwarder(event, planned);
-      return transmitter == nullptr ? end_packet(event, Outcome::kNoRoute)
-                                    : offer_packet(event, *transmitter);
-    }
+    if (planned != nullptr) return offer_packet(event, *planned);
   }
   switch (event.kind) {
     case EventKind::kArrival:

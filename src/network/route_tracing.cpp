@@ -31,9 +31,24 @@ bool extend_route(const EpochPlan& plan, Trace& trace) {
   return false;
 }
 
+void apply_forwarder(const EpochPlan& plan, const Forwarder& forwarder, std::span<Trace> traces) {
+  for (const Trace& trace : traces) forwarder.prefetch_route(plan, trace.router, trace.column);
+  std::vector<TimeNs> idle_queues;
+  for (Trace& trace : traces) {
+    if (trace.port == kNoPort) continue;
+    idle_queues.resize(plan.get_ports(trace.router).size());
+    trace.port = forwarder.choose_port(plan, {.router = trace.router,
+                                              .target = trace.target,
+                                              .flow = trace.packet->get_flow(),
+                                              .queue_delays_ns = idle_queues});
+  }
+}
+
 }  // namespace
 
-void trace_routes(const EpochPlan& plan, std::span<Event* const> packets) {
+void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
+                  std::span<Event* const> packets) {
+  if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
   std::vector<Trace> traces;
   traces.reserve(packets.size());
   for (Event* packet : packets) {
@@ -48,6 +63,7 @@ void trace_routes(const EpochPlan& plan, std::span<Event* const> packets) {
   // All routes advance by one hop at a time, so that their cache misses overlap.
   while (!traces.empty()) {
     for (Trace& trace : traces) trace.port = plan.routes.get_next_port(trace.router, trace.column);
+    if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;
     for (Trace trace : traces) {
       if (extend_route(plan, trace)) traces[open_count++] = trace;

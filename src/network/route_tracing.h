@@ -3,12 +3,13 @@
 #include <span>
 
 #include "engine/event.h"
-#include "plan/epoch_plan.h"
+#include "plan/forwarder.h"
 
 namespace orbitwarp {
 
 /// Gives source routes to new packets, which have their columns and no route. A route ends early at
-/// a hop that a SourceRoute cannot hold.
-void trace_routes(const EpochPlan& plan, std::span<Event* const> packets);
+/// a hop that a SourceRoute cannot hold. Does nothing if `forwarder` decides for each packet.
+void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
+                  std::span<Event* const> packets);
 
 }  // namespace orbitwarp

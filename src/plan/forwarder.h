@@ -7,7 +7,7 @@
 
 namespace orbitwarp {
 
-/// One packet at a router that has a planned next hop for it.
+/// One packet at a router other than its target.
 struct ForwardingRequest {
   NodeId router = 0;
   NodeId target = 0;
@@ -27,6 +27,8 @@ class Forwarder {
   virtual ~Forwarder() = default;
 
   virtual std::size_t get_node_state_bytes() const = 0;
+  /// True if choose_port depends only on the plan, `router`, `target` and `flow`.
+  virtual bool is_constant_per_flow() const = 0;
 
   /// Returns a validated port, or kNoPort to drop the packet as `no_route`.
   virtual PortIndex choose_port(const EpochPlan& plan, const ForwardingRequest& request) const = 0;

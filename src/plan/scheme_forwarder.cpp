@@ -33,6 +33,10 @@ class SchemeForwarder final : public Forwarder {
 
   std::size_t get_node_state_bytes() const override { return scheme_.get_node_state_bytes(); }
 
+  bool is_constant_per_flow() const override {
+    return scheme_.is_constant_per_flow() && get_node_state_bytes() == 0;
+  }
+
   PortIndex choose_port(const EpochPlan& plan, const ForwardingRequest& request) const override {
     const RouteTable& routes = plan.routes;
     const std::uint32_t column = routes.columns[request.target];
@@ -49,6 +53,7 @@ class SchemeForwarder final : public Forwarder {
     context.distances = {get_column_words(routes, routes.distance_low_words, column),
                          get_column_words(routes, routes.distance_high_words, column)};
     load_route(plan, column, context);
+    if (context.planned_port == kNoPort) return kNoPort;
     return instance_.call_with_error_context(plan.epoch, [&] {
       const PortIndex port = scheme_.choose_port(context, request.node_state);
       // Reading the port is often a cache miss, and needless if every router relays.
@@ -70,6 +75,7 @@ class SchemeForwarder final : public Forwarder {
     const DownstreamCache::Entry* entry = cache_.find_entry(key);
     if (entry == nullptr) [[unlikely]] {
       context.planned_port = plan.routes.get_next_port(context.router, column);
+      if (context.planned_port == kNoPort) return;
       context.downstream_ports = find_downstream_ports(context);
       cache_.insert_entry(key, context.planned_port, context.downstream_ports);
       return;

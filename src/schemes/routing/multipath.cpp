@@ -45,6 +45,8 @@ class Multipath : public ForwardingScheme {
     return static_cast<PortIndex>(best_score);
   }
 
+  bool is_constant_per_flow() const override { return !per_packet_; }
+
  private:
   double stretch_;
   bool per_packet_;
