@@ -61,8 +61,10 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
     max_halo_layer_count =
         halo_depth.value_or(halo_load < kMinLayeredEventsPerSecond ? 0 : kMaxAutomaticHaloDepth);
   }
-  layout.feeder_count = 1 + spare_count;
-  layout.halo_count = std::max(max_halo_layer_count, 1U) + spare_count;
+  // The network and the planner need one core in eight.
+  layout.feeder_count = std::min(1 + spare_count, core_count - core_count / 8);
+  layout.halo_count =
+      max_halo_layer_count == 0 ? layout.feeder_count : max_halo_layer_count + spare_count;
 }
 
 }  // namespace orbitwarp
