@@ -44,7 +44,9 @@ lookaheads cut the rounds by two thirds and left the wall time as it was.
 A ring cycles through all its memory, so it must be small to stay in the cache, yet a hand-off needs megabytes. Two buffers that
 the receiver swaps are refilled from their start, so only their high-water mark is ever touched. No ring was built.
 
-## What is left
+## What was left
+
+[waiting.md](waiting.md) continues from here.
 
 Core-seconds for the whole reference on 8 processes, of about 510:
 

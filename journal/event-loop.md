@@ -48,8 +48,8 @@ memory, or 36 ns. Perfect overlap would give 40 ns, and none 70 ns. My first gue
 | source intervals five times shorter | 33.2 s against 28.6 s on 8 processes; inconsistent on one |
 | buckets of 250 events instead of 600 | between 2% and 5% faster in three of four comparisons; kept |
 
-## What is left
+## What was left
 
-The loop is at 80 to 120 ns against a roofline of 40 to 70. Its profile is flat apart from the two prefetches that wait for
+The next round is in [source-routes.md](source-routes.md). The loop was at 80 to 120 ns against a roofline of 40 to 70. Its profile is flat apart from the two prefetches that wait for
 page walks, which huge pages in the guest did not shorten. Not tried: executing a terminal's hop inside its satellite's event,
 which would remove a fifth of the calendar entries, and profile-guided optimization.

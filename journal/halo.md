@@ -45,5 +45,32 @@ it moved 72 MB/s, the tunnel's processes took a whole core, and the event loop h
 | 40-byte events, without the empty payload | 6.2, against 5.3 to 6.5; kept for its smaller frames |
 
 Fewer bytes gained nothing, so the limit is the latency of a loaded tunnel rather than its bandwidth. The model's `sending` term fits
-these runs, but I have not shown that it is the cause. With it, the default for `heavy` is the complete halo, which is no better than
-depth 0 within the noise. Not tried: a relay on a reserved core, and a real LAN.
+these runs, but I have not shown that it is the cause.
+
+## Second round: the network's own limit
+
+I had tuned without measuring the roofline. A program that only exchanges messages between all pairs of 8 machines needs, per round:
+
+| bytes per pair | 64 | 16,000 | 54,000 |
+|---|---|---|---|
+| idle machines | 2.9 ms | 3.5 ms | 7.0 ms |
+| six busy cores | 4.2 ms | 5.0 ms | 5.8 ms |
+
+Without waiting, a machine moves 165 MB/s and spends a core on it. `heavy` needs 460 rounds per simulated second, so empty rounds alone take 1.3 s. One machine
+takes about 3.2 s, and three times as fast would be 1.07 s. The plain protocol cannot meet the target on this network.
+
+The first 3 s of `heavy`, start-up included, one run each:
+
+| 8 machines | 64 processes | 48 | 40 | 32 |
+|---|---|---|---|---|
+| events of 64 bytes | 17.6 s | 14.7 s | | 12.7 s |
+| **bit fields relative to each frame's least values, about 24 bytes** | 13.9 s | 12.1 s | 10.0 s | 11.7 s |
+| and steps of a quarter of the lookahead | 13.6 s | 12.6 s | | 11.5 s |
+| and sleeping instead of polling | 13.9 s | 12.8 s | | 12.5 s |
+| the second row with the system's BBR; the three before it used Reno | | | 10.5 s | 9.0 s |
+
+One machine took 10.9 and 12.5 s, and the complete halo 13.5 s. Halos of 3, 4 and 6 ms, with few enough owners to leave the layers their cores, took 13.0, 14.7 and 16.4 s
+and executed 1.3, 1.7 and 2.4 times the events. Reno had looked 20% better in the test program, and was dropped. The default is now five processes on each 8-core machine.
+
+A lookahead takes about 6.5 ms against the 4 to 5 of the test program. The relay thread is 45% busy, a third of that unpacking and dispatching. Even a perfect
+6 ms halo would need about 1.2 s of computing, so only replicating far less (just the transmitters that lead inward) could reach the target. That was not built.

@@ -38,3 +38,20 @@ run the whole network, and send each owner its incoming packets. An owner wakes 
 
 So feeders start above 16 owners per core. Every event is executed twice, and the layout is still four times slower than eight
 processes. It makes a poor choice of layout affordable; it does not make it a good one.
+
+## Feeders on many machines
+
+1,000 processes on 8 machines took 8.5 to 17 minutes, and lost to the baseline. The complete halo ran only the *other* machines' nodes, so a machine's 125 owners
+and 8 replicas still waited for each other in every round. Every complete halo is now a set of feeders, which also removed a variant from the placement.
+
+| 8 machines, scaled to the whole reference | 256 processes | 1,000 processes |
+|---|---|---|
+| replicas beside the owners (previous engine, full runs) | 3.7 min | 8.5 min |
+| feeders, refreshed by the owners of all machines at each boundary (from 150 s) | 2.3 min | 2.2 min |
+| feeders that hand off among themselves (from 300 s) | 1.4 min | 1.7 min |
+
+The second row includes the faster event loop, and two changes that were not timed alone: the owners are woken together about every 3 million events, and their
+packets wait in coarse buckets instead of a heap. Seven feeders instead of eight gained 5 and 12% in two runs, and six less.
+
+After the third row, the network carries only plans' hashes, migrating nodes and copies of the output. The owners still check the feeders: the hashes of what they send
+and of what they are fed must cancel before each commit. On one machine, feeders lose at 16 and 32 processes and tie at 64, so that threshold stays.

@@ -41,7 +41,7 @@ A bit mask of eligible ports per entry, computed in planning, would make `multip
 The goal of 25 ns is missed. In the engine, on the first 30 s of the reference with one process, three schemes running
 side by side and three repetitions, processor time per event relative to `shortest_delay` was 1.66 to 1.71 for
 `multipath` and 1.53 to 1.82 for `queue_aware`. The engine itself then took 180 to 200 ns per event on the loaded machine,
-and these schemes added 115 to 160 ns, so the ratio must be measured again whenever the engine gets faster.
+and these schemes added 115 to 160 ns, so the ratio must be measured again whenever the engine gets faster. [source-routes.md](source-routes.md) has the next round.
 
 In a profile of `queue_aware`, forwarding had 30% of the samples: 12% in the cache lookup and its misses, 7% in the
 prefetch, 6% in the scheme, and 5% in collecting the queue delays. Storing the distances adds about 50 ms to planning an
