@@ -5,6 +5,7 @@ reaction   time to `halted` and until events run again, after a pause, a crash a
 queue      latency of `status` with 1,000 queued runs
 fetch      speed of `fetch` against a plain copy of the same files
 overhead   wall time of `submit --wait` against `run` without checkpoints, on the reference
+throughput wall time of 24 references with different seeds, submitted at once to --cluster
 
 For `overhead` on real machines, pass the file of an idle cluster. Run it on the node on which the
 runs start (the fourth of four; the output names it). Both commands then use the same cores, and it
@@ -29,6 +30,7 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[1]
 PROGRAM = REPOSITORY / "build/release/bin/orbitwarp"
 QUEUED_RUN_COUNT = 1000
+SWEEP_RUN_COUNT = 24
 
 
 def run_command(*arguments: str | Path) -> str:
@@ -154,22 +156,40 @@ def time_run_and_submit(output: Path, options: argparse.Namespace) -> tuple[floa
 
 
 def measure_overhead(directory: Path, options: argparse.Namespace) -> None:
-    if options.cluster:
-        os.environ["ORBITWARP_CLUSTER"] = options.cluster
     with contextlib.nullcontext() if options.cluster else start_cluster(directory / "cluster"):
         pairs = [time_run_and_submit(directory / "output", options) for _ in range(3)]
     run_s, submit_s = (statistics.median(pair[index] for pair in pairs) for index in (0, 1))
     print(f"medians: run {run_s:.2f} s, submit {submit_s:.2f} s: {submit_s / run_s - 1:+.1%}")
 
 
+def measure_throughput(options: argparse.Namespace) -> None:
+    def run_reference(seed: int) -> str:
+        scenario = REPOSITORY / "scenarios/reference.toml"
+        settings = [f"--set=seed={seed}", f"--set=duration_s={options.duration_s}"]
+        return run_command(PROGRAM, "submit", scenario, *settings, "--wait")
+
+    start_s = time.monotonic()
+    with ThreadPoolExecutor(SWEEP_RUN_COUNT) as executor:
+        run_ids = list(executor.map(run_reference, range(1, SWEEP_RUN_COUNT + 1)))
+    wall_s = time.monotonic() - start_s
+    restart_count = 0
+    for run_id in run_ids:
+        restart_count += json.loads(run_command(PROGRAM, "status", run_id, "--json"))["restarts"]
+        run_command(PROGRAM, "delete", run_id)
+    print(f"{len(run_ids)} runs in {wall_s:.1f} s, with {restart_count} restarts")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("benchmark", choices=["reaction", "queue", "fetch", "overhead"])
+    benchmarks = ["reaction", "queue", "fetch", "overhead", "throughput"]
+    parser.add_argument("benchmark", choices=benchmarks)
     parser.add_argument("--duration-s", type=float, default=1200, help="of the reference")
-    parser.add_argument("--cluster", help="for overhead: the file of a running cluster")
+    parser.add_argument("--cluster", help="for the last two: the file of a running cluster")
     options = parser.parse_args()
+    if options.cluster:
+        os.environ["ORBITWARP_CLUSTER"] = options.cluster
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent) / options.benchmark
         if options.benchmark == "reaction":
@@ -178,6 +198,8 @@ def main() -> None:
             measure_queue(directory)
         elif options.benchmark == "overhead":
             measure_overhead(directory, options)
+        elif options.benchmark == "throughput":
+            measure_throughput(options)
         else:
             measure_fetch(directory, options.duration_s)
 

@@ -71,7 +71,7 @@ def summarize_run(directory: Path) -> dict[str, Any]:
         "million_events": summary["packet_events"] / 1e6,
         "output_gb": sum(path.stat().st_size for path in directory.rglob("*")) / 1e9,
         **{f"{phase}_share": run[f"{phase}_s"] / worker_s for phase in PHASES},
-        **{key: run[key] for key in ("rounds", "machine_rounds", "restarts")},
+        **{key: run[key] for key in ("handoff_s", "rounds", "machine_rounds", "restarts")},
         "null_messages_per_event": run["null_messages"] / summary["packet_events"],
         "replica_events_per_event": run["halo_events"] / run["executed_events"],
         "least_lookahead_ms": min(epoch["lookahead_ns"] or 0 for epoch in run["epochs"]) / 1e6,
