@@ -3,6 +3,7 @@
 #include <cstdint>
 
 /// Inlines all that a function calls, and compiles it a second time for processors with AVX2.
+/// Clang 16 accepts only calls that follow the definition in the same file.
 #define ORBITWARP_HOT_LOOP __attribute__((flatten, target_clones("arch=x86-64-v3", "default")))
 
 namespace orbitwarp {

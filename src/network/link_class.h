@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/arena.h"
 #include "scenario/scenario.h"
 
 namespace orbitwarp {
@@ -18,7 +19,7 @@ enum LinkClassIndex : std::uint8_t {
 };
 
 /// The parameters that all transmitters of one kind share.
-struct alignas(64) LinkClass {
+struct alignas(kCacheLineBytes) LinkClass {
   /// By packet size, which spares each hop a division.
   std::vector<TimeNs> serialization_ns;
   /// The serialization time of a full queue.

@@ -36,7 +36,7 @@ TimeNs PartitionSimulator::take_earliest_time_ns() {
 }
 
 // The fast path is inlined into this loop. Functions off that path are marked noinline.
-ORBITWARP_HOT_LOOP void PartitionSimulator::execute_until(TimeNs bound_ns) {
+ORBITWARP_HOT_LOOP void PartitionSimulator::run_event_loop(TimeNs bound_ns) {
   for (TimeNs step_end_ns = 0; step_end_ns < bound_ns;) {
     // Each interruption of the queue drains its pipeline, so a step covers many blocks.
     step_end_ns = std::min(bound_ns, sources_.get_next_time_ns() + kMinSourceStepNs);
@@ -49,6 +49,8 @@ ORBITWARP_HOT_LOOP void PartitionSimulator::execute_until(TimeNs bound_ns) {
         [this] { propagate_packets(); });
   }
 }
+
+void PartitionSimulator::execute_until(TimeNs bound_ns) { run_event_loop(bound_ns); }
 
 bool PartitionSimulator::work_ahead() {
   constexpr std::size_t kEndsPerStep = 256;
@@ -217,14 +219,6 @@ void PartitionSimulator::count_events(std::span<Record> records, GetNode get_nod
   totals_.executed_events += records.size();
 }
 
-[[gnu::noinline]] void PartitionSimulator::propagate_packets() {
-  const std::span packets =
-      compute_arrivals({sent_packets_.data(), std::exchange(sent_end_, sent_packets_.data())});
-  count_events(packets, [](const SentPacket& sent) { return sent.transmission.peer; });
-  if (is_owner_) record_hops(packets);
-  schedule_arrivals(packets);
-}
-
 ORBITWARP_HOT_LOOP std::span<PartitionSimulator::SentPacket> PartitionSimulator::compute_arrivals(
     std::span<SentPacket> packets) {
   const TimeNs start_ns = start_ns_;
@@ -278,6 +272,14 @@ ORBITWARP_HOT_LOOP void PartitionSimulator::schedule_arrivals(std::span<const Se
   for (const SentPacket* sent : std::span(exported_packets).first(packets.size() - local_count)) {
     export_packet(*sent->packet, sent->transmission.peer);
   }
+}
+
+[[gnu::noinline]] void PartitionSimulator::propagate_packets() {
+  const std::span packets =
+      compute_arrivals({sent_packets_.data(), std::exchange(sent_end_, sent_packets_.data())});
+  count_events(packets, [](const SentPacket& sent) { return sent.transmission.peer; });
+  if (is_owner_) record_hops(packets);
+  schedule_arrivals(packets);
 }
 
 void PartitionSimulator::export_packet(Event& packet, NodeId sender) {

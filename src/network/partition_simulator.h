@@ -111,6 +111,7 @@ class PartitionSimulator {
     return (packet.time_ns * kOddMultiplier + packet.node) ^ packet.key;
   }
 
+  void run_event_loop(TimeNs bound_ns);
   void preload_event(const Event& event) const;
   /// Returns the transmitter on the planned route of a packet, or null for any other event.
   Transmitter* resolve_event(const Event& event);

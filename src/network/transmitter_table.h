@@ -27,7 +27,7 @@ struct alignas(kCacheLineBytes) Transmitter {
   LinkClassIndex link_class : 4 = kLaser;
   /// The link did not exist in the previous epoch.
   bool is_new : 1 = false;
-  /// The receiver runs in this worker, and no other machine needs the packets.
+  /// The receiver runs in this worker, and no other partition needs the packets.
   bool is_local : 1 = false;
   /// The sender may fail, the link may lose packets or has no fitted curve, or a packet may arrive
   /// within the calendar bucket in which it is sent.
@@ -45,8 +45,8 @@ class TransmitterTable {
 
   explicit TransmitterTable(const NetworkModel& model);
 
-  /// Builds idle transmitters for `nodes`, which run in `worker`. The arguments must outlive the
-  /// epoch.
+  /// Builds idle transmitters for `nodes`, which run in `worker`. `bucket_ns` is that of its
+  /// CalendarQueue. The arguments must outlive the epoch.
   void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes, const NodeMap& node_map,
                    PartitionIndex worker, TimeNs bucket_ns);
 

@@ -37,8 +37,8 @@ struct DelayCurve {
   }
 
   static TimeNs to_delay_ns(double squared_delay) {
-    return static_cast<TimeNs>(std::sqrt(squared_delay) +
-                               0.5);  // NOLINT(bugprone-incorrect-roundings)
+    // NOLINTNEXTLINE(bugprone-incorrect-roundings)
+    return static_cast<TimeNs>(std::sqrt(squared_delay) + 0.5);
   }
 
   /// A quick test that the curve is fitted, and exceeds `delay_ns` for the first `length_ns`.

@@ -34,7 +34,9 @@ std::int64_t count_lines(std::string_view text) {
   std::int64_t line_count = text.empty() ? 0 : 1;
 #pragma omp simd reduction(+ : line_count)
   for (std::size_t i = 1; i < text.size(); ++i) {
-    line_count += (text[i - 1] == '\n') | ((text[i - 1] == '\r') & (text[i] != '\n'));
+    const char previous = text[i - 1];
+    const char current = text[i];
+    line_count += (previous == '\n') | ((previous == '\r') & (current != '\n'));
   }
   return line_count;
 }
