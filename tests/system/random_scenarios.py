@@ -209,9 +209,9 @@ class DenseScenarioGenerator(ScenarioGenerator):
         scenario = super().draw_scenario()
         if self.random() < 0.7:
             scenario["failures"] = []
-            scenario["routing"] = {}
+            scenario["routing"] = {"multipath": {"stretch": 2}}
             scenario["handover"]["location_update_ms"] = None
-        scenario["routing"]["scheme"] = self.choice(["shortest_delay", "min_hop", "load_aware"])
+        scenario["routing"]["scheme"] = self.choice(["shortest_delay", "multipath", "load_aware"])
         return scenario
 
 
