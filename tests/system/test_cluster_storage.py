@@ -1,7 +1,9 @@
 """Saved output through lost copies, lost disks and restarts."""
 
+import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -21,6 +23,23 @@ def test_corrupt_and_missing_copies_are_rebuilt(tmp_path):
         second_copy.unlink()
         wait_until(second_copy.exists)
         assert second_copy.read_bytes() == expected_content
+
+
+def test_garbage_collection_keeps_partial_copies_until_the_run_has_ended(tmp_path):
+    with LoopbackCluster(tmp_path, 2) as cluster:
+        run_id = cluster.submit_run(*LONG_RUN)
+        cluster.wait_for_commit(run_id)
+        trace = cluster.list_copies(run_id, "00000000-*.trace")[0]
+        partial_copy = trace.with_name(f"{trace.name}.1.tmp")
+        uncommitted_trace = trace.with_name(f"9{trace.name}")
+        partial_copy.touch()
+        uncommitted_trace.touch()
+        os.kill(cluster.get_run_status(run_id)["workers"][0]["pid"], signal.SIGKILL)
+        wait_until(lambda: not uncommitted_trace.exists())
+        assert partial_copy.exists()
+        cluster.run_command("cancel", run_id)
+        wait_until(lambda: not partial_copy.exists())
+        assert trace.exists()
 
 
 def test_output_is_recomputed_when_both_copies_are_lost(tmp_path):

@@ -195,6 +195,8 @@ void Replicator::remove_garbage(const RunRecord& record, const ObjectLocations& 
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations.get_inventories()) {
     for (const auto& [name, size_bytes] : inventory.object_sizes) {
+      // A starting generation copies the checkpoint of a fenced one through temporary files.
+      if (record.needs_execution() && name.ends_with(".tmp")) continue;
       if (find_generation_counter(name).value_or(record.generation) < record.generation)
         garbage.insert(name);
     }
