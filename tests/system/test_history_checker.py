@@ -15,7 +15,7 @@ def make_operation(command, start_s, result):
 def make_status(start_s, state, committed_ns, simulated_ns, restarts=0):
     fields = {
         "state": state,
-        "reason": "",
+        "reason": "a: worker process 7 is silent" if state == "halted" else "",
         "committed_ns": committed_ns,
         "simulated_ns": simulated_ns,
         "restarts": restarts,
@@ -69,6 +69,7 @@ def test_concurrent_operations_may_disagree(record):
         (12, {"committed_ns": 1}, "committed time fell"),
         (20, {"committed_ns": 5, "simulated_ns": 5}, "passed a stopped worker"),
         (20, {"state": "running"}, "not halted"),
+        (20, {"reason": "starting"}, "halted without a cause"),
         (12, {"objects": {"trace-0": "other"}}, "output changed"),
         (12, {"blocks": {"packets": ["other"]}}, "output changed"),
         (50, {"blocks": {"packets": ["other"]}}, "wrong result"),

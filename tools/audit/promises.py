@@ -65,6 +65,13 @@ def check_stopped_worker_halts_run(run: RunHistory, fault: Fault) -> Iterator[st
             yield f"not halted {status.start_s - fault.start_s:.1f} s after {fault.kind}"
 
 
+def check_halt_states_its_cause(run: RunHistory) -> Iterator[str]:
+    for status in run.list_successes("status"):
+        if status.result["state"] == "halted" and status.result["reason"] in ("", "starting"):
+            yield f"halted without a cause at {status.start_s:.3f}"
+            return
+
+
 def check_output_is_immutable(run: RunHistory) -> Iterator[str]:
     first_hashes: dict[str, str] = {}
     for fetch in run.list_successes("fetch"):
@@ -125,6 +132,7 @@ def find_violations(operations: list[Operation], faults: list[Fault]) -> list[st
             check_run_is_kept(run),
             check_committed_time_increases(run),
             *(check_stopped_worker_halts_run(run, fault) for fault in faults),
+            check_halt_states_its_cause(run),
             check_output_is_immutable(run),
             check_output_equals_reference(run, references.get(run.submission.workload)),
             check_output_survives_one_node(run, faults),

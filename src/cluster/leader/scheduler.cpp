@@ -132,8 +132,8 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
   RunStatus status = record.get_status();
   if (!record.needs_execution()) return status;
   const RunStatus recorded = status;
-  if (record.restarts > 0) status.state = RunState::kRecovering;
-  if (record.restarts == 0 && record.committed_ns == 0) status.state = RunState::kQueued;
+  const bool has_executed = record.restarts > 0 || record.committed_ns > 0;
+  status.state = has_executed ? RunState::kRecovering : RunState::kQueued;
   status.reason = "starting";
 
   const std::scoped_lock lock(mutex_);
