@@ -187,4 +187,13 @@ class PartitionSimulator {
   std::unique_ptr<std::uint64_t[]> sampled_event_counts_;
 };
 
+template <typename Record, typename GetNode>
+void PartitionSimulator::count_events(std::span<Record> records, GetNode get_node) {
+  for (std::size_t index = -totals_.executed_events & (load_sample_period_ - 1);
+       index < records.size(); index += load_sample_period_) {
+    ++sampled_event_counts_[epoch_.node_map.host_routers[get_node(records[index])]];
+  }
+  totals_.executed_events += records.size();
+}
+
 }  // namespace orbitwarp
