@@ -55,7 +55,8 @@ histogram increment.
 | stage 64 records inline, then process them in a loop | that function's share of the run | 3.8% | 2.8% |
 | an x86-64-v3 clone of the bit packer | its share of the run | 1.37% | 1.15% |
 
-These are single profiles. The staging stores moved into the event loop, so the net gain is less than the difference.
+These are single profiles. The staging stores moved into the event loop, so the net gain is less than the difference. The batches of
+[source-routes.md](source-routes.md) later replaced this staging.
 
 | `bench_recorder`, ns per row, five alternating runs | before | after | budget |
 |---|---|---|---|

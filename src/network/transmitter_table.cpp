@@ -8,8 +8,8 @@ namespace orbitwarp {
 
 TransmitterTable::TransmitterTable(const NetworkModel& model)
     : model_(model),
-      first_indices_(
-          std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())) {}
+      index_arena_(sizeof(std::uint32_t) * model.scenario.get_node_count() + kCacheLineBytes),
+      first_indices_(index_arena_.allocate<std::uint32_t>(model.scenario.get_node_count())) {}
 
 void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
                                    const NodeMap& node_map, PartitionIndex worker,

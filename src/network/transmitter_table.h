@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -120,8 +119,10 @@ class TransmitterTable {
   const NetworkModel& model_;
   const EpochPlan* plan_ = nullptr;
   TimeNs bucket_ns_ = 0;
-  /// By node. Only the entries of this worker's nodes are written, so most pages stay untouched.
-  std::unique_ptr<std::uint32_t[]> first_indices_;
+  Arena index_arena_;
+  /// By node, initially 0. Only the entries of this worker's nodes are written, so most pages stay
+  /// untouched.
+  std::span<std::uint32_t> first_indices_;
   LargeVector<Transmitter> transmitters_;
   std::vector<Details> details_;
 };
