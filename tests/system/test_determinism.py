@@ -1,5 +1,6 @@
 """stats/ and every export are byte-identical on every layout and through crashes."""
 
+import csv
 import json
 import signal
 from itertools import pairwise, product
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 from loopback_cluster import FailpointCluster
 from plugin_projects import build_example_plugins
-from program import run_orbitwarp
+from program import SCENARIOS, run_orbitwarp
 from random_scenarios import write_random_scenario
 from reference_comparison import HALO_FAILPOINTS, run_on_cluster, run_with_failpoints
 
@@ -131,6 +132,28 @@ def test_results_do_not_depend_on_changes_of_halo_or_restart_with_feeders(tmp_pa
             epochs = json.loads((output / "run.json").read_text())["epochs"]
             has_halo = [epoch["halo_events"] > 0 for epoch in epochs]
             assert has_halo == [True, True, False, True, False, True, True]
+
+
+def test_udp_traffic_does_not_depend_on_schemes(tmp_path):
+    udp_flow_count = 800
+    # All packets created before this time end within the run, so the table has them.
+    creation_limit_ns = 3_000_000_000
+    columns = "flow packet source destination size_bytes created_ns".split()
+
+    def read_end_times(schemes):
+        settings = ["duration_s=5", "epoch_s=1", *SCHEME_SETTINGS[schemes]]
+        arguments = [SCENARIOS / "small.toml", *(f"--set={setting}" for setting in settings)]
+        run_orbitwarp("run", *arguments, "--output", tmp_path / schemes)
+        table = run_orbitwarp("export", tmp_path / schemes, "packets").stdout
+        return {
+            tuple(row[column] for column in columns): row["ended_ns"]
+            for row in csv.DictReader(table.splitlines())
+            if int(row["flow"]) < udp_flow_count and int(row["created_ns"]) < creation_limit_ns
+        }
+
+    first, second = read_end_times("feedback"), read_end_times("storm")
+    assert not first.keys() ^ second.keys()
+    assert first != second
 
 
 @pytest.mark.parametrize("sync", ["window", "null-message"])

@@ -2,11 +2,12 @@
 
 import json
 import re
+import shutil
 import subprocess
 
 import pytest
 from plugin_projects import build_example_plugins, build_forwarding_plugin, build_new_plugin
-from program import SCENARIOS, run_orbitwarp
+from program import REPOSITORY, SCENARIOS, run_orbitwarp
 
 
 def run_and_read_summary(scenario, output_directory, *arguments):
@@ -66,6 +67,14 @@ def test_schemes_refuses_file_that_is_not_plugin(tmp_path):
     assert re.search(r"a\.toml:1: plugins.*: cannot load plugin", error)
     subprocess.run(["cc", "-shared", "-xc", "/dev/null", "-o", tmp_path / "other.so"], check=True)
     assert "registers no scheme" in run_orbitwarp("schemes", scenario, expected_status=2).stderr
+
+
+def test_plugin_of_another_api_version_is_refused(tmp_path, monkeypatch):
+    header = shutil.copytree(REPOSITORY / "include", tmp_path / "include") / "orbitwarp/scheme.h"
+    header.write_text(re.sub(r"(?<=kSchemeApiVersion = )\d+", "999", header.read_text()))
+    monkeypatch.setenv("CXXFLAGS", f"-I{tmp_path / 'include'}")
+    scenario = build_new_plugin(tmp_path / "plugin", "handover")
+    assert "API version 999" in run_orbitwarp("schemes", scenario, expected_status=2).stderr
 
 
 def test_example_plugins_pass_plugin_test(tmp_path):

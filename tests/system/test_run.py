@@ -95,6 +95,18 @@ def test_stopped_worker_is_named_and_killed_worker_is_replaced(tmp_path, expecte
     assert read_files(tmp_path / "stats") == expected_statistics
 
 
+@pytest.mark.parametrize("disk_size", ["300k", "1m"])
+def test_run_resumes_after_a_full_disk(tmp_path, expected_statistics, disk_size):
+    script = (
+        f"mkdir disk && mount -t tmpfs -o size={disk_size} tmpfs disk && "
+        '{ "$@" --output disk; status=$?; cp -r disk output; exit $status; }'
+    )
+    arguments = ["--map-root-user", "--mount", "sh", "-c", script, "sh", PROGRAM, *RUN_ARGUMENTS]
+    result = run_orbitwarp(*arguments, program="unshare", cwd=tmp_path, expected_status=1)
+    assert "No space left on device" in result.stderr
+    resume_and_check(tmp_path / "output", expected_statistics)
+
+
 def test_run_finishes_when_its_parent_ignores_sigchld(tmp_path, expected_statistics):
     arguments = [PROGRAM, *RUN_ARGUMENTS, "--output", tmp_path]
     subprocess.run(["env", "--ignore-signal=CHLD", *arguments], check=True, timeout=300)
