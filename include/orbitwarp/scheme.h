@@ -20,8 +20,8 @@
 
 namespace orbitwarp {
 
-/// Increases with every change to include/orbitwarp that requires plugins to be compiled again.
-inline constexpr int kSchemeApiVersion = 1;
+/// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
+inline constexpr int kSchemeApiVersion = 2;
 
 enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology };
 

@@ -1,5 +1,6 @@
 """`orbitwarp schemes`, `plugin new` and `plugin test`, and plugins under `run`."""
 
+import hashlib
 import json
 import re
 import shutil
@@ -8,6 +9,9 @@ import subprocess
 import pytest
 from plugin_projects import build_example_plugins, build_forwarding_plugin, build_new_plugin
 from program import REPOSITORY, SCENARIOS, run_orbitwarp
+
+# By kSchemeApiVersion: the public headers without comments and whitespace. Never edit an entry.
+API_HASHES = {2: "e246b62d07599824"}
 
 
 def run_and_read_summary(scenario, output_directory, *arguments):
@@ -67,6 +71,13 @@ def test_schemes_refuses_file_that_is_not_plugin(tmp_path):
     assert re.search(r"a\.toml:1: plugins.*: cannot load plugin", error)
     subprocess.run(["cc", "-shared", "-xc", "/dev/null", "-o", tmp_path / "other.so"], check=True)
     assert "registers no scheme" in run_orbitwarp("schemes", scenario, expected_status=2).stderr
+
+
+def test_api_version_changes_with_the_public_headers():
+    text = "".join(path.read_text() for path in sorted(REPOSITORY.glob("include/**/*.h")))
+    version = int(re.search(r"kSchemeApiVersion = (\d+)", text)[1])
+    api_hash = hashlib.sha256(re.sub(r"//.*|\s", "", text).encode()).hexdigest()[:16]
+    assert API_HASHES.get(version) == api_hash, "increase kSchemeApiVersion and add its hash"
 
 
 def test_plugin_of_another_api_version_is_refused(tmp_path, monkeypatch):
