@@ -34,3 +34,38 @@ None found a lost run, a falling committed time or a wrong result. They found:
 Three mistakes were in the tests. The recorder missed SIGTERM while its main thread waited without
 a timeout. A fault was injected before the previous etcd member had rejoined. A test of a torn log
 record corrupted a write that, on a slow machine, had already reached etcd's database.
+
+## Three campaigns on eight real machines
+
+Each had a new seed, and the workloads in `docs/guarantees.md`, whose table covers the last two.
+
+| commit | faults | submissions, statuses, fetches | outcome |
+|---|---|---|---|
+| about b0af079 | 21 | 136, 5,567, 245 | no violation, but needless restarts |
+| b91b434 | 24 | 164, 6,345, 299 | all 137 plugin runs failed; the other 27 passed |
+| b91b434 | 19 | 96, 4,759, 182 | no violation |
+
+- **Garbage collection broke restarts.** The checker passed, and every target was met. Only reading the
+  sequence of reasons showed it: each of four worker crashes cost two to four restarts, with "cannot
+  rename". A new generation copies the old one's checkpoint through temporary files. It also triggers a
+  collection, which took those files for the old generation's garbage, and so each failure caused the
+  next race. Temporary files are now kept until the run has ended. Recovery from a crash went from
+  3.9-4.9 s to 2.2-2.7 s, with one restart each; about 0.35 s of that is a more exact time of the signal.
+- **`halted: starting`.** For up to a second, while a run's first generation was being stopped, the reason
+  did not name the cause. The checker now rejects a halt without one.
+- **A plugin from minutes earlier crashed every worker.** `ForwardingScheme` had gained a virtual
+  function under the same API version. Tests build their plugins afresh, so none could see it. A test now
+  ties the version to a hash of the public headers.
+- **One cut link stalls a run** (not fixed). The leader reached both machines, so it replayed on the same
+  eight, and saved three epochs in 30 s. Excluding one of the two would need the scheduler to remember the pair.
+- **Committed time rose from 150 to 180 s while a halo process was stopped** at about 160 s. A commit
+  waits for the hand-off of every process, so this one had already passed 180 s, probably for lack of
+  nodes. The next commit waited for it. The checker cannot judge this, since `status` lists only owners.
+- **The etcd quorum was never lost without a cause.** But in two of three rejoins, the promoted member
+  itself did not answer for 5.9 s, while the other two did. The cause is unknown.
+
+Three documented promises had no test: paired traffic, the refusal of another plugin API, and `--resume` after a
+full disk. All three held once tested.
+
+One wrong guess: a paused leader that never returned in a local campaign looked like a crash on resumption. It
+had died of SIGHUP, when the shell that started the test in the background exited during the pause.
