@@ -17,15 +17,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The first of `count` free ports below the ephemeral range, where a connection could take one
-/// while its node is down.
-std::uint16_t find_free_ports(std::uint32_t count) {
+struct PortRange {
+  std::uint16_t first_port = 0;
+  /// A listener on the preceding port, which keeps other callers away until the nodes listen.
+  FileDescriptor lock;
+};
+
+/// `count` free ports below the ephemeral range, where a connection could take one while its node
+/// is down.
+PortRange reserve_ports(std::uint32_t count) {
+  // Ranges up to this length overlap only if they share their lock.
+  constexpr std::uint32_t kAlignment = 16;
   for (int attempt = 0;; ++attempt) {
-    const std::uint16_t first_port = 10'000 + generate_nonce() % 22'000;
+    const std::uint16_t first_port = 10'000 + generate_nonce() % 22'000 / kAlignment * kAlignment;
     try {
+      PortRange range{first_port, create_listener({kLoopbackAddress,
+                                                   static_cast<std::uint16_t>(first_port - 1)})};
       for (std::uint32_t offset = 0; offset < count; ++offset)
         create_listener({kLoopbackAddress, static_cast<std::uint16_t>(first_port + offset)});
-      return first_port;
+      return range;
     } catch (const std::system_error&) {
       if (attempt == 100) throw;
     }
@@ -67,12 +77,13 @@ void check_nodes_are_up(const ClusterFile& cluster, const nlohmann::json& status
 fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count,
                              std::uint32_t slot_count) {
   fs::path path = absolute(directory) / kClusterFileName;
+  PortRange ports;
   if (!exists(path)) {
     ClusterFile cluster{.path = path, .listen_address = kLoopbackAddress};
-    const std::uint16_t first_port = find_free_ports(kPortsPerNode * node_count);
+    ports = reserve_ports(kPortsPerNode * node_count);
     for (std::uint32_t index = 0; index < node_count; ++index) {
       cluster.add_node(fmt::format("local-{}", index), kLoopbackAddress,
-                       first_port + kPortsPerNode * index);
+                       ports.first_port + kPortsPerNode * index);
     }
     create_cluster(cluster);
   }
