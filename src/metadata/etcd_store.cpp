@@ -183,8 +183,7 @@ MetadataRange EtcdStore::read_range(const json& request) {
   }
   for (const json& entry : body["kvs"]) {
     range.entries.push_back({get_bytes_field(entry, "key"), get_bytes_field(entry, "value"),
-                             get_integer_field(entry, "mod_revision"),
-                             get_integer_field(entry, "create_revision")});
+                             get_integer_field(entry, "mod_revision")});
   }
   return range;
 }

@@ -34,8 +34,6 @@ struct MetadataEntry {
   Bytes value;
   /// The revision of the last write to the key.
   Revision revision = kAbsentRevision;
-  /// The revision of the write that created the key.
-  Revision create_revision = kAbsentRevision;
 };
 
 struct MetadataRange {

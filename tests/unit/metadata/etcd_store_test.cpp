@@ -32,7 +32,6 @@ TEST_F(EtcdStoreTest, AppliesATransactionOnlyIfItsConditionsHold) {
   const MetadataEntry entry = get_store(0).get_entry("key").value();
   EXPECT_EQ(entry.value, "third");
   EXPECT_EQ(entry.revision, updated.revision);
-  EXPECT_EQ(entry.create_revision, created.revision);
 }
 
 TEST_F(EtcdStoreTest, StoresBinaryValuesUpToTheLimit) {
