@@ -13,6 +13,15 @@ namespace {
 /// Satellites move too little in a shorter time to change the load.
 constexpr TimeNs kRepartitionIntervalNs = 5 * kSecond;
 
+RouterGroups make_single_groups(const RouterGraph& graph, std::span<const NodeId> routers) {
+  RouterGroups result{std::vector(graph.get_router_count(), RouterGroups::kNoGroup)};
+  for (const NodeId router : routers) {
+    result.groups[router] = result.loads.size();
+    result.loads.push_back(graph.get_load().router_events[router]);
+  }
+  return result;
+}
+
 }  // namespace
 
 Partitioner::Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes,
@@ -20,8 +29,12 @@ Partitioner::Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_siz
     : mode_(mode), part_sizes_(std::move(part_sizes)), parallelism_(parallelism) {}
 
 const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
-                                                      std::span<const NodeId> routers) {
-  if (std::ranges::equal(routers, routers_) && !is_outdated(graph)) return parts_;
+                                                      std::span<const NodeId> routers,
+                                                      bool needs_lookahead) {
+  if (std::ranges::equal(routers, routers_) && needs_lookahead == needs_lookahead_ &&
+      !is_outdated(graph))
+    return parts_;
+  needs_lookahead_ = needs_lookahead;
   routers_.assign(routers.begin(), routers.end());
   const auto previous_parts = std::exchange(parts_, std::vector(graph.get_router_count(), kNoPart));
   for (const NodeId router : routers_) parts_[router] = 0;
@@ -52,7 +65,9 @@ void Partitioner::assign_routers(const RouterGraph& graph) {
     }
     return;
   }
-  const RouterGroups groups = contract_short_links(graph, routers_, part_count, parallelism_);
+  const RouterGroups groups = needs_lookahead_
+                                  ? contract_short_links(graph, routers_, part_count, parallelism_)
+                                  : make_single_groups(graph, routers_);
   std::vector<std::uint32_t> group_parts;
   if (mode_ == PartitionMode::kRandom) {
     for (std::uint32_t group = 0; group < groups.loads.size(); ++group) {

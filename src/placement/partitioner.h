@@ -15,9 +15,11 @@ class Partitioner {
   /// there are enough. `parallelism` is the number of parts that can run at a time.
   Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes, std::size_t parallelism);
 
-  /// Returns the part of each router, or kNoPart for those not in the sorted `routers`.
+  /// Returns the part of each router, or kNoPart for those not in the sorted `routers`. Without
+  /// `needs_lookahead`, short links are cut like any others.
   const std::vector<std::uint32_t>& update(const RouterGraph& graph,
-                                           std::span<const NodeId> routers);
+                                           std::span<const NodeId> routers,
+                                           bool needs_lookahead = true);
 
  private:
   bool is_outdated(const RouterGraph& graph) const;
@@ -28,6 +30,7 @@ class Partitioner {
   PartitionMode mode_;
   std::vector<std::uint32_t> part_sizes_;
   std::size_t parallelism_;
+  bool needs_lookahead_ = true;
   std::vector<NodeId> routers_;
   std::vector<std::uint32_t> parts_;
   /// The start of the epoch for which `parts_` was computed, and its lookahead in that epoch.

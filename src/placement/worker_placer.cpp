@@ -25,13 +25,15 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   for (NodeId router = 0; router < graph.get_router_count(); ++router) {
     if (assignment.owners[router] == layout_.machine) owned_routers.push_back(router);
   }
-  const auto router_workers = arena.copy(owner_partitioner_.update(graph, owned_routers));
+  const bool has_feeders = assignment.halo_depth == kCompleteHaloDepth;
+  const auto router_workers =
+      arena.copy(owner_partitioner_.update(graph, owned_routers, !has_feeders));
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, find_host_routers(plan, arena), router_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
                       .workers = workers};
 
-  if (assignment.halo_depth == kCompleteHaloDepth) {
+  if (has_feeders) {
     place_feeders(graph, assignment, arena, placement.node_map);
   } else if (layout_.machine_count > 1) {
     const std::vector<Halo> halos = compute_halos(graph, assignment.owners, layout_.machine_count,

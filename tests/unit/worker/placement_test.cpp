@@ -63,6 +63,23 @@ TEST(Placement, GivesEveryWorkerASatellite) {
   }
 }
 
+TEST(Placement, BalancesFedOwnersAcrossPolarLinks) {
+  constexpr std::uint32_t kOwnerCount = 256;
+  PlannedEpoch epoch("polar.toml", kFewPolarSites);
+  const std::vector<double>& loads = epoch.graph.get_load().router_events;
+  WorkerPlacer placer(epoch.scenario,
+                      {.owner_count = kOwnerCount, .halo_count = 1, .feeder_count = 1},
+                      PartitionMode::kDynamic, kCoreCount);
+  const Placement placement = placer.place_next_epoch(
+      epoch.graph, {std::vector<std::uint32_t>(loads.size()), kCompleteHaloDepth}, epoch.arena);
+  std::vector<double> owner_loads(kOwnerCount);
+  for (NodeId router = 0; router < loads.size(); ++router)
+    owner_loads[placement.node_map.workers[router]] += loads[router];
+  const double least_possible_load =
+      std::max(std::reduce(loads.begin(), loads.end()) / kOwnerCount, std::ranges::max(loads));
+  EXPECT_LT(std::ranges::max(owner_loads), 1.3 * least_possible_load);
+}
+
 TEST(Placement, PredictsASurgeThatStartsWithinTheEpoch) {
   const auto predict_events = [](const std::string& start_s) {
     const PlannedEpoch epoch("small.toml", {"traffic.peer.start_s=" + start_s});
