@@ -13,8 +13,6 @@ namespace {
 
 // The wall-time model; journal/halo.md has the measurements.
 constexpr double kSecondsPerEvent = 90e-9;
-/// A promise crosses the layers one process after another.
-constexpr double kSecondsPerLayer = 0.6e-3;
 constexpr double kFrameHandlingSeconds = 0.3e-3;
 /// An exchange waits for the slowest frame between any two busy machines.
 constexpr double kRoundTripsPerExchange = 1.4;
@@ -68,15 +66,14 @@ Halo compute_layered_halo(const GroupedValues<Neighbor>& neighbors,
 
 /// Wall seconds per simulated second. `loads` is the event rate that each machine runs.
 double predict_slowdown(const HaloCosts& costs, std::span<const double> loads,
-                        std::uint32_t layer_count, TimeNs lookahead_ns) {
+                        TimeNs lookahead_ns) {
   double compute_s = 0;
   for (std::size_t machine = 0; machine < loads.size(); ++machine) {
     compute_s = std::max(compute_s, loads[machine] * kSecondsPerEvent / costs.core_counts[machine]);
   }
   const double exchange_count = kSecond / (kLookaheadEfficiency * lookahead_ns);
   const double waiting_s =
-      exchange_count * (costs.round_trip_s * kRoundTripsPerExchange + kFrameHandlingSeconds +
-                        layer_count * kSecondsPerLayer);
+      exchange_count * (costs.round_trip_s * kRoundTripsPerExchange + kFrameHandlingSeconds);
   // Computing and waiting overlap only in part.
   return std::sqrt(compute_s * compute_s + waiting_s * waiting_s);
 }
@@ -100,13 +97,10 @@ std::vector<Halo> compute_halos(const RouterGraph& graph, std::span<const std::u
 }
 
 std::uint32_t choose_halo_depth(const RouterGraph& graph, std::span<const std::uint32_t> owners,
-                                const HaloCosts& costs, unsigned thread_count) {
+                                const HaloCosts& costs) {
   if (is_failpoint_active("cycle_halo_depth")) {
-    // Each of the three kinds of halo follows each other one, and the complete one itself.
-    const std::uint32_t layered = std::min(costs.max_depth, 8U);
-    const std::array depths{
-        kCompleteHaloDepth, kCompleteHaloDepth, 0U, layered, 0U, kCompleteHaloDepth, layered};
-    return depths[graph.get_plan().epoch % depths.size()];
+    const Epoch phase = graph.get_plan().epoch % 7;
+    return phase == 2 || phase == 4 ? 0 : kCompleteHaloDepth;
   }
   const std::size_t machine_count = costs.core_counts.size();
   const std::vector<double>& router_loads = graph.get_load().router_events;
@@ -114,33 +108,18 @@ std::uint32_t choose_halo_depth(const RouterGraph& graph, std::span<const std::u
   std::vector<double> loads(machine_count);
   for (NodeId router = 0; router < owners.size(); ++router)
     loads[owners[router]] += router_loads[router];
-  std::uint32_t best_depth = kCompleteHaloDepth;
-  double best_slowdown = predict_slowdown(
-      costs, std::vector(machine_count, total_load + std::ranges::max(loads)), 0, kInfiniteTime);
+  const double complete_slowdown = predict_slowdown(
+      costs, std::vector(machine_count, total_load + std::ranges::max(loads)), kInfiniteTime);
 
-  const TimeNs min_cut_delay_ns = graph.get_min_cut_delay_ns(owners);
   double cut_load = 0;
   for (const RouterEdge& edge : graph.get_edges()) {
     if (owners[edge.router_a] != owners[edge.router_b])
       cut_load += graph.get_load().link_packets[edge.link];
   }
   const double sending_s = cut_load / machine_count / kSentEventsPerRoundTrip * costs.round_trip_s;
-  const std::vector<Halo> halos =
-      compute_halos(graph, owners, machine_count, costs.max_depth, thread_count);
-  for (std::uint32_t depth = 0;; ++depth) {
-    const double slowdown =
-        sending_s +
-        predict_slowdown(costs, loads, depth, std::max(min_cut_delay_ns, depth * kHaloLayerNs));
-    if (slowdown < best_slowdown) {
-      best_slowdown = slowdown;
-      best_depth = depth;
-    }
-    if (depth == costs.max_depth) return best_depth;
-    for (std::size_t machine = 0; machine < machine_count; ++machine) {
-      for (const NodeId router : halos[machine].layers[depth])
-        loads[machine] += router_loads[router];
-    }
-  }
+  const double plain_slowdown =
+      sending_s + predict_slowdown(costs, loads, graph.get_min_cut_delay_ns(owners));
+  return plain_slowdown < complete_slowdown ? 0 : kCompleteHaloDepth;
 }
 
 }  // namespace orbitwarp

@@ -36,12 +36,13 @@ struct HaloCosts {
   double round_trip_s = 0;
   /// By machine.
   std::vector<std::uint32_t> core_counts;
-  /// The number of layers for which there are processes.
-  std::uint32_t max_depth = 0;
 };
 
-/// The depth, at most `costs.max_depth` or kCompleteHaloDepth, with the least predicted wall time.
+/// Whichever of 0 and kCompleteHaloDepth has the least predicted wall time.
+///
+/// Layers need --halo-ms. They save rounds, but lost to one of these in every measurement
+/// (journal/halo.md). They may pay on machines with a spare core for each layer.
 std::uint32_t choose_halo_depth(const RouterGraph& graph, std::span<const std::uint32_t> owners,
-                                const HaloCosts& costs, unsigned thread_count);
+                                const HaloCosts& costs);
 
 }  // namespace orbitwarp

@@ -107,11 +107,9 @@ MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph) {
     return {std::vector<std::uint32_t>(graph.get_router_count()),
             machine_.settings.halo_depth.value_or(0)};
   if (!assigner_) {
-    HaloCosts costs{.round_trip_s = relay_->get_mesh().measure_round_trip_s(),
-                    .max_depth = machine_.settings.max_halo_layer_count};
+    HaloCosts costs{.round_trip_s = relay_->get_mesh().measure_round_trip_s()};
     for (const MachineInfo& info : job_.machines) costs.core_counts.push_back(info.core_count);
-    assigner_.emplace(job_.options.partition, process_counts_, machine_.settings.halo_depth, costs,
-                      machine_.settings.core_count);
+    assigner_.emplace(job_.options.partition, process_counts_, machine_.settings.halo_depth, costs);
   }
   return assigner_->assign_routers(graph);
 }

@@ -12,10 +12,6 @@ namespace {
 
 /// A deeper halo is made complete, since it would cover a low-orbit network anyway.
 constexpr double kMaxLayeredHaloDepth = 64;
-constexpr std::uint32_t kMaxAutomaticHaloDepth = 16;
-/// With fewer events the complete halo beats any layered one, so no processes are started for
-/// layers.
-constexpr double kMinLayeredEventsPerSecond = 1e7;
 /// With more owners per core, and fewer events per owner, context switches cost more than executing
 /// every event twice.
 constexpr unsigned kMaxUnfedOwnersPerCore = 16;
@@ -53,18 +49,15 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   }
   halo_depth = resolve_halo_depth(*this);
   if (halo_depth == 0) return;
-  const double halo_load =
-      is_failpoint_active("overstate_halo_load") ? kMinLayeredEventsPerSecond : events_per_second;
+  const double halo_load = is_failpoint_active("overstate_halo_load")
+                               ? kMinHaloSplitLoad * core_count
+                               : events_per_second;
   // One process per layer, and enough more to spread the heavy layers over the cores.
   const std::uint32_t spare_count = std::min<double>(halo_load / kMinHaloSplitLoad, core_count - 1);
-  if (halo_depth != kCompleteHaloDepth) {
-    max_halo_layer_count =
-        halo_depth.value_or(halo_load < kMinLayeredEventsPerSecond ? 0 : kMaxAutomaticHaloDepth);
-  }
   // The network and the planner need one core in eight.
   layout.feeder_count = std::min(1 + spare_count, core_count - core_count / 8);
-  layout.halo_count =
-      max_halo_layer_count == 0 ? layout.feeder_count : max_halo_layer_count + spare_count;
+  const std::uint32_t depth = halo_depth.value_or(kCompleteHaloDepth);
+  layout.halo_count = depth == kCompleteHaloDepth ? layout.feeder_count : depth + spare_count;
 }
 
 }  // namespace orbitwarp

@@ -17,8 +17,6 @@ struct RunSettings {
   unsigned core_count = 1;
   /// Empty if the depth follows the load.
   std::optional<std::uint32_t> halo_depth;
-  /// The most layers that a halo which is not complete may have.
-  std::uint32_t max_halo_layer_count = 0;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;
 };

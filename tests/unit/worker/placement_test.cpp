@@ -21,8 +21,7 @@ struct PlannedEpoch {
                                    std::optional<std::uint32_t> halo_depth,
                                    double round_trip_s = 0) const {
     const HaloCosts costs{round_trip_s, std::vector(process_counts.size(), kCoreCount)};
-    return MachineAssigner(mode, process_counts, halo_depth, costs, kCoreCount)
-        .assign_routers(graph);
+    return MachineAssigner(mode, process_counts, halo_depth, costs).assign_routers(graph);
   }
 
   Scenario scenario;
