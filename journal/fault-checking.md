@@ -69,3 +69,6 @@ full disk. All three held once tested.
 
 One wrong guess: a paused leader that never returned in a local campaign looked like a crash on resumption. It
 had died of SIGHUP, when the shell that started the test in the background exited during the pause.
+
+A last campaign on commit 56174db used the same queue and checker: a pause, two power losses, a partition and a destroyed and replaced machine, this time with working plugins.
+It found no violation in 67 submissions, 2,835 statuses and 120 fetches. Runs halted within 1.6 s, and ran again 4.1 to 15.6 s after the start of a fault.

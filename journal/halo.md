@@ -74,3 +74,6 @@ and executed 1.3, 1.7 and 2.4 times the events. Reno had looked 20% better in th
 
 A lookahead takes about 6.5 ms against the 4 to 5 of the test program. The relay thread is 45% busy, a third of that unpacking and dispatching. Even a perfect
 6 ms halo would need about 1.2 s of computing, so only replicating far less (just the transmitters that lead inward) could reach the target. That was not built.
+
+The refitted model then chose 5 ms on one cluster, and took 70 s for 15 s of `heavy` where the complete halo took 52 s. Layers have never won, so they are no longer a candidate
+(commit 56174db has that model). That also removed 16 idle processes per machine.

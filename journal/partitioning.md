@@ -42,3 +42,8 @@ protocols are close: windows took 7.7 s against 6.4 s on 256 processes, and 26 s
 
 Choosing per epoch exposed a fault, which 4 of 2,000 random scenarios found: after a null-message epoch, the time of the earliest sent
 event was stale, and the first window tripped the causality check. It is now reset in each epoch, and all of 4,000 then agreed.
+
+## No contraction for fed owners
+
+An owner with feeders waits for no other owner, so a short cut link costs it nothing. Without contraction, on 8 machines, the greatest load of `hotspot.toml` fell from 1.31 to 1.21
+on 256 processes and from 1.22 to 1.17 on 1,000. That of `polar.toml` fell from 4.6 and 11.5 to 1.18. Wall times fell by 0 to 13%.

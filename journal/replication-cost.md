@@ -75,3 +75,10 @@ So the default layout now leaves cores free. On real 8-core machines, 240 s of t
 11.0 s on 7, and about 10.5 s with `run`. `heavy.toml` on 8 machines took 13.9 s with 8 processes each, and 10.0 s with 5.
 
 Not tried: a longer default checkpoint interval, and encrypting in the workers, where all cores would share the cost.
+
+## On real machines
+
+With all of the above, and seven workers, the first 600 s took 17% longer than `run` (three pairs: 16, 17 and 18%). The target is missed. The run
+produces 42 MB/s. The daemon spent 1.7 to 2.1 CPU seconds per GB on it, and the machines' software tunnel needs about 6 more ([halo.md](halo.md): a core for 165 MB/s). Together that is a third of
+a core, or 4% of the machine, even if it never stalled a worker; [waiting.md](waiting.md) shows why it does. The faster engine made the share larger. Fewer bytes would help
+most: regenerating the creation times from the seed would halve them ([trace-format.md](trace-format.md)).
