@@ -33,7 +33,7 @@ of the largest file still misses the goal of one second. The price of the valida
 
 Ten times the terminals, or the flows at an equal total rate, cost 1.5 to 2.4 times the time. Ten times the flows at their
 full rate cost 11 to 13 times, which is slightly more than linear. That network is overloaded, and a fifth of the profile was the
-recorder's hash map of drops by flow. A flat map did not bring it down: with it and the faster event loop, one run took 102 s against 7.0 s, or 15 times.
+recorder's hash map of drops by flow. A flat map did not bring it down: with it and the faster event loop, one run took 102 s against 7.0 s, or 15 times. A profiled pair of 15 s runs gave 10 times; in it, only recording the ends (38 times) and creating packets (18 times) grew much faster than the flows.
 
 ## Keys without effect
 
