@@ -1,7 +1,6 @@
 #include "placement/halo.h"
 
 #include <algorithm>
-#include <array>
 #include <numeric>
 
 #include "base/failpoint.h"

@@ -22,7 +22,7 @@ struct ExecutionProfile {
   enum class Role : std::uint8_t { kOwnerWorker, kHaloWorker, kMachineProcess };
   Role role = Role::kOwnerWorker;
 
-  /// Events of all kinds that a worker executed: the measure of its load.
+  /// The events in which a worker sent or ended a packet: the measure of its load.
   std::uint64_t executed_events = 0;
   /// The events of the machine's busiest satellite with its terminals, or of its busiest gateway.
   std::uint64_t busiest_router_events = 0;
