@@ -72,3 +72,6 @@ had died of SIGHUP, when the shell that started the test in the background exite
 
 A last campaign on commit 56174db used the same queue and checker: a pause, two power losses, a partition and a destroyed and replaced machine, this time with working plugins.
 It found no violation in 67 submissions, 2,835 statuses and 120 fetches. Runs halted within 1.6 s, and ran again 4.1 to 15.6 s after the start of a fault.
+
+CI then hit a rare order: the last other node died between a commit's swap and its markers. The commit waited, as it must, but `status` and `fetch` waited for the commit and
+failed. With fewer than two nodes up, they now answer from the record before it. Garbage collection and `cancel` still wait.

@@ -87,8 +87,8 @@ class LoopbackCluster:
 class FailpointCluster(LoopbackCluster):
     """Its failpoints are the files in `failpoint_directory`."""
 
-    def __init__(self, directory):
-        super().__init__(directory / "cluster", node_count=3)
+    def __init__(self, directory, node_count=3):
+        super().__init__(directory / "cluster", node_count)
         self.failpoint_directory = directory / "failpoints"
         self.failpoint_directory.mkdir()
 

@@ -109,7 +109,7 @@ std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) co
   }
   std::vector<RunStatus> statuses;
   for (const RunRecord& listed : runs_.list_records()) {
-    const RunRecord record = *runs_.find_record(listed.id);
+    const RunRecord record = *runs_.find_reported_record(listed.id);
     if (!record.is_deleted) statuses.push_back(scheduler_.get_status(record));
   }
   return statuses;

@@ -39,8 +39,16 @@ std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
   return entry->second.record;
 }
 
+std::optional<RunRecord> RunTable::find_reported_record(const std::string& id) const {
+  if (can_store_copies() || has_lost_leadership_) return find_record(id);
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || entry->second.record.sequence == 0) return std::nullopt;
+  return entry->second.record;
+}
+
 RunRecord RunTable::get_record(const std::string& id) const {
-  const std::optional<RunRecord> record = find_record(id);
+  const std::optional<RunRecord> record = find_reported_record(id);
   if (!record || record->is_deleted) throw InputError("there is no run \"{}\"", id);
   return *record;
 }
@@ -82,8 +90,9 @@ RunRecord RunTable::update_record(const std::string& id,
   const bool saves_data = record.manifest != entry.record.manifest;
   entry.revision = write_record(record, entry.revision);
   if (saves_data) crash_at_failpoint("commit_after_swap");
+  if (saves_data) pause_at_failpoint("before_markers");
   // A change that saves nothing, such as a cancellation, must also work with one node left.
-  if (saves_data || nodes_.rank_copy_targets(leader_name_).size() >= kCopyCount) {
+  if (saves_data || can_store_copies()) {
     retry_until_success([&] {
       store_markers(record);
       return true;

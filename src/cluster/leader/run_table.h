@@ -24,6 +24,13 @@ class RunTable {
   std::optional<RunRecord> find_record(const std::string& id) const;
   /// Throws InputError for an unknown or deleted run.
   RunRecord get_record(const std::string& id) const;
+  /// find_record for clients. While too few nodes are up for a commit to finish, it returns the
+  /// record before that commit. get_record uses this too, so neither may guide a deletion of
+  /// objects.
+  std::optional<RunRecord> find_reported_record(const std::string& id) const;
+  bool can_store_copies() const {
+    return nodes_.rank_copy_targets(leader_name_).size() >= kCopyCount;
+  }
 
   /// Returns once the run needs no execution, or after `timeout`.
   void wait_for_end(const std::string& id, Milliseconds timeout) const;

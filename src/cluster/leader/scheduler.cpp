@@ -5,6 +5,9 @@
 namespace orbitwarp {
 namespace {
 
+constexpr const char* kTooFewNodesReason =
+    "fewer than two nodes are up, and output is saved on two";
+
 /// Long enough for the node directory to notice a node that has just died.
 constexpr Milliseconds kRestartDelay = 500ms;
 constexpr Milliseconds kDiskFullRestartDelay = 3s;
@@ -117,8 +120,7 @@ void Scheduler::start_waiting_runs() {
   }
 
   for (auto& [id, admission] : admit_runs(queue, capacities)) {
-    if (capacities.size() < kCopyCount)
-      admission = {.reason = "fewer than two nodes are up, and output is saved on two"};
+    if (capacities.size() < kCopyCount) admission = {.reason = kTooFewNodesReason};
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
     run.waiting_reason = admission.reason;
@@ -149,6 +151,11 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
     status.reason = (run.last_failure ? status.reason + "; " : "") + run.waiting_reason;
   }
   if (run.coordinator) run.coordinator->update_status(status);
+  if (run.coordinator && !leader_.runs.can_store_copies()) {
+    status.reason =
+        (status.state == RunState::kHalted ? status.reason + "; " : "") + kTooFewNodesReason;
+    status.state = RunState::kHalted;
+  }
   if (record.needs_recomputation && status.state == RunState::kRunning) {
     status.state = recorded.state;
     status.reason = recorded.reason;
