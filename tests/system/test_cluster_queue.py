@@ -1,7 +1,6 @@
 """Submitting, queueing, fetching, cancelling and deleting runs."""
 
 import shutil
-import subprocess
 
 import pytest
 from inspection import is_running, read_files, read_json
@@ -110,23 +109,16 @@ def test_run_stays_halted_while_only_one_node_is_up(tmp_path):
 
 
 def test_status_and_fetch_answer_after_second_node_is_lost_during_commit(tmp_path):
-    def is_status_blocked():
-        try:
-            cluster.run_command("status", run_id, timeout_s=2)
-        except subprocess.TimeoutExpired:
-            return True
-        return False
-
     with FailpointCluster(tmp_path, 2) as cluster:
         run_id = cluster.submit_run(*LONG_RUN, "--machines=2")
         cluster.wait_for_commit(run_id)
         cluster.set_failpoints(["before_markers"])
-        wait_until(is_status_blocked)
+        wait_until(lambda: "coordinator" in cluster.get_run_status(run_id)["reason"])
         cluster.kill_nodes("local-1")
         cluster.set_failpoints([])
+        wait_until(lambda: "fewer than two nodes" in cluster.get_run_status(run_id)["reason"])
         status = cluster.get_run_status(run_id)
         assert status["state"] == "halted"
-        assert "fewer than two nodes" in status["reason"]
         cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
         assert read_json(tmp_path / "run/manifest.json")["committed_ns"] == status["committed_ns"]
         cluster.start_nodes()
