@@ -3,7 +3,7 @@
 #include "cli/commands.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
 #include "plugins/determinism_check.h"
 #include "plugins/plugin_project.h"
 

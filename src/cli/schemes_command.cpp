@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
-#include "plan/scheme_options.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_options.h"
+#include "plan/registry/scheme_registry.h"
 #include "scenario/loader.h"
 
 namespace orbitwarp {

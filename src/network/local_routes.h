@@ -6,7 +6,7 @@
 
 #include "base/large_vector.h"
 #include "base/prefetch.h"
-#include "plan/route_table.h"
+#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 

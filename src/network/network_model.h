@@ -6,7 +6,7 @@
 #include "base/large_vector.h"
 #include "network/failure_schedule.h"
 #include "network/link_class.h"
-#include "plan/forwarder.h"
+#include "plan/routes/forwarder.h"
 
 namespace orbitwarp {
 

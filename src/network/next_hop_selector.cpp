@@ -1,7 +1,7 @@
 #include "network/next_hop_selector.h"
 
 #include "base/random.h"
-#include "plan/route_target.h"
+#include "plan/routes/route_target.h"
 
 namespace orbitwarp {
 

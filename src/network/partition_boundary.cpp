@@ -1,6 +1,6 @@
 // The steps of a PartitionSimulator between epochs.
 #include "network/partition_simulator.h"
-#include "plan/route_target.h"
+#include "plan/routes/route_target.h"
 
 namespace orbitwarp {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "plan/route_target.h"
+#include "plan/routes/route_target.h"
 
 namespace orbitwarp {
 namespace {

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "engine/event.h"
-#include "plan/forwarder.h"
+#include "plan/routes/forwarder.h"
 
 namespace orbitwarp {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/route_target.h"
+#include "plan/routes/route_target.h"
 
 namespace orbitwarp {
 

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
-#include "plan/route_target.h"
+#include "plan/routes/route_target.h"
 #include "scenario/estimate.h"
 
 namespace orbitwarp {

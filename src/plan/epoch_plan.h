@@ -1,7 +1,7 @@
 #pragma once
 
-#include "plan/link_plan.h"
-#include "plan/route_table.h"
+#include "plan/links/link_plan.h"
+#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 

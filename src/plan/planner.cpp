@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "base/serialization.h"
 #include "plan/links/link_planner.h"
-#include "plan/route_planner.h"
+#include "plan/routes/route_planner.h"
 
 namespace orbitwarp {
 

@@ -6,7 +6,7 @@
 #include "base/arena.h"
 #include "base/bytes.h"
 #include "plan/epoch_plan.h"
-#include "plan/forwarder.h"
+#include "plan/routes/forwarder.h"
 
 namespace orbitwarp {
 

@@ -6,7 +6,7 @@
 
 #include "base/parallel.h"
 #include "plan/planner.h"
-#include "plan/route_target.h"
+#include "plan/routes/route_target.h"
 
 namespace orbitwarp {
 namespace {

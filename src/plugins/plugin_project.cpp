@@ -5,7 +5,7 @@
 
 #include "base/files.h"
 #include "embedded/plugin_template_files.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
 
 namespace orbitwarp {
 namespace {

@@ -8,7 +8,7 @@
 #include <random>
 
 #include "plan/planner.h"
-#include "plan/route_planner.h"
+#include "plan/routes/route_planner.h"
 #include "scenario/loader.h"
 
 namespace orbitwarp {

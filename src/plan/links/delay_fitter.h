@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "plan/link_plan.h"
 #include "plan/links/epoch_geometry.h"
+#include "plan/links/link_plan.h"
 
 namespace orbitwarp {
 

@@ -7,7 +7,7 @@
 #include "plan/links/candidate_finder.h"
 #include "plan/links/candidate_lists.h"
 #include "plan/links/site_assignment.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
 
 namespace orbitwarp {
 

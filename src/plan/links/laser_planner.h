@@ -4,7 +4,7 @@
 
 #include "orbitwarp/topology.h"
 #include "plan/links/laser_conditions.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
 
 namespace orbitwarp {
 

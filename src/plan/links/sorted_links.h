@@ -5,7 +5,7 @@
 
 #include "base/serialization.h"
 #include "orbitwarp/link_context.h"
-#include "plan/link_plan.h"
+#include "plan/links/link_plan.h"
 
 namespace orbitwarp {
 

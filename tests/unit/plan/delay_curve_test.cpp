@@ -1,4 +1,4 @@
-#include "plan/delay_curve.h"
+#include "plan/links/delay_curve.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -1,11 +1,11 @@
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 #include <set>
 
-#include "plan/scheme_options.h"
+#include "plan/registry/scheme_options.h"
 
 namespace orbitwarp {
 namespace {

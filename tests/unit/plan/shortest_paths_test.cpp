@@ -1,4 +1,4 @@
-#include "plan/shortest_paths.h"
+#include "plan/routes/shortest_paths.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "plan/route_planner.h"
+#include "plan/routes/route_planner.h"
 
 namespace orbitwarp {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/arena.h"
-#include "plan/port_graph.h"
-#include "plan/route_table.h"
+#include "plan/routes/port_graph.h"
+#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 

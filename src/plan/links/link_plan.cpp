@@ -1,4 +1,4 @@
-#include "plan/link_plan.h"
+#include "plan/links/link_plan.h"
 
 #include "plan/links/interval_test.h"
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/arena.h"
-#include "plan/arc_table.h"
-#include "plan/route_table.h"
+#include "plan/routes/arc_table.h"
+#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 

@@ -1,4 +1,4 @@
-#include "plan/epoch_routing_context.h"
+#include "plan/routes/epoch_routing_context.h"
 
 #include "base/errors.h"
 #include "base/hash.h"

@@ -10,7 +10,7 @@
 
 #include <algorithm>
 
-#include "plan/path_search.h"
+#include "plan/routes/path_search.h"
 
 namespace orbitwarp {
 

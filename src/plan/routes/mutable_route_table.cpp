@@ -1,4 +1,4 @@
-#include "plan/mutable_route_table.h"
+#include "plan/routes/mutable_route_table.h"
 
 #include "base/errors.h"
 #include "base/hash.h"

@@ -3,7 +3,7 @@
 #include "base/errors.h"
 #include "base/random.h"
 #include "orbitwarp/scheme.h"
-#include "plan/plugin_loader.h"
+#include "plan/registry/plugin_loader.h"
 
 namespace orbitwarp {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "plan/link_plan.h"
-#include "plan/shortest_paths.h"
+#include "plan/links/link_plan.h"
+#include "plan/routes/shortest_paths.h"
 
 namespace orbitwarp {
 

@@ -1,4 +1,4 @@
-#include "plan/shortest_paths.h"
+#include "plan/routes/shortest_paths.h"
 
 #include <atomic>
 #include <optional>
@@ -6,8 +6,8 @@
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "plan/path_search.h"
-#include "plan/target_batches.h"
+#include "plan/routes/path_search.h"
+#include "plan/routes/target_batches.h"
 
 namespace orbitwarp {
 namespace {

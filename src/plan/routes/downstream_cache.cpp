@@ -1,4 +1,4 @@
-#include "plan/downstream_cache.h"
+#include "plan/routes/downstream_cache.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
 
 #include <fmt/format.h>
 
@@ -7,8 +7,8 @@
 #include <tuple>
 
 #include "base/suggestion.h"
-#include "plan/plugin_loader.h"
-#include "plan/scheme_options.h"
+#include "plan/registry/plugin_loader.h"
+#include "plan/registry/scheme_options.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "plan/plugin_loader.h"
+#include "plan/registry/plugin_loader.h"
 
 #include <dlfcn.h>
 

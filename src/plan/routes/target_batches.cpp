@@ -1,8 +1,8 @@
-#include "plan/target_batches.h"
+#include "plan/routes/target_batches.h"
 
 #include <utility>
 
-#include "plan/route_table.h"
+#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "plan/scheme_options.h"
+#include "plan/registry/scheme_options.h"
 
 #include <algorithm>
 #include <array>

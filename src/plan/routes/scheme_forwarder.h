@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "plan/forwarder.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
+#include "plan/routes/forwarder.h"
 
 namespace orbitwarp {
 

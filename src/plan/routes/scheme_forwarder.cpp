@@ -1,6 +1,6 @@
-#include "plan/scheme_forwarder.h"
+#include "plan/routes/scheme_forwarder.h"
 
-#include "plan/downstream_cache.h"
+#include "plan/routes/downstream_cache.h"
 
 namespace orbitwarp {
 namespace {

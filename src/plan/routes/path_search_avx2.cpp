@@ -1,7 +1,7 @@
 #include <immintrin.h>
 
 #define ORBITWARP_KERNEL [[gnu::target("avx2")]]
-#include "plan/path_search_kernel.h"
+#include "plan/routes/path_search_kernel.h"
 
 namespace orbitwarp {
 

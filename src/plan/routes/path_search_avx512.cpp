@@ -1,7 +1,7 @@
 #include <immintrin.h>
 
 #define ORBITWARP_KERNEL [[gnu::target("avx512f,avx512bw,avx512vl")]]
-#include "plan/path_search_kernel.h"
+#include "plan/routes/path_search_kernel.h"
 
 namespace orbitwarp {
 

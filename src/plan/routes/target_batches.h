@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "plan/port_graph.h"
+#include "plan/routes/port_graph.h"
 
 namespace orbitwarp {
 

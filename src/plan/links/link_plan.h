@@ -6,7 +6,7 @@
 #include <span>
 
 #include "orbit/ephemeris.h"
-#include "plan/delay_curve.h"
+#include "plan/links/delay_curve.h"
 
 namespace orbitwarp {
 

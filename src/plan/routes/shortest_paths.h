@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/instruction_set.h"
-#include "plan/mutable_route_table.h"
+#include "plan/routes/mutable_route_table.h"
 
 namespace orbitwarp {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "plan/port_graph.h"
+#include "plan/routes/port_graph.h"
 
 namespace orbitwarp {
 

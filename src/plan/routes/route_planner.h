@@ -5,8 +5,8 @@
 
 #include "base/arena.h"
 #include "base/bytes.h"
-#include "plan/forwarder.h"
-#include "plan/scheme_registry.h"
+#include "plan/registry/scheme_registry.h"
+#include "plan/routes/forwarder.h"
 
 namespace orbitwarp {
 

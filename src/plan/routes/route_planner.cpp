@@ -1,8 +1,8 @@
-#include "plan/route_planner.h"
+#include "plan/routes/route_planner.h"
 
 #include "base/serialization.h"
-#include "plan/epoch_routing_context.h"
-#include "plan/scheme_forwarder.h"
+#include "plan/routes/epoch_routing_context.h"
+#include "plan/routes/scheme_forwarder.h"
 
 namespace orbitwarp {
 namespace {
