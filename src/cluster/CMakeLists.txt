@@ -1,2 +1,2 @@
-orbitwarp_add_module(cluster orbitwarp_metadata orbitwarp_worker)
+orbitwarp_add_module(cluster orbitwarp_metadata orbitwarp_machine)
 target_link_libraries(orbitwarp_cluster PRIVATE tomlplusplus::tomlplusplus)

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "worker/machine_protocol.h"
+#include "machine/machine_protocol.h"
 
 namespace orbitwarp {
 

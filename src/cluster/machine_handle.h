@@ -7,11 +7,11 @@
 
 #include "base/child_process.h"
 #include "base/files.h"
-#include "worker/machine_protocol.h"
+#include "machine/machine_protocol.h"
 
 namespace orbitwarp {
 
-/// The control plane's end of worker/machine_protocol.h. The machine process and its workers end
+/// The control plane's end of machine/machine_protocol.h. The machine process and its workers end
 /// with this object. Not thread-safe.
 class MachineHandle {
  public:

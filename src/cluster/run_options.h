@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "machine/machine_protocol.h"
 #include "scenario/estimate.h"
-#include "worker/machine_protocol.h"
 
 namespace orbitwarp {
 

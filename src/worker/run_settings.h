@@ -4,7 +4,7 @@
 
 #include "engine/node_map.h"
 #include "scenario/scenario.h"
-#include "worker/machine_protocol.h"
+#include "worker/machine_job.h"
 
 namespace orbitwarp {
 

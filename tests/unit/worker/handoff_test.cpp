@@ -7,8 +7,8 @@
 #include "base/failpoint.h"
 #include "base/files.h"
 #include "base/temporary_directory.h"
+#include "machine/epoch_pipeline.h"
 #include "scenario/loader.h"
-#include "worker/epoch_pipeline.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "worker/plan_sequence.h"
+#include "machine/plan_sequence.h"
 
 #include <cereal/types/map.hpp>
 

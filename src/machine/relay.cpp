@@ -1,4 +1,6 @@
-#include "worker/relay.h"
+#include "machine/relay.h"
+
+#include "machine/machine_protocol.h"
 
 namespace orbitwarp {
 namespace {

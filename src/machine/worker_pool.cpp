@@ -1,4 +1,4 @@
-#include "worker/worker_pool.h"
+#include "machine/worker_pool.h"
 
 #include <sys/prctl.h>
 #include <sys/wait.h>

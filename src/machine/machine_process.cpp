@@ -1,4 +1,4 @@
-#include "worker/machine_process.h"
+#include "machine/machine_process.h"
 
 #include <malloc.h>
 #include <unistd.h>
@@ -7,8 +7,8 @@
 #include <future>
 #include <thread>
 
-#include "worker/epoch_pipeline.h"
-#include "worker/worker_pool.h"
+#include "machine/epoch_pipeline.h"
+#include "machine/worker_pool.h"
 
 namespace orbitwarp {
 namespace {

@@ -7,8 +7,8 @@
 #include <mutex>
 #include <optional>
 
+#include "machine/control_channel.h"
 #include "storage/object_file.h"
-#include "worker/control_channel.h"
 #include "worker/worker.h"
 
 namespace orbitwarp {

@@ -1,4 +1,4 @@
-#include "worker/control_channel.h"
+#include "machine/control_channel.h"
 
 #include <unistd.h>
 

@@ -1,4 +1,4 @@
-#include "worker/epoch_pipeline.h"
+#include "machine/epoch_pipeline.h"
 
 #include "base/compression.h"
 #include "base/serialization.h"

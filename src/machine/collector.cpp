@@ -1,4 +1,4 @@
-#include "worker/collector.h"
+#include "machine/collector.h"
 
 #include "worker/checkpoint_format.h"
 

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/stopwatch.h"
+#include "machine/frame_dispatcher.h"
 #include "placement/placement.h"
 #include "transport/peer_mesh.h"
-#include "worker/frame_dispatcher.h"
 #include "worker/run_settings.h"
 
 namespace orbitwarp {

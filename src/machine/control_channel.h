@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "worker/machine_protocol.h"
+#include "machine/machine_protocol.h"
 
 namespace orbitwarp {
 

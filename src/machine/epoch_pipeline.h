@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "base/stopwatch.h"
+#include "machine/collector.h"
+#include "machine/plan_sequence.h"
+#include "machine/relay.h"
 #include "placement/worker_placer.h"
-#include "worker/collector.h"
-#include "worker/plan_sequence.h"
-#include "worker/relay.h"
 
 namespace orbitwarp {
 

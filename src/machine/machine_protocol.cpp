@@ -1,4 +1,4 @@
-#include "worker/machine_protocol.h"
+#include "machine/machine_protocol.h"
 
 #include "base/errors.h"
 #include "storage/json_fields.h"

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/stopwatch.h"
+#include "machine/machine_protocol.h"
 #include "worker/worker.h"
 
 namespace orbitwarp {

@@ -1,0 +1,58 @@
+// What a machine process and its workers are asked to execute.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "placement/partition_mode.h"
+#include "storage/manifest.h"
+
+namespace orbitwarp {
+
+enum class SyncMode : std::uint8_t { kAuto, kWindow, kNullMessage };
+
+/// The user's choices of how to execute a run. None can change its result.
+struct ExecutionOptions {
+  SyncMode sync = SyncMode::kAuto;
+  PartitionMode partition = PartitionMode::kDynamic;
+  /// Depth of the halo between machines. 0 is the plain protocol; negative selects the best depth.
+  double halo_ms = -1;
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
+  double checkpoint_interval_s = 1;
+};
+
+struct MachineInfo {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+  /// Worker processes that own satellites; at least 1. The sum is at most the satellite count.
+  std::uint32_t process_count = 1;
+  /// The cores that this run may expect on the machine; at least 1.
+  std::uint32_t core_count = 1;
+};
+
+/// Equal on all machines of a generation, apart from `machine_index` and the directories.
+struct MachineJob {
+  /// Unique per start of the run, and usable in a file name. Peers of another generation are
+  /// refused.
+  std::string generation;
+  std::vector<MachineInfo> machines;
+  std::uint32_t machine_index = 0;
+  ExecutionOptions options;
+
+  std::string input_directory;
+  /// Holds `checkpoints` and `statistics`, and receives the new objects.
+  std::string object_directory;
+  /// With more than one machine: the argument of configure_tls_context.
+  std::string credentials_directory;
+
+  /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
+  Epoch first_epoch = 0;
+  Epoch end_epoch = 0;
+  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary.
+  std::vector<ObjectInfo> checkpoints;
+  std::vector<ObjectInfo> statistics;
+};
+
+}  // namespace orbitwarp
