@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "cluster/run_status.h"
-#include "cluster/timing.h"
+#include "run/run_status.h"
+#include "run/timing.h"
 
 namespace orbitwarp {
 

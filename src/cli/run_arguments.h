@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/run_options.h"
+#include "run/run_options.h"
 #include "scenario/loader.h"
 
 namespace orbitwarp {

@@ -4,7 +4,7 @@
 #include "cli/run_arguments.h"
 #include "cli/run_summary.h"
 #include "cli/stop_signals.h"
-#include "cluster/local_run.h"
+#include "run/local_run.h"
 
 namespace orbitwarp {
 namespace {

@@ -7,10 +7,10 @@
 #include <thread>
 
 #include "base/child_process.h"
+#include "base/nonce.h"
 #include "base/parallel.h"
 #include "cluster/client/leader_connection.h"
 #include "cluster/node/node_lock.h"
-#include "metadata/nonce.h"
 
 namespace orbitwarp {
 namespace {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/errors.h"
-#include "cluster/run_options.h"
-#include "cluster/run_status.h"
+#include "run/run_options.h"
+#include "run/run_status.h"
 #include "storage/json_fields.h"
 
 namespace orbitwarp {

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/files.h"
-#include "metadata/nonce.h"
+#include "base/nonce.h"
 #include "transport/credential_files.h"
 #include "transport/openssl_error.h"
 

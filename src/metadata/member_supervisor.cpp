@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "metadata/nonce.h"
+#include "base/nonce.h"
 
 namespace orbitwarp {
 namespace {

@@ -3,8 +3,8 @@
 #include <array>
 
 #include "base/temporary_directory.h"
-#include "cluster/local_run.h"
 #include "plugins/run_difference.h"
+#include "run/local_run.h"
 
 namespace orbitwarp {
 namespace {

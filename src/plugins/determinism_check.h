@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/run_status.h"
+#include "run/run_status.h"
 
 namespace orbitwarp {
 

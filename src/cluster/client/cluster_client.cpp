@@ -2,13 +2,13 @@
 
 #include <sstream>
 
+#include "base/nonce.h"
 #include "base/parallel.h"
 #include "cluster/client/leader_connection.h"
 #include "cluster/input_bundle_codec.h"
 #include "cluster/object_download.h"
-#include "cluster/run_directory.h"
-#include "metadata/nonce.h"
 #include "results/run_statistics.h"
+#include "run/run_directory.h"
 
 namespace orbitwarp {
 namespace {

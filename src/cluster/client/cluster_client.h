@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/run_options.h"
-#include "cluster/run_status.h"
+#include "run/run_options.h"
+#include "run/run_status.h"
 #include "scenario/loader.h"
 
 namespace orbitwarp {

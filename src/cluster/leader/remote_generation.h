@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/generation_monitor.h"
 #include "cluster/leader/node_directory.h"
+#include "run/generation_monitor.h"
 
 namespace orbitwarp {
 

@@ -6,7 +6,7 @@
 
 #include "base/hash.h"
 #include "base/version.h"
-#include "cluster/generation_monitor.h"
+#include "run/generation_monitor.h"
 
 namespace orbitwarp {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <thread>
 
-#include "cluster/generation_monitor.h"
 #include "cluster/input_bundle_codec.h"
-#include "cluster/machine_handle.h"
-#include "cluster/run_directory.h"
+#include "run/generation_monitor.h"
+#include "run/machine_handle.h"
+#include "run/run_directory.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {

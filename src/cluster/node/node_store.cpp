@@ -7,8 +7,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/nonce.h"
 #include "cluster/node/node_lock.h"
-#include "metadata/nonce.h"
 #include "storage/json_file.h"
 #include "storage/object_file.h"
 

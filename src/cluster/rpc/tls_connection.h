@@ -9,7 +9,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
-#include "cluster/timing.h"
+#include "run/timing.h"
 
 namespace orbitwarp {
 

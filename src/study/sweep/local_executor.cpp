@@ -2,7 +2,7 @@
 
 #include "base/available_memory.h"
 #include "base/parallel.h"
-#include "cluster/local_run.h"
+#include "run/local_run.h"
 #include "study/sweep/core_pool.h"
 #include "study/sweep/executors.h"
 #include "study/sweep/expansion.h"

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
-#include "cluster/run_directory.h"
+#include "run/run_directory.h"
 #include "study/compare.h"
 #include "study/run_files.h"
 #include "study/sweep/executors.h"

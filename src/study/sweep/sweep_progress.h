@@ -5,8 +5,8 @@
 #include <mutex>
 #include <string>
 
-#include "cluster/run_status.h"
-#include "cluster/timing.h"
+#include "run/run_status.h"
+#include "run/timing.h"
 #include "study/sweep/sweep_plan.h"
 
 namespace orbitwarp {

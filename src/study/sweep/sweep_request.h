@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/run_options.h"
+#include "run/run_options.h"
 
 namespace orbitwarp {
 

@@ -8,10 +8,10 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "base/nonce.h"
 #include "base/temporary_directory.h"
 #include "metadata/credentials.h"
 #include "metadata/metadata_service.h"
-#include "metadata/nonce.h"
 
 namespace orbitwarp {
 

@@ -1,11 +1,11 @@
-#include "cluster/machine_handle.h"
+#include "run/machine_handle.h"
 
 #include <sys/socket.h>
 
 #include <array>
 
 #include "base/errors.h"
-#include "cluster/timing.h"
+#include "run/timing.h"
 
 namespace orbitwarp {
 namespace {

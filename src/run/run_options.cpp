@@ -1,4 +1,4 @@
-#include "cluster/run_options.h"
+#include "run/run_options.h"
 
 #include <algorithm>
 

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "cluster/run_options.h"
-#include "cluster/run_status.h"
+#include "run/run_options.h"
+#include "run/run_status.h"
 #include "scenario/loader.h"
 
 namespace orbitwarp {

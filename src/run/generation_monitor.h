@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/complete_segment.h"
-#include "cluster/run_status.h"
-#include "cluster/timing.h"
+#include "run/complete_segment.h"
+#include "run/run_status.h"
+#include "run/timing.h"
 
 namespace orbitwarp {
 

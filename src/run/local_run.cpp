@@ -1,14 +1,14 @@
-#include "cluster/local_run.h"
+#include "run/local_run.h"
 
 #include <algorithm>
 
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "base/parallel.h"
-#include "cluster/generation_monitor.h"
-#include "cluster/machine_handle.h"
-#include "cluster/run_directory.h"
 #include "results/run_statistics.h"
+#include "run/generation_monitor.h"
+#include "run/machine_handle.h"
+#include "run/run_directory.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {

@@ -1,4 +1,4 @@
-#include "cluster/complete_segment.h"
+#include "run/complete_segment.h"
 
 #include "base/errors.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/generation_monitor.h"
+#include "run/generation_monitor.h"
 
 #include <gmock/gmock.h>
 

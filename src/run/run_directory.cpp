@@ -1,4 +1,4 @@
-#include "cluster/run_directory.h"
+#include "run/run_directory.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 #include "base/version.h"
-#include "cluster/timing.h"
+#include "run/timing.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {

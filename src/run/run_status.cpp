@@ -1,4 +1,4 @@
-#include "cluster/run_status.h"
+#include "run/run_status.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "cluster/generation_monitor.h"
+#include "run/generation_monitor.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 #include <charconv>
 
 #include "base/errors.h"
-#include "metadata/nonce.h"
+#include "base/nonce.h"
 
 namespace orbitwarp {
 namespace {
