@@ -27,7 +27,7 @@ struct MachineLayout {
   std::uint32_t machine_count = 1;
   MachineIndex machine = 0;
   /// The number of halo workers that a complete halo uses.
-  std::uint32_t feeder_count = 0;
+  std::uint32_t replica_count = 0;
 
   MachineSet get_other_machines() const {
     return (~MachineSet() >> (kMaxMachinesPerRun - machine_count)).reset(machine);
@@ -47,41 +47,42 @@ struct NodeMap {
   /// By router: the local worker that runs it, or kNoPartition.
   std::span<const PartitionIndex> workers;
   /// By router: the halo worker that runs it too. Empty unless the halo is complete. Its workers
-  /// then *feed* the owners all packets from outside, so that owners rarely need to be scheduled.
-  std::span<const PartitionIndex> feeders;
-  /// True if the previous epoch had feeders too. They then hand off among themselves, and so wait
+  /// are *replicas*, and send the owners all packets from outside, so that owners rarely need to be
+  /// scheduled.
+  std::span<const PartitionIndex> replicas;
+  /// True if the previous epoch had replicas too. They then hand off among themselves, and so wait
   /// for neither an owner nor another machine.
-  bool continues_feeders = false;
-  /// By router: the other machines that need its owner's snapshot, and without feeders run it.
+  bool continues_replicas = false;
+  /// By router: the other machines that need its owner's snapshot, and without replicas run it.
   /// Empty in a run on one machine.
   std::span<const MachineSet> remote_machines;
 
   /// Either element may be kNoPartition.
   using WorkerPair = std::array<PartitionIndex, 2>;
 
-  bool has_feeders() const { return !feeders.empty(); }
+  bool has_replicas() const { return !replicas.empty(); }
 
   /// The local workers that run `node`.
   WorkerPair get_workers(NodeId node) const {
     const NodeId router = host_routers[node];
-    return {workers[router], has_feeders() ? feeders[router] : kNoPartition};
+    return {workers[router], has_replicas() ? replicas[router] : kNoPartition};
   }
 
-  /// The local workers that need the snapshot which an owner, or a feeder, of the previous epoch
+  /// The local workers that need the snapshot which an owner, or a replica, of the previous epoch
   /// has of `node`.
   WorkerPair get_snapshot_receivers(NodeId node, bool is_from_owner) const {
-    const auto [worker, feeder] = get_workers(node);
+    const auto [worker, replica] = get_workers(node);
     return {is_from_owner ? worker : kNoPartition,
-            is_from_owner != continues_feeders ? feeder : kNoPartition};
+            is_from_owner != continues_replicas ? replica : kNoPartition};
   }
 
   /// The local workers that need the packets which `worker` sends on a link between routers. Only
   /// the first can be `worker` itself.
   WorkerPair get_dependent_workers(PartitionIndex worker, NodeId sender, NodeId receiver) const {
     const PartitionIndex owner = workers[receiver];
-    if (!has_feeders() || owner == worker) return {owner, kNoPartition};
+    if (!has_replicas() || owner == worker) return {owner, kNoPartition};
     if (worker < layout.owner_count) return {kNoPartition, kNoPartition};
-    return {feeders[receiver], owner == workers[sender] ? kNoPartition : owner};
+    return {replicas[receiver], owner == workers[sender] ? kNoPartition : owner};
   }
 
   MachineSet get_remote_machines(NodeId node) const {
@@ -91,7 +92,7 @@ struct NodeMap {
   /// The machines that need the owner's packets on a link between routers: those that run the
   /// receiver and cannot compute the sender's packets themselves.
   MachineSet get_dependent_machines(NodeId sender, NodeId receiver) const {
-    return remote_machines.empty() || has_feeders()
+    return remote_machines.empty() || has_replicas()
                ? MachineSet()
                : remote_machines[receiver] & ~remote_machines[sender];
   }

@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kHeartbeatInterval = 100ms;
-constexpr auto kPeerSilenceTimeout = 1500ms;
+constexpr auto kPeerHeartbeatTimeout = 1500ms;
 
 MachineFailed describe_exception(const std::exception& error) {
   using Kind = MachineFailed::Kind;
@@ -115,12 +115,13 @@ class MachineProcess {
     const TimeNs start_ns = machine_->scenario.get_boundary_ns(machine_->settings.job.first_epoch);
     Heartbeat heartbeat{
         .simulated_ns = std::max(start_ns, get_promised_time_ns(bus.get_owner_promise())),
-        .silent_pids = workers_->find_stopped_workers()};
+        .unresponsive_pids = workers_->find_stopped_workers()};
     for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
       heartbeat.packet_events += bus.get_progress(worker).packet_events;
     }
     if (relay_ && !is_job_complete_) {
-      heartbeat.silent_machines = relay_->get_mesh().find_silent_peers(kPeerSilenceTimeout);
+      heartbeat.unresponsive_machines =
+          relay_->get_mesh().find_unresponsive_peers(kPeerHeartbeatTimeout);
     }
     return heartbeat;
   }

@@ -11,8 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_ind
                                    input_directory, object_directory, credentials_directory,
                                    first_epoch, end_epoch, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, halo_pids)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, silent_pids,
-                                   silent_machines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
+                                   unresponsive_machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,
                                    transfer_balance, trace, statistics, checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message)

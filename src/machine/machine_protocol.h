@@ -37,9 +37,9 @@ struct Heartbeat {
   /// Executed by this machine in this generation.
   std::uint64_t packet_events = 0;
   /// Local workers that have been stopped or frozen for a second.
-  std::vector<int> silent_pids;
+  std::vector<int> unresponsive_pids;
   /// Indices of the peers from which nothing has arrived for 1.5 seconds.
-  std::vector<std::uint32_t> silent_machines;
+  std::vector<std::uint32_t> unresponsive_machines;
 };
 
 /// This machine's share of a segment is durable on its disk. All machines report the same sequence

@@ -131,7 +131,7 @@ void PartitionSimulator::defer_packet(Event& packet, const Transmission& transmi
   // Routes end with the epoch.
   packet.is_source_routed = false;
   if (!packet.has_payload) packet.payload = {};
-  if (is_owner_ || epoch_.node_map.has_feeders())
+  if (is_owner_ || epoch_.node_map.has_replicas())
     deferred_packets_.emplace_back(packet, transmission);
   queue_.release(packet);
 }

@@ -74,8 +74,9 @@ void PartitionSimulator::export_packet(Event& packet, NodeId sender) {
   if (is_owner_ && node_map.layout.machine_count > 1) {
     outbox_.add(node_map.get_dependent_machines(sender, packet.node), view_bytes(packet));
   }
-  const auto [receiver, fed_owner] = node_map.get_dependent_workers(worker_, sender, packet.node);
-  outbox_.add(fed_owner, view_bytes(packet));
+  const auto [receiver, second_receiver] =
+      node_map.get_dependent_workers(worker_, sender, packet.node);
+  outbox_.add(second_receiver, view_bytes(packet));
   if (receiver == worker_) return queue_.schedule(packet);
   outbox_.add(receiver, view_bytes(packet));
   queue_.release(packet);

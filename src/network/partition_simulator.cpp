@@ -51,7 +51,7 @@ ORBITWARP_HOT_LOOP void PartitionSimulator::run_event_loop(TimeNs bound_ns) {
 
 void PartitionSimulator::execute_until(TimeNs bound_ns) { run_event_loop(bound_ns); }
 
-bool PartitionSimulator::work_ahead() {
+bool PartitionSimulator::run_idle_task() {
   constexpr std::size_t kEndsPerStep = 256;
   const TimeNs clock_ns = queue_.get_clock_ns();
   // At the start, snapshots may still be missing.

@@ -53,11 +53,11 @@ class PartitionSimulator {
   void execute_until(TimeNs bound_ns);
   /// Does a few microseconds of the work that later calls of execute_until would do, and returns
   /// false if there is none.
-  bool work_ahead();
+  bool run_idle_task();
   /// See LogicalProcess.
   TimeNs take_earliest_time_ns();
 
-  /// For an owner or a feeder. Returns the number of packets in the snapshots.
+  /// For an owner or a replica. Returns the number of packets in the snapshots.
   std::uint64_t save_snapshots(SnapshotWriter& writer);
   /// For an owner. Writes the link counters, and records the activity of the flows.
   void record_totals(std::span<LinkCounters> counters);

@@ -18,9 +18,10 @@ void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> ow
   const auto add_link = [&](PartitionIndex sender, PartitionIndex receiver,
                             const RouterEdge& edge) {
     if (receiver == kNoPartition || receiver == sender) return;
-    // A fed owner is woken rarely, so that it executes many events each time that it runs.
+    // An owner with replicas is woken rarely, so that it executes many events each time that it
+    // runs.
     const bool is_dependent =
-        sender < workers.size() && !(node_map.has_feeders() && receiver < layout.owner_count);
+        sender < workers.size() && !(node_map.has_replicas() && receiver < layout.owner_count);
     if (is_dependent)
       placement.worker_lookahead_ns = std::min(placement.worker_lookahead_ns, edge.min_delay_ns);
     auto channel = std::ranges::find(inputs[receiver], sender, &Channel::sender);
@@ -37,7 +38,7 @@ void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> ow
   const auto add_direction = [&](NodeId from, NodeId to, const RouterEdge& edge) {
     if (owner_machines[from] == layout.machine) {
       placement.dependent_machines |= node_map.get_dependent_machines(from, to);
-    } else if (node_map.workers[from] == kNoPartition && !node_map.has_feeders()) {
+    } else if (node_map.workers[from] == kNoPartition && !node_map.has_replicas()) {
       add_link(layout.get_machine_partition(owner_machines[from]), node_map.workers[to], edge);
     }
     for (const PartitionIndex sender : node_map.get_workers(from)) {

@@ -15,8 +15,8 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
       layout_(layout),
       core_count_(core_count),
       owner_partitioner_(mode, std::vector<std::uint32_t>(layout.owner_count, 1), core_count),
-      feeder_partitioner_(PartitionMode::kDynamic,
-                          std::vector<std::uint32_t>(layout.feeder_count, 1), core_count) {}
+      replica_partitioner_(PartitionMode::kDynamic,
+                           std::vector<std::uint32_t>(layout.replica_count, 1), core_count) {}
 
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
@@ -25,20 +25,20 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   for (NodeId router = 0; router < graph.get_router_count(); ++router) {
     if (assignment.owners[router] == layout_.machine) owned_routers.push_back(router);
   }
-  const bool has_feeders = assignment.halo_depth == kCompleteHaloDepth;
+  const bool has_replicas = assignment.halo_depth == kCompleteHaloDepth;
   const auto router_workers =
-      arena.copy(owner_partitioner_.update(graph, owned_routers, !has_feeders));
+      arena.copy(owner_partitioner_.update(graph, owned_routers, !has_replicas));
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, find_host_routers(plan, arena), router_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
                       .workers = workers};
 
-  if (has_feeders) {
-    place_feeders(graph, assignment, arena, placement.node_map);
+  if (has_replicas) {
+    place_replicas(graph, assignment, arena, placement.node_map);
   } else if (layout_.machine_count > 1) {
     const std::vector<Halo> halos = compute_halos(graph, assignment.owners, layout_.machine_count,
                                                   assignment.halo_depth, core_count_);
-    place_replicas(graph, halos[layout_.machine], router_workers);
+    place_layers(graph, halos[layout_.machine], router_workers);
     placement.node_map.remote_machines = find_remote_machines(assignment, halos, arena);
     placement.machine_lookahead_ns =
         std::ranges::min_element(halos, {}, &Halo::lookahead_ns)->lookahead_ns;
@@ -60,17 +60,17 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   return placement;
 }
 
-void WorkerPlacer::place_feeders(const RouterGraph& graph, const MachineAssignment& assignment,
-                                 Arena& arena, NodeMap& node_map) {
-  const auto feeders = arena.copy(feeder_partitioner_.update(graph, graph.list_routers()));
-  for (PartitionIndex& feeder : feeders) feeder += layout_.owner_count;
-  node_map.feeders = feeders;
-  node_map.continues_feeders = !previous_feeders_.empty();
+void WorkerPlacer::place_replicas(const RouterGraph& graph, const MachineAssignment& assignment,
+                                  Arena& arena, NodeMap& node_map) {
+  const auto replicas = arena.copy(replica_partitioner_.update(graph, graph.list_routers()));
+  for (PartitionIndex& replica : replicas) replica += layout_.owner_count;
+  node_map.replicas = replicas;
+  node_map.continues_replicas = !previous_replicas_.empty();
   if (layout_.machine_count == 1) return;
   node_map.remote_machines =
-      node_map.continues_feeders
+      node_map.continues_replicas
           ? find_remote_machines(assignment, {}, arena)
-          : arena.construct<MachineSet>(feeders.size(), layout_.get_other_machines());
+          : arena.construct<MachineSet>(replicas.size(), layout_.get_other_machines());
 }
 
 std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, Arena& arena) const {
@@ -102,8 +102,8 @@ std::span<const MachineSet> WorkerPlacer::find_remote_machines(const MachineAssi
 
 /// Gives each layer a worker, and splits the layers that are more than one core's share of the
 /// load.
-void WorkerPlacer::place_replicas(const RouterGraph& graph, const Halo& halo,
-                                  std::span<PartitionIndex> workers) const {
+void WorkerPlacer::place_layers(const RouterGraph& graph, const Halo& halo,
+                                std::span<PartitionIndex> workers) const {
   struct Layer {
     std::span<const NodeId> routers;
     double load = 0;
@@ -153,7 +153,7 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
       for (const PartitionIndex worker : node_map.get_snapshot_receivers(node, is_owner)) {
         if (worker == kNoPartition) continue;
         const PartitionIndex sender =
-            (is_owner ? previous_owners_ : previous_feeders_)[previous_router];
+            (is_owner ? previous_owners_ : previous_replicas_)[previous_router];
         if (is_listed[sender * workers.size() + worker]) continue;
         is_listed[sender * workers.size() + worker] = true;
         senders[worker].push_back(sender);
@@ -179,7 +179,7 @@ std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
                                             const NodeMap& node_map) {
   const bool is_first_epoch = previous_owners_.empty();
   previous_host_routers_.assign(node_map.host_routers.begin(), node_map.host_routers.end());
-  previous_feeders_.assign(node_map.feeders.begin(), node_map.feeders.end());
+  previous_replicas_.assign(node_map.replicas.begin(), node_map.replicas.end());
   if (has_cut_links()) previous_edges_ = graph.get_edges();
   previous_owners_.resize(graph.get_router_count());
   std::uint32_t migrated_count = 0;

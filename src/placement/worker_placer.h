@@ -24,10 +24,10 @@ class WorkerPlacer {
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
   std::span<const MachineSet> find_remote_machines(const MachineAssignment& assignment,
                                                    std::span<const Halo> halos, Arena& arena) const;
-  void place_feeders(const RouterGraph& graph, const MachineAssignment& assignment, Arena& arena,
-                     NodeMap& node_map);
-  void place_replicas(const RouterGraph& graph, const Halo& halo,
-                      std::span<PartitionIndex> workers) const;
+  void place_replicas(const RouterGraph& graph, const MachineAssignment& assignment, Arena& arena,
+                      NodeMap& node_map);
+  void place_layers(const RouterGraph& graph, const Halo& halo,
+                    std::span<PartitionIndex> workers) const;
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                              std::span<WorkerPlacement> workers) const;
   /// Returns the number of satellites that moved to a local worker.
@@ -38,14 +38,14 @@ class WorkerPlacer {
   MachineLayout layout_;
   unsigned core_count_;
   Partitioner owner_partitioner_;
-  Partitioner feeder_partitioner_;
+  Partitioner replica_partitioner_;
 
   // The previous epoch.
   std::vector<NodeId> previous_host_routers_;
   /// By router: the local worker or the other machine that owned it.
   std::vector<PartitionIndex> previous_owners_;
   /// By router. Empty if it had none.
-  std::vector<PartitionIndex> previous_feeders_;
+  std::vector<PartitionIndex> previous_replicas_;
   std::vector<RouterEdge> previous_edges_;
 };
 

@@ -16,9 +16,9 @@ using FailureKind = MachineFailed::Kind;
 constexpr Milliseconds kRootCauseTimeout = 700ms;
 constexpr Milliseconds kRateWindow = 5s;
 constexpr std::size_t kMaxHaltReasons = 3;
-/// Polling a silent node takes kSilenceTimeout. A longer gap between polls than this means that the
-/// monitoring process itself was suspended.
-constexpr SteadyClock::duration kMaxPollInterval = kSilenceTimeout + 500ms;
+/// Polling an unresponsive node takes kHeartbeatTimeout. A longer gap between polls than this means
+/// that the monitoring process itself was suspended.
+constexpr SteadyClock::duration kMaxPollInterval = kHeartbeatTimeout + 500ms;
 
 }  // namespace
 
@@ -51,14 +51,14 @@ void GenerationMonitor::record_reports(std::size_t machine_index,
   }
 
   const auto poll_interval = now - std::exchange(machine.last_poll_time, now);
-  const std::optional<std::string> silence = describe_silence(machine);
-  if (!silence) {
+  const std::optional<std::string> timeout_reason = describe_timeout(machine);
+  if (!timeout_reason) {
     machine.halted_duration = {};
     return;
   }
   machine.halted_duration += std::min(poll_interval, kMaxPollInterval);
-  if (machine.halted_duration >= kLossTimeout - kSilenceTimeout) {
-    record_report(machine, MachineFailed{FailureKind::kPeerLost, *silence});
+  if (machine.halted_duration >= kLossTimeout - kHeartbeatTimeout) {
+    record_report(machine, MachineFailed{FailureKind::kPeerLost, *timeout_reason});
   }
 }
 
@@ -129,8 +129,8 @@ void GenerationMonitor::update_status(RunStatus& status) const {
   if (failure_) halt_reasons.push_back(failure_->message);
   for (const Machine& machine : machines_) {
     for (const int pid : machine.worker_pids) status.workers.push_back({machine.name, pid});
-    if (const auto silence = describe_silence(machine); silence && !failure_) {
-      halt_reasons.push_back(fmt::format("{}: {}", machine.name, *silence));
+    if (const auto timeout_reason = describe_timeout(machine); timeout_reason && !failure_) {
+      halt_reasons.push_back(fmt::format("{}: {}", machine.name, *timeout_reason));
     }
   }
   status.state = halt_reasons.empty() ? RunState::kRunning : RunState::kHalted;
@@ -151,17 +151,17 @@ void GenerationMonitor::update_status(RunStatus& status) const {
   }
 }
 
-std::optional<std::string> GenerationMonitor::describe_silence(const Machine& machine) const {
+std::optional<std::string> GenerationMonitor::describe_timeout(const Machine& machine) const {
   const Heartbeat& heartbeat = machine.heartbeat;
-  if (has_elapsed(machine.last_report_time, kSilenceTimeout)) {
+  if (has_elapsed(machine.last_report_time, kHeartbeatTimeout)) {
     return "the machine or its machine process is silent";
   }
-  if (!heartbeat.silent_pids.empty()) {
-    return fmt::format("worker process {} is silent", fmt::join(heartbeat.silent_pids, ", "));
+  if (!heartbeat.unresponsive_pids.empty()) {
+    return fmt::format("worker process {} is silent", fmt::join(heartbeat.unresponsive_pids, ", "));
   }
-  if (!heartbeat.silent_machines.empty()) {
+  if (!heartbeat.unresponsive_machines.empty()) {
     return fmt::format("its peer {} is silent",
-                       machines_.at(heartbeat.silent_machines.front()).name);
+                       machines_.at(heartbeat.unresponsive_machines.front()).name);
   }
   return std::nullopt;
 }

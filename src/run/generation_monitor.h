@@ -60,7 +60,7 @@ class GenerationMonitor {
   void record_report(Machine& machine, const Heartbeat& report);
   void record_report(Machine& machine, const SegmentWritten& report);
   void record_report(Machine& machine, const MachineFailed& report);
-  std::optional<std::string> describe_silence(const Machine& machine) const;
+  std::optional<std::string> describe_timeout(const Machine& machine) const;
   ProgressSample sample_progress() const;
 
   mutable std::mutex mutex_;

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 using SteadyClock = std::chrono::steady_clock;
 using Milliseconds = std::chrono::milliseconds;
 
-/// A process or node that has sent nothing for this long is *silent*, and its runs are halted.
-inline constexpr Milliseconds kSilenceTimeout = 1500ms;
+/// A process or node that has sent nothing for this long is *unresponsive*, and its runs are
+/// halted.
+inline constexpr Milliseconds kHeartbeatTimeout = 1500ms;
 /// After this long it is *lost*: its runs replay without it, and its copies are rebuilt.
 inline constexpr Milliseconds kLossTimeout = 10s;
 

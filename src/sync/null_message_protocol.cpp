@@ -7,7 +7,7 @@ namespace {
 constexpr TimeNs kMinStepNs = 250 * kMicrosecond;
 /// Keeps the reported progress moving.
 constexpr TimeNs kMaxStepNs = 100 * kMillisecond;
-/// The feeding intervals by which an owner may lag a feeder.
+/// The wake-up intervals by which an owner may lag a replica.
 constexpr TimeNs kMaxLagIntervals = 4;
 
 /// The input that limits the worker, and the promise that it has made.
@@ -31,22 +31,22 @@ Limit find_limit(const SyncContext& context) {
   return limit;
 }
 
-/// Wakes the workers that wait for this one. A feeder then waits for the owners that lag too far,
+/// Wakes the workers that wait for this one. A replica then waits for the owners that lag too far,
 /// since they must store its packets. Returns the time of the next call.
-TimeNs begin_feeding_interval(const SyncContext& context, TimeNs clock_ns) {
+TimeNs begin_wakeup_interval(const SyncContext& context, TimeNs clock_ns) {
   const MachineBus& bus = context.bus;
   bus.notify_all(get_progress_topic(context.worker));
-  const TimeNs interval = clock_ns / context.feeding_interval_ns;
+  const TimeNs interval = clock_ns / context.wakeup_interval_ns;
   if (const std::uint32_t owner_count = bus.get_layout().owner_count;
       context.worker >= owner_count) {
     const Promise min_promise =
-        make_finished_promise((interval - kMaxLagIntervals) * context.feeding_interval_ns);
+        make_finished_promise((interval - kMaxLagIntervals) * context.wakeup_interval_ns);
     for (PartitionIndex owner = 0; owner < owner_count; ++owner) {
       context.waiter.wait_until(get_progress_topic(owner),
                                 [&] { return bus.get_progress(owner).promise >= min_promise; });
     }
   }
-  return (interval + 1) * context.feeding_interval_ns;
+  return (interval + 1) * context.wakeup_interval_ns;
 }
 
 }  // namespace
@@ -62,7 +62,7 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
           ? kMaxStepNs
           : std::clamp(context.placement.worker_lookahead_ns / 2, kMinStepNs, kMaxStepNs);
 
-  TimeNs feeding_ns = context.placement.node_map.has_feeders() ? 0 : kInfiniteTime;
+  TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
   SyncCounts counts;
   const auto publish_promise = [&](Promise promise) {
     bus.get_progress(context.worker).promise = promise;
@@ -74,7 +74,7 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
   for (TimeNs clock_ns = context.placement.slices.get_start_ns(); clock_ns < end_ns;
        ++counts.rounds) {
     publish_promise(make_running_promise(clock_ns));
-    if (clock_ns >= feeding_ns) feeding_ns = begin_feeding_interval(context, clock_ns);
+    if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
     Limit limit = find_limit(context);
     for (; limit.safe_time_ns <= clock_ns; limit = find_limit(context)) {
       context.waiter.wait_until(get_progress_topic(limit.sender), [&] {

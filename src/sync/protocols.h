@@ -14,8 +14,8 @@ struct SyncContext {
   PartitionIndex worker;
   Waiter& waiter;
   LogicalProcess& process;
-  /// Feeders wake the owners, all together, at the multiples of this time.
-  TimeNs feeding_interval_ns;
+  /// Replicas wake the owners, all together, at the multiples of this time.
+  TimeNs wakeup_interval_ns;
 };
 
 struct SyncCounts {

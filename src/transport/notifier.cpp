@@ -31,10 +31,10 @@ void Notifier::sleep_unless(Topic topic, const std::function<bool()>& is_ready) 
   topic_.store(0);
 }
 
-Waiter::Waiter(Notifier& notifier, std::function<bool()> run_idle_step,
+Waiter::Waiter(Notifier& notifier, std::function<bool()> run_idle_task,
                std::function<void()> before_sleep)
     : notifier_(notifier),
-      run_idle_step_(std::move(run_idle_step)),
+      run_idle_task_(std::move(run_idle_task)),
       before_sleep_(std::move(before_sleep)) {}
 
 void Waiter::set_contention(unsigned processes_per_core) {
@@ -48,7 +48,7 @@ double Waiter::take_waiting_seconds() {
 }
 
 void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
-  while (has_own_core() && run_idle_step_()) {
+  while (has_own_core() && run_idle_task_()) {
     if (is_ready()) return;
   }
   const Clock::time_point start = Clock::now();

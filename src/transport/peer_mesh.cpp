@@ -192,14 +192,16 @@ void PeerMesh::receive(const std::function<void(const Frame&)>& visit) {
   for (Peer& peer : implementation_->peers) for_each_frame(std::exchange(peer.received, {}), visit);
 }
 
-std::vector<std::uint32_t> PeerMesh::find_silent_peers(std::chrono::milliseconds timeout) const {
+std::vector<std::uint32_t> PeerMesh::find_unresponsive_peers(
+    std::chrono::milliseconds timeout) const {
   const Implementation& mesh = *implementation_;
-  std::vector<std::uint32_t> silent_peers;
+  std::vector<std::uint32_t> unresponsive_peers;
   for (std::uint32_t machine = 0; machine < mesh.peers.size(); ++machine) {
-    const Clock::duration silence = Clock::now() - mesh.peers[machine].last_receive_time.load();
-    if (machine != mesh.settings.machine && silence > timeout) silent_peers.push_back(machine);
+    const Clock::duration idle_time = Clock::now() - mesh.peers[machine].last_receive_time.load();
+    if (machine != mesh.settings.machine && idle_time > timeout)
+      unresponsive_peers.push_back(machine);
   }
-  return silent_peers;
+  return unresponsive_peers;
 }
 
 double PeerMesh::measure_round_trip_s() const {

@@ -53,7 +53,7 @@ class PeerMesh {
   void receive(const std::function<void(const Frame&)>& visit);
 
   /// The peers from which nothing has arrived for `timeout`.
-  std::vector<std::uint32_t> find_silent_peers(std::chrono::milliseconds timeout) const;
+  std::vector<std::uint32_t> find_unresponsive_peers(std::chrono::milliseconds timeout) const;
 
   /// The median over the peers of the least measured round trip, in seconds. Blocks until each peer
   /// has answered a few pings.

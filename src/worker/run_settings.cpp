@@ -14,8 +14,8 @@ namespace {
 constexpr double kMaxLayeredHaloDepth = 64;
 /// With more owners per core, and fewer events per owner, context switches cost more than executing
 /// every event twice.
-constexpr unsigned kMaxUnfedOwnersPerCore = 16;
-constexpr double kMaxFedEventsPerSecond = 30'000;
+constexpr unsigned kMaxOwnersPerCore = 16;
+constexpr double kMinOwnerEventsPerSecond = 30'000;
 
 std::optional<std::uint32_t> resolve_halo_depth(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
@@ -29,8 +29,8 @@ std::optional<std::uint32_t> resolve_halo_depth(const RunSettings& settings) {
   if (layout.machine_count > 1) return std::nullopt;
   const bool is_switch_bound =
       options.sync == SyncMode::kAuto &&
-      layout.owner_count > kMaxUnfedOwnersPerCore * settings.core_count &&
-      settings.events_per_second < kMaxFedEventsPerSecond * layout.owner_count;
+      layout.owner_count > kMaxOwnersPerCore * settings.core_count &&
+      settings.events_per_second < kMinOwnerEventsPerSecond * layout.owner_count;
   return is_switch_bound ? kCompleteHaloDepth : 0;
 }
 
@@ -55,9 +55,9 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   // One process per layer, and enough more to spread the heavy layers over the cores.
   const std::uint32_t spare_count = std::min<double>(halo_load / kMinHaloSplitLoad, core_count - 1);
   // The network and the planner need one core in eight.
-  layout.feeder_count = std::min(1 + spare_count, core_count - core_count / 8);
+  layout.replica_count = std::min(1 + spare_count, core_count - core_count / 8);
   const std::uint32_t depth = halo_depth.value_or(kCompleteHaloDepth);
-  layout.halo_count = depth == kCompleteHaloDepth ? layout.feeder_count : depth + spare_count;
+  layout.halo_count = depth == kCompleteHaloDepth ? layout.replica_count : depth + spare_count;
 }
 
 }  // namespace orbitwarp

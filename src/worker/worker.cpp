@@ -21,7 +21,7 @@ std::size_t get_max_buffered_rows(const MachineLayout& layout) {
 }
 
 /// Longer intervals need more memory for the packets that wait for their owners.
-TimeNs get_feeding_interval_ns(const RunSettings& settings) {
+TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
   constexpr double kEventsPerMachine = 3e6;
   const double interval_s =
       kEventsPerMachine * settings.layout.machine_count / settings.events_per_second;
@@ -32,7 +32,7 @@ TimeNs get_feeding_interval_ns(const RunSettings& settings) {
 unsigned count_polling_processes_per_core(const RunSettings& settings, const Placement& placement,
                                           PartitionIndex worker) {
   const PartitionIndex first_polling =
-      placement.node_map.has_feeders() ? settings.layout.owner_count : 0;
+      placement.node_map.has_replicas() ? settings.layout.owner_count : 0;
   if (worker < first_polling || placement.workers[worker].nodes.empty()) return 0;
   const auto count =
       std::ranges::count_if(placement.workers.subspan(first_polling),
@@ -58,7 +58,7 @@ class Worker final : private LogicalProcess {
         index_(index),
         is_owner_(index < settings_.layout.owner_count),
         waiter_(
-            bus_.get_notifier(index), [this] { return simulator_.work_ahead(); },
+            bus_.get_notifier(index), [this] { return simulator_.run_idle_task(); },
             [this] {
               receive_events();
               flush_rows_together();
@@ -75,7 +75,7 @@ class Worker final : private LogicalProcess {
         events_per_second_(settings_.events_per_second /
                            (is_owner_
                                 ? settings_.layout.owner_count * settings_.layout.machine_count
-                                : settings_.layout.feeder_count)) {}
+                                : settings_.layout.replica_count)) {}
 
   void run_epochs() {
     for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
@@ -89,7 +89,7 @@ class Worker final : private LogicalProcess {
       charge_time(profile_.events_s);
       crash_at_failpoint("before_handoff");
       const std::uint64_t packets_in_flight =
-          is_owner_ || context.placement.node_map.has_feeders() ? send_snapshots(context) : 0;
+          is_owner_ || context.placement.node_map.has_replicas() ? send_snapshots(context) : 0;
       if (is_owner_) simulator_.record_totals(context.counters);
       // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
@@ -132,7 +132,7 @@ class Worker final : private LogicalProcess {
 
   void execute_epoch(const EpochContext& context) {
     const SyncContext sync{
-        bus_, context.placement, index_, waiter_, *this, get_feeding_interval_ns(settings_)};
+        bus_, context.placement, index_, waiter_, *this, get_wakeup_interval_ns(settings_)};
     event_frame_count_ = 0;
     const SyncCounts counts = uses_window_protocol(settings_, context.placement)
                                   ? run_window_protocol(sync)

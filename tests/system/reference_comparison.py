@@ -25,7 +25,7 @@ from random_scenarios import count_satellites, write_random_scenario
 
 TABLES = ["hops", "packets", "rtt", "links"]
 CRASH_FAILPOINTS = ["before_handoff", "run_before_commit", "run_after_commit"]
-# These give a light scenario several feeders and changes of the automatic depth.
+# These give a light scenario several replicas and changes of the automatic depth.
 HALO_FAILPOINTS = ["overstate_halo_load", "cycle_halo_depth"]
 
 

@@ -79,7 +79,7 @@ def test_results_do_not_depend_on_layout(tmp_path, baseline):
 @pytest.mark.parametrize(
     "sync, failpoints", [("auto", []), ("auto", HALO_FAILPOINTS), ("window", HALO_FAILPOINTS)]
 )
-def test_results_do_not_depend_on_feeders(tmp_path, baseline, sync, failpoints):
+def test_results_do_not_depend_on_replicas(tmp_path, baseline, sync, failpoints):
     layout = ["--processes=20", "--halo-ms=100", "--partition=random", "--sync", sync]
     arguments = [*baseline.arguments, "--output", tmp_path, *layout]
     result = run_with_failpoints(failpoints, "run", *arguments)
@@ -121,7 +121,7 @@ def test_results_do_not_depend_on_machines_or_halo(tmp_path, baseline, request):
 
 
 @pytest.mark.parametrize("baseline", ["storm"], indirect=True)
-def test_results_do_not_depend_on_changes_of_halo_or_restart_with_feeders(tmp_path, baseline):
+def test_results_do_not_depend_on_changes_of_halo_or_restart_with_replicas(tmp_path, baseline):
     layout = ["--machines=3", "--processes=5", "--partition=random", "--checkpoint-interval-s=0"]
     arguments = [*baseline.arguments, *layout]
     with FailpointCluster(tmp_path) as cluster:

@@ -14,7 +14,7 @@ from typing import Any
 from history import Fault, append_record
 from isolated_cluster import IsolatedCluster, Node, wait_until
 
-# Shorter and longer than the time after which the cluster gives a silent process up.
+# Shorter and longer than the time after which the cluster gives an unresponsive process up.
 SHORT_FAULT_S = 7
 LONG_FAULT_S = 16
 

@@ -102,7 +102,7 @@ nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
     const std::size_t index = (first_index + attempt) % nodes.size();
     const Milliseconds probe_timeout = kFirstProbeTimeout * (1 + attempt / nodes.size());
     calls.try_emplace(index, clients, nodes[index], request,
-                      std::min(probe_timeout, 2 * kSilenceTimeout), end_event);
+                      std::min(probe_timeout, 2 * kHeartbeatTimeout), end_event);
     // The delay grows, so that an overloaded cluster gets few further requests.
     end_event.wait_for({}, hedge_delay * std::ssize(calls));
     for (auto entry = calls.begin(); entry != calls.end();) {

@@ -187,7 +187,7 @@ void Coordinator::remove_superseded_objects(std::vector<ObjectInfo> objects) {
     if (object != record_.initial_manifest) names.push_back(object.name);
   }
   if (!names.empty())
-    leader_.nodes.broadcast(RemoveObjectsRequest{run_id_, names}, kSilenceTimeout);
+    leader_.nodes.broadcast(RemoveObjectsRequest{run_id_, names}, kHeartbeatTimeout);
 }
 
 void Coordinator::update_status(RunStatus& status) const {

@@ -27,7 +27,7 @@ void NodeDirectory::poll_node(const std::string& name) {
   const Endpoint endpoint = node.endpoint;
   lock.unlock();
   try {
-    NodeReport report = call_node(endpoint, DescribeNodeRequest{name}, 2 * kSilenceTimeout);
+    NodeReport report = call_node(endpoint, DescribeNodeRequest{name}, 2 * kHeartbeatTimeout);
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
     node.report = std::move(report);

@@ -44,14 +44,14 @@ void RemoteGeneration::supervise_machine(const std::stop_token& stop_token,
     try {
       if (unsent_job)
         nodes_.call_node(endpoint, StartMachineRequest{encode_machine_job(*unsent_job)},
-                         kSilenceTimeout);
+                         kHeartbeatTimeout);
       unsent_job.reset();
       const PollMachineRequest request{job_.generation, received_count, committed_epoch_};
-      for (const std::string& line : nodes_.call_node(endpoint, request, kSilenceTimeout)) {
+      for (const std::string& line : nodes_.call_node(endpoint, request, kHeartbeatTimeout)) {
         reports.push_back(decode_machine_report(line));
       }
     } catch (const std::exception&) {
-      // The monitor sees the silence.
+      // The monitor sees the timeout.
       sleep_unless_stopped(stop_token, 100ms);
     }
     received_count += reports.size();

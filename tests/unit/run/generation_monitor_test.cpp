@@ -46,9 +46,9 @@ TEST_F(GenerationMonitorTest, ReportsTheCrashThatBrokeAConnection) {
   EXPECT_THAT(monitor_.get_failure(), Optional(Field(&MachineFailed::message, "beta: signal 11")));
 }
 
-TEST_F(GenerationMonitorTest, HaltsWhileAWorkerIsSilentAndNamesItsMachine) {
+TEST_F(GenerationMonitorTest, HaltsWhileAWorkerIsUnresponsiveAndNamesItsMachine) {
   monitor_.record_reports(0, {WorkersStarted{{10}}});
-  monitor_.record_reports(1, {WorkersStarted{{20}}, Heartbeat{.silent_pids = {20}}});
+  monitor_.record_reports(1, {WorkersStarted{{20}}, Heartbeat{.unresponsive_pids = {20}}});
   RunStatus status;
   monitor_.update_status(status);
   EXPECT_EQ(status.state, RunState::kHalted);

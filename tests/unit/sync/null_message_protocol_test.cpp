@@ -6,7 +6,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr PartitionIndex kOwner = 0;
-constexpr PartitionIndex kFeeder = 1;
+constexpr PartitionIndex kReplica = 1;
 
 /// A process without events, which measures how far it runs ahead of the owner.
 struct LeadRecorder final : LogicalProcess {
@@ -20,24 +20,24 @@ struct LeadRecorder final : LogicalProcess {
   TimeNs max_lead_ns = 0;
 };
 
-TEST(NullMessageProtocol, AFeederLeadsAnOwnerByAtMostFiveFeedingIntervals) {
-  constexpr TimeNs kFeedingIntervalNs = kSecond;
-  const MachineLayout layout{.halo_count = 1, .feeder_count = 1};
+TEST(NullMessageProtocol, AReplicaLeadsAnOwnerByAtMostFiveWakeupIntervals) {
+  constexpr TimeNs kWakeupIntervalNs = kSecond;
+  const MachineLayout layout{.halo_count = 1, .replica_count = 1};
   const MachineBus bus(layout, /*inbox_capacity_bytes=*/4096);
   const std::array<WorkerPlacement, 2> workers;
-  const Placement placement{.node_map = {.layout = layout, .feeders = {&kFeeder, 1}},
-                            .slices = SliceGrid(0, 100 * kFeedingIntervalNs),
+  const Placement placement{.node_map = {.layout = layout, .replicas = {&kReplica, 1}},
+                            .slices = SliceGrid(0, 100 * kWakeupIntervalNs),
                             .workers = workers};
-  LeadRecorder feeder;
-  // The owner advances only when the feeder is about to sleep.
+  LeadRecorder replica;
+  // The owner advances only when the replica is about to sleep.
   Waiter waiter(
-      bus.get_notifier(kFeeder), [] { return false; },
+      bus.get_notifier(kReplica), [] { return false; },
       [&] {
-        feeder.owner_clock_ns += kFeedingIntervalNs;
-        bus.get_progress(kOwner).promise = make_running_promise(feeder.owner_clock_ns);
+        replica.owner_clock_ns += kWakeupIntervalNs;
+        bus.get_progress(kOwner).promise = make_running_promise(replica.owner_clock_ns);
       });
-  run_null_message_protocol({bus, placement, kFeeder, waiter, feeder, kFeedingIntervalNs});
-  EXPECT_EQ(feeder.max_lead_ns, 5 * kFeedingIntervalNs);
+  run_null_message_protocol({bus, placement, kReplica, waiter, replica, kWakeupIntervalNs});
+  EXPECT_EQ(replica.max_lead_ns, 5 * kWakeupIntervalNs);
 }
 
 }  // namespace

@@ -62,12 +62,12 @@ TEST(Placement, GivesEveryWorkerASatellite) {
   }
 }
 
-TEST(Placement, BalancesFedOwnersAcrossPolarLinks) {
+TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
   constexpr std::uint32_t kOwnerCount = 256;
   PlannedEpoch epoch("polar.toml", kFewPolarSites);
   const std::vector<double>& loads = epoch.graph.get_load().router_events;
   WorkerPlacer placer(epoch.scenario,
-                      {.owner_count = kOwnerCount, .halo_count = 1, .feeder_count = 1},
+                      {.owner_count = kOwnerCount, .halo_count = 1, .replica_count = 1},
                       PartitionMode::kDynamic, kCoreCount);
   const Placement placement = placer.place_next_epoch(
       epoch.graph, {std::vector<std::uint32_t>(loads.size()), kCompleteHaloDepth}, epoch.arena);
