@@ -2,18 +2,15 @@
 
 #include <vector>
 
-#include "plan/routes/route_target.h"
+#include "plan/routes/route_walk.h"
 
 namespace orbitwarp {
 namespace {
 
-struct Trace {
-  Event* packet;
-  NodeId router;
-  NodeId target;
-  std::uint32_t column;
+struct Trace : RouteCursor {
   std::uint16_t hop;
-  PortIndex port = kNoPort;
+  PortIndex port;
+  Event* packet;
 };
 
 /// Adds the hop from `trace.router`, and returns true if another may follow.
@@ -21,10 +18,10 @@ bool extend_route(const EpochPlan& plan, Trace& trace) {
   SourceRoute& route = trace.packet->route;
   if (trace.port < SourceRoute::kDownlinkCode && trace.hop + 2U < SourceRoute::kMaxLength) {
     route.set_code(trace.hop++, trace.port);
-    trace.router = plan.get_ports(trace.router)[trace.port].neighbor;
-    if (trace.router != trace.target) return true;
+    trace.follow_port(plan, trace.port);
+    if (!trace.is_at_target()) return true;
   }
-  if (trace.router == trace.target && trace.packet->destination != trace.target) {
+  if (trace.is_at_target() && trace.packet->destination != trace.target) {
     route.set_code(trace.hop++, SourceRoute::kDownlinkCode);
   }
   route.set_code(trace.hop, SourceRoute::kEndCode);
@@ -57,12 +54,14 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
     const NodeId router = get_access_router(plan, packet->node);
     // A terminal's uplink is its port 0.
     const std::uint16_t hop = router == packet->node ? 0 : 1;
-    traces.push_back(
-        {packet, router, get_access_router(plan, packet->destination), packet->column, hop});
+    traces.push_back({{router, get_access_router(plan, packet->destination), packet->column},
+                      hop,
+                      kNoPort,
+                      packet});
   }
   // All routes advance by one hop at a time, so that their cache misses overlap.
   while (!traces.empty()) {
-    for (Trace& trace : traces) trace.port = plan.routes.get_next_port(trace.router, trace.column);
+    for (Trace& trace : traces) trace.port = trace.get_planned_port(plan);
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;
     for (Trace trace : traces) {

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
-#include "plan/routes/route_target.h"
+#include "plan/routes/route_walk.h"
 #include "scenario/estimate.h"
 
 namespace orbitwarp {
@@ -13,7 +13,6 @@ namespace {
 constexpr std::size_t kSamplesPerPart = 1000;
 constexpr std::size_t kMaxSampleCount = 200'000;
 constexpr std::size_t kSamplesPerTask = 1024;
-constexpr std::size_t kMaxPathLength = 255;
 /// Each pass corrects the loads for the drops that the previous one found.
 constexpr int kCongestionPasses = 3;
 
@@ -66,36 +65,37 @@ std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan&
   return samples;
 }
 
+/// A path ends where its packets are delivered or dropped.
 void append_path(const Scenario& scenario, const EpochPlan& plan, const Flow& flow,
                  std::vector<Step>& steps) {
-  NodeId router = get_access_router(plan, flow.source);
-  const NodeId target = get_access_router(plan, flow.destination);
-  if (router == kNoNode || target == kNoNode) return;
-  const std::uint32_t column = plan.routes.columns[target];
-  if (router != target && plan.routes.get_next_port(router, column) == kNoPort) return;
-
+  const NodeId first_router = get_access_router(plan, flow.source);
+  if (first_router == kNoNode) return;
   const NodeId satellite_count = scenario.get_satellite_count();
   const NodeId router_count = scenario.get_router_count();
-  const auto add_step = [&](LinkIndex link, std::size_t queue, std::int64_t rate_bps) {
+  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router,
+                            std::int64_t rate_bps) {
     steps.push_back({link, static_cast<std::uint32_t>(queue), router,
                      8.0F * flow.packet_bytes / static_cast<float>(rate_bps)});
   };
+  const std::size_t first_step = steps.size();
   if (flow.source >= router_count) {
     const LinkIndex link = plan.terminal_links[flow.source - router_count];
-    add_step(link, 2 * link + 1, scenario.terminals.uplink_bps);
+    add_step(link, 2 * link + 1, first_router, scenario.terminals.uplink_bps);
   }
-  for (std::size_t hop = 0; router != target && hop < kMaxPathLength; ++hop) {
-    const NodeId sender = router;
-    const Port& port = plan.get_ports(sender)[plan.routes.get_next_port(sender, column)];
-    router = port.neighbor;
-    add_step(port.link, 2 * port.link + (sender < router ? 0 : 1),
-             sender >= satellite_count   ? scenario.gateways.uplink_bps
-             : router >= satellite_count ? scenario.gateways.downlink_bps
-                                         : scenario.lasers.rate_bps);
-  }
-  if (flow.destination >= router_count && router == target) {
-    add_step(plan.terminal_links[flow.destination - router_count], 2 * plan.links.size() + router,
-             scenario.terminals.downlink_bps);
+  const std::size_t first_routed_step = steps.size();
+  const RouteEnd end =
+      walk_route(plan, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
+        add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), port.neighbor,
+                 sender >= satellite_count          ? scenario.gateways.uplink_bps
+                 : port.neighbor >= satellite_count ? scenario.gateways.downlink_bps
+                                                    : scenario.lasers.rate_bps);
+      });
+  // A terminal sends nothing if its satellite has no next hop.
+  if (end == RouteEnd::kNoRoute && steps.size() == first_routed_step) steps.resize(first_step);
+  if (end == RouteEnd::kTarget && flow.destination >= router_count) {
+    const NodeId target = get_access_router(plan, flow.destination);
+    add_step(plan.terminal_links[flow.destination - router_count], 2 * plan.links.size() + target,
+             target, scenario.terminals.downlink_bps);
   }
 }
 

@@ -6,13 +6,12 @@
 
 #include "base/parallel.h"
 #include "plan/planner.h"
-#include "plan/routes/route_target.h"
+#include "plan/routes/route_walk.h"
 
 namespace orbitwarp {
 namespace {
 
 constexpr int kSampleCount = 512;
-constexpr int kMaxHopCount = 255;
 /// Address space only: the sample has few route targets.
 constexpr std::size_t kArenaCapacityBytes = std::size_t{16} << 30;
 
@@ -31,18 +30,15 @@ std::vector<Flow> sample_flows(const Scenario& scenario) {
   return flows;
 }
 
-/// 0 if there is no route.
+/// The hops that a packet of `flow` makes until it is delivered or dropped.
 int count_hops(const EpochPlan& plan, const Flow& flow) {
-  NodeId router = get_access_router(plan, flow.source);
-  const NodeId target = get_access_router(plan, flow.destination);
-  if (router == kNoNode || target == kNoNode) return 0;
-  int hop_count = int{router != flow.source} + int{target != flow.destination};
-  for (; router != target && hop_count < kMaxHopCount; ++hop_count) {
-    const PortIndex port = plan.routes.get_next_port(router, plan.routes.columns[target]);
-    if (port == kNoPort) return 0;
-    router = plan.get_ports(router)[port].neighbor;
-  }
-  return hop_count;
+  int hop_count = 0;
+  const RouteEnd end =
+      walk_route(plan, flow.source, flow.destination, [&](NodeId, const Port&) { ++hop_count; });
+  if (end == RouteEnd::kNoRoute && hop_count == 0) return 0;
+  const NodeId router_count = plan.routes.router_count;
+  return hop_count + int{flow.source >= router_count} +
+         int{end == RouteEnd::kTarget && flow.destination >= router_count};
 }
 
 }  // namespace

@@ -112,6 +112,22 @@ def test_plugin_test_catches_rand_in_forwarding(tmp_path):
     assert re.search(r"epoch 1, node \d+: only one run .* at 20\d{9} ns", error)
 
 
+def test_routes_with_dead_ends_run_on_several_processes(tmp_path):
+    plan_routes = """void plan_routes(RoutingContext& context) override {
+      plan_complete_routes(context);
+      for (NodeId router = 0; router < context.get_router_count(); router += 10) {
+        for (NodeId target : context.get_targets()) context.set_next_hop(router, target, kNoNode);
+      }
+    }
+    void plan_complete_routes(RoutingContext& context)"""
+    replacement = ("void plan_routes(RoutingContext& context) override", plan_routes)
+    scenario = build_new_plugin(tmp_path, "routing", [replacement])
+    expected = run_and_read_summary(scenario, tmp_path / "sequential")
+    assert expected["packets_dropped"]["no_route"] > 0.1 * expected["packets_created"]
+    run_orbitwarp("run", scenario, "--output", tmp_path / "parallel", "--processes", 3)
+    assert json.loads((tmp_path / "parallel/stats/summary.json").read_text()) == expected
+
+
 def test_next_hop_that_is_not_neighbor_fails_run(tmp_path):
     scenario = build_forwarding_plugin(tmp_path, "return 99;")
     error = run_orbitwarp("run", scenario, "--output", tmp_path / "run", expected_status=1).stderr

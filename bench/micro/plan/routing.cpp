@@ -9,6 +9,7 @@
 
 #include "plan/planner.h"
 #include "plan/routes/route_planner.h"
+#include "plan/routes/route_walk.h"
 #include "scenario/loader.h"
 
 namespace orbitwarp {
@@ -36,11 +37,6 @@ std::vector<LinkCounters> draw_counters(const Scenario& scenario, const LinkPlan
 /// The (router, target) pairs along the paths of flows drawn by rate, in random order.
 std::vector<std::pair<NodeId, NodeId>> draw_hops(const Scenario& scenario, const EpochPlan& plan) {
   constexpr int kPacketCount = 200'000;
-  const auto get_router = [&](NodeId site) {
-    if (site < scenario.get_router_count()) return site;
-    const LinkIndex link = plan.terminal_links[site - scenario.get_router_count()];
-    return link == kNoLink ? kNoNode : plan.links[link].node_a;
-  };
   std::vector<double> rates;
   rates.reserve(scenario.flows.size());
   for (const Flow& flow : scenario.flows) rates.push_back(flow.rate_pps > 0 ? flow.rate_pps : 1);
@@ -49,13 +45,9 @@ std::vector<std::pair<NodeId, NodeId>> draw_hops(const Scenario& scenario, const
   std::vector<std::pair<NodeId, NodeId>> hops;
   for (int packet = 0; packet < kPacketCount; ++packet) {
     const Flow& flow = scenario.flows.at(flow_distribution(random));
-    const NodeId target = get_router(flow.destination);
-    for (NodeId router = get_router(flow.source); router != kNoNode && target != kNoNode;) {
-      const PortIndex port = plan.routes.get_next_port(router, plan.routes.columns[target]);
-      if (port == kNoPort) break;
-      hops.emplace_back(router, target);
-      router = plan.get_ports(router)[port].neighbor;
-    }
+    const NodeId target = get_access_router(plan, flow.destination);
+    walk_route(plan, flow.source, flow.destination,
+               [&](NodeId router, const Port&) { hops.emplace_back(router, target); });
   }
   std::ranges::shuffle(hops, random);
   return hops;
