@@ -89,15 +89,10 @@ bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) cons
   link.end_ns =
       std::min(link.start_ns + DistanceInterpolator::kIntervalNs, (epoch + 1) * scenario_.epoch_ns);
   link.usable_ns = *first_epoch * scenario_.epoch_ns;
-  std::int64_t queue_bytes = scenario_.lasers.queue_bytes;
-  if (const NodeId site = std::max(hop.from_node, hop.to_node);
-      site >= scenario_.get_satellite_count()) {
-    const SiteTable& sites = scenario_.get_site_table(site);
-    queue_bytes = sites.queue_bytes;
-    if (link.usable_ns > 0) link.usable_ns += sites.setup_ns;
-  }
-  link.max_wait_ns = compute_serialization_ns(
-      queue_bytes, get_link_rate_bps(scenario_, hop.from_node, hop.to_node));
+  const LinkParameters parameters =
+      get_link_parameters(scenario_, find_link_class(scenario_, hop.from_node, hop.to_node));
+  if (link.usable_ns > 0) link.usable_ns += parameters.setup_ns;
+  link.max_wait_ns = compute_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   return link;
 }
 

@@ -1,5 +1,7 @@
 #include "network/link_class.h"
 
+#include <algorithm>
+
 namespace orbitwarp {
 namespace {
 
@@ -9,32 +11,24 @@ TimeNs get_serialization_ns(std::int64_t size_bytes, std::int64_t rate_bps) {
       std::min<__int128_t>((bit_nanoseconds + rate_bps - 1) / rate_bps, kInfiniteTime));
 }
 
-LinkClass make_link_class(std::int64_t rate_bps, std::int64_t queue_bytes,
-                          double loss_probability) {
-  LinkClass link_class{.max_wait_ns = get_serialization_ns(queue_bytes, rate_bps),
-                       .loss_probability = loss_probability};
+LinkClass make_link_class(const LinkParameters& parameters) {
+  LinkClass link_class{
+      .max_wait_ns = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps),
+      .loss_probability = parameters.loss_probability,
+      .setup_ns = parameters.setup_ns,
+      .hold_during_setup = parameters.hold_during_setup};
   for (int size_bytes = 0; size_bytes <= kMaxPacketBytes; ++size_bytes) {
-    link_class.serialization_ns.push_back(get_serialization_ns(size_bytes, rate_bps));
+    link_class.serialization_ns.push_back(get_serialization_ns(size_bytes, parameters.rate_bps));
   }
-  return link_class;
-}
-
-LinkClass make_ground_link_class(const SiteTable& table, std::int64_t rate_bps) {
-  LinkClass link_class = make_link_class(rate_bps, table.queue_bytes, table.loss_probability);
-  link_class.setup_ns = table.setup_ns;
-  link_class.hold_during_setup = table.hold_during_setup;
   return link_class;
 }
 
 }  // namespace
 
 LinkClasses make_link_classes(const Scenario& scenario) {
-  const LaserSettings& lasers = scenario.lasers;
-  return {make_link_class(lasers.rate_bps, lasers.queue_bytes, lasers.loss_probability),
-          make_ground_link_class(scenario.gateways, scenario.gateways.uplink_bps),
-          make_ground_link_class(scenario.gateways, scenario.gateways.downlink_bps),
-          make_ground_link_class(scenario.terminals, scenario.terminals.uplink_bps),
-          make_ground_link_class(scenario.terminals, scenario.terminals.downlink_bps)};
+  LinkClasses classes;
+  std::ranges::transform(list_link_classes(scenario), classes.begin(), make_link_class);
+  return classes;
 }
 
 }  // namespace orbitwarp

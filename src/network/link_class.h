@@ -1,24 +1,14 @@
 #pragma once
 
 #include <array>
-#include <cstdint>
 #include <vector>
 
 #include "base/arena.h"
-#include "scenario/scenario.h"
+#include "scenario/link_classes.h"
 
 namespace orbitwarp {
 
-enum LinkClassIndex : std::uint8_t {
-  kLaser,
-  kGatewayUplink,
-  kGatewayDownlink,
-  kTerminalUplink,
-  kTerminalDownlink,
-  kLinkClassCount,
-};
-
-/// The parameters that all transmitters of one kind share.
+/// LinkParameters in the form that the event loop reads.
 struct alignas(kCacheLineBytes) LinkClass {
   /// By packet size, which spares each hop a division.
   std::vector<TimeNs> serialization_ns;
@@ -29,7 +19,8 @@ struct alignas(kCacheLineBytes) LinkClass {
   bool hold_during_setup = true;
 };
 
-using LinkClasses = std::array<LinkClass, kLinkClassCount>;
+/// By LinkClassIndex. A fixed size spares each hop the load of a pointer.
+using LinkClasses = std::array<LinkClass, kMaxLinkClasses>;
 
 LinkClasses make_link_classes(const Scenario& scenario);
 

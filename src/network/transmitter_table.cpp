@@ -29,34 +29,30 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   }
 }
 
-Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index,
-                                               LinkClassIndex link_class) {
+Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index) {
   const Link& link = plan_->links[link_index];
   const bool is_from_node_b = sender == link.node_b;
+  const LinkClassIndex link_class = link.get_class(sender);
   details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
   return transmitters_.emplace_back(Transmitter{
       .curve = link.curve,
       .queue_index = static_cast<std::uint32_t>(transmitters_.size()),
-      .receiver = is_from_node_b ? link.node_a : link.node_b,
-      .link_class = link_class,
       .is_new = link.previous_index == kNoLink && plan_->epoch > 0,
       .is_local = true,
       .needs_checks = !model_.failures.get_failures(sender).empty() ||
                       model_.link_classes[link_class].loss_probability > 0 ||
-                      !link.curve.is_certainly_above(bucket_ns_, plan_->end_ns - plan_->start_ns)});
+                      !link.curve.is_certainly_above(bucket_ns_, plan_->end_ns - plan_->start_ns),
+      .receiver = is_from_node_b ? link.node_a : link.node_b,
+      .link_class = link_class});
 }
 
 void TransmitterTable::add_router(NodeId router, const NodeMap& node_map, PartitionIndex worker) {
   details_.push_back({router});
   transmitters_.emplace_back();
   first_indices_[router] = transmitters_.size();
-  const NodeId satellite_count = model_.scenario.get_satellite_count();
   const bool is_owner = worker < node_map.layout.owner_count;
   for (const Port& port : plan_->get_ports(router)) {
-    const LinkClassIndex link_class = router >= satellite_count          ? kGatewayUplink
-                                      : port.neighbor >= satellite_count ? kGatewayDownlink
-                                                                         : kLaser;
-    add_transmitter(router, port.link, link_class).is_local =
+    add_transmitter(router, port.link).is_local =
         node_map.get_dependent_workers(worker, router, port.neighbor) ==
             NodeMap::WorkerPair{worker, kNoPartition} &&
         !(is_owner && node_map.get_dependent_machines(router, port.neighbor).any());
@@ -68,9 +64,8 @@ void TransmitterTable::add_terminal(NodeId terminal) {
   first_indices_[terminal] = transmitters_.size();
   if (link == kNoLink) return;
   const NodeId satellite = plan_->links[link].node_a;
-  add_transmitter(terminal, link, kTerminalUplink);
-  add_transmitter(satellite, link, kTerminalDownlink).queue_index =
-      get_shared_downlink_index(satellite);
+  add_transmitter(terminal, link);
+  add_transmitter(satellite, link).queue_index = get_shared_downlink_index(satellite);
 }
 
 Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) {

@@ -21,9 +21,7 @@ struct alignas(kCacheLineBytes) Transmitter {
   std::uint64_t bytes_sent = 0;
   TimeNs max_queue_ns = 0;
   /// The index of the transmitter whose `busy_until_ns` applies: this one, or the shared downlink.
-  std::uint32_t queue_index = 0;
-  NodeId receiver : 24 = 0;
-  LinkClassIndex link_class : 4 = kLaser;
+  std::uint32_t queue_index : 29 = 0;
   /// The link did not exist in the previous epoch.
   bool is_new : 1 = false;
   /// The receiver runs in this worker, and no other partition needs the packets.
@@ -31,6 +29,8 @@ struct alignas(kCacheLineBytes) Transmitter {
   /// The sender may fail, the link may lose packets or has no fitted curve, or a packet may arrive
   /// within the calendar bucket in which it is sent.
   bool needs_checks : 1 = false;
+  NodeId receiver : 24 = 0;
+  LinkClassIndex link_class = 0;
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 
@@ -109,7 +109,7 @@ class TransmitterTable {
     std::uint64_t drops = 0;
   };
 
-  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, LinkClassIndex link_class);
+  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index);
   void add_router(NodeId router, const NodeMap& node_map, PartitionIndex worker);
   void add_terminal(NodeId terminal);
   std::uint32_t get_shared_downlink_index(NodeId router) const {

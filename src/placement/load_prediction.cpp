@@ -70,32 +70,29 @@ void append_path(const Scenario& scenario, const EpochPlan& plan, const Flow& fl
                  std::vector<Step>& steps) {
   const NodeId first_router = get_access_router(plan, flow.source);
   if (first_router == kNoNode) return;
-  const NodeId satellite_count = scenario.get_satellite_count();
   const NodeId router_count = scenario.get_router_count();
-  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router,
-                            std::int64_t rate_bps) {
-    steps.push_back({link, static_cast<std::uint32_t>(queue), router,
-                     8.0F * flow.packet_bytes / static_cast<float>(rate_bps)});
+  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router, NodeId sender) {
+    steps.push_back(
+        {link, static_cast<std::uint32_t>(queue), router,
+         8.0F * flow.packet_bytes / static_cast<float>(plan.get_rate_bps(link, sender))});
   };
   const std::size_t first_step = steps.size();
   if (flow.source >= router_count) {
     const LinkIndex link = plan.terminal_links[flow.source - router_count];
-    add_step(link, 2 * link + 1, first_router, scenario.terminals.uplink_bps);
+    add_step(link, 2 * link + 1, first_router, flow.source);
   }
   const std::size_t first_routed_step = steps.size();
   const RouteEnd end =
       walk_route(plan, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
         add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), port.neighbor,
-                 sender >= satellite_count          ? scenario.gateways.uplink_bps
-                 : port.neighbor >= satellite_count ? scenario.gateways.downlink_bps
-                                                    : scenario.lasers.rate_bps);
+                 sender);
       });
   // A terminal sends nothing if its satellite has no next hop.
   if (end == RouteEnd::kNoRoute && steps.size() == first_routed_step) steps.resize(first_step);
   if (end == RouteEnd::kTarget && flow.destination >= router_count) {
     const NodeId target = get_access_router(plan, flow.destination);
     add_step(plan.terminal_links[flow.destination - router_count], 2 * plan.links.size() + target,
-             target, scenario.terminals.downlink_bps);
+             target, target);
   }
 }
 

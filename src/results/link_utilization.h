@@ -5,15 +5,13 @@
 #include <vector>
 
 #include "results/topology_blocks.h"
+#include "scenario/link_classes.h"
 
 namespace orbitwarp {
 
 /// The rate of the transmitter for one direction of a link.
 inline std::int64_t get_link_rate_bps(const Scenario& scenario, NodeId from_node, NodeId to_node) {
-  const NodeId satellite_count = scenario.get_satellite_count();
-  if (from_node >= satellite_count) return scenario.get_site_table(from_node).uplink_bps;
-  if (to_node >= satellite_count) return scenario.get_site_table(to_node).downlink_bps;
-  return scenario.lasers.rate_bps;
+  return get_link_parameters(scenario, find_link_class(scenario, from_node, to_node)).rate_bps;
 }
 
 /// Two values per link, from node_a and then from node_b: the bits that the direction's transmitter

@@ -1,12 +1,14 @@
 // The links of one epoch. All spans point into the arena of that epoch.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <span>
 
 #include "orbit/ephemeris.h"
 #include "plan/links/delay_curve.h"
+#include "scenario/link_classes.h"
 
 namespace orbitwarp {
 
@@ -20,11 +22,15 @@ struct Link {
   NodeId node_b = 0;
   /// The index of this link in the previous epoch, or kNoLink if it is new.
   LinkIndex previous_index = kNoLink;
+  /// From node_a, then from node_b.
+  std::array<LinkClassIndex, 2> classes{};
   /// Explicit, so that the hash of a link covers no indeterminate bytes.
-  std::uint32_t padding = 0;
+  std::uint16_t padding = 0;
   /// The route weight: the delay at the nominal midpoint of the epoch.
   TimeNs midpoint_delay_ns = 0;
   DelayCurve curve;
+
+  LinkClassIndex get_class(NodeId sender) const { return classes[sender == node_a ? 0 : 1]; }
 };
 
 /// One end of a link between two routers.
@@ -40,8 +46,8 @@ struct LinkPlan {
   TimeNs end_ns = 0;
   /// Sorted by (node_a, node_b).
   std::span<const Link> links;
-  /// The links with node_a == s are [first_link[s], first_link[s + 1]).
-  std::span<const LinkIndex> first_link;
+  /// By LinkClassIndex. The same in every epoch.
+  std::span<const LinkParameters> link_classes;
   /// The ports of router r are [first_port[r], first_port[r + 1]), sorted by neighbor. A link to a
   /// terminal has no port.
   std::span<const std::uint32_t> first_port;
@@ -61,6 +67,10 @@ struct LinkPlan {
 
   std::span<const Port> get_ports(NodeId router) const {
     return ports.subspan(first_port[router], first_port[router + 1] - first_port[router]);
+  }
+
+  std::int64_t get_rate_bps(LinkIndex link, NodeId sender) const {
+    return link_classes[links[link].get_class(sender)].rate_bps;
   }
 
   /// The propagation delay of a packet sent at `send_ns`.

@@ -44,20 +44,25 @@ struct LinkPlanBuilder {
     geometry.get_threads().run_chunks(
         links.size(), kLinkCostNs, [&](std::size_t begin, std::size_t end) {
           for (std::size_t index = begin; index < end; ++index) {
-            links[index] = {pairs[index].node_a, pairs[index].node_b, previous_indexes[index]};
+            const auto [node_a, node_b] = pairs[index];
+            links[index] = {node_a,
+                            node_b,
+                            previous_indexes[index],
+                            {find_link_class(scenario, node_a, node_b),
+                             find_link_class(scenario, node_b, node_a)}};
           }
           const std::span<Link> chunk = links.subspan(begin, end - begin);
           fitter.fit_delays(chunk);
           chunk_hashes[begin / ThreadBudget::kChunkSize] = hash_bytes(view_range_bytes(chunk));
         });
     plan.links = links;
+    plan.link_classes = arena.copy(list_link_classes(scenario));
     plan.link_hash = hash_bytes(view_range_bytes(chunk_hashes), plan.epoch);
   }
 
-  /// Builds first_link, first_port and terminal_links, and returns the links between routers.
+  /// Builds first_port and terminal_links, and returns the links between routers.
   std::vector<LinkIndex> index_links() {
     const NodeId router_count = scenario.get_router_count();
-    const auto first_link = arena.construct<LinkIndex>(scenario.get_satellite_count() + 1);
     const auto first_port = arena.construct<std::uint32_t>(router_count + 1);
     const auto terminal_links =
         arena.construct<LinkIndex>(scenario.terminals.sites.size(), kNoLink);
@@ -65,7 +70,6 @@ struct LinkPlanBuilder {
     router_links.reserve(pairs.size());
     for (LinkIndex index = 0; index < pairs.size(); ++index) {
       const auto [node_a, node_b] = pairs[index];
-      ++first_link[node_a + 1];
       if (node_b >= router_count) {
         terminal_links[node_b - router_count] = index;
         continue;
@@ -74,9 +78,7 @@ struct LinkPlanBuilder {
       ++first_port[node_b + 1];
       router_links.push_back(index);
     }
-    std::partial_sum(first_link.begin(), first_link.end(), first_link.begin());
     std::partial_sum(first_port.begin(), first_port.end(), first_port.begin());
-    plan.first_link = first_link;
     plan.first_port = first_port;
     plan.terminal_links = terminal_links;
     return router_links;

@@ -87,15 +87,11 @@ LinkCounters EpochRoutingContext::get_counters(const Link& link, NodeId sender) 
 }
 
 DirectedLink EpochRoutingContext::describe_link(NodeId router, const Port& port) const {
-  const Scenario& scenario = inputs_.scenario;
   const Link& link = inputs_.links.links[port.link];
-  const std::int64_t ground_rate_bps =
-      router == link.node_a ? scenario.gateways.downlink_bps : scenario.gateways.uplink_bps;
-  const bool is_laser = link.node_b < get_satellite_count();
   return {.from = router,
           .to = port.neighbor,
           .delay_ns = link.midpoint_delay_ns,
-          .rate_bps = is_laser ? scenario.lasers.rate_bps : ground_rate_bps,
+          .rate_bps = inputs_.links.get_rate_bps(port.link, router),
           .is_new = link.previous_index == kNoLink,
           .counters = get_counters(link, router)};
 }

@@ -78,6 +78,8 @@ void RoutingTestNetwork::set_links(const LinkDelays& delays) {
     links.push_back({.node_a = node_a,
                      .node_b = node_b,
                      .previous_index = find_link(node_a, node_b),
+                     .classes = {find_link_class(scenario, node_a, node_b),
+                                 find_link_class(scenario, node_b, node_a)},
                      .midpoint_delay_ns = delay_ns});
     if (node_b >= scenario.get_router_count()) {
       terminal_links.push_back(index);
@@ -93,6 +95,7 @@ void RoutingTestNetwork::set_links(const LinkDelays& delays) {
     first_port.push_back(ports.size());
   }
   plan_.links = arena_.copy(links);
+  plan_.link_classes = arena_.copy(list_link_classes(scenario));
   plan_.first_port = arena_.copy(first_port);
   plan_.ports = arena_.copy(ports);
   plan_.terminal_links = arena_.copy(terminal_links);

@@ -1,0 +1,31 @@
+// A link class is a set of link directions whose transmitters have the same parameters.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "scenario/scenario.h"
+
+namespace orbitwarp {
+
+using LinkClassIndex = std::uint8_t;
+inline constexpr std::size_t kMaxLinkClasses = 256;
+
+struct LinkParameters {
+  std::int64_t rate_bps = 0;
+  std::int64_t queue_bytes = 0;
+  double loss_probability = 0;
+  TimeNs setup_ns = 0;
+  bool hold_during_setup = true;
+};
+
+/// Indexed by LinkClassIndex.
+std::vector<LinkParameters> list_link_classes(const Scenario& scenario);
+
+/// The class of one direction of a link, as far as it follows from the two ends.
+LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeId to_node);
+
+/// One element of list_link_classes().
+LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_class);
+
+}  // namespace orbitwarp
