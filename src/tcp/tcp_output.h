@@ -21,6 +21,9 @@ struct TcpOutput {
   std::vector<TransferRecord> transfers;
   /// Payload newly handed to the receiving application, in order.
   std::uint64_t goodput_bytes = 0;
+  /// The round-trip time that the sender measured with the received ACK, or 0.
+  TimeNs rtt_ns = 0;
+  bool has_started_transfer = false;
 
   /// Builds the packet in place: copying bit fields that were just written stalls the processor.
   TcpHeader& append_packet(TcpPacketKind kind, std::uint32_t transfer, SegmentNumber segment = 0,

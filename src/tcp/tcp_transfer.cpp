@@ -43,6 +43,7 @@ TcpTransfer::TcpTransfer(const Flow& flow, const TcpSettings& settings, std::uin
 
 void TcpTransfer::send_first_syn(TimeNs now_ns, TcpOutput& output) {
   started_ns_ = now_ns;
+  output.has_started_transfer = true;
   send_syn(now_ns, output);
 }
 
@@ -124,7 +125,10 @@ void TcpTransfer::handle_ack(TimeNs now_ns, const TcpHeader& header, TcpOutput& 
   AckEvent ack{scoreboard_.record_ack(now_ns, header)};
   ack.is_in_fast_recovery = phase_ == Phase::kFastRecovery;
   if (is_duplicate && !scoreboard_.uses_sack()) count_duplicate_ack(ack);
-  if (ack.rtt_ns > 0) rtt_.add_sample(ack.rtt_ns);
+  if (ack.rtt_ns > 0) {
+    rtt_.add_sample(ack.rtt_ns);
+    output.rtt_ns = ack.rtt_ns;
+  }
   if (ack.acked_count > 0) handle_cumulative_ack(now_ns, output);
 
   ack.now_ns = now_ns;
