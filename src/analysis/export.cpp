@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "analysis/derived_tables.h"
+#include "analysis/node_names.h"
 #include "analysis/packet_capture.h"
+#include "analysis/transmitters.h"
 #include "base/errors.h"
 #include "orbit/ephemeris.h"
 #include "results/csv_writer.h"
@@ -42,13 +44,8 @@ void export_rows(const ExportRequest& request, std::string_view header, auto get
 void export_nodes(const ExportRequest& request) {
   const Scenario& catalog = request.catalog;
   CsvWriter csv(request.sink, "node,kind,name,latitude_deg,longitude_deg,altitude_m");
-  for (const Shell& shell : catalog.shells) {
-    const std::uint32_t slot_count = shell.satellites_per_plane;
-    for (NodeId index = 0; index < shell.planes * slot_count; ++index) {
-      csv.write_row(shell.first_satellite + index, "satellite",
-                    fmt::format("{}-{}-{}", shell.name, index / slot_count, index % slot_count), "",
-                    "", "");
-    }
+  for (NodeId node = 0; node < catalog.get_satellite_count(); ++node) {
+    csv.write_row(node, "satellite", get_node_name(catalog, node), "", "", "");
   }
   for (NodeId node = catalog.get_satellite_count(); node < catalog.get_node_count(); ++node) {
     const Site& site = catalog.get_site(node);
@@ -66,6 +63,18 @@ void export_links(const ExportRequest& request) {
       csv.write_row(epoch, link.node_a, link.node_b, from_a.bytes, from_b.bytes,
                     from_a.drops + from_b.drops,
                     std::max(from_a.max_queue_ns, from_b.max_queue_ns));
+    }
+  });
+}
+
+void export_transmitters(const ExportRequest& request) {
+  constexpr auto kHeader = "epoch,from_node,to_node,rate_bps,bytes,drops,utilization,max_queue_ns";
+  export_epochs(request, kHeader, [&](CsvWriter& csv, Epoch epoch) {
+    for (const auto& [id, rate_bps, counters, utilization] :
+         list_transmitters(request.catalog, epoch, request.reader.read_links(epoch))) {
+      csv.write_row(epoch, id.from_node,
+                    id.to_node == kNoNode ? std::nullopt : std::optional(id.to_node), rate_bps,
+                    counters.bytes, counters.drops, utilization, counters.max_queue_ns);
     }
   });
 }
@@ -188,6 +197,7 @@ using enum ExportTable::Filters;
 constexpr ExportTable kTables[] = {
     {"nodes", kNone, export_nodes},
     {"links", kTime, export_links},
+    {"transmitters", kTime, export_transmitters},
     {"handovers", kTime, export_handovers},
     {"positions", kTime, export_positions},
     {"packets", kTimeAndFlow, export_packets},
@@ -206,6 +216,12 @@ EpochRange ExportFilter::get_epochs(const RunReader& reader) const {
   if (from_ns >= end_ns) return {};
   const TimeNs epoch_ns = reader.get_catalog().epoch_ns;
   return {static_cast<Epoch>(from_ns / epoch_ns), static_cast<Epoch>((end_ns - 1) / epoch_ns + 1)};
+}
+
+void check_flow_option(const Scenario& catalog, FlowId flow) {
+  if (flow < catalog.flows.size()) return;
+  throw InputError("--flow {} does not exist: the run has {} flows, numbered from 0", flow,
+                   catalog.flows.size());
 }
 
 std::vector<std::string> list_export_tables() {
@@ -228,10 +244,7 @@ void export_table(const RunReader& reader, std::string_view table, const ExportF
   if (filter.flow && entry->filters != kTimeAndFlow) {
     throw InputError("--flow does not apply to the {} table", table);
   }
-  if (filter.flow && *filter.flow >= catalog.flows.size()) {
-    throw InputError("--flow {} does not exist: the run has {} flows, numbered from 0",
-                     *filter.flow, catalog.flows.size());
-  }
+  if (filter.flow) check_flow_option(catalog, *filter.flow);
   entry->write_table({reader, catalog, filter, sink});
 }
 

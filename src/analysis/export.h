@@ -22,6 +22,9 @@ struct ExportFilter {
   EpochRange get_epochs(const RunReader& reader) const;
 };
 
+/// Throws InputError if `flow`, the value of --flow, does not exist.
+void check_flow_option(const Scenario& catalog, FlowId flow);
+
 std::vector<std::string> list_export_tables();
 
 /// Throws InputError, before any output, if the table or the flow does not exist, or if a filter

@@ -144,8 +144,10 @@ class FlowRangeVerifier {
   FlowRange flows_;
   SharedSums& sums_;
   PathChecker checker_{context_};
-  PacketSampler hop_sampler_{context_.scenario.output.hop_sample};
-  PacketSampler packet_sampler_{context_.scenario.output.packet_sample};
+  PacketSampler hop_sampler_{context_.scenario.output.hop_sample,
+                             context_.scenario.output.trace_flows};
+  PacketSampler packet_sampler_{context_.scenario.output.packet_sample,
+                                context_.scenario.output.trace_flows};
   Epoch epoch_ = 0;
   EpochSums epoch_sums_;
   std::vector<EndCounts> end_counts_;

@@ -28,11 +28,11 @@ std::span<SeriesRecord> coalesce_series_rows(std::span<SeriesRecord> rows) {
 
 EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
                              std::size_t max_buffered_rows)
-    : packet_sampler_(scenario.output.packet_sample),
-      hop_sampler_(scenario.output.hop_sample),
+    : packet_sampler_(scenario.output.packet_sample, scenario.output.trace_flows),
+      hop_sampler_(scenario.output.hop_sample, scenario.output.trace_flows),
       series_interval_ns_(scenario.output.series_interval_ns),
       sink_(std::move(sink)),
-      flows_(scenario.flows),
+      scenario_(scenario),
       packets_(scenario.flows.size(), max_buffered_rows),
       hops_(scenario.flows.size(), max_buffered_rows),
       series_(scenario.flows.size(), max_buffered_rows),
@@ -43,6 +43,10 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
   for (const TrafficTable& table : scenario.traffic) {
     tables_.push_back(
         {.end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows});
+  }
+  for (const FlowId flow : scenario.output.trace_flows) {
+    std::uint64_t& end_flow = tables_[scenario.flows[flow].table].end_series_flow;
+    end_flow = std::max<std::uint64_t>(end_flow, flow + 1);
   }
 }
 
@@ -71,6 +75,7 @@ void EpochRecorder::begin_epoch(Epoch epoch) {
 }
 
 void EpochRecorder::save_series_row(const PacketRecord& packet) {
+  if (!scenario_.has_series(packet.flow)) return;
   SeriesRecord row{.interval = static_cast<std::uint64_t>(packet.ended_ns / series_interval_ns_),
                    .flow = packet.flow};
   if (packet.outcome == Outcome::kDelivered) {

@@ -77,7 +77,7 @@ class EpochRecorder {
  private:
   struct Table {
     TableStatistics statistics;
-    /// The table's flows below this one have a time series.
+    /// No flow of the table from this one on has a time series.
     std::uint64_t end_series_flow = 0;
   };
 
@@ -98,7 +98,9 @@ class EpochRecorder {
   template <typename Row>
   void flush_rows(RowBuffer<Row>& buffer);
   void check_deliveries() const;
-  TableStatistics& find_table(FlowId flow) { return tables_[flows_[flow].table].statistics; }
+  TableStatistics& find_table(FlowId flow) {
+    return tables_[scenario_.flows[flow].table].statistics;
+  }
 
   EpochStatistics totals_;
   Epoch epoch_ = 0;
@@ -106,7 +108,7 @@ class EpochRecorder {
   PacketSampler hop_sampler_;
   TimeNs series_interval_ns_;
   BlockSink sink_;
-  std::span<const Flow> flows_;
+  const Scenario& scenario_;
   std::vector<Table> tables_;
   tsl::robin_map<FlowId, std::uint64_t, FlowHash> drops_by_flow_;
   StatisticsEncoder statistics_;

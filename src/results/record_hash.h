@@ -1,7 +1,10 @@
 // The hashes behind the digest and the sampling. Their values are part of the model.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <limits>
+#include <span>
 
 #include "results/records.h"
 
@@ -40,19 +43,32 @@ inline std::uint64_t hash_record(const PacketRecord& packet) {
                     ~static_cast<std::uint64_t>(packet.outcome));
 }
 
-/// Keeps one packet in `period`, or none if that is 0. A longer period keeps a subset.
+/// Keeps one packet in `period`, or none if that is 0, and every packet of the sorted
+/// `traced_flows`, which must outlive it. A longer period keeps a subset.
 class PacketSampler {
  public:
-  explicit PacketSampler(std::uint64_t period) : threshold_(period == 0 ? 0 : kAll / period) {}
+  explicit PacketSampler(std::uint64_t period, std::span<const FlowId> traced_flows = {})
+      : threshold_(period == 0 ? 0 : kAll / period), traced_flows_(traced_flows) {
+    if (!traced_flows.empty()) end_complete_flow_ = traced_flows.back() + 1;
+    if (period == 1) end_complete_flow_ = std::numeric_limits<FlowId>::max();
+  }
 
   bool is_sampled(FlowId flow, PacketId packet) const {
-    return threshold_ == kAll || hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_;
+    return (flow < end_complete_flow_ && (threshold_ == kAll || is_traced(flow))) ||
+           hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_;
   }
 
  private:
   static constexpr std::uint64_t kAll = std::uint64_t{1} << 63;
 
+  [[gnu::noinline]] bool is_traced(FlowId flow) const {
+    return std::ranges::binary_search(traced_flows_, flow);
+  }
+
   std::uint64_t threshold_;
+  /// No flow from this one on keeps every packet.
+  FlowId end_complete_flow_ = 0;
+  std::span<const FlowId> traced_flows_;
 };
 
 }  // namespace orbitwarp

@@ -14,6 +14,17 @@ double count_sampled(double row_count, std::uint64_t sample) {
   return sample == 0 ? 0 : row_count / sample;
 }
 
+/// The packet and hop rows that `output.trace_flows` adds to the samples.
+double count_traced_rows(const Scenario& scenario, const RouteProfile& routes) {
+  const OutputSettings& output = scenario.output;
+  double packet_count = 0;
+  for (const FlowId flow : output.trace_flows) {
+    packet_count += estimate_packet_count(scenario, scenario.flows[flow]);
+  }
+  return packet_count * (1 - count_sampled(1, output.packet_sample) +
+                         routes.mean_hop_count * (1 - count_sampled(1, output.hop_sample)));
+}
+
 double estimate_disk_bytes(const Scenario& scenario, double packet_events) {
   double bytes = 16.0 * scenario.get_node_count() +
                  2.5 * count_sampled(packet_events, scenario.output.hop_sample);
@@ -77,11 +88,14 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   RunEstimate estimate;
   for (const Flow& flow : scenario.flows) estimate.packets += estimate_packet_count(scenario, flow);
   estimate.packet_events = estimate.packets * routes.mean_hop_count;
-  estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, estimate.packet_events));
+  const double traced_row_count = count_traced_rows(scenario, routes);
+  estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, estimate.packet_events) +
+                                         3 * traced_row_count);
   estimate.machine_memory_bytes =
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
   estimate.process_memory_bytes = 4'000'000;
-  const double row_count = count_sampled(estimate.packets, scenario.output.packet_sample) +
+  const double row_count = traced_row_count +
+                           count_sampled(estimate.packets, scenario.output.packet_sample) +
                            count_sampled(estimate.packet_events, scenario.output.hop_sample);
   // Buffers keep their capacity while flows migrate, so they grow during the first epochs.
   const double bytes_per_row = std::min(70.0 + 10 * scenario.get_epoch_count(), 195.0);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "scenario/limits.h"
 #include "scenario/sections.h"
 #include "scenario/text.h"
@@ -59,12 +61,25 @@ void read_general_settings(const TableReader& root, const std::string& default_n
 }
 
 void read_output_settings(const TableReader& table, OutputSettings& output) {
-  table.allow_keys({"packet_sample", "hop_sample", "series_flows", "series_interval_ms"});
+  table.allow_keys(
+      {"packet_sample", "hop_sample", "series_flows", "series_interval_ms", "trace_flows"});
   output.packet_sample = table.read_integer("packet_sample", {0, INT64_MAX}, output.packet_sample);
   output.hop_sample = table.read_integer("hop_sample", {0, INT64_MAX}, output.hop_sample);
   output.series_flows = table.read_integer("series_flows", {0, kMaxFlows}, output.series_flows);
   output.series_interval_ns = table.read_time("series_interval_ms", {kMicrosecond, kMaxDurationNs},
                                               output.series_interval_ns);
+}
+
+/// Requires the generated flows.
+void read_traced_flows(const TableReader& table, Scenario& scenario) {
+  if (!table.read_presence("trace_flows")) return;
+  const auto ids = table.read_integers("trace_flows", {0, kMaxFlows});
+  const std::set<FlowId> flows(ids.begin(), ids.end());
+  if (!flows.empty() && *flows.rbegin() >= scenario.flows.size()) {
+    table.reject_key("trace_flows", "flow {} does not exist: there are {} flows, numbered from 0",
+                     *flows.rbegin(), scenario.flows.size());
+  }
+  scenario.output.trace_flows.assign(flows.begin(), flows.end());
 }
 
 Scenario read_scenario(const TableReader& root, const std::string& default_name) {
@@ -89,6 +104,7 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   scenario.terminals.sites = generate_sites(terminals, scenario.seed);
   draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
+  read_traced_flows(root.read_table("output"), scenario);
   warn_about_empty_matrices(root, flows, scenario);
   return scenario;
 }

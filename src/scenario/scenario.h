@@ -1,6 +1,7 @@
 // A validated scenario, with its sites and flows generated. docs/scenario.md describes each key.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <limits>
@@ -151,6 +152,8 @@ struct OutputSettings {
   std::uint64_t hop_sample = 100;
   std::uint32_t series_flows = 100;
   TimeNs series_interval_ns = 100 * kMillisecond;
+  /// The flows that keep all their rows, whatever the settings above. Sorted and distinct.
+  std::vector<FlowId> trace_flows;
 };
 
 struct Scenario {
@@ -184,6 +187,12 @@ struct Scenario {
   Epoch get_epoch_count() const { return (duration_ns + epoch_ns - 1) / epoch_ns; }
   /// The start of `epoch`, or the duration if that is earlier.
   TimeNs get_boundary_ns(Epoch epoch) const { return std::min(epoch * epoch_ns, duration_ns); }
+
+  /// True if `flow` has rows in the `series` and `tcp` tables.
+  bool has_series(FlowId flow) const {
+    return flow - traffic[flows[flow].table].first_flow < output.series_flows ||
+           std::ranges::binary_search(output.trace_flows, flow);
+  }
 
   NodeKind get_node_kind(NodeId node) const {
     if (node < get_satellite_count()) return NodeKind::kSatellite;

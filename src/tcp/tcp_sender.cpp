@@ -7,7 +7,7 @@
 namespace orbitwarp {
 
 TcpSender::TcpSender(const Scenario& scenario, FlowId flow) : scenario_(&scenario), flow_(flow) {
-  if (flow - get_traffic_table(scenario, flow).first_flow >= scenario.output.series_flows) {
+  if (!scenario.has_series(flow)) {
     last_sample_ns_ = kInfiniteTime;
   }
   schedule_transfer(scenario.flows[flow].start_ns);

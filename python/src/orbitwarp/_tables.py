@@ -8,6 +8,7 @@ import pandas  # type: ignore[import]
 TableName: TypeAlias = Literal[
     "nodes",
     "links",
+    "transmitters",
     "handovers",
     "positions",
     "packets",
@@ -37,6 +38,7 @@ _COLUMNS_BY_TYPE = {
         "altitude_m",
         "altitude_km",
         "stretch",
+        "utilization",
         "peak_link_utilization",
     ],
     "str": ["kind", "name", "outcome", "traffic", "digest"],
@@ -53,6 +55,8 @@ def parse_chunks(stream: IO[bytes], chunk_rows: int) -> Iterator[pandas.DataFram
     if not header:
         return
     types = {name: _COLUMN_TYPES.get(name, "int64") for name in header.split(",")}
+    if {"to_node", "rate_bps"} <= types.keys():
+        types["to_node"] = "Int64"  # Empty for a shared downlink.
     chunks = pandas.read_csv(
         stream,
         names=list(types),
