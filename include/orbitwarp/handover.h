@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "orbitwarp/link_context.h"
 #include "orbitwarp/site_selection.h"
@@ -21,6 +22,16 @@ class HandoverContext : public LinkContext {
   virtual NodeId get_first_site() const = 0;
   virtual NodeId get_site_count() const = 0;
   virtual NodeKind get_site_kind() const = 0;
+
+  /// The candidates of `site` before any site has chosen, so that none is full. There may be none.
+  /// The first call of an epoch finds those of all sites, and later calls take constant time.
+  virtual SiteCandidates get_site_candidates(NodeId site) const = 0;
+  /// How many sites may choose one satellite: `handover.max_terminals_per_satellite` if that
+  /// applies, and otherwise get_site_count().
+  virtual NodeId get_max_sites_per_satellite() const = 0;
+  /// The links that the gateways have chosen for this epoch, in ascending order. Empty for the
+  /// gateways' own scheme.
+  virtual std::span<const NodePair> get_gateway_links() const = 0;
 
   /// The bytes that `site` sent and received over all its links in epoch `k - 2`. Zero unless the
   /// scheme sets `needs_link_counters`.

@@ -13,8 +13,8 @@
 
 namespace orbitwarp {
 
-/// One site's choice of satellites for one epoch. At first none is selected.
-class SiteSelection {
+/// The satellites that one site may link to in one epoch.
+class SiteCandidates {
  public:
   /// Filled in by the engine. Positions are Earth-fixed, at the start of the epoch.
   struct Inputs {
@@ -29,19 +29,19 @@ class SiteSelection {
     std::span<const NodeId> previous_satellites;
   };
 
-  SiteSelection(const Inputs& inputs, std::vector<NodeId>& selected)
-      : inputs_(inputs), selected_(selected) {}
+  explicit SiteCandidates(const Inputs& inputs) : inputs_(inputs) {}
 
   NodeId get_site() const { return inputs_.site; }
 
   /// The satellites that are available, not full, and visible throughout the epoch, in ascending
-  /// order. Never empty.
+  /// order. Never empty in a SiteSelection.
   std::span<const NodeId> get_candidates() const { return inputs_.candidates; }
   bool is_candidate(NodeId satellite) const {
     return contains_satellite(inputs_.candidates, satellite);
   }
 
-  /// The site's satellites in the previous epoch. They need not be candidates.
+  /// The site's satellites in the previous epoch, in the order of their selection. They need not be
+  /// candidates.
   std::span<const NodeId> get_previous_satellites() const { return inputs_.previous_satellites; }
   bool is_previous_satellite(NodeId satellite) const {
     return contains_satellite(inputs_.previous_satellites, satellite);
@@ -56,6 +56,25 @@ class SiteSelection {
   double get_elevation_deg(NodeId satellite) const {
     return math::to_degrees(math::asin(std::clamp(get_elevation_sine(satellite), -1.0, 1.0)));
   }
+
+ protected:
+  static bool contains_satellite(std::span<const NodeId> satellites, NodeId satellite) {
+    return std::find(satellites.begin(), satellites.end(), satellite) != satellites.end();
+  }
+
+  Inputs inputs_;
+
+ private:
+  Vector3 get_offset(NodeId satellite) const {
+    return inputs_.satellite_positions[satellite] - inputs_.position;
+  }
+};
+
+/// One site's choice of satellites for one epoch. At first none is selected.
+class SiteSelection : public SiteCandidates {
+ public:
+  SiteSelection(const Inputs& inputs, std::vector<NodeId>& selected)
+      : SiteCandidates(inputs), selected_(selected) {}
 
   std::span<const NodeId> get_selected_satellites() const { return selected_; }
   bool is_selected(NodeId satellite) const { return contains_satellite(selected_, satellite); }
@@ -96,14 +115,6 @@ class SiteSelection {
   }
 
  private:
-  static bool contains_satellite(std::span<const NodeId> satellites, NodeId satellite) {
-    return std::find(satellites.begin(), satellites.end(), satellite) != satellites.end();
-  }
-
-  Vector3 get_offset(NodeId satellite) const {
-    return inputs_.satellite_positions[satellite] - inputs_.position;
-  }
-
   template <typename ScoreFunction>
   static NodeId find_best_satellite(std::span<const NodeId> satellites,
                                     const ScoreFunction& get_score) {
@@ -117,7 +128,6 @@ class SiteSelection {
     return best_satellite;
   }
 
-  Inputs inputs_;
   std::vector<NodeId>& selected_;
 };
 

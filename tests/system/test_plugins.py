@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 import pytest
-from plugin_projects import build_example_plugins, build_forwarding_plugin, build_new_plugin
+from plugin_projects import build_forwarding_plugin, build_new_plugin
 from program import REPOSITORY, SCENARIOS, run_orbitwarp
 
 # By kSchemeApiVersion: the public headers without comments and whitespace. Never edit an entry.
@@ -86,11 +86,6 @@ def test_plugin_of_another_api_version_is_refused(tmp_path, monkeypatch):
     monkeypatch.setenv("CXXFLAGS", f"-I{tmp_path / 'include'}")
     scenario = build_new_plugin(tmp_path / "plugin", "handover")
     assert "API version 999" in run_orbitwarp("schemes", scenario, expected_status=2).stderr
-
-
-def test_example_plugins_pass_plugin_test(tmp_path):
-    scenario = build_example_plugins(tmp_path / "examples")
-    assert "identical" in run_orbitwarp("plugin", "test", scenario).stdout
 
 
 def test_plugin_test_catches_static_counter_in_planning(tmp_path):

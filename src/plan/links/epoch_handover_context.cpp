@@ -3,15 +3,13 @@
 namespace orbitwarp {
 
 EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
-                                           const GroundConditions& conditions, NodeKind kind,
-                                           SiteRange sites, MeasuredLinks measured_links)
+                                           MeasuredLinks measured_links, Inputs inputs)
     : EpochLinkContext(geometry, measured_links,
-                       kind == NodeKind::kGateway ? RandomPurpose::kGatewayHandover
-                                                  : RandomPurpose::kTerminalHandover),
-      conditions_(conditions),
-      kind_(kind),
-      sites_(sites),
-      site_bytes_(measured_links.links.empty() ? 0 : sites.get_size()) {
+                       inputs.kind == NodeKind::kGateway ? RandomPurpose::kGatewayHandover
+                                                         : RandomPurpose::kTerminalHandover),
+      inputs_(std::move(inputs)),
+      site_bytes_(measured_links.links.empty() ? 0 : inputs_.sites.get_size()) {
+  const SiteRange sites = inputs_.sites;
   const auto [links, counters] = measured_links;
   for (std::size_t link = 0; link < links.size(); ++link) {
     if (!sites.contains_node(links[link].node_b)) continue;
@@ -21,7 +19,7 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
 }
 
 std::uint64_t EpochHandoverContext::get_site_bytes(NodeId site) const {
-  const NodeId index = validate_site(site) - sites_.first_site;
+  const NodeId index = validate_site(site) - inputs_.sites.first_site;
   return site_bytes_.empty() ? 0 : site_bytes_[index];
 }
 
@@ -32,18 +30,19 @@ double EpochHandoverContext::get_elevation_deg(NodeId site, NodeId satellite,
 }
 
 bool EpochHandoverContext::is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const {
-  return conditions_.compute_margin_km(get_site_track(site), validate_satellite(satellite),
-                                       time_ns) >= 0;
+  return inputs_.conditions.compute_margin_km(get_site_track(site), validate_satellite(satellite),
+                                              time_ns) >= 0;
 }
 
 TimeNs EpochHandoverContext::predict_visibility_end_ns(NodeId site, NodeId satellite) const {
-  return conditions_.predict_visibility_end_ns(get_site_track(site), validate_satellite(satellite));
+  return inputs_.conditions.predict_visibility_end_ns(get_site_track(site),
+                                                      validate_satellite(satellite));
 }
 
 NodeId EpochHandoverContext::validate_site(NodeId node) const {
-  if (!sites_.contains_node(node)) {
-    throw Error("node {} is not one of the scheme's sites, {} to {}", node, sites_.first_site,
-                sites_.end_site - 1);
+  if (!inputs_.sites.contains_node(node)) {
+    throw Error("node {} is not one of the scheme's sites, {} to {}", node,
+                inputs_.sites.first_site, inputs_.sites.end_site - 1);
   }
   return node;
 }

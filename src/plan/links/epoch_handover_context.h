@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "orbitwarp/handover.h"
@@ -11,12 +13,26 @@ namespace orbitwarp {
 /// The HandoverContext of the gateways or of the terminals in one epoch. Thread-safe.
 class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
  public:
-  EpochHandoverContext(const EpochGeometry& geometry, const GroundConditions& conditions,
-                       NodeKind kind, SiteRange sites, MeasuredLinks measured_links);
+  struct Inputs {
+    const GroundConditions& conditions;
+    NodeKind kind;
+    SiteRange sites;
+    NodeId max_sites_per_satellite;
+    std::span<const NodePair> gateway_links;
+    /// Thread-safe.
+    std::function<SiteCandidates(NodeId site)> get_site_candidates;
+  };
 
-  NodeId get_first_site() const override { return sites_.first_site; }
-  NodeId get_site_count() const override { return sites_.get_size(); }
-  NodeKind get_site_kind() const override { return kind_; }
+  EpochHandoverContext(const EpochGeometry& geometry, MeasuredLinks measured_links, Inputs inputs);
+
+  NodeId get_first_site() const override { return inputs_.sites.first_site; }
+  NodeId get_site_count() const override { return inputs_.sites.get_size(); }
+  NodeKind get_site_kind() const override { return inputs_.kind; }
+  SiteCandidates get_site_candidates(NodeId site) const override {
+    return inputs_.get_site_candidates(validate_site(site));
+  }
+  NodeId get_max_sites_per_satellite() const override { return inputs_.max_sites_per_satellite; }
+  std::span<const NodePair> get_gateway_links() const override { return inputs_.gateway_links; }
   std::uint64_t get_site_bytes(NodeId site) const override;
   double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const override;
   bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const override;
@@ -26,9 +42,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   NodeId validate_site(NodeId node) const;
   const SiteTrack& get_site_track(NodeId site) const;
 
-  const GroundConditions& conditions_;
-  NodeKind kind_;
-  SiteRange sites_;
+  Inputs inputs_;
   /// By site index. Empty if no link was measured.
   std::vector<std::uint64_t> site_bytes_;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "base/prefetch.h"
 #include "base/serialization.h"
 #include "plan/links/epoch_handover_context.h"
@@ -41,18 +43,33 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
   }
 }
 
-void HandoverPlanner::assign_satellites(MeasuredLinks measured_links) {
+void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
+                                        std::span<const NodePair> gateway_links) {
   if (batches_.empty()) return;
   std::swap(assignment_, previous_assignment_);
   assignment_.clear();
   load_available_satellites(geometry_, available_satellites_);
   if (requires_id_order()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
-  const EpochHandoverContext context(geometry_, conditions_, kind_, sites_,
-                                     needs_counters() ? measured_links : MeasuredLinks());
+  for (SiteClusterIndex& batch : batches_)
+    batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
+  std::once_flag listing_flag;
+  const auto get_site_candidates = [&](NodeId site) {
+    std::call_once(listing_flag, [&] { list_candidates(batches_, all_candidate_lists_); });
+    const std::span<const NodeId> candidates = all_candidate_lists_.get_candidates(site);
+    return SiteCandidates(describe_site(site, geometry_.get_ephemeris().get_site_track(site),
+                                        {candidates, candidates}));
+  };
+  const EpochHandoverContext context(
+      geometry_, needs_counters() ? measured_links : MeasuredLinks(),
+      {.conditions = conditions_,
+       .kind = kind_,
+       .sites = sites_,
+       .max_sites_per_satellite = max_sites_per_satellite_.value_or(sites_.get_size()),
+       .gateway_links = gateway_links,
+       .get_site_candidates = get_site_candidates});
   instance_.call_with_error_context(geometry_.get_epoch(), [&] {
     instance_.scheme->begin_epoch(context);
     for (SiteClusterIndex& batch : batches_) {
-      batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
       if (requires_id_order()) {
         choose_in_id_order(context, batch);
       } else {
@@ -74,6 +91,36 @@ void HandoverPlanner::visit_regions(const SiteClusterIndex& index, const Task& t
                                     [&](std::size_t region) { task(region, regions[region]); });
 }
 
+void HandoverPlanner::list_candidates(std::span<const SiteClusterIndex> batches,
+                                      CandidateLists& lists) const {
+  std::size_t region_count = 0;
+  for (const SiteClusterIndex& batch : batches)
+    region_count = std::max(region_count, batch.get_regions().size());
+  lists.reset_lists({batches.front().get_range().first_site, batches.back().get_range().end_site},
+                    region_count);
+  for (const SiteClusterIndex& batch : batches) {
+    visit_regions(batch, [&](std::size_t region_index, const ClusterRegion& region) {
+      find_candidates(geometry_, conditions_, available_satellites_, region,
+                      [&](const IndexedSite& site, const Candidates& candidates) {
+                        lists.set_candidates(region_index, site.site, candidates.all);
+                      });
+    });
+  }
+}
+
+SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTrack& track,
+                                                      const Candidates& candidates) const {
+  const SitePose pose = track.get_pose(geometry_.get_start_ns());
+  return {.site = site,
+          .antenna_count = table_.antennas,
+          .position = pose.position,
+          .zenith = pose.zenith,
+          .satellite_positions = geometry_.get_start_positions(),
+          .candidates = candidates.all,
+          .highest_candidates = candidates.highest,
+          .previous_satellites = previous_assignment_.get_satellites(site)};
+}
+
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
@@ -88,13 +135,7 @@ void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
 void HandoverPlanner::choose_in_id_order(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   const SiteRange sites = index.get_range();
-  candidate_lists_.reset_lists(sites, index.get_regions().size());
-  visit_regions(index, [&](std::size_t region_index, const ClusterRegion& region) {
-    find_candidates(geometry_, conditions_, available_satellites_, region,
-                    [&](const IndexedSite& site, const Candidates& candidates) {
-                      candidate_lists_.set_candidates(region_index, site.site, candidates.all);
-                    });
-  });
+  list_candidates({&index, 1}, candidate_lists_);
   std::vector<NodeId> selected;
   for (NodeId site = sites.first_site; site < sites.end_site; ++site) {
     constexpr NodeId kPrefetchDistance = 8;
@@ -125,17 +166,8 @@ std::span<const NodeId> HandoverPlanner::remove_full_satellites(
 void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId site,
                                       const SiteTrack& track, const Candidates& candidates,
                                       std::vector<NodeId>& selected) {
-  const SitePose pose = track.get_pose(geometry_.get_start_ns());
   selected.clear();
-  SiteSelection selection({.site = site,
-                           .antenna_count = table_.antennas,
-                           .position = pose.position,
-                           .zenith = pose.zenith,
-                           .satellite_positions = geometry_.get_start_positions(),
-                           .candidates = candidates.all,
-                           .highest_candidates = candidates.highest,
-                           .previous_satellites = previous_assignment_.get_satellites(site)},
-                          selected);
+  SiteSelection selection(describe_site(site, track, candidates), selected);
   if (independent_scheme_ != nullptr) {
     independent_scheme_->choose_satellites(context, selection);
   } else {

@@ -21,7 +21,9 @@ class HandoverPlanner {
   }
 
   /// Assigns satellites for the current epoch of the geometry, which follows that of the last call.
-  void assign_satellites(MeasuredLinks measured_links);
+  /// `gateway_links` are those of the same epoch, in ascending order.
+  void assign_satellites(MeasuredLinks measured_links,
+                         std::span<const NodePair> gateway_links = {});
 
   const SiteAssignment& get_assignment() const { return assignment_; }
 
@@ -32,6 +34,10 @@ class HandoverPlanner {
   /// Calls `task(region_index, region)` for the regions of `index`, in parallel.
   template <typename Task>
   void visit_regions(const SiteClusterIndex& index, const Task& task) const;
+  /// `batches` are consecutive.
+  void list_candidates(std::span<const SiteClusterIndex> batches, CandidateLists& lists) const;
+  SiteCandidates::Inputs describe_site(NodeId site, const SiteTrack& track,
+                                       const Candidates& candidates) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
   void choose_in_id_order(const HandoverContext& context, const SiteClusterIndex& index);
   /// Runs the scheme for one site, records its choice, and leaves it in `selected`.
@@ -60,7 +66,10 @@ class HandoverPlanner {
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
   SatelliteBlocks available_satellites_;
+  /// Of the batch that is choosing in id order.
   CandidateLists candidate_lists_;
+  /// Of all sites. Only filled in an epoch in which the scheme asks for them.
+  CandidateLists all_candidate_lists_;
   /// By satellite: the sites that have chosen it in this epoch. Only if requires_id_order().
   std::vector<std::uint32_t> site_counts_;
 };

@@ -21,7 +21,7 @@ LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters
   geometry_.set_epoch(next_epoch_++);
   lasers_.choose_links(measured_links);
   gateways_.assign_satellites(measured_links);
-  terminals_.assign_satellites(measured_links);
+  terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
 
   std::vector<NodePair> links = collect_links();
   const LinkPlan plan = build_link_plan(geometry_, fitter_, previous_links_, links, arena);

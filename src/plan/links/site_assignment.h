@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "orbitwarp/link_context.h"
 #include "plan/links/ground_conditions.h"
 
 namespace orbitwarp {
@@ -34,6 +35,14 @@ class SiteAssignment {
     for (NodeId site = sites_.first_site; site < sites_.end_site; ++site) {
       for (const NodeId satellite : get_satellites(site)) visit_link(satellite, site);
     }
+  }
+
+  /// In ascending order.
+  std::vector<NodePair> list_links() const {
+    std::vector<NodePair> links;
+    visit_links([&](NodeId satellite, NodeId site) { links.push_back({satellite, site}); });
+    std::ranges::sort(links);
+    return links;
   }
 
   template <typename Archive>

@@ -1,0 +1,58 @@
+"""The schemes of examples/plugins."""
+
+import io
+
+import numpy as np
+import pandas as pd
+import pytest
+from plugin_projects import build_example_plugins
+from program import run_orbitwarp
+from scipy.sparse import csr_matrix
+from scipy.sparse.csgraph import maximum_bipartite_matching
+
+SATELLITE_COUNT = 400
+TERMINAL_COUNT = 150
+
+
+@pytest.fixture(scope="module")
+def scenario(tmp_path_factory):
+    return build_example_plugins(tmp_path_factory.mktemp("plugins") / "examples")
+
+
+def export_table(run_directory, table):
+    return pd.read_csv(io.StringIO(run_orbitwarp("export", run_directory, table).stdout))
+
+
+def list_ground_links(scenario, output_directory, *settings):
+    options = [f"--set={setting}" for setting in settings]
+    run_orbitwarp("run", scenario, "--output", output_directory, "--processes=1", *options)
+    return export_table(output_directory, "links").query(f"node_b >= {SATELLITE_COUNT}")
+
+
+@pytest.mark.parametrize("scheme", ["minimum_dwell", "maximum_matching"])
+def test_example_plugins_pass_plugin_test(scenario, scheme):
+    settings = [f"--set=handover.scheme={scheme}", "--set=handover.max_terminals_per_satellite=2"]
+    assert "identical" in run_orbitwarp("plugin", "test", scenario, *settings).stdout
+
+
+@pytest.mark.parametrize("limit", [1, 2])
+def test_maximum_matching_serves_as_many_terminals_as_scipy(scenario, tmp_path, limit):
+    setting = f"handover.max_terminals_per_satellite={limit}"
+    greedy = list_ground_links(scenario, tmp_path / "greedy", setting)
+    matched = list_ground_links(
+        scenario, tmp_path / "matched", setting, "handover.scheme=maximum_matching"
+    )
+    # A gateway with enough antennas, at the position of a terminal, links to all its candidates.
+    sites = export_table(tmp_path / "matched", "nodes").query("kind == 'terminal'")
+    sites["name"] = "gateway-of-" + sites["name"]
+    sites[["name", "latitude_deg", "longitude_deg"]].to_csv(tmp_path / "sites.csv", index=False)
+    candidates = list_ground_links(
+        scenario, tmp_path / "all", f"gateways.file={tmp_path}/sites.csv", "gateways.antennas=100"
+    ).query(f"node_b < {SATELLITE_COUNT + TERMINAL_COUNT}")
+
+    expected_counts = []
+    for _, links in candidates.groupby("epoch"):
+        graph = csr_matrix(np.tile(pd.crosstab(links.node_b, links.node_a), limit))
+        expected_counts.append((maximum_bipartite_matching(graph) >= 0).sum())
+    assert matched.groupby("epoch").size().tolist() == expected_counts
+    assert len(matched) > len(greedy)
