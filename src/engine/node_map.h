@@ -20,6 +20,14 @@ using MachineIndex = std::uint32_t;
 inline constexpr std::size_t kMaxMachinesPerRun = 256;
 using MachineSet = std::bitset<kMaxMachinesPerRun>;
 
+template <typename Visit>
+void for_each_machine(const MachineSet& machines, Visit visit) {
+  for (std::size_t machine = machines._Find_first(); machine < machines.size();
+       machine = machines._Find_next(machine)) {
+    visit(machine);
+  }
+}
+
 /// The processes of one machine, and its position in the run. Constant during a generation.
 struct MachineLayout {
   std::uint32_t owner_count = 1;

@@ -57,12 +57,11 @@ void EpochPipeline::prepare_first_epoch() {
 
   const MachineBus& bus = machine_.bus;
   const NodeMap& node_map = slots.get_context(epoch).placement.node_map;
-  FrameDispatcher dispatcher(bus, [] {});
+  SnapshotSender snapshots(bus, SnapshotSender::Source::kExternal, [] {});
   for (const Bytes& checkpoint : checkpoints) {
     for_each_checkpoint_chunk(
-        checkpoint, epoch, CheckpointChunkKind::kSnapshots, [&](ByteView records) {
-          dispatcher.dispatch_frame({FrameKind::kSnapshots, epoch, records}, node_map);
-        });
+        checkpoint, epoch, CheckpointChunkKind::kSnapshots,
+        [&](ByteView records) { snapshots.send_records(epoch, node_map, records); });
   }
   bus.publish_handoff(node_map.layout.get_machine_partition(job_.machine_index), epoch + 1);
 }

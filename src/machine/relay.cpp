@@ -1,5 +1,6 @@
 #include "machine/relay.h"
 
+#include "engine/event_codec.h"
 #include "machine/machine_protocol.h"
 
 namespace orbitwarp {
@@ -33,7 +34,8 @@ Relay::Relay(const RunSettings& settings, const MachineBus& bus)
       bus_(bus),
       mesh_(make_mesh_settings(settings.job)),
       // A worker empties its inbox even while it is blocked on the relay's.
-      dispatcher_(bus, [this] { mesh_.poll({}); }),
+      snapshots_(bus, SnapshotSender::Source::kExternal, [this] { mesh_.poll({}); }),
+      event_outbox_(settings.layout.get_worker_count()),
       other_machines_(settings.layout.get_other_machines()),
       peers_(settings.layout.machine_count) {}
 
@@ -146,7 +148,8 @@ void Relay::accept_frame(const Frame& frame) {
   if (frame.kind == FrameKind::kEvents || frame.kind == FrameKind::kSnapshots) {
     const auto placement = placements_.find(frame.epoch);
     if (placement == placements_.end()) return append_frame(early_frames_[frame.epoch], frame);
-    dispatcher_.dispatch_frame(frame, placement->second.node_map);
+    if (frame.kind == FrameKind::kEvents) return dispatch_events(frame, placement->second.node_map);
+    snapshots_.send_records(frame.epoch, placement->second.node_map, frame.payload);
   } else if (frame.kind == FrameKind::kProgress) {
     peers_[frame.machine].progress = payload.read_value<Progress>();
     publish_progress(frame.machine);
@@ -157,6 +160,17 @@ void Relay::accept_frame(const Frame& frame) {
     broadcasts_[{frame.kind, frame.epoch}].emplace_back(frame.payload);
     broadcast_received_.notify_all();
   }
+}
+
+void Relay::dispatch_events(const Frame& frame, const NodeMap& node_map) {
+  unpack_arrivals(frame.payload, [&](const Event& event) {
+    if (event.node >= node_map.host_routers.size())
+      throw Error("a frame names unknown node {}", NodeId{event.node});
+    event_outbox_.add(node_map.get_workers(event.node).front(), view_bytes(event));
+  });
+  event_outbox_.flush([&](PartitionIndex worker, ByteView events) {
+    bus_.send(worker, {frame.kind, frame.epoch, events}, [this] { mesh_.poll({}); });
+  });
 }
 
 void Relay::publish_progress(MachineIndex machine) {

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/stopwatch.h"
-#include "machine/frame_dispatcher.h"
 #include "placement/placement.h"
 #include "transport/peer_mesh.h"
 #include "worker/run_settings.h"
+#include "worker/snapshot_sender.h"
 
 namespace orbitwarp {
 
@@ -56,13 +56,15 @@ class Relay {
   void send_to(const MachineSet& machines, Frame frame);
   void send_progress(const Progress& progress);
   void accept_frame(const Frame& frame);
+  void dispatch_events(const Frame& frame, const NodeMap& node_map);
   void publish_progress(MachineIndex machine);
   void complete_window();
 
   const RunSettings& settings_;
   const MachineBus& bus_;
   PeerMesh mesh_;
-  FrameDispatcher dispatcher_;
+  SnapshotSender snapshots_;
+  Outbox event_outbox_;
   MachineSet other_machines_;
   std::vector<PeerState> peers_;
 

@@ -15,12 +15,12 @@ constexpr std::size_t kTimerEndpointIndex = 0;
 }  // namespace
 
 FlowEndpoints::FlowEndpoints(const NetworkModel& model, const NextHopSelector& next_hops,
-                             CalendarQueue& queue, EpochRecorder& recorder, bool is_owner)
+                             CalendarQueue& queue, EpochRecorder& recorder, bool records_output)
     : model_(model),
       next_hops_(next_hops),
       queue_(queue),
       recorder_(recorder),
-      is_owner_(is_owner),
+      records_output_(records_output),
       has_tcp_(std::ranges::count(model.scenario.traffic, Protocol::kTcp, &TrafficTable::protocol) >
                0),
       first_indices_(
@@ -107,7 +107,7 @@ std::span<const Event> FlowEndpoints::respond_to_packet(const Event& packet) {
     consume_tcp_output(index, packet);
   } else if (id % 2 == 0) {
     add_response(index, packet, id / 2).payload[kEchoRequestCreatedNs] = packet.created_ns;
-  } else if (is_owner_) {
+  } else if (records_output_) {
     const TimeNs sent_ns = packet.payload[kEchoRequestCreatedNs];
     recorder_.record_rtt({id, sent_ns, packet.time_ns - sent_ns, packet.get_flow()});
   }
@@ -145,7 +145,7 @@ void FlowEndpoints::consume_tcp_output(std::uint32_t index, const Event& cause) 
     packet.size_bytes = segment.size_bytes;
     packet.payload = std::bit_cast<decltype(packet.payload)>(segment.header);
   }
-  if (is_owner_) {
+  if (records_output_) {
     for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : tcp_output_.transfers)
       recorder_.record_transfer(transfer);

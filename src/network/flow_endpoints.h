@@ -16,9 +16,8 @@ namespace orbitwarp {
 /// and both ends of a TCP flow.
 class FlowEndpoints {
  public:
-  /// A replica (`is_owner` false) records nothing.
   FlowEndpoints(const NetworkModel& model, const NextHopSelector& next_hops, CalendarQueue& queue,
-                EpochRecorder& recorder, bool is_owner);
+                EpochRecorder& recorder, bool records_output);
 
   void begin_epoch(TimeNs end_ns);
   /// Adds the endpoints of `site` as they are at time 0.
@@ -99,7 +98,7 @@ class FlowEndpoints {
   const NextHopSelector& next_hops_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
-  bool is_owner_;
+  bool records_output_;
   bool has_tcp_;
   TimeNs end_ns_ = 0;
 

@@ -12,17 +12,18 @@ TransmitterTable::TransmitterTable(const NetworkModel& model)
       first_indices_(index_arena_.allocate<std::uint32_t>(model.scenario.get_node_count())) {}
 
 void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
-                                   const NodeMap& node_map, PartitionIndex worker,
-                                   TimeNs bucket_ns) {
+                                   const ListLinkReceivers& list_receivers, TimeNs bucket_ns) {
   plan_ = &plan;
   bucket_ns_ = bucket_ns;
   transmitters_.clear();
   details_.clear();
+  receivers_.offsets.assign(1, 0);
+  receivers_.values.clear();
   first_indices_[0] = 1;
   // `nodes` is sorted, so each satellite precedes its terminals.
   for (const NodeId node : nodes) {
     if (node < plan.routes.router_count) {
-      add_router(node, node_map, worker);
+      add_router(node, list_receivers);
     } else {
       add_terminal(node);
     }
@@ -46,16 +47,17 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
       .link_class = link_class});
 }
 
-void TransmitterTable::add_router(NodeId router, const NodeMap& node_map, PartitionIndex worker) {
+void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_receivers) {
   details_.push_back({router});
   transmitters_.emplace_back();
+  receivers_.offsets.push_back(receivers_.values.size());
   first_indices_[router] = transmitters_.size();
-  const bool is_owner = worker < node_map.layout.owner_count;
   for (const Port& port : plan_->get_ports(router)) {
-    add_transmitter(router, port.link).is_local =
-        node_map.get_dependent_workers(worker, router, port.neighbor) ==
-            NodeMap::WorkerPair{worker, kNoPartition} &&
-        !(is_owner && node_map.get_dependent_machines(router, port.neighbor).any());
+    Transmitter& transmitter = add_transmitter(router, port.link);
+    list_receivers(router, port.neighbor, receivers_.values);
+    receivers_.offsets.push_back(receivers_.values.size());
+    const std::span receivers = get_receivers(transmitter);
+    transmitter.is_local = !receivers.empty() && receivers.front() == kOwnPartition;
   }
 }
 

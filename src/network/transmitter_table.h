@@ -1,13 +1,15 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
+#include "base/grouped_values.h"
 #include "base/large_vector.h"
 #include "base/prefetch.h"
 #include "base/select.h"
 #include "engine/event.h"
-#include "engine/node_map.h"
+#include "engine/outbox.h"
 #include "engine/snapshot.h"
 #include "network/network_model.h"
 #include "plan/epoch_plan.h"
@@ -34,6 +36,12 @@ struct alignas(kCacheLineBytes) Transmitter {
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 
+/// Appends the partitions that need the packets on the link from router `sender` to router
+/// `receiver`. kOwnPartition, if it is among them, comes last.
+using ListLinkReceivers =
+    std::function<void(NodeId sender, NodeId receiver, std::vector<ReceiverIndex>& partitions)>;
+inline constexpr ReceiverIndex kOwnPartition = std::numeric_limits<ReceiverIndex>::max();
+
 /// The transmitters of one worker's nodes during one epoch.
 ///
 /// A router has one per port, preceded by the queue of its shared downlink. A terminal has its
@@ -44,10 +52,10 @@ class TransmitterTable {
 
   explicit TransmitterTable(const NetworkModel& model);
 
-  /// Builds idle transmitters for `nodes`, which run in `worker`. `bucket_ns` is that of its
+  /// Builds idle transmitters for `nodes`. `bucket_ns` is that of their
   /// CalendarQueue. The arguments must outlive the epoch.
-  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes, const NodeMap& node_map,
-                   PartitionIndex worker, TimeNs bucket_ns);
+  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
+                   const ListLinkReceivers& list_receivers, TimeNs bucket_ns);
 
   /// The first transmitter of `node`, which must run in this worker.
   Transmitter* get_first(NodeId node) { return transmitters_.data() + first_indices_[node]; }
@@ -77,6 +85,11 @@ class TransmitterTable {
 
   /// Null if there is no such link.
   Transmitter* find_transmitter(NodeId sender, NodeId receiver);
+
+  /// The result of ListLinkReceivers for a transmitter between routers.
+  std::span<const ReceiverIndex> get_receivers(const Transmitter& transmitter) const {
+    return receivers_[&transmitter - transmitters_.data()];
+  }
 
   TimeNs& get_busy_until_ns(const Transmitter& transmitter) {
     return transmitters_[transmitter.queue_index].busy_until_ns;
@@ -110,7 +123,7 @@ class TransmitterTable {
   };
 
   Transmitter& add_transmitter(NodeId sender, LinkIndex link_index);
-  void add_router(NodeId router, const NodeMap& node_map, PartitionIndex worker);
+  void add_router(NodeId router, const ListLinkReceivers& list_receivers);
   void add_terminal(NodeId terminal);
   std::uint32_t get_shared_downlink_index(NodeId router) const {
     return first_indices_[router] - 1;
@@ -125,6 +138,8 @@ class TransmitterTable {
   std::span<std::uint32_t> first_indices_;
   LargeVector<Transmitter> transmitters_;
   std::vector<Details> details_;
+  /// By the index of a router's transmitter.
+  GroupedValues<ReceiverIndex> receivers_;
 };
 
 }  // namespace orbitwarp

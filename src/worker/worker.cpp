@@ -7,13 +7,19 @@
 #include "engine/event_codec.h"
 #include "network/partition_simulator.h"
 #include "sync/protocols.h"
-#include "worker/checkpoint_format.h"
+#include "worker/checkpoint_writer.h"
+#include "worker/snapshot_sender.h"
 
 namespace orbitwarp {
 namespace {
 
-/// Snapshots and checkpoint chunks leave a worker in pieces of about this size.
-constexpr std::size_t kChunkBytes = 1 << 20;
+PartitionOptions make_partition_options(const MachineLayout& layout, bool is_owner) {
+  // One router can match the load of a worker only if there are many workers.
+  const bool has_many_owners = layout.owner_count * layout.machine_count > 32;
+  return {.records_output = is_owner,
+          .end_batch_size = std::max<std::size_t>(32768 / layout.owner_count, 256),
+          .load_sample_period = is_owner && has_many_owners ? 128U : 1024U};
+}
 
 /// The owners of a machine share one budget for the rows that await encoding.
 std::size_t get_max_buffered_rows(const MachineLayout& layout) {
@@ -63,15 +69,18 @@ class Worker final : private LogicalProcess {
               receive_events();
               flush_rows_together();
             }),
-        event_outbox_(settings_.layout),
-        snapshot_outbox_(settings_.layout),
+        event_outbox_(settings_.layout.get_partition_count()),
+        snapshots_(bus_,
+                   is_owner_ ? SnapshotSender::Source::kOwner : SnapshotSender::Source::kReplica,
+                   [this] { receive_events(); }),
         recorder_(
             machine.scenario,
             [this](ByteView block) {
               bus_.send_to_collector({FrameKind::kTraceBlock, epoch_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        simulator_(machine.model, settings_.layout, index, event_outbox_, recorder_),
+        simulator_(machine.model, make_partition_options(settings_.layout, is_owner_),
+                   event_outbox_, recorder_),
         events_per_second_(settings_.events_per_second /
                            (is_owner_
                                 ? settings_.layout.owner_count * settings_.layout.machine_count
@@ -88,8 +97,7 @@ class Worker final : private LogicalProcess {
       execute_epoch(context);
       charge_time(profile_.events_s);
       crash_at_failpoint("before_handoff");
-      const std::uint64_t packets_in_flight =
-          is_owner_ || context.placement.node_map.has_replicas() ? send_snapshots(context) : 0;
+      const std::uint64_t packets_in_flight = send_snapshots(context);
       if (is_owner_) simulator_.record_totals(context.counters);
       // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
@@ -115,8 +123,11 @@ class Worker final : private LogicalProcess {
     const WorkerPlacement& placement = context.placement.workers[index_];
     waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
     if (is_owner_) recorder_.begin_epoch(epoch_);
-    simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_),
-                            context.placement.node_map, placement.nodes, events_per_second_});
+    simulator_.begin_epoch(
+        {&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+         context.placement.node_map.host_routers,
+         std::bind_front(&Worker::list_receivers, this, context.placement.node_map),
+         events_per_second_});
     if (epoch_ == 0) simulator_.start_nodes();
     begun_epoch_count_ = epoch_ + 1;
     if (const auto early = early_frames_.extract(epoch_)) {
@@ -130,6 +141,20 @@ class Worker final : private LogicalProcess {
     send_events();
   }
 
+  void list_receivers(const NodeMap& node_map, NodeId sender, NodeId receiver,
+                      std::vector<ReceiverIndex>& partitions) const {
+    if (is_owner_) {
+      for_each_machine(node_map.get_dependent_machines(sender, receiver),
+                       [&](MachineIndex machine) {
+                         partitions.push_back(node_map.layout.get_machine_partition(machine));
+                       });
+    }
+    const auto [first, second] = node_map.get_dependent_workers(index_, sender, receiver);
+    for (const PartitionIndex worker : {second, first}) {
+      if (worker != kNoPartition) partitions.push_back(worker == index_ ? kOwnPartition : worker);
+    }
+  }
+
   void execute_epoch(const EpochContext& context) {
     const SyncContext sync{
         bus_, context.placement, index_, waiter_, *this, get_wakeup_interval_ns(settings_)};
@@ -139,9 +164,9 @@ class Worker final : private LogicalProcess {
                                   : run_null_message_protocol(sync);
     profile_.rounds = counts.rounds;
     profile_.null_messages = counts.promises - std::min(counts.promises, event_frame_count_);
-    profile_.executed_events = simulator_.get_totals().executed_events;
-    if (is_owner_) profile_.busiest_router_events = simulator_.estimate_busiest_router_events();
-    earlier_packet_events_ += simulator_.get_totals().packet_events;
+    profile_.executed_events = simulator_.get_load().get_event_count();
+    if (is_owner_)
+      profile_.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
     events_per_second_ = static_cast<double>(profile_.executed_events) * kSecond /
                          static_cast<double>(context.plan.end_ns - context.plan.start_ns);
   }
@@ -149,48 +174,29 @@ class Worker final : private LogicalProcess {
   /// Sends each node's snapshot to all that run it next, and returns the number of packets in
   /// flight.
   std::uint64_t send_snapshots(const EpochContext& context) {
-    const bool is_last = epoch_ + 1 == settings_.job.end_epoch;
-    const NodeMap* next_map = is_last ? nullptr : &wait_for_context(epoch_ + 1).placement.node_map;
-    const auto flush_snapshots = [this] {
-      snapshot_outbox_.flush([this](PartitionIndex receiver, ByteView records) {
-        send_frame(receiver, {FrameKind::kSnapshots, epoch_ + 1, records});
-      });
-    };
+    const bool hands_off = epoch_ + 1 < settings_.job.end_epoch &&
+                           (is_owner_ || context.placement.node_map.has_replicas());
+    const NodeMap* next_map =
+        hands_off ? &wait_for_context(epoch_ + 1).placement.node_map : nullptr;
     SnapshotWriter writer([&](NodeId node, ByteView record) {
-      if (is_owner_ && context.is_checkpointed) add_to_checkpoint(record);
-      if (next_map == nullptr) return;
-      for (const PartitionIndex worker : next_map->get_snapshot_receivers(node, is_owner_))
-        snapshot_outbox_.add(worker, record);
-      if (is_owner_) snapshot_outbox_.add(next_map->get_remote_machines(node), record);
-      if (snapshot_outbox_.get_size_bytes() >= kChunkBytes) flush_snapshots();
+      if (is_owner_ && context.is_checkpointed) checkpoint_.add_record(record);
+      if (hands_off) snapshots_.send_record(epoch_ + 1, *next_map, node, record);
     });
     const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
-    flush_snapshots();
+    snapshots_.flush(epoch_ + 1);
     return packets_in_flight;
   }
 
-  void add_to_checkpoint(ByteView record) {
-    if (checkpoint_chunks_.empty() || checkpoint_chunks_.back().size() >= kChunkBytes) {
-      checkpoint_chunks_.emplace_back();
-    }
-    checkpoint_chunks_.back().append(record);
-  }
-
   void report_epoch(std::uint64_t packets_in_flight) {
-    for (const Bytes& chunk : std::exchange(checkpoint_chunks_, {})) {
-      bus_.send_to_collector({FrameKind::kCheckpointChunk, epoch_,
-                              encode_checkpoint_chunk(CheckpointChunkKind::kSnapshots, chunk)});
-    }
+    checkpoint_.send_to_collector(bus_, epoch_);
     charge_time(profile_.checkpoint_s);
     const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
     charge_time(profile_.output_s);
-    const EpochReport report{profile_, is_owner_ ? simulator_.get_totals().transfer_balance : 0};
+    const EpochReport report{profile_, is_owner_ && settings_.layout.halo_count > 0
+                                           ? simulator_.take_transfer_balance()
+                                           : 0};
     bus_.send_to_collector(
         {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
-  }
-
-  void send_frame(PartitionIndex receiver, const Frame& frame) {
-    bus_.send(receiver, frame, [this] { receive_events(); });
   }
 
   void send_events() {
@@ -217,7 +223,8 @@ class Worker final : private LogicalProcess {
       throw Error("causality violation: a frame of epoch {} reached worker {} in epoch {}",
                   frame.epoch, index_, epoch_);
     } else if (frame.kind == FrameKind::kEvents) {
-      simulator_.receive_events(frame.payload);
+      for (ByteReader reader(frame.payload); !reader.is_empty();)
+        simulator_.receive_event(reader.read_value<Event>());
     } else {
       simulator_.restore_snapshots(frame.payload);
     }
@@ -238,8 +245,8 @@ class Worker final : private LogicalProcess {
     flush_rows_together();
     simulator_.execute_until(bound_ns);
     send_events();
-    bus_.get_progress(index_).packet_events.store(
-        earlier_packet_events_ + simulator_.get_totals().packet_events, std::memory_order_relaxed);
+    bus_.get_progress(index_).packet_events.store(simulator_.get_packet_event_count(),
+                                                  std::memory_order_relaxed);
   }
 
   TimeNs take_earliest_time_ns() override { return simulator_.take_earliest_time_ns(); }
@@ -251,7 +258,8 @@ class Worker final : private LogicalProcess {
   bool is_owner_;
   Waiter waiter_;
   Outbox event_outbox_;
-  Outbox snapshot_outbox_;
+  SnapshotSender snapshots_;
+  CheckpointWriter checkpoint_;
   std::vector<MachineBus::AddressedFrame> event_frames_;
   std::deque<Bytes> packed_events_;
   EpochRecorder recorder_;
@@ -261,11 +269,9 @@ class Worker final : private LogicalProcess {
   /// Frames of this epoch and later ones wait in `early_frames_`.
   Epoch begun_epoch_count_ = 0;
   std::map<Epoch, Bytes> early_frames_;
-  std::vector<Bytes> checkpoint_chunks_;
 
   /// The rate of the previous epoch.
   double events_per_second_;
-  std::uint64_t earlier_packet_events_ = 0;
   std::uint64_t event_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;
   ExecutionProfile profile_;

@@ -1,0 +1,176 @@
+#include "network/event_loop.h"
+
+#include "base/instruction_set.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::uint32_t kMaxHopCount = 255;
+constexpr TimeNs kMinSourceStepNs = 2 * kMillisecond;
+
+/// True if the event is a packet that may have a next hop.
+bool is_routable(const Event& event) {
+  return event.node != event.destination && event.kind <= EventKind::kRoute &&
+         event.column != kUnroutableColumn && event.hop_count != kMaxHopCount;
+}
+
+bool is_delivery(const Event& event) {
+  return event.kind == EventKind::kArrival && event.node == event.destination;
+}
+
+}  // namespace
+
+void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
+  route_lookup_count_ = 0;
+  const TimeNs setup_end_ns =
+      state_.start_ns +
+      std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
+  const bool has_failure = model_.failures.has_failure_during(state_.start_ns, state_.end_ns);
+  planned_route_start_ns_ = has_failure ? kInfiniteTime : state_.next_hops.get_convergence_ns();
+  fast_path_start_ns_ = std::max(planned_route_start_ns_, setup_end_ns);
+  if (has_failure) schedule_failures(nodes);
+}
+
+void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    for (const Downtime* failure : model_.failures.get_failures(node)) {
+      if (failure->start_ns < state_.start_ns || failure->start_ns >= state_.end_ns) continue;
+      state_.queue.schedule(state_.queue.store(
+          {.time_ns = failure->start_ns, .node = node, .kind = EventKind::kNodeFailure}));
+    }
+  }
+}
+
+// The fast path is inlined into this loop. Functions off that path are marked noinline.
+ORBITWARP_HOT_LOOP void EventLoop::run_event_loop(TimeNs bound_ns) {
+  for (TimeNs step_end_ns = 0; step_end_ns < bound_ns;) {
+    // Each interruption of the queue drains its pipeline, so a step covers many blocks.
+    step_end_ns = std::min(bound_ns, state_.sources.get_next_time_ns() + kMinSourceStepNs);
+    while (state_.sources.get_next_time_ns() < step_end_ns) state_.sources.schedule_next_block();
+    state_.next_hops.copy_routes_if_due(route_lookup_count_);
+    state_.queue.execute_until(
+        step_end_ns, [this](const Event& event) { preload_event(event); },
+        [this](const Event& event) { return resolve_event(event); },
+        [this](Event& event, Transmitter* planned) { execute_event(event, planned); },
+        [this] { propagator_.propagate_packets(); });
+  }
+}
+
+void EventLoop::execute_until(TimeNs bound_ns) { run_event_loop(bound_ns); }
+
+void EventLoop::preload_event(const Event& event) const {
+  if (event.is_source_routed) [[likely]] {
+    state_.transmitters.prefetch_first(event.node);
+    state_.transmitters.prefetch_first(event.destination);
+  } else if (is_routable(event)) {
+    state_.next_hops.prefetch_route(event);
+  } else if (is_delivery(event)) {
+    state_.endpoints.prefetch_endpoint_index(event);
+  }
+}
+
+Transmitter* EventLoop::resolve_event(const Event& event) {
+  if (event.is_source_routed) [[likely]] {
+    return state_.transmitters.follow_source_route(event);
+  }
+  if (!is_routable(event)) {
+    if (is_delivery(event)) state_.endpoints.prefetch_endpoint(event);
+    return nullptr;
+  }
+  if (model_.forwarder != nullptr) {
+    state_.next_hops.prefetch_forwarder_input(event);
+    return nullptr;
+  }
+  ++route_lookup_count_;
+  Transmitter* planned = state_.next_hops.get_planned_transmitter(event);
+  prefetch(planned);
+  return planned;
+}
+
+void EventLoop::execute_event(Event& event, Transmitter* planned) {
+  if (planned == nullptr || event.time_ns < fast_path_start_ns_) [[unlikely]] {
+    return dispatch_event(event, planned);
+  }
+  enqueue_packet(event, *planned);
+}
+
+[[gnu::noinline]] void EventLoop::dispatch_event(Event& event, Transmitter* planned) {
+  if (event.time_ns >= planned_route_start_ns_) {
+    if (is_delivery(event)) return deliver_packet(event);
+    if (planned != nullptr) return offer_packet(event, *planned);
+  }
+  switch (event.kind) {
+    case EventKind::kArrival:
+    case EventKind::kRoute:
+      return process_packet(event);
+    case EventKind::kDrop:
+      return packet_ends_.end_packet(event, static_cast<Outcome>(event.outcome));
+    case EventKind::kTcpTimer:
+      route_responses(state_.endpoints.expire_timer(event));
+      return state_.queue.release(event);
+    case EventKind::kNodeFailure:
+      state_.transmitters.clear_queues(event.node);
+      return state_.queue.release(event);
+  }
+}
+
+void EventLoop::process_packet(Event& packet) {
+  if (model_.failures.is_failed(packet.node, packet.time_ns)) {
+    return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
+  }
+  if (packet.node == packet.destination) return deliver_packet(packet);
+  // The packet may now leave its planned route.
+  packet.is_source_routed = false;
+  if (packet.hop_count == kMaxHopCount)
+    return packet_ends_.end_packet(packet, Outcome::kTtlExpired);
+  const NextHop next_hop = state_.next_hops.select_next_hop(packet);
+  if (next_hop.transmitter == nullptr) return packet_ends_.end_packet(packet, next_hop.drop_reason);
+  offer_packet(packet, *next_hop.transmitter);
+}
+
+inline void EventLoop::deliver_packet(Event& packet) {
+  route_responses(state_.endpoints.deliver_packet(packet));
+  packet_ends_.end_packet(packet, Outcome::kDelivered);
+}
+
+inline void EventLoop::route_responses(std::span<const Event> responses) {
+  for (const Event& response : responses) process_packet(state_.queue.store(response));
+}
+
+[[gnu::flatten]] void EventLoop::offer_packet(Event& packet, Transmitter& transmitter) {
+  const LinkClass& link_class = model_.link_classes[transmitter.link_class];
+  const TimeNs setup_end_ns = state_.start_ns + link_class.setup_ns;
+  if (packet.time_ns >= setup_end_ns || !transmitter.is_new)
+    return enqueue_packet(packet, transmitter);
+  if (!link_class.hold_during_setup) return packet_ends_.end_packet(packet, Outcome::kLinkSetup);
+  if (!scheduler_.drop_at_failure(packet, setup_end_ns))
+    scheduler_.schedule_packet(packet, setup_end_ns, EventKind::kRoute);
+}
+
+void EventLoop::enqueue_packet(Event& packet, Transmitter& transmitter) {
+  const LinkClass& link_class = model_.link_classes[transmitter.link_class];
+  const TimeNs now_ns = packet.time_ns;
+  TimeNs& busy_until_ns = state_.transmitters.get_busy_until_ns(transmitter);
+  const TimeNs wait_ns = std::max(busy_until_ns, now_ns) - now_ns;
+  if (wait_ns > transmitter.max_queue_ns) [[unlikely]] {
+    if (wait_ns > link_class.max_wait_ns) {
+      state_.transmitters.count_drop(transmitter);
+      return packet_ends_.end_packet(packet, Outcome::kQueueFull);
+    }
+    transmitter.max_queue_ns = wait_ns;
+  }
+  const TimeNs send_ns = now_ns + wait_ns + link_class.serialization_ns[packet.size_bytes];
+  busy_until_ns = send_ns;
+  if (transmitter.needs_checks || send_ns >= state_.end_ns) [[unlikely]] {
+    return send_unless_failed(packet, transmitter, send_ns);
+  }
+  propagator_.add_sent_packet(packet, transmitter, now_ns, send_ns);
+}
+
+[[gnu::noinline]] void EventLoop::send_unless_failed(Event& packet, Transmitter& transmitter,
+                                                     TimeNs send_ns) {
+  if (!scheduler_.drop_at_failure(packet, send_ns))
+    propagator_.send_packet(packet, transmitter, packet.time_ns, send_ns);
+}
+
+}  // namespace orbitwarp

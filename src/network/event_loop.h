@@ -1,0 +1,53 @@
+#pragma once
+
+#include "network/link_propagator.h"
+#include "network/packet_end_buffer.h"
+
+namespace orbitwarp {
+
+/// Executes the events of a partition in order: the path of a packet through a node, up to the
+/// queue of a transmitter.
+class EventLoop {
+ public:
+  EventLoop(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator,
+            PacketEndBuffer& packet_ends)
+      : model_(state.model),
+        state_(state),
+        scheduler_(scheduler),
+        propagator_(propagator),
+        packet_ends_(packet_ends) {}
+
+  /// Follows begin_epoch of the members of PartitionState.
+  void begin_epoch(std::span<const NodeId> nodes);
+  void execute_until(TimeNs bound_ns);
+
+ private:
+  void schedule_failures(std::span<const NodeId> nodes);
+  void run_event_loop(TimeNs bound_ns);
+  void preload_event(const Event& event) const;
+  /// Returns the transmitter on the planned route of a packet, or null for any other event.
+  Transmitter* resolve_event(const Event& event);
+
+  // Each function that takes a mutable event schedules or releases it.
+  void execute_event(Event& event, Transmitter* planned);
+  void dispatch_event(Event& event, Transmitter* planned);
+  void process_packet(Event& packet);
+  void deliver_packet(Event& packet);
+  void route_responses(std::span<const Event> responses);
+  void offer_packet(Event& packet, Transmitter& transmitter);
+  void enqueue_packet(Event& packet, Transmitter& transmitter);
+  void send_unless_failed(Event& packet, Transmitter& transmitter, TimeNs send_ns);
+
+  const NetworkModel& model_;
+  PartitionState& state_;
+  PacketScheduler& scheduler_;
+  LinkPropagator& propagator_;
+  PacketEndBuffer& packet_ends_;
+  /// From this time on, no rule precedes the planned route of a packet in transit.
+  TimeNs planned_route_start_ns_ = 0;
+  /// From this time on, such a packet also needs nothing but enqueue_packet.
+  TimeNs fast_path_start_ns_ = 0;
+  std::uint64_t route_lookup_count_ = 0;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <span>
+
+#include "orbitwarp/types.h"
+
+namespace orbitwarp {
+
+/// Counts the events of a partition that send or end a packet, and estimates each router's share.
+class LoadSampler {
+ public:
+  /// One event in `sample_period`, a power of two, is attributed to its router.
+  LoadSampler(NodeId router_count, std::uint64_t sample_period)
+      : sample_period_(sample_period),
+        sample_counts_(std::make_unique_for_overwrite<std::uint64_t[]>(router_count)) {}
+
+  /// `host_routers` is that of NodeMap. The arguments must outlive the epoch.
+  void begin_epoch(std::span<const NodeId> nodes, std::span<const NodeId> host_routers) {
+    nodes_ = nodes;
+    host_routers_ = host_routers;
+    event_count_ = 0;
+    for (const NodeId node : nodes) sample_counts_[host_routers[node]] = 0;
+  }
+
+  template <typename Record, typename GetNode>
+  void count_events(std::span<Record> records, GetNode get_node) {
+    for (std::size_t index = -event_count_ & (sample_period_ - 1); index < records.size();
+         index += sample_period_) {
+      ++sample_counts_[host_routers_[get_node(records[index])]];
+    }
+    event_count_ += records.size();
+  }
+
+  std::uint64_t get_event_count() const { return event_count_; }
+
+  /// The most events that one router and its terminals executed in this epoch.
+  std::uint64_t estimate_busiest_router_events() const {
+    std::uint64_t sample_count = 0;
+    for (const NodeId node : nodes_)
+      sample_count = std::max(sample_count, sample_counts_[host_routers_[node]]);
+    return sample_count * sample_period_;
+  }
+
+ private:
+  std::uint64_t sample_period_;
+  /// By router. Only the entries of this partition's routers are used.
+  std::unique_ptr<std::uint64_t[]> sample_counts_;
+  std::span<const NodeId> nodes_;
+  std::span<const NodeId> host_routers_;
+  std::uint64_t event_count_ = 0;
+};
+
+}  // namespace orbitwarp
