@@ -192,9 +192,7 @@ class Worker final : private LogicalProcess {
     charge_time(profile_.checkpoint_s);
     const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
     charge_time(profile_.output_s);
-    const EpochReport report{profile_, is_owner_ && settings_.layout.halo_count > 0
-                                           ? simulator_.take_transfer_balance()
-                                           : 0};
+    const EpochReport report{profile_, is_owner_ ? simulator_.take_transfer_balance() : 0};
     bus_.send_to_collector(
         {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
   }
