@@ -10,10 +10,10 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
-#include <variant>
 #include <vector>
 
 #include "orbitwarp/math.h"
+#include "orbitwarp/option_value.h"
 #include "orbitwarp/random_stream.h"
 #include "orbitwarp/state_archive.h"
 #include "orbitwarp/types.h"
@@ -21,16 +21,15 @@
 namespace orbitwarp {
 
 /// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
-inline constexpr int kSchemeApiVersion = 2;
+inline constexpr int kSchemeApiVersion = 3;
 
 enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology };
-
-using OptionValue = std::variant<bool, std::int64_t, double, std::string>;
 
 /// A key of the scheme's table in the scenario file.
 struct OptionDescription {
   std::string name;
-  /// Also fixes the type of the option: `4` declares an integer, and `4.0` a float.
+  /// Also fixes the type of the option: `4` declares an integer, `4.0` a float, and `OptionFile()`
+  /// a file.
   OptionValue default_value;
   std::string help;
   /// Inclusive bounds of an integer or float option.
@@ -61,6 +60,10 @@ class SchemeOptions {
   std::int64_t get_integer(std::string_view name) const;
   double get_float(std::string_view name) const;
   const std::string& get_string(std::string_view name) const;
+  /// False if the scenario does not set the file option.
+  bool has_file(std::string_view name) const;
+  /// The bytes of the file, valid as long as this object. Throws unless has_file(name).
+  const std::string& get_file_content(std::string_view name) const;
 
  private:
   Values values_;

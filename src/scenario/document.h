@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "scenario/scenario.h"
@@ -22,7 +23,7 @@ struct DocumentNode {
   Kind kind = Kind::kTable;
   /// 0 for a node that `--set` created.
   std::uint32_t line = 0;
-  OptionValue scalar;
+  std::variant<bool, std::int64_t, double, std::string> scalar;
   std::vector<DocumentNode> children;
   /// The value of `--set` as typed, which stands in for the node where a string is expected.
   std::optional<std::string> override_text;

@@ -11,14 +11,14 @@
 namespace orbitwarp {
 namespace {
 
-/// A plain file name that differs for different paths and keeps the extension.
-std::string make_bundle_name(const std::string& path) {
+/// A plain file name that differs for different paths or roles, and keeps the extension.
+std::string make_bundle_name(const std::string& path, const std::string& role) {
   constexpr std::size_t kMaxSuffixLength = 64;
   std::string suffix = std::filesystem::path(path).filename();
   suffix.erase(0, suffix.size() - std::min(suffix.size(), kMaxSuffixLength));
   std::ranges::replace_if(
       suffix, [](unsigned char c) { return std::isalnum(c) == 0 && c != '.' && c != '-'; }, '_');
-  return fmt::format("{:016x}-{}", hash_bytes(path), suffix);
+  return fmt::format("{:016x}-{}", hash_bytes(role.empty() ? path : role + '\0' + path), suffix);
 }
 
 void validate_file_size(const std::filesystem::path& path, std::size_t size_bytes,
@@ -38,10 +38,9 @@ InputFiles::InputFiles(std::filesystem::path directory, Layout layout, InputBund
   for (const auto& entry : bundle_) free_bytes_ -= std::min(free_bytes_, entry.second.size());
 }
 
-InputFile InputFiles::add_file(const Located<std::string>& path) {
-  const std::string name = make_bundle_name(path.value);
-  const std::filesystem::path source =
-      directory_ / (layout_ == Layout::kBundled ? name : path.value);
+InputFile InputFiles::add_file(const Located<std::string>& path, const std::string& role) {
+  const std::string name = make_bundle_name(path.value, role);
+  const std::filesystem::path source = get_source_path(path.value, role);
   try {
     if (!bundle_.contains(name)) bundle_[name] = read_input_file(source, free_bytes_);
     validate_file_size(source, bundle_.at(name).size(), free_bytes_);
@@ -50,6 +49,16 @@ InputFile InputFiles::add_file(const Located<std::string>& path) {
   }
   free_bytes_ -= bundle_.at(name).size();
   return {source, bundle_.at(name)};
+}
+
+bool InputFiles::has_file(const std::string& path, const std::string& role) const {
+  std::error_code error;
+  return std::filesystem::is_regular_file(get_source_path(path, role), error);
+}
+
+std::filesystem::path InputFiles::get_source_path(const std::string& path,
+                                                  const std::string& role) const {
+  return directory_ / (is_bundled() ? make_bundle_name(path, role) : path);
 }
 
 Bytes read_input_file(const std::filesystem::path& path, std::size_t max_bytes) {

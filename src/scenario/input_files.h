@@ -25,10 +25,15 @@ class InputFiles {
 
   InputFiles(std::filesystem::path directory, Layout layout, InputBundle& bundle);
 
-  /// Reads the file that the scenario names, and adds it to the bundle.
-  InputFile add_file(const Located<std::string>& path);
+  /// Reads the file that the scenario names, and adds it to the bundle. Its name there depends on
+  /// `role`, so that has_file() can tell in which role a bundle holds it.
+  InputFile add_file(const Located<std::string>& path, const std::string& role = "");
+  bool has_file(const std::string& path, const std::string& role) const;
+  bool is_bundled() const { return layout_ == Layout::kBundled; }
 
  private:
+  std::filesystem::path get_source_path(const std::string& path, const std::string& role) const;
+
   std::filesystem::path directory_;
   Layout layout_;
   InputBundle& bundle_;

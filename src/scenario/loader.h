@@ -12,7 +12,7 @@
 namespace orbitwarp {
 
 /// Everything that defines a run, by plain file name (no directories): the scenario file, its
-/// overrides, and each CSV file and plugin that it names. Equal bundles give equal results.
+/// overrides, and each other file that it names. Equal bundles give equal results.
 using InputBundle = std::map<std::string, Bytes>;
 
 struct LoadedScenario {

@@ -120,6 +120,7 @@ void read_network_settings(const TableReader& root, Scenario& scenario) {
   read_lasers(root.read_table("lasers"), scenario.lasers);
   read_routing(root.read_table("routing"), scenario.epoch_ns, scenario.routing);
   read_handover(root.read_table("handover"), scenario);
+  read_option_files(root, scenario);
 }
 
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario) {

@@ -8,9 +8,9 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <variant>
 #include <vector>
 
+#include "orbitwarp/option_value.h"
 #include "orbitwarp/shell.h"
 #include "orbitwarp/types.h"
 
@@ -24,7 +24,6 @@ struct Located {
   std::string location;
 };
 
-using OptionValue = std::variant<bool, std::int64_t, double, std::string>;
 using OptionTable = std::map<std::string, Located<OptionValue>>;
 /// The `[routing.<scheme>]`, `[handover.<scheme>]` or `[lasers.<topology>]` tables, by scheme name.
 /// The scheme registry validates them, since plugins declare their own options.

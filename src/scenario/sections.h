@@ -15,6 +15,9 @@ void read_shells(const TableReader& root, Scenario& scenario);
 /// `[lasers]`, `[routing]` and `[handover]`. Needs the epoch length.
 void read_network_settings(const TableReader& root, Scenario& scenario);
 
+/// Replaces the path in each file option of the scenario's schemes with the file.
+void read_option_files(const TableReader& root, Scenario& scenario);
+
 /// `[gateways]` or `[terminals]`, without the sites. Needs the epoch length.
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario);
 

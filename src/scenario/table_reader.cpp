@@ -50,8 +50,11 @@ SchemeOptionTables TableReader::read_scheme_options(const std::vector<std::strin
     for (const DocumentNode& option : child.children) {
       const std::string key = child.key + '.' + option.key;
       if (option.kind != Kind::kScalar) reject_value(option, key, "a number, string or boolean");
-      std::visit([&](const auto& value) { record_setting(key, value); }, option.scalar);
-      options.value[option.key] = {option.scalar, locate_node(option, key)};
+      std::visit(
+          [&](const auto& value) {
+            options.value[option.key] = {record_setting(key, value), locate_node(option, key)};
+          },
+          option.scalar);
     }
   }
   return tables;
@@ -167,6 +170,27 @@ std::vector<InputFile> TableReader::read_files(std::string_view key) const {
   }
   record_setting(key, fmt::format("[{}]", fmt::join(descriptions, ", ")));
   return files;
+}
+
+std::optional<OptionFile> TableReader::read_option_file(
+    std::string_view key, const std::function<bool()>& is_declared_as_file) const {
+  InputFiles& files = context_->files;
+  const Located<std::string> path = read_string(key);
+  const std::string role = prefix_ + std::string(key);
+  if (path.value.empty()) return std::nullopt;
+  const bool has_file = files.has_file(path.value, role);
+  if (files.is_bundled() ? has_file : is_declared_as_file()) {
+    const InputFile file = files.add_file(path, role);
+    record_setting(key, describe_file(path.value, file));
+    return OptionFile{path.value, std::make_shared<const std::string>(file.content)};
+  }
+  if (has_file) {
+    context_->loaded.warnings.push_back(
+        fmt::format("{}: names a file, but is no file option, so the file is neither hashed nor "
+                    "uploaded; declare the option with the default OptionFile()",
+                    path.location));
+  }
+  return std::nullopt;
 }
 
 std::vector<std::int64_t> TableReader::read_integers(std::string_view key,

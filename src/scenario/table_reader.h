@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -67,6 +68,10 @@ class TableReader {
   std::vector<std::string> read_strings(std::string_view key) const;
   InputFile read_csv_file(std::string_view key) const;
   std::vector<InputFile> read_files(std::string_view key) const;
+  /// For a string in a scheme's options: its file, if it is a file option. A bundle records that
+  /// itself, so reading a stored run does not call `is_declared_as_file`, which loads plugins.
+  std::optional<OptionFile> read_option_file(
+      std::string_view key, const std::function<bool()>& is_declared_as_file) const;
   std::vector<std::int64_t> read_integers(std::string_view key,
                                           ValueRange<std::int64_t> range) const;
   std::vector<Located<std::array<std::string, 2>>> read_string_pairs(std::string_view key) const;

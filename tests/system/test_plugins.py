@@ -11,7 +11,7 @@ from plugin_projects import build_forwarding_plugin, build_new_plugin
 from program import REPOSITORY, SCENARIOS, run_orbitwarp
 
 # By kSchemeApiVersion: the public headers without comments and whitespace. Never edit an entry.
-API_HASHES = {2: "e246b62d07599824"}
+API_HASHES = {2: "e246b62d07599824", 3: "08a46d3e48a2b026"}
 
 
 def run_and_read_summary(scenario, output_directory, *arguments):

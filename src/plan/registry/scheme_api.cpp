@@ -3,7 +3,7 @@
 #include "base/errors.h"
 #include "base/random.h"
 #include "orbitwarp/scheme.h"
-#include "plan/registry/plugin_loader.h"
+#include "scenario/plugin_loader.h"
 
 namespace orbitwarp {
 namespace {
@@ -34,6 +34,15 @@ double SchemeOptions::get_float(std::string_view name) const {
 
 const std::string& SchemeOptions::get_string(std::string_view name) const {
   return get_option<std::string>(values_, name, "string");
+}
+
+bool SchemeOptions::has_file(std::string_view name) const {
+  return get_option<OptionFile>(values_, name, "file").content != nullptr;
+}
+
+const std::string& SchemeOptions::get_file_content(std::string_view name) const {
+  if (!has_file(name)) throw Error("the file option '{}' is not set", name);
+  return *get_option<OptionFile>(values_, name, "file").content;
 }
 
 void SchemeRegistrar::register_scheme(const SchemeRegistration& registration) {

@@ -36,6 +36,11 @@ OptionValue validate_option(const OptionDescription& option, const Located<Optio
       std::holds_alternative<std::int64_t>(value)) {
     value = static_cast<double>(std::get<std::int64_t>(value));
   }
+  const auto* text = std::get_if<std::string>(&value);
+  if (std::holds_alternative<OptionFile>(option.default_value) && text != nullptr &&
+      text->empty()) {
+    return OptionFile();
+  }
   if (value.index() != option.default_value.index() || !is_in_range(option, value)) {
     throw InputError("{}: expected {}, found {}", setting.location, format_option_type(option),
                      format_option_value(setting.value));
@@ -48,11 +53,13 @@ OptionValue validate_option(const OptionDescription& option, const Located<Optio
 std::string format_option_value(const OptionValue& value) {
   if (const auto* text = std::get_if<std::string>(&value)) return fmt::format("{:?}", *text);
   if (const auto* number = std::get_if<double>(&value)) return fmt::format("{:#}", *number);
-  return std::visit([](const auto& alternative) { return fmt::format("{}", alternative); }, value);
+  if (const auto* file = std::get_if<OptionFile>(&value)) return fmt::format("{:?}", file->path);
+  if (const auto* flag = std::get_if<bool>(&value)) return fmt::format("{}", *flag);
+  return std::to_string(std::get<std::int64_t>(value));
 }
 
 std::string format_option_type(const OptionDescription& option) {
-  constexpr std::array kTypeNames = {"boolean", "integer", "float", "string"};
+  constexpr std::array kTypeNames = {"boolean", "integer", "float", "string", "file"};
   const char* type_name = kTypeNames.at(option.default_value.index());
   const bool has_minimum = std::isfinite(option.minimum);
   const bool has_maximum = std::isfinite(option.maximum);

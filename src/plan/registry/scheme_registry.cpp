@@ -7,8 +7,8 @@
 #include <tuple>
 
 #include "base/suggestion.h"
-#include "plan/registry/plugin_loader.h"
 #include "plan/registry/scheme_options.h"
+#include "scenario/plugin_loader.h"
 
 namespace orbitwarp {
 namespace {

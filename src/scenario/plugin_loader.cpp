@@ -1,4 +1,4 @@
-#include "plan/registry/plugin_loader.h"
+#include "scenario/plugin_loader.h"
 
 #include <dlfcn.h>
 
