@@ -4,9 +4,8 @@
 
 #include "analysis/verify_checks.h"
 #include "base/parallel.h"
-#include "base/version.h"
 #include "results/summary_files.h"
-#include "scenario/loader.h"
+#include "scenario/model_changes.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
@@ -27,11 +26,9 @@ std::size_t verify_checksums(const std::filesystem::path& run_directory, const M
 
 Scenario load_verified_scenario(const std::filesystem::path& run_directory,
                                 const RunReader& reader) {
-  if (reader.get_manifest().model_version != kModelVersion) {
-    throw Error("the run has model version {}, and this release verifies version {}",
-                reader.get_manifest().model_version, kModelVersion);
-  }
-  Scenario scenario = load_input_directory(run_directory / kInputDirectoryName).scenario;
+  Scenario scenario =
+      load_stored_inputs(run_directory / kInputDirectoryName, reader.get_manifest().model_version)
+          .scenario;
   if (encode_catalog_block(scenario) != encode_catalog_block(reader.get_catalog())) {
     throw Error("the saved nodes and flows are not those of the scenario in {}/",
                 kInputDirectoryName);
@@ -46,17 +43,6 @@ bool are_statistics_files_stale(const std::filesystem::path& directory, const Ma
   const auto summary = nlohmann::json::parse(read_file(directory / "summary.json"), nullptr,
                                              /*allow_exceptions=*/false);
   return summary.contains("simulated_ns") && summary["simulated_ns"] < manifest.committed_ns;
-}
-
-void verify_statistics_files(const std::filesystem::path& directory,
-                             const VerificationContext& context) {
-  for (const auto& [name, expected] : format_statistics_files(context.reader, context.statistics)) {
-    const Bytes actual = read_file(directory / name);
-    if (actual == expected) continue;
-    const auto difference = std::ranges::mismatch(actual, expected).in1;
-    throw Error("{} differs from the saved statistics at line {}", (directory / name).string(),
-                1 + std::count(actual.begin(), difference, '\n'));
-  }
 }
 
 std::string format_coverage(std::uint64_t saved_count, std::uint64_t total_count) {

@@ -28,6 +28,10 @@ void check_equal(std::uint64_t actual, std::uint64_t expected,
 /// Packet conservation, and the digests in the manifest.
 void verify_statistics(const VerificationContext& context);
 
+/// The files in `directory`, the run's stats/, against the statistics objects.
+void verify_statistics_files(const std::filesystem::path& directory,
+                             const VerificationContext& context);
+
 void verify_links(const VerificationContext& context);
 
 struct SavedRowCounts {

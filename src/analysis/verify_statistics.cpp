@@ -33,10 +33,15 @@ FlowStatistics verify_table(const VerificationContext& context, std::size_t inde
     sums.merge(row);
   }
   const TableStatistics& table = context.statistics.tables[index];
-  check_equal(table.histograms[TableStatistics::kDelay].count_durations(), sums.count_deliveries(),
+  check_equal(table.histograms[TableStatistics::kDelay].count_durations(),
+              sums.count_measured_deliveries(),
               "delays of traffic \"{}\", against its flows' deliveries", traffic.name);
-  check_equal(std::reduce(table.packets_dropped.begin(), table.packets_dropped.end()),
+  const TableCounts& counts = table.counts;
+  check_equal(std::reduce(counts.packets_dropped.begin(), counts.packets_dropped.end()),
               sums.packets_dropped, "drops of traffic \"{}\", against its flows'", traffic.name);
+  check_equal(std::reduce(counts.unmeasured_drops.begin(), counts.unmeasured_drops.end()),
+              sums.unmeasured_drops, "unmeasured drops of traffic \"{}\", against its flows'",
+              traffic.name);
   return sums;
 }
 

@@ -2,8 +2,8 @@
 
 namespace orbitwarp {
 
-/// Increases whenever the same scenario and seed give another result. Checkpoints and cluster
-/// nodes of another model version are refused.
-inline constexpr int kModelVersion = 1;
+/// Increases whenever the same scenario and seed give another result. Cluster nodes of another
+/// model version are refused. scenario/model_changes.h says which stored runs a change affects.
+inline constexpr int kModelVersion = 2;
 
 }  // namespace orbitwarp

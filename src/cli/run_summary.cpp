@@ -10,7 +10,9 @@ namespace orbitwarp {
 namespace {
 
 std::string format_scaled(const nlohmann::json& value, double factor) {
-  return value.is_number() ? fmt::format("{:.2f}", value.get<double>() * factor) : "-";
+  if (!value.is_number()) return "-";
+  const double scaled = value.get<double>() * factor;
+  return scaled > 0 && scaled < 0.01 ? "<0.01" : fmt::format("{:.2f}", scaled);
 }
 
 }  // namespace
@@ -24,13 +26,15 @@ void print_run_summary(const std::filesystem::path& run_directory) {
       summary["simulated_ns"].get<double>() / 1e9, execution.at("wall_s").get<double>(),
       execution.at("processes").dump(), summary["packet_events"].dump(),
       summary["handovers"].dump(), summary["digest"].get<std::string>());
-  constexpr std::string_view kRow = "{:<16} {:>12} {:>8} {:>13} {:>13} {:>15}\n";
-  fmt::print(kRow, "traffic", "packets", "loss %", "p50 delay ms", "p99 delay ms",
-             "goodput Mbit/s");
+  constexpr std::string_view kRow = "{:<16} {:>12} {:>7} {:>12} {:>15} {:>15} {:>11} {:>15}\n";
+  fmt::print(kRow, "traffic", "packets", "loss %", "in flight %", "p50 one-way ms",
+             "p99 one-way ms", "p50 RTT ms", "goodput Mbit/s");
   for (nlohmann::json& table : summary["traffic"]) {
     fmt::print(kRow, table["name"].get<std::string>(), table["packets_created"].dump(),
-               format_scaled(table["loss"], 100), format_scaled(table["delay_ns"]["p50"], 1e-6),
+               format_scaled(table["loss"], 100), format_scaled(table["in_flight_share"], 100),
+               format_scaled(table["delay_ns"]["p50"], 1e-6),
                format_scaled(table["delay_ns"]["p99"], 1e-6),
+               format_scaled(table["rtt_ns"]["p50"], 1e-6),
                format_scaled(table["goodput_bps"], 1e-6));
   }
   fmt::print("\nThe results are in {}\n", run_directory.string());

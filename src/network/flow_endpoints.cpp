@@ -149,8 +149,13 @@ void FlowEndpoints::consume_tcp_output(std::uint32_t index, const Event& cause) 
     for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : tcp_output_.transfers)
       recorder_.record_transfer(transfer);
+    const std::uint16_t table = responders_[index].info.traffic_table;
+    if (tcp_output_.rtt_ns > 0) recorder_.record_rtt_sample(table, tcp_output_.rtt_ns);
+    if (tcp_output_.has_started_transfer) recorder_.record_transfer_start(table);
   }
   slot.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
+  tcp_output_.rtt_ns = 0;
+  tcp_output_.has_started_transfer = false;
   tcp_output_.packets.clear();
   tcp_output_.samples.clear();
   tcp_output_.transfers.clear();
@@ -182,9 +187,9 @@ void FlowEndpoints::record_activity() const {
   for (std::size_t index = 0; index < receivers_.size(); ++index) {
     const Responder& responder = responders_[index];
     if (receivers_[index].packets_delivered == 0 && responder.packets_created == 0) continue;
-    recorder_.record_endpoint(responder.info.flow, responder.info.direction,
-                              responder.packets_created, receivers_[index],
-                              has_tcp_ ? tcp_slots_[index].goodput_bytes : 0);
+    recorder_.record_endpoint(responder.info.flow, responder.info.traffic_table,
+                              responder.info.direction, responder.packets_created,
+                              receivers_[index], has_tcp_ ? tcp_slots_[index].goodput_bytes : 0);
   }
 }
 

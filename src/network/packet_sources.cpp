@@ -122,7 +122,9 @@ void PacketSources::schedule_packets(std::span<const std::uint32_t> indices) {
 void PacketSources::record_created_packets() const {
   for (std::size_t index = 0; index < arrivals_.size(); ++index) {
     const std::uint64_t created = arrivals_[index].packet_count - initial_packet_counts_[index];
-    if (created > 0) recorder_.record_endpoint(arrivals_[index].flow, 0, created, {}, 0);
+    if (created == 0) continue;
+    recorder_.record_endpoint(arrivals_[index].flow, prototypes_[index].traffic_table, 0, created,
+                              {}, 0);
   }
 }
 

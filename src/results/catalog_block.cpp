@@ -46,6 +46,11 @@ class CatalogCodec {
       code_record(flow.source, flow.destination, flow.table, flow.packet_bytes, flow.start_ns,
                   flow.stop_ns, flow.rate_pps);
     }
+    // A catalog of release 0.1.0 ends here.
+    if constexpr (kIsDecoder) {
+      if (coder_.count_remaining_values(kFirstField) == 0) return;
+    }
+    code_record(catalog.output.warmup_ns);
   }
 
  private:
@@ -110,7 +115,8 @@ class CatalogCodec {
 bool has_valid_times(const Scenario& catalog) {
   const auto is_valid = [](TimeNs time_ns) { return time_ns > 0 && time_ns <= kInfiniteTime; };
   return is_valid(catalog.duration_ns) && is_valid(catalog.epoch_ns) &&
-         is_valid(catalog.output.series_interval_ns) &&
+         is_valid(catalog.output.series_interval_ns) && catalog.output.warmup_ns >= 0 &&
+         catalog.output.warmup_ns < catalog.duration_ns &&
          catalog.duration_ns / catalog.epoch_ns < std::numeric_limits<Epoch>::max();
 }
 

@@ -57,12 +57,16 @@ class EpochRecorder {
   void record_tcp_header(FlowId flow, PacketId packet, std::uint32_t sequence_number,
                          std::uint32_t acknowledgment_number, std::uint8_t flags);
   void record_rtt(const RttRecord& rtt);
+  /// Adds to the statistics of a traffic table, and saves no row.
+  void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
+  void record_transfer_start(std::uint16_t table);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
   /// Called at the end of the epoch for each endpoint that created or received a packet in it.
   /// `direction` is 0 at the flow's source. `tcp_goodput_bytes` is 0 for UDP and ping.
-  void record_endpoint(FlowId flow, unsigned direction, std::uint64_t packets_created,
-                       const FlowReceiver& receiver, std::uint64_t tcp_goodput_bytes);
+  void record_endpoint(FlowId flow, std::uint16_t table, unsigned direction,
+                       std::uint64_t packets_created, const FlowReceiver& receiver,
+                       std::uint64_t tcp_goodput_bytes);
 
   /// True if recording will soon pause to encode a block.
   bool is_nearly_full() const { return packets_.is_filled_to(0.9) || hops_.is_filled_to(0.9); }
@@ -77,8 +81,22 @@ class EpochRecorder {
  private:
   struct Table {
     TableStatistics statistics;
+    Protocol protocol = Protocol::kUdp;
+    bool has_sized_transfers = false;
     /// No flow of the table from this one on has a time series.
     std::uint64_t end_series_flow = 0;
+  };
+
+  struct FlowDrops {
+    std::uint64_t count = 0;
+    std::uint64_t unmeasured_count = 0;
+  };
+
+  /// What check_deliveries needs besides the histograms and the epoch's totals.
+  struct DeliveryBalance {
+    std::uint64_t unmeasured_count = 0;
+    __uint128_t unmeasured_delay_sum_ns = 0;
+    __uint128_t receiver_delay_sum_ns = 0;
   };
 
   /// The identity would put evenly spaced flows into the same few slots.
@@ -91,6 +109,7 @@ class EpochRecorder {
     hops_.add_row(get_record(hop));
     if (hops_.is_full()) flush_large_buffers();
   }
+  void count_drop(const PacketRecord& packet);
   void process_packet_end(const PacketRecord& packet);
   void save_series_row(const PacketRecord& packet);
   template <typename Row>
@@ -98,19 +117,19 @@ class EpochRecorder {
   template <typename Row>
   void flush_rows(RowBuffer<Row>& buffer);
   void check_deliveries() const;
-  TableStatistics& find_table(FlowId flow) {
-    return tables_[scenario_.flows[flow].table].statistics;
-  }
 
   EpochStatistics totals_;
+  DeliveryBalance balance_;
   Epoch epoch_ = 0;
+  Epoch warmup_epoch_count_;
+  bool is_warmup_ = false;
   PacketSampler packet_sampler_;
   PacketSampler hop_sampler_;
   TimeNs series_interval_ns_;
   BlockSink sink_;
   const Scenario& scenario_;
   std::vector<Table> tables_;
-  tsl::robin_map<FlowId, std::uint64_t, FlowHash> drops_by_flow_;
+  tsl::robin_map<FlowId, FlowDrops, FlowHash> drops_by_flow_;
   StatisticsEncoder statistics_;
   RowBuffer<PacketRecord> packets_;
   RowBuffer<HopRecord> hops_;

@@ -1,6 +1,12 @@
 #include "results/link_utilization.h"
 
 namespace orbitwarp {
+namespace {
+
+/// A last epoch that is cut shorter counts as this long: one packet would otherwise fill it.
+constexpr TimeNs kMinUtilizationWindowNs = kSecond;
+
+}  // namespace
 
 std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epoch,
                                               std::span<const LinkRecord> links) {
@@ -9,13 +15,16 @@ std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epo
   for (const LinkRecord& link : links) {
     if (link.node_b >= first_terminal) downlink_bytes[link.node_a] += link.counters[0].bytes;
   }
-  const double length_s =
-      static_cast<double>(catalog.get_boundary_ns(epoch + 1) - catalog.get_boundary_ns(epoch)) /
-      kSecond;
+  const TimeNs end_ns = catalog.get_boundary_ns(epoch + 1);
+  const TimeNs window_ns = std::max(end_ns - catalog.get_boundary_ns(epoch),
+                                    std::min({kMinUtilizationWindowNs, catalog.epoch_ns, end_ns}));
+  const double window_s = static_cast<double>(window_ns) / kSecond;
   std::vector<double> utilizations;
   utilizations.reserve(2 * links.size());
   const auto add_direction = [&](NodeId from_node, NodeId to_node, double bytes) {
-    utilizations.push_back(8 * bytes / (length_s * get_link_rate_bps(catalog, from_node, to_node)));
+    // All bytes of a packet count in the epoch of its last bit, so the ratio can exceed 1.
+    utilizations.push_back(
+        std::min(8 * bytes / (window_s * get_link_rate_bps(catalog, from_node, to_node)), 1.0));
   };
   for (const LinkRecord& link : links) {
     add_direction(

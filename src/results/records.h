@@ -72,6 +72,7 @@ struct RttRecord {
 struct SeriesRecord {
   /// The interval's start, in units of `output.series_interval_ms`.
   std::uint64_t interval = 0;
+  /// The terms of `delay_sum_ns`: all deliveries but those of TCP ACKs.
   std::uint64_t packets_delivered = 0;
   std::uint64_t packets_dropped = 0;
   std::uint64_t bytes_delivered = 0;

@@ -12,7 +12,12 @@ void add_elements(auto& sums, const auto& terms) {
 }  // namespace
 
 std::uint64_t FlowStatistics::count_delay_variations() const {
-  return count_deliveries() - std::ranges::count_if(packets_delivered, std::identity());
+  std::uint64_t count = count_measured_deliveries();
+  // The first delivery of the run in each direction has no predecessor.
+  for (const unsigned direction : {0, 1}) {
+    if (packets_delivered[direction] > 0 && unmeasured_deliveries[direction] == 0) --count;
+  }
+  return count;
 }
 
 void FlowStatistics::merge(const FlowStatistics& other) {
@@ -25,10 +30,24 @@ void FlowStatistics::merge(const FlowStatistics& other) {
   bytes_delivered += other.bytes_delivered;
   tcp_goodput_bytes += other.tcp_goodput_bytes;
   retransmissions += other.retransmissions;
+  add_elements(unmeasured_deliveries, other.unmeasured_deliveries);
+  unmeasured_drops += other.unmeasured_drops;
+  unmeasured_goodput_bytes += other.unmeasured_goodput_bytes;
+}
+
+void TableCounts::merge(const TableCounts& other) {
+  add_elements(packets_dropped, other.packets_dropped);
+  add_elements(unmeasured_drops, other.unmeasured_drops);
+  unmeasured_reordered += other.unmeasured_reordered;
+  acks_created += other.acks_created;
+  acks_ended += other.acks_ended;
+  unmeasured_transfers += other.unmeasured_transfers;
+  sized_transfers_started += other.sized_transfers_started;
+  sized_transfers_finished += other.sized_transfers_finished;
 }
 
 void TableStatistics::merge(const TableStatistics& other) {
-  add_elements(packets_dropped, other.packets_dropped);
+  counts.merge(other.counts);
   for (std::size_t index = 0; index < histograms.size(); ++index) {
     histograms[index].merge(other.histograms[index]);
   }
@@ -49,6 +68,8 @@ void EpochStatistics::merge(const EpochStatistics& other) {
   packets_dropped += other.packets_dropped;
   packets_in_flight += other.packets_in_flight;
   bytes_delivered += other.bytes_delivered;
+  acks_delivered += other.acks_delivered;
+  acks_dropped += other.acks_dropped;
 }
 
 void EpochProfile::merge(const EpochProfile& other) {

@@ -1,5 +1,10 @@
 // The counters of a run. All are integers, and merging is commutative and associative, so the
-// totals do not depend on who counted what. The fields' order is the stored one.
+// totals do not depend on who counted what. The fields' order is the stored one, and a row may
+// gain fields only at its end.
+//
+// Counts cover the whole run. Delays, jitter and histograms cover only what is *measured*: neither
+// the epochs of the warm-up nor ACKs, which are all packets from a TCP flow's destination to its
+// source. The part of a count that is not measured is stored beside it.
 #pragma once
 
 #include <array>
@@ -18,29 +23,58 @@ struct FlowStatistics {
   /// By the direction of the packets.
   std::array<std::uint64_t, 2> packets_delivered{};
   std::uint64_t packets_dropped = 0;
+  /// Without ACKs.
   std::uint64_t packets_reordered = 0;
   std::uint64_t bytes_delivered = 0;
   std::uint64_t tcp_goodput_bytes = 0;
   /// In finished transfers.
   std::uint64_t retransmissions = 0;
+  std::array<std::uint64_t, 2> unmeasured_deliveries{};
+  std::uint64_t unmeasured_drops = 0;
+  std::uint64_t unmeasured_goodput_bytes = 0;
 
   std::uint64_t count_deliveries() const { return packets_delivered[0] + packets_delivered[1]; }
+  std::uint64_t count_measured_deliveries() const {
+    return count_deliveries() - unmeasured_deliveries[0] - unmeasured_deliveries[1];
+  }
+  std::uint64_t count_measured_drops() const { return packets_dropped - unmeasured_drops; }
+  std::uint64_t get_goodput_bytes(Protocol protocol) const {
+    return protocol == Protocol::kTcp ? tcp_goodput_bytes : bytes_delivered;
+  }
   /// The number of terms in `delay_variation_sum_ns`.
   std::uint64_t count_delay_variations() const;
   void merge(const FlowStatistics& other);
 };
 
+struct TableCounts {
+  /// By Outcome. Deliveries are counted by the flows instead.
+  using DropCounts = std::array<std::uint64_t, kOutcomeNames.size()>;
+
+  DropCounts packets_dropped{};
+  DropCounts unmeasured_drops{};
+  std::uint64_t unmeasured_reordered = 0;
+  std::uint64_t acks_created = 0;
+  std::uint64_t acks_ended = 0;
+  /// Finished in the warm-up, or without a size: `stop_s` sets the duration of such a transfer.
+  std::uint64_t unmeasured_transfers = 0;
+  std::uint64_t sized_transfers_started = 0;
+  std::uint64_t sized_transfers_finished = 0;
+
+  void merge(const TableCounts& other);
+};
+
 struct TableStatistics {
   enum { kDelay, kRtt, kTransferTime, kHistogramCount };
 
-  /// By Outcome. Deliveries are counted by the delay histogram instead.
-  std::array<std::uint64_t, kOutcomeNames.size()> packets_dropped{};
+  TableCounts counts;
   std::array<Histogram, kHistogramCount> histograms;
 
   void merge(const TableStatistics& other);
 };
 
+/// The warm-up changes none of these values.
 struct EpochStatistics {
+  /// Without ACKs.
   __uint128_t delay_sum_ns = 0;
   std::uint64_t links = 0;
   std::uint64_t links_added = 0;
@@ -55,6 +89,8 @@ struct EpochStatistics {
   std::uint64_t packets_dropped = 0;
   std::uint64_t packets_in_flight = 0;
   std::uint64_t bytes_delivered = 0;
+  std::uint64_t acks_delivered = 0;
+  std::uint64_t acks_dropped = 0;
 
   std::uint64_t get_digest() const { return hop_digest + packet_digest; }
   void merge(const EpochStatistics& other);
@@ -95,6 +131,9 @@ struct Statistics {
   std::vector<EpochProfile> profiles;
   std::vector<FlowStatistics> flows;
   std::vector<TableStatistics> tables;
+  /// False if an object of format version 1 was merged. That version measured ACKs like data, and
+  /// did not count started transfers.
+  bool has_tcp_counts = true;
 };
 
 }  // namespace orbitwarp

@@ -9,18 +9,57 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x5453574f;  // "OWST"
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 
-enum { kEpochs, kProfiles, kFlows, kDrops, kHistogramSummaries, kHistogramBuckets };
+enum { kEpochs, kProfiles, kFlows, kTableCounts, kHistogramSummaries, kHistogramBuckets };
 enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
 
-using DropCounts = decltype(TableStatistics::packets_dropped);
+/// The words of a row, by section. Later versions store these numbers.
+constexpr std::array<std::size_t, 6> kVersion1WordCounts = {14, 18, 14, 9, 4, 1};
 
 template <typename Row>
 using Words = std::array<std::uint64_t, sizeof(Row) / 8>;
 
 template <typename Row>
-constexpr std::size_t kColumnCount = kFirstWordColumn + std::tuple_size_v<Words<Row>>;
+constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
+
+constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<EpochProfile>,
+                                    kWordCount<FlowStatistics>,  kWordCount<TableCounts>,
+                                    kWordCount<DurationSummary>, kWordCount<std::uint64_t>};
+
+/// Decodes the sections of an object in their stored order.
+class SectionReader {
+ public:
+  explicit SectionReader(ByteView encoded) : reader_(encoded) {
+    if (reader_.read_value<std::uint32_t>() != kMagic) throw Error("not a statistics object");
+    version_ = reader_.read_value<std::uint32_t>();
+    if (version_ < 1 || version_ > kFormatVersion) {
+      throw Error("the statistics have format version {}, and this release reads versions 1 to {}",
+                  version_, kFormatVersion);
+    }
+  }
+
+  std::uint32_t get_version() const { return version_; }
+
+  /// Returns the next page, and the number of words of its rows.
+  std::pair<ColumnDecoder, std::size_t> read_page() {
+    const std::size_t word_count =
+        version_ == 1 ? kVersion1WordCounts[section_] : reader_.read_value<std::uint8_t>();
+    if (word_count > kWordCounts[section_]) {
+      throw Error("section {} of the statistics has rows of {} words, expected at most {}",
+                  section_, word_count, kWordCounts[section_]);
+    }
+    ++section_;
+    return {ColumnDecoder(Bytes(reader_.read_bytes(reader_.read_value<std::uint64_t>())),
+                          kFirstWordColumn + word_count),
+            word_count};
+  }
+
+ private:
+  ByteReader reader_;
+  std::uint32_t version_ = 0;
+  std::size_t section_ = 0;
+};
 
 template <typename Row>
 void append_row(ColumnEncoder& section, std::size_t index, const Row& row) {
@@ -40,9 +79,9 @@ void append_row(ColumnEncoder& section, std::size_t index, const Row& row) {
 }
 
 template <typename Row>
-Row read_row(ColumnDecoder& section) {
+Row read_row(ColumnDecoder& section, std::size_t word_count) {
   auto words = std::bit_cast<Words<Row>>(Row{});
-  const std::uint64_t mask = section.read_value(kMaskColumn);
+  const std::uint64_t mask = section.read_value(kMaskColumn) & ((1ULL << word_count) - 1);
   for (std::size_t word = 0; word < words.size(); ++word) {
     if ((mask >> word & 1) != 0) words[word] = section.read_value(kFirstWordColumn + word);
   }
@@ -51,20 +90,19 @@ Row read_row(ColumnDecoder& section) {
 
 /// Calls `merge_row(index, row)` for each row of the next section.
 template <typename Row>
-void read_section(ByteReader& reader, std::size_t index_count, auto merge_row) {
-  ColumnDecoder section(Bytes(reader.read_bytes(reader.read_value<std::uint64_t>())),
-                        kColumnCount<Row>);
+void read_section(SectionReader& reader, std::size_t index_count, auto merge_row) {
+  auto [section, word_count] = reader.read_page();
   while (section.count_remaining_values(kIndexColumn) > 0) {
     const std::size_t index = section.read_value(kIndexColumn);
     if (index >= index_count) {
       throw Error("the statistics have index {}, expected one below {}", index, index_count);
     }
-    merge_row(index, read_row<Row>(section));
+    merge_row(index, read_row<Row>(section, word_count));
   }
 }
 
 template <typename Row>
-void merge_section(ByteReader& reader, std::vector<Row>& totals) {
+void merge_section(SectionReader& reader, std::vector<Row>& totals) {
   // The indices are in no order, so each row is merged a little after its total is prefetched.
   constexpr std::size_t kPrefetchDistance = 8;
   std::array<std::pair<std::size_t, Row>, kPrefetchDistance> pending{};
@@ -82,14 +120,14 @@ void merge_section(ByteReader& reader, std::vector<Row>& totals) {
   }
 }
 
-void merge_table_sections(ByteReader& reader, std::vector<TableStatistics>& tables) {
+void merge_table_sections(SectionReader& reader, std::vector<TableStatistics>& tables) {
   constexpr std::size_t kPerTable = TableStatistics::kHistogramCount;
   const auto get_histogram = [&](std::size_t index) -> Histogram& {
     return tables[index / kPerTable].histograms[index % kPerTable];
   };
-  read_section<DropCounts>(reader, tables.size(), [&](std::size_t table, const DropCounts& drops) {
-    tables[table].merge({.packets_dropped = drops});
-  });
+  read_section<TableCounts>(
+      reader, tables.size(),
+      [&](std::size_t table, const TableCounts& counts) { tables[table].counts.merge(counts); });
   read_section<DurationSummary>(reader, tables.size() * kPerTable,
                                 [&](std::size_t index, const DurationSummary& summary) {
                                   get_histogram(index).summary.merge(summary);
@@ -104,11 +142,8 @@ void merge_table_sections(ByteReader& reader, std::vector<TableStatistics>& tabl
 }  // namespace
 
 StatisticsEncoder::StatisticsEncoder() {
-  for (const std::size_t column_count :
-       {kColumnCount<EpochStatistics>, kColumnCount<EpochProfile>, kColumnCount<FlowStatistics>,
-        kColumnCount<DropCounts>, kColumnCount<DurationSummary>, kColumnCount<std::uint64_t>}) {
-    sections_.emplace_back(column_count);
-  }
+  for (const std::size_t word_count : kWordCounts)
+    sections_.emplace_back(kFirstWordColumn + word_count);
 }
 
 void StatisticsEncoder::add_epoch(Epoch epoch, const EpochStatistics& statistics) {
@@ -124,7 +159,7 @@ void StatisticsEncoder::add_flow(FlowId flow, const FlowStatistics& statistics) 
 }
 
 void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& statistics) {
-  append_row(sections_[kDrops], table, statistics.packets_dropped);
+  append_row(sections_[kTableCounts], table, statistics.counts);
   std::size_t index = table * TableStatistics::kHistogramCount;
   for (const Histogram& histogram : statistics.histograms) {
     append_row(sections_[kHistogramSummaries], index, histogram.summary);
@@ -141,11 +176,12 @@ Bytes StatisticsEncoder::finish_object() {
   Bytes encoded;
   append_value(encoded, kMagic);
   append_value(encoded, kFormatVersion);
-  for (ColumnEncoder& section : sections_) {
+  for (std::size_t section = 0; section < sections_.size(); ++section) {
+    append_value(encoded, kWordCounts[section]);
     const std::size_t size_offset = encoded.size();
     std::uint64_t page_size = 0;
     append_value(encoded, page_size);
-    section.finish_page(encoded);
+    sections_[section].finish_page(encoded);
     page_size = encoded.size() - size_offset - sizeof page_size;
     encoded.replace(size_offset, sizeof page_size, view_bytes(page_size));
   }
@@ -153,12 +189,8 @@ Bytes StatisticsEncoder::finish_object() {
 }
 
 void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
-  ByteReader reader(encoded);
-  if (reader.read_value<std::uint32_t>() != kMagic) throw Error("not a statistics object");
-  if (const auto version = reader.read_value<std::uint32_t>(); version != kFormatVersion) {
-    throw Error("the statistics have format version {}, and this release reads version {}", version,
-                kFormatVersion);
-  }
+  SectionReader reader(encoded);
+  if (reader.get_version() == 1) statistics.has_tcp_counts = false;
   merge_section(reader, statistics.epochs);
   merge_section(reader, statistics.profiles);
   merge_section(reader, statistics.flows);

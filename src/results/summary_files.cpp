@@ -60,7 +60,7 @@ double compute_great_circle_light_time_ns(const Site& from, const Site& to) {
 
 std::optional<double> compute_stretch(const Scenario& catalog, const Flow& flow,
                                       const FlowStatistics& statistics) {
-  if (statistics.count_deliveries() == 0) return std::nullopt;
+  if (statistics.count_measured_deliveries() == 0) return std::nullopt;
   const double light_time_ns = compute_great_circle_light_time_ns(
       catalog.get_site(flow.source), catalog.get_site(flow.destination));
   if (light_time_ns < 1) return std::nullopt;
@@ -71,21 +71,22 @@ void write_flows(const Scenario& catalog, const Statistics& statistics, ByteSink
   CsvWriter csv(std::move(sink),
                 "flow,traffic,source,destination,packets_created,packets_delivered,packets_dropped,"
                 "bytes_delivered,goodput_bytes,min_delay_ns,mean_delay_ns,max_delay_ns,jitter_ns,"
-                "packets_reordered,stretch");
+                "packets_reordered,stretch,measured_packets_delivered,measured_packets_dropped");
   for (FlowId id = 0; id < catalog.flows.size(); ++id) {
     const Flow& flow = catalog.flows[id];
     const TrafficTable& table = catalog.traffic[flow.table];
     const FlowStatistics& row = statistics.flows[id];
-    const std::uint64_t deliveries = row.count_deliveries();
+    const std::uint64_t deliveries = row.count_measured_deliveries();
     const auto keep_if_delivered = [&](std::uint64_t value) {
       return deliveries > 0 ? std::optional(value) : std::nullopt;
     };
-    csv.write_row(id, table.name, flow.source, flow.destination, row.packets_created, deliveries,
-                  row.packets_dropped, row.bytes_delivered, get_goodput_bytes(table, row),
-                  keep_if_delivered(row.delay.min_ns), compute_mean(row.delay.sum_ns, deliveries),
-                  keep_if_delivered(row.delay.max_ns),
+    csv.write_row(id, table.name, flow.source, flow.destination, row.packets_created,
+                  row.count_deliveries(), row.packets_dropped, row.bytes_delivered,
+                  row.get_goodput_bytes(table.protocol), keep_if_delivered(row.delay.min_ns),
+                  compute_mean(row.delay.sum_ns, deliveries), keep_if_delivered(row.delay.max_ns),
                   compute_mean(row.delay_variation_sum_ns, row.count_delay_variations()),
-                  row.packets_reordered, compute_stretch(catalog, flow, row));
+                  row.packets_reordered, compute_stretch(catalog, flow, row), deliveries,
+                  row.count_measured_drops());
   }
   csv.flush();
 }
@@ -96,7 +97,7 @@ void write_epochs(const Scenario& catalog, const Statistics& statistics,
                 "epoch,links,links_added,links_removed,nodes_changed,handovers,packet_events,"
                 "digest,start_ns,end_ns,packets_created,packets_delivered,packets_dropped,"
                 "packets_in_flight,bytes_delivered,mean_delay_ns,terminals_without_service,"
-                "peak_link_utilization");
+                "peak_link_utilization,acks_delivered,acks_dropped");
   for (Epoch epoch = 0; epoch < links.size(); ++epoch) {
     const EpochStatistics& row = statistics.epochs[epoch];
     csv.write_row(epoch, row.links, row.links_added, row.links_removed, row.nodes_changed,
@@ -104,8 +105,9 @@ void write_epochs(const Scenario& catalog, const Statistics& statistics,
                   catalog.get_boundary_ns(epoch), catalog.get_boundary_ns(epoch + 1),
                   row.packets_created, row.packets_delivered, row.packets_dropped,
                   row.packets_in_flight, row.bytes_delivered,
-                  compute_mean(row.delay_sum_ns, row.packets_delivered),
-                  links[epoch].terminals_without_service, links[epoch].peak_utilization);
+                  compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
+                  links[epoch].terminals_without_service, links[epoch].peak_utilization,
+                  row.acks_delivered, row.acks_dropped);
   }
   csv.flush();
 }
@@ -130,11 +132,6 @@ std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", 
 std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count) {
   if (count == 0) return std::nullopt;
   return static_cast<std::uint64_t>(sum / count);
-}
-
-std::uint64_t get_goodput_bytes(const TrafficTable& table, const FlowStatistics& statistics) {
-  return table.protocol == Protocol::kTcp ? statistics.tcp_goodput_bytes
-                                          : statistics.bytes_delivered;
 }
 
 std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,

@@ -1,6 +1,7 @@
 // The text of the files that write_run_summary writes. docs/outputs.md describes them.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <span>
@@ -12,7 +13,9 @@
 namespace orbitwarp {
 
 inline constexpr const char* kStatisticsDirectoryName = "stats";
-inline constexpr int kSummaryFormatVersion = 1;
+/// The version of all files of stats/.
+inline constexpr int kSummaryFormatVersion = 2;
+inline constexpr int kRunJsonFormatVersion = 1;
 
 /// What the link blocks of one epoch add to its statistics.
 struct EpochLinkSummary {
@@ -25,6 +28,9 @@ struct EpochLinkSummary {
 std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
                                                      const Statistics& statistics);
 
+/// True if `directory`, the stats/ of a run, has a valid summary of format version 1.
+bool has_version_1_statistics(const std::filesystem::path& directory);
+
 /// stats/summary.json. `links` has an element per committed epoch.
 Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links);
@@ -36,7 +42,5 @@ std::string format_digest(std::uint64_t digest);
 
 /// Rounded down. Empty if `count` is 0.
 std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count);
-
-std::uint64_t get_goodput_bytes(const TrafficTable& table, const FlowStatistics& statistics);
 
 }  // namespace orbitwarp

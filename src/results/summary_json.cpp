@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/files.h"
 #include "results/summary_files.h"
 
 namespace orbitwarp {
@@ -18,6 +19,10 @@ struct TrafficTotals {
   std::uint64_t flow_count = 0;
   std::uint64_t delay_variation_count = 0;
   std::uint64_t goodput_bytes = 0;
+  /// From the start of the first flow to the stop of the last.
+  TimeNs start_ns = kInfiniteTime;
+  TimeNs stop_ns = 0;
+  bool includes_acks = false;
 
   void add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index) {
     const TrafficTable& traffic = catalog.traffic[index];
@@ -27,8 +32,14 @@ struct TrafficTotals {
          std::span(statistics.flows).subspan(traffic.first_flow, traffic.flow_count)) {
       flows.merge(flow);
       delay_variation_count += flow.count_delay_variations();
-      goodput_bytes += get_goodput_bytes(traffic, flow);
+      goodput_bytes += flow.get_goodput_bytes(traffic.protocol);
     }
+    for (const Flow& flow :
+         std::span(catalog.flows).subspan(traffic.first_flow, traffic.flow_count)) {
+      start_ns = std::min(start_ns, flow.start_ns);
+      stop_ns = std::max(stop_ns, flow.stop_ns);
+    }
+    includes_acks |= traffic.protocol == Protocol::kTcp && !statistics.has_tcp_counts;
   }
 };
 
@@ -52,37 +63,70 @@ Json describe_histogram(const Histogram& histogram) {
   return json;
 }
 
-Json describe_packet_counts(const TrafficTotals& totals) {
+Json describe_drops(const TableCounts::DropCounts& counts,
+                    const TableCounts::DropCounts& excluded_counts = {}) {
   Json drops;
   for (std::size_t outcome = 1; outcome < kOutcomeNames.size(); ++outcome) {
-    drops[std::string(kOutcomeNames[outcome])] = totals.table.packets_dropped[outcome];
+    drops[std::string(kOutcomeNames[outcome])] = counts[outcome] - excluded_counts[outcome];
   }
+  return drops;
+}
+
+std::uint64_t count_packets_in_flight(const FlowStatistics& flows) {
+  return flows.packets_created - flows.count_deliveries() - flows.packets_dropped;
+}
+
+Json describe_packet_counts(const TrafficTotals& totals) {
   const FlowStatistics& flows = totals.flows;
   return {{"packets_created", flows.packets_created},
           {"packets_delivered", flows.count_deliveries()},
-          {"packets_dropped", drops},
-          {"packets_in_flight",
-           flows.packets_created - flows.count_deliveries() - flows.packets_dropped}};
+          {"packets_dropped", describe_drops(totals.table.counts.packets_dropped)},
+          {"packets_in_flight", count_packets_in_flight(flows)}};
 }
 
-Json describe_traffic(const TrafficTotals& totals, double simulated_s) {
+/// The counts without the warm-up and without ACKs. `end_ns` is the committed time.
+Json describe_measured_counts(const Scenario& catalog, const TrafficTotals& totals, TimeNs end_ns) {
   const FlowStatistics& flows = totals.flows;
+  const TableCounts& counts = totals.table.counts;
+  const TimeNs active_ns =
+      std::min(totals.stop_ns, end_ns) - std::max(totals.start_ns, catalog.output.warmup_ns);
+  return {{"active_ns", std::max<TimeNs>(active_ns, 0)},
+          {"packets_delivered", flows.count_measured_deliveries()},
+          {"packets_dropped", describe_drops(counts.packets_dropped, counts.unmeasured_drops)},
+          {"packets_in_flight",
+           count_packets_in_flight(flows) - (counts.acks_created - counts.acks_ended)},
+          {"packets_reordered", flows.packets_reordered - counts.unmeasured_reordered},
+          {"goodput_bytes", totals.goodput_bytes - flows.unmeasured_goodput_bytes},
+          {"transfers", totals.table.histograms[TableStatistics::kTransferTime].count_durations()}};
+}
+
+Json describe_traffic(const Scenario& catalog, const TrafficTotals& totals, TimeNs end_ns) {
+  const FlowStatistics& flows = totals.flows;
+  const TableCounts& counts = totals.table.counts;
   const auto& histograms = totals.table.histograms;
+  const Json measured = describe_measured_counts(catalog, totals, end_ns);
+  const double ended_count = flows.count_measured_deliveries() + flows.count_measured_drops();
+  const double in_flight_count = measured["packets_in_flight"];
   Json json = {{"flows", totals.flow_count}};
   json.update(describe_packet_counts(totals));
   json.update(Json{
-      {"loss",
-       describe_ratio(flows.packets_dropped, flows.count_deliveries() + flows.packets_dropped)},
+      {"loss", describe_ratio(flows.count_measured_drops(), ended_count)},
+      {"in_flight_share", describe_ratio(in_flight_count, ended_count + in_flight_count)},
       {"packets_reordered", flows.packets_reordered},
       {"bytes_delivered", flows.bytes_delivered},
       {"goodput_bytes", totals.goodput_bytes},
-      {"goodput_bps", describe_ratio(8.0 * totals.goodput_bytes, simulated_s)},
+      {"goodput_bps", describe_ratio(8 * measured["goodput_bytes"].get<double>(),
+                                     measured["active_ns"].get<double>() / kSecond)},
       {"delay_ns", describe_histogram(histograms[TableStatistics::kDelay])},
       {"jitter_ns", describe_mean(flows.delay_variation_sum_ns, totals.delay_variation_count)},
-      {"transfers", histograms[TableStatistics::kTransferTime].count_durations()},
+      {"transfers", measured["transfers"].get<std::uint64_t>() + counts.unmeasured_transfers},
+      {"transfers_unfinished", counts.sized_transfers_started - counts.sized_transfers_finished},
       {"retransmissions", flows.retransmissions},
       {"transfer_time_ns", describe_histogram(histograms[TableStatistics::kTransferTime])},
-      {"rtt_ns", describe_histogram(histograms[TableStatistics::kRtt])}});
+      {"rtt_ns", describe_histogram(histograms[TableStatistics::kRtt])},
+      {"measured", measured}});
+  if (totals.includes_acks)
+    json.update(Json{{"transfers_unfinished", nullptr}, {"includes_acks", true}});
   return json;
 }
 
@@ -90,17 +134,17 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
   double unserved_ns = 0;
   double setup_ns = 0;
   double peak_utilization = 0;
-  for (Epoch epoch = 0; epoch < links.size(); ++epoch) {
+  for (Epoch epoch = catalog.get_warmup_epoch_count(); epoch < links.size(); ++epoch) {
     const double length_ns = catalog.get_boundary_ns(epoch + 1) - catalog.get_boundary_ns(epoch);
     unserved_ns += length_ns * links[epoch].terminals_without_service;
     setup_ns +=
         std::min<double>(length_ns, catalog.terminals.setup_ns) * links[epoch].terminals_in_setup;
     peak_utilization = std::max(peak_utilization, links[epoch].peak_utilization);
   }
-  const double simulated_ns = catalog.get_boundary_ns(links.size());
+  const double measured_ns = catalog.get_boundary_ns(links.size()) - catalog.output.warmup_ns;
   return {{"time_without_service_s", unserved_ns / kSecond},
           {"share_without_service",
-           describe_ratio(unserved_ns, simulated_ns * catalog.terminals.sites.size())},
+           describe_ratio(unserved_ns, measured_ns * catalog.terminals.sites.size())},
           {"time_in_setup_s", setup_ns / kSecond},
           {"terminals", catalog.terminals.sites.size()},
           {"peak_link_utilization", peak_utilization}};
@@ -145,10 +189,15 @@ Json describe_profile(Epoch epoch, const EpochProfile& profile) {
 
 }  // namespace
 
+bool has_version_1_statistics(const std::filesystem::path& directory) {
+  const Json summary =
+      Json::parse(read_file(directory / "summary.json"), nullptr, /*allow_exceptions=*/false);
+  return summary.contains("digest") && summary.value("format_version", Json()) == 1;
+}
+
 Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links) {
   const TimeNs simulated_ns = catalog.get_boundary_ns(links.size());
-  const double simulated_s = static_cast<double>(simulated_ns) / kSecond;
   const EpochStatistics epoch_sums = statistics.sum_epochs(0, links.size());
 
   TrafficTotals all_traffic;
@@ -160,12 +209,13 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
     all_traffic.add_table(catalog, statistics, index);
     tables.push_back({{"name", table.name},
                       {"protocol", kProtocolNames[static_cast<std::size_t>(table.protocol)]}});
-    tables.back().update(describe_traffic(totals, simulated_s));
+    tables.back().update(describe_traffic(catalog, totals, simulated_ns));
   }
 
   Json json = {{"format_version", kSummaryFormatVersion},
                {"simulated_ns", simulated_ns},
                {"duration_ns", catalog.duration_ns},
+               {"warmup_ns", catalog.output.warmup_ns},
                {"finished", simulated_ns == catalog.duration_ns},
                {"packet_events", epoch_sums.packet_events}};
   json.update(describe_packet_counts(all_traffic));
@@ -173,10 +223,12 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
   if (!links.empty())
     json["packets_in_flight"] = statistics.epochs[links.size() - 1].packets_in_flight;
   json["handovers"] = epoch_sums.handovers;
+  json["measured_handovers"] =
+      statistics.sum_epochs(catalog.get_warmup_epoch_count(), links.size()).handovers;
   json["digest"] = format_digest(epoch_sums.get_digest());
   json.update(describe_links(catalog, links));
   json["traffic"] = std::move(tables);
-  json["total"] = describe_traffic(all_traffic, simulated_s);
+  json["total"] = describe_traffic(catalog, all_traffic, simulated_ns);
   return json.dump(2) + '\n';
 }
 
@@ -192,7 +244,7 @@ Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profile
     profile.machine_rounds += sums.machine_rounds;
     sums.merge(profile);
   }
-  Json json = {{"format_version", kSummaryFormatVersion},
+  Json json = {{"format_version", kRunJsonFormatVersion},
                {"processes", info.processes},
                {"machines", info.machines},
                {"wall_s", info.wall_s},

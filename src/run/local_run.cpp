@@ -9,6 +9,7 @@
 #include "run/generation_monitor.h"
 #include "run/machine_handle.h"
 #include "run/run_directory.h"
+#include "scenario/model_changes.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
@@ -32,12 +33,8 @@ MachineInfo choose_local_layout(const Scenario& scenario, const RunOptions& opti
 }
 
 void check_resumable(const RunDirectory& directory, const Manifest& saved,
-                     const Manifest& requested) {
+                     const Manifest& requested, const Scenario& scenario) {
   const std::string path = directory.get_path();
-  if (saved.model_version != requested.model_version) {
-    throw InputError("cannot resume {}: it has model version {}, but this program has version {}",
-                     path, saved.model_version, requested.model_version);
-  }
   if (saved.inputs != requested.inputs) {
     const auto [saved_input, requested_input] =
         std::ranges::mismatch(saved.inputs, requested.inputs);
@@ -45,6 +42,7 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
         "cannot resume {}: it was started with another scenario, --set or input file ({} differs)",
         path, saved_input != saved.inputs.end() ? saved_input->name : requested_input->name);
   }
+  if (!saved.is_finished()) check_model_unchanged(scenario, saved.model_version, path);
   if (saved.committed_ns > 0 && !saved.is_finished() && saved.checkpoints.empty()) {
     throw InputError("cannot resume {}: it was fetched from a cluster and has no checkpoint", path);
   }
@@ -71,7 +69,7 @@ class LocalRun {
             "{} already holds a run; pass --resume to continue it, or choose another --output",
             request.output_directory.string());
       }
-      check_resumable(directory_, *saved, manifest_);
+      check_resumable(directory_, *saved, manifest_, scenario_);
       manifest_ = *saved;
       if (!manifest_.is_finished()) ++manifest_.execution.restarts;
     } else {

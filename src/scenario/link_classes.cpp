@@ -1,5 +1,7 @@
 #include "scenario/link_classes.h"
 
+#include <algorithm>
+
 namespace orbitwarp {
 namespace {
 
@@ -14,11 +16,16 @@ enum FixedLinkClass : LinkClassIndex {
 };
 
 LinkParameters get_ground_parameters(const SiteTable& table, std::int64_t rate_bps) {
-  return {rate_bps, table.queue_bytes, table.loss_probability, table.setup_ns,
-          table.hold_during_setup};
+  return {rate_bps, get_queue_bytes(table.queue_bytes, rate_bps), table.loss_probability,
+          table.setup_ns, table.hold_during_setup};
 }
 
 }  // namespace
+
+std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int64_t rate_bps) {
+  constexpr std::int64_t kDefaultQueueMs = 12;
+  return stated_bytes.value_or(std::max(kMinDefaultQueueBytes, rate_bps * kDefaultQueueMs / 8000));
+}
 
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario) {
   std::vector<LinkParameters> classes(kFixedClassCount);
@@ -48,7 +55,8 @@ LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_cl
     case kTerminalDownlink:
       return get_ground_parameters(scenario.terminals, scenario.terminals.downlink_bps);
     default:
-      return {lasers.rate_bps, lasers.queue_bytes, lasers.loss_probability};
+      return {lasers.rate_bps, get_queue_bytes(lasers.queue_bytes, lasers.rate_bps),
+              lasers.loss_probability};
   }
 }
 

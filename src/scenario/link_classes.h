@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "scenario/scenario.h"
@@ -18,6 +19,11 @@ struct LinkParameters {
   TimeNs setup_ns = 0;
   bool hold_during_setup = true;
 };
+
+inline constexpr std::int64_t kMinDefaultQueueBytes = 150'000;
+
+/// `stated_bytes`, or by default the greater of kMinDefaultQueueBytes and 12 ms at `rate_bps`.
+std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int64_t rate_bps);
 
 /// Indexed by LinkClassIndex.
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario);

@@ -61,13 +61,26 @@ void read_general_settings(const TableReader& root, const std::string& default_n
 }
 
 void read_output_settings(const TableReader& table, OutputSettings& output) {
-  table.allow_keys(
-      {"packet_sample", "hop_sample", "series_flows", "series_interval_ms", "trace_flows"});
+  table.allow_keys({"packet_sample", "hop_sample", "series_flows", "series_interval_ms",
+                    "trace_flows", "warmup_s"});
   output.packet_sample = table.read_integer("packet_sample", {0, INT64_MAX}, output.packet_sample);
   output.hop_sample = table.read_integer("hop_sample", {0, INT64_MAX}, output.hop_sample);
   output.series_flows = table.read_integer("series_flows", {0, kMaxFlows}, output.series_flows);
   output.series_interval_ns = table.read_time("series_interval_ms", {kMicrosecond, kMaxDurationNs},
                                               output.series_interval_ns);
+}
+
+void read_warmup(const TableReader& table, Scenario& scenario) {
+  const TimeNs warmup_ns = table.read_time("warmup_s", {0, kMaxDurationNs}, 0);
+  if (warmup_ns % scenario.epoch_ns != 0) {
+    table.reject_key("warmup_s", "{} is not a whole number of epochs (epoch_s = {})",
+                     warmup_ns / 1e9, scenario.epoch_ns / 1e9);
+  }
+  if (warmup_ns >= scenario.duration_ns) {
+    table.reject_key("warmup_s", "{} leaves no time to measure (duration_s = {})", warmup_ns / 1e9,
+                     scenario.duration_ns / 1e9);
+  }
+  scenario.output.warmup_ns = warmup_ns;
 }
 
 /// Requires the generated flows.
@@ -94,6 +107,7 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   const SiteSource terminals = read_site_table(root, NodeKind::kTerminal, scenario);
   const std::vector<FlowSource> flows = read_traffic_tables(root, scenario);
   read_output_settings(root.read_table("output"), scenario.output);
+  read_warmup(root.read_table("output"), scenario);
   const NodeId node_count =
       scenario.get_satellite_count() + count_sites(gateways) + count_sites(terminals);
   const SatelliteFractions fractions = read_downtimes(root, node_count, scenario);

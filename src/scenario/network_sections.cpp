@@ -1,7 +1,11 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "scenario/limits.h"
+#include "scenario/link_classes.h"
 #include "scenario/sections.h"
 
 namespace orbitwarp {
@@ -15,10 +19,17 @@ std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
                       1e6);
 }
 
-std::int64_t read_queue_bytes(const TableReader& table, std::int64_t default_bytes,
-                              std::int64_t rate_bps) {
-  const std::int64_t queue_bytes =
-      table.read_integer("queue_bytes", {0, kMaxQueueBytes}, default_bytes);
+/// `rates_bps` are those of the transmitters that the key applies to.
+std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
+                                             const std::vector<std::int64_t>& rates_bps) {
+  if (!table.has_key("queue_bytes")) {
+    std::set<std::int64_t> sizes_bytes;
+    for (const std::int64_t rate_bps : rates_bps) sizes_bytes.insert(get_queue_bytes({}, rate_bps));
+    table.record_default("queue_bytes", fmt::format("{}", fmt::join(sizes_bytes, " and ")));
+    return std::nullopt;
+  }
+  const std::int64_t queue_bytes = table.read_integer("queue_bytes", {0, kMaxQueueBytes});
+  const std::int64_t rate_bps = std::ranges::min(rates_bps);
   if (8e9 * queue_bytes / rate_bps > kMaxTimeNs * 1.0) {
     table.reject_key("queue_bytes", "{} bytes take over the limit of {} s to send at {} bit/s",
                      queue_bytes, kMaxTimeNs / kSecond, rate_bps);
@@ -32,7 +43,7 @@ void read_lasers(const TableReader& table, LaserSettings& lasers) {
                                  "max_latitude_deg", "acquisition_s", "loss_probability"});
   lasers.topology = table.read_string("topology", lasers.topology.value);
   lasers.rate_bps = read_rate_bps(table, "rate_mbps", lasers.rate_bps);
-  lasers.queue_bytes = read_queue_bytes(table, lasers.queue_bytes, lasers.rate_bps);
+  lasers.queue_bytes = read_queue_bytes(table, {lasers.rate_bps});
   lasers.max_range_km = table.read_number("max_range_km", kRangeKm, lasers.max_range_km);
   lasers.max_latitude_deg = table.read_number("max_latitude_deg", {0, 90}, lasers.max_latitude_deg);
   lasers.acquisition_ns = table.read_time("acquisition_s", {0, kMaxDurationNs}, 0);
@@ -78,9 +89,9 @@ void read_ground_links(const TableReader& table, TimeNs epoch_ns, SiteTable& sit
     sites.max_range_km = table.read_number("max_range_km", kRangeKm);
   sites.uplink_bps = read_rate_bps(table, "uplink_mbps", sites.uplink_bps);
   sites.downlink_bps = read_rate_bps(table, "downlink_mbps", sites.downlink_bps);
-  sites.queue_bytes =
-      read_queue_bytes(table, sites.queue_bytes, std::min(sites.uplink_bps, sites.downlink_bps));
+  sites.queue_bytes = read_queue_bytes(table, {sites.uplink_bps, sites.downlink_bps});
   sites.setup_ns = table.read_time("setup_ms", {0, kMaxEpochNs}, 0);
+  sites.is_setup_stated = table.has_key("setup_ms");
   if (sites.setup_ns >= epoch_ns) {
     table.reject_key("setup_ms", "{} is not shorter than an epoch (epoch_s = {})",
                      sites.setup_ns / 1e6, epoch_ns / 1e9);

@@ -42,7 +42,8 @@ struct LaserSettings {
   Located<std::string> topology{"grid"};
   SchemeOptionTables options;
   std::int64_t rate_bps = 100'000'000;
-  std::int64_t queue_bytes = 150'000;
+  /// If absent, get_queue_bytes() derives it from the rate.
+  std::optional<std::int64_t> queue_bytes;
   double max_range_km = 5400;
   double max_latitude_deg = 90;
   TimeNs acquisition_ns = 0;
@@ -65,8 +66,11 @@ struct SiteTable {
   double max_range_km = std::numeric_limits<double>::infinity();
   std::int64_t uplink_bps = 100'000'000;
   std::int64_t downlink_bps = 100'000'000;
-  std::int64_t queue_bytes = 150'000;
+  /// If absent, get_queue_bytes() derives it from the rate of each direction.
+  std::optional<std::int64_t> queue_bytes;
   TimeNs setup_ns = 0;
+  /// False if `setup_ns` is the default.
+  bool is_setup_stated = false;
   bool hold_during_setup = true;
   double loss_probability = 0;
   std::uint32_t antennas = 1;
@@ -151,6 +155,8 @@ struct OutputSettings {
   std::uint64_t hop_sample = 100;
   std::uint32_t series_flows = 100;
   TimeNs series_interval_ns = 100 * kMillisecond;
+  /// A multiple of the epoch length, below the duration.
+  TimeNs warmup_ns = 0;
   /// The flows that keep all their rows, whatever the settings above. Sorted and distinct.
   std::vector<FlowId> trace_flows;
 };
@@ -184,6 +190,7 @@ struct Scenario {
   NodeId get_router_count() const { return get_satellite_count() + gateways.sites.size(); }
   NodeId get_node_count() const { return get_router_count() + terminals.sites.size(); }
   Epoch get_epoch_count() const { return (duration_ns + epoch_ns - 1) / epoch_ns; }
+  Epoch get_warmup_epoch_count() const { return output.warmup_ns / epoch_ns; }
   /// The start of `epoch`, or the duration if that is earlier.
   TimeNs get_boundary_ns(Epoch epoch) const { return std::min(epoch * epoch_ns, duration_ns); }
 

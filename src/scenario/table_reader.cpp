@@ -34,6 +34,10 @@ Value TableReader::record_setting(std::string_view key, Value value) const {
   return value;
 }
 
+void TableReader::record_default(std::string_view key, const std::string& value) const {
+  record_setting(key, value);
+}
+
 void TableReader::allow_keys(const std::vector<std::string>& keys) const {
   for (const DocumentNode& child : table_->children) {
     if (std::ranges::count(keys, child.key) == 0) reject_unknown_key(child.key, keys);

@@ -76,6 +76,9 @@ class TableReader {
                                           ValueRange<std::int64_t> range) const;
   std::vector<Located<std::array<std::string, 2>>> read_string_pairs(std::string_view key) const;
 
+  /// Records the effective value of an absent key whose default the caller derives.
+  void record_default(std::string_view key, const std::string& value) const;
+
   /// `names` are in the order of the enumerators.
   template <typename Enum>
   Enum read_choice(std::string_view key, const std::vector<std::string>& names,

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "study/comparison_warnings.h"
 
 namespace orbitwarp {
 namespace {
@@ -74,6 +75,20 @@ std::vector<std::string> check_unfinished_runs(const std::vector<RunMetrics>& ru
   return warnings;
 }
 
+/// A run that this program would reproduce may be compared with runs of any version.
+void check_model_versions(const std::vector<RunMetrics>& runs, std::vector<std::string>& warnings) {
+  const auto outdated =
+      std::ranges::find_if(runs, [](const RunMetrics& run) { return !run.model_changes.empty(); });
+  if (outdated == runs.end()) return;
+  for (const RunMetrics& run : runs) {
+    if (run.model_version == outdated->model_version) continue;
+    throw InputError("cannot compare {0} with {1}: {0} has {2}; run its scenario again",
+                     outdated->directory.string(), run.directory.string(), outdated->model_changes);
+  }
+  warnings.push_back(
+      fmt::format("the runs have {}; new runs can give other results", outdated->model_changes));
+}
+
 Variant& find_or_add_variant(Comparison& comparison, const RunMetrics& run) {
   Settings settings;
   for (const std::string& key : comparison.varied_keys) settings[key] = get_setting(run, key);
@@ -136,10 +151,22 @@ std::size_t find_baseline(const std::vector<Variant>& variants,
 
 }  // namespace
 
+bool Variant::has_identical_runs(const Variant& other) const {
+  bool has_common_seed = false;
+  for (const RunMetrics& run : runs) {
+    const auto paired = std::ranges::lower_bound(other.runs, run.seed, {}, &RunMetrics::seed);
+    if (paired == other.runs.end() || paired->seed != run.seed) continue;
+    if (paired->digest != run.digest) return false;
+    has_common_seed = true;
+  }
+  return has_common_seed;
+}
+
 Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& options) {
   Comparison comparison{.warnings = check_unfinished_runs(runs, options.allow_unfinished)};
   std::erase_if(runs, [](const RunMetrics& run) { return run.simulated_ns == 0; });
   if (runs.empty()) throw InputError("no run has statistics yet");
+  check_model_versions(runs, comparison.warnings);
   comparison.varied_keys = find_varied_keys(runs);
   for (RunMetrics& run : runs) {
     Variant& variant = find_or_add_variant(comparison, run);
@@ -147,6 +174,8 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   }
   for (Variant& variant : comparison.variants) remove_repeated_runs(variant, comparison.warnings);
   check_common_seeds(comparison);
+  std::ranges::move(list_variant_warnings(comparison.variants),
+                    std::back_inserter(comparison.warnings));
   comparison.baseline_index = find_baseline(comparison.variants, options.baseline_selectors);
   return comparison;
 }

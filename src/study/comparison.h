@@ -17,6 +17,9 @@ struct Variant {
   Settings settings;
   /// Not empty, and sorted by seed. The seeds are distinct.
   std::vector<RunMetrics> runs;
+
+  /// True if the variants have a seed in common, and equal digests for every such seed.
+  bool has_identical_runs(const Variant& other) const;
 };
 
 struct ComparisonOptions {
@@ -35,7 +38,8 @@ struct Comparison {
   std::vector<std::string> warnings;
 };
 
-/// Throws InputError if no run has statistics, or if no variant matches the baseline selectors.
+/// Throws InputError if no run has statistics, if a change of the model lies between two runs and
+/// affects the older one, or if no variant matches the baseline selectors.
 /// Without `allow_unfinished`, it also throws unless all runs are finished, or all are unfinished
 /// at the same simulated time.
 Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& options);

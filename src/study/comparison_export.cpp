@@ -12,9 +12,22 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
-constexpr std::array<std::string_view, 7> kVerdictNames = {
-    "baseline",        "better",      "better_but_more_loss", "worse",
-    "not_significant", "no_interval", "no_common_seed"};
+constexpr std::array kVerdictNames = {"baseline",
+                                      "better",
+                                      "worse",
+                                      "better_but_more_loss",
+                                      "worse_but_less_loss",
+                                      "better_but_more_in_flight",
+                                      "worse_but_less_in_flight",
+                                      "better_but_fewer_finished",
+                                      "worse_but_more_finished",
+                                      "better_but_less_service",
+                                      "worse_but_more_service",
+                                      "not_significant",
+                                      "identical_runs",
+                                      "no_interval",
+                                      "no_common_seed"};
+static_assert(kVerdictNames.size() == static_cast<std::size_t>(Verdict::kNoCommonSeed) + 1);
 
 /// Adds the columns `name`, `name`_low and `name`_high.
 void add_estimate(Json& row, const std::string& name, const std::optional<MeanEstimate>& estimate) {

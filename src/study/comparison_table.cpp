@@ -44,21 +44,34 @@ std::string format_number(double value, int digit_count) {
   double magnitude = std::abs(value);
   for (; magnitude >= 10 && decimal_count > 0; --decimal_count) magnitude /= 10;
   for (; magnitude < 1; ++decimal_count) magnitude *= 10;
-  return fmt::format("{:.{}f}", value, std::clamp(decimal_count, 0, 9));
+  return fmt::format("{:.{}f}", value, decimal_count);
 }
 
 std::string format_mean(const MetricResult& result) {
   return format_number(result.estimate.mean, 4);
 }
 
+/// Uses as many digits as it takes for the printed numbers to agree with is_significant().
+std::string format_interval(const MeanEstimate& estimate) {
+  std::string mean = format_number(estimate.mean, 3);
+  if (!estimate.half_width) return mean;
+  std::string half_width = format_number(*estimate.half_width, 2);
+  for (int digit_count = 3;
+       (std::abs(std::stod(mean)) > std::stod(half_width)) != estimate.is_significant();
+       ++digit_count) {
+    mean = format_number(estimate.mean, digit_count);
+    half_width = format_number(*estimate.half_width, digit_count);
+  }
+  return mean + " +-" + half_width;
+}
+
 std::string format_difference(const MetricResult& result) {
   if (!result.difference) return "unpaired";
-  const MeanEstimate& difference = *result.difference;
-  std::string text = (difference.mean > 0 ? "+" : "") + format_number(difference.mean, 3);
-  if (difference.half_width) text += " +-" + format_number(*difference.half_width, 2);
-  if (result.verdict == Verdict::kNotSignificant) text += " ns";
-  if (result.verdict == Verdict::kBetterButMoreLoss) text += " !";
+  if (result.verdict == Verdict::kIdenticalRuns) return "identical runs";
+  std::string text = (result.difference->mean > 0 ? "+" : "") + format_interval(*result.difference);
+  if (result.verdict == Verdict::kNotSignificant) text += " ~";
   if (result.verdict == Verdict::kNoInterval) text += " ?";
+  if (result.bias) text += " !";
   return text;
 }
 
@@ -130,10 +143,19 @@ std::string format_legend(std::span<const MetricResult> results) {
   const auto explain_verdict = [&](Verdict verdict, std::string_view line) {
     if (std::ranges::count(results, verdict, &MetricResult::verdict) > 0) text += line;
   };
-  explain_verdict(Verdict::kNotSignificant,
-                  "ns: not significant, since the interval includes 0.\n");
-  explain_verdict(Verdict::kBetterButMoreLoss,
-                  "!: lower delay, but significantly more loss. Dropped packets have no delay.\n");
+  explain_verdict(Verdict::kNotSignificant, "~: not significant, since the interval includes 0.\n");
+  const auto explain_bias = [&](Bias bias, std::string_view cause) {
+    if (std::ranges::count(results, std::optional(bias), &MetricResult::bias) == 0) return;
+    text += fmt::format("!: the variant with the lower value {}.\n", cause);
+  };
+  explain_bias(Bias::kLoss, "has more loss, and dropped packets add no delay or load");
+  explain_bias(Bias::kInFlight, "has more packets in flight, which count as neither late nor lost");
+  explain_bias(Bias::kUnfinishedTransfers,
+               "finishes fewer transfers, and unfinished ones have no time");
+  explain_bias(Bias::kNoService, "has more time without service, in which no handover occurs");
+  explain_verdict(
+      Verdict::kIdenticalRuns,
+      "identical runs: every packet has the same path and times. A warning gives the cause.\n");
   explain_verdict(Verdict::kNoInterval,
                   "?: one seed gives no interval, so the difference may be due to chance.\n");
   explain_verdict(Verdict::kNoCommonSeed, "unpaired: no seed has a value in both variants.\n");
@@ -147,7 +169,8 @@ std::string format_comparison_table(const Comparison& comparison,
   using enum MetricGroup;
   const Variant& baseline = comparison.variants[comparison.baseline_index];
   return format_variants(comparison) +
-         format_section("Delay and loss", {kDelay, kLoss}, results, baseline) +
+         format_section("One-way delay and loss", {kDelay, kLoss, kInFlight}, results, baseline) +
+         format_section("Round-trip time (RTT) of ping and TCP", {kRoundTrip}, results, baseline) +
          format_section("Loss by reason", {kLossReason}, results, baseline) +
          format_section("Goodput and reordering", {kDelivery}, results, baseline) +
          format_section("TCP transfers", {kTransfer}, results, baseline) +

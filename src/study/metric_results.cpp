@@ -1,6 +1,8 @@
 #include "study/metric_results.h"
 
 #include <algorithm>
+#include <array>
+#include <limits>
 
 namespace orbitwarp {
 namespace {
@@ -40,26 +42,73 @@ bool is_omitted(const Metric& metric, const std::vector<SeedValues>& variant_val
   });
 }
 
-Verdict classify_difference(const Metric& metric, const std::optional<MeanEstimate>& difference) {
+Verdict classify_difference(const MetricResult& result, const Variant& baseline) {
+  const std::optional<MeanEstimate>& difference = result.difference;
   if (!difference) return Verdict::kNoCommonSeed;
+  if (difference->mean == 0 && difference->half_width.value_or(0) == 0 &&
+      result.variant->has_identical_runs(baseline)) {
+    return Verdict::kIdenticalRuns;
+  }
   if (!difference->half_width) return Verdict::kNoInterval;
   if (!difference->is_significant()) return Verdict::kNotSignificant;
-  return (difference->mean > 0) == metric.is_higher_better ? Verdict::kBetter : Verdict::kWorse;
+  return (difference->mean > 0) == result.metric->is_higher_better ? Verdict::kBetter
+                                                                   : Verdict::kWorse;
 }
 
-/// Gives the results of one traffic table their variant's loss, and qualifies lower delays by it.
-void attach_loss(std::span<MetricResult> results) {
-  std::map<const Variant*, const MetricResult*> losses;
-  for (const MetricResult& result : results) {
-    if (result.metric->group == MetricGroup::kLoss) losses[result.variant] = &result;
-  }
+/// A verdict is qualified if the variant that it favors is the worse one by the metric
+/// `evidence_key`.
+struct BiasRule {
+  Bias bias;
+  std::string_view evidence_key;
+  Verdict better_verdict;
+  Verdict worse_verdict;
+  /// A difference of this size counts even if it is not significant, as with few seeds.
+  double large_difference = std::numeric_limits<double>::infinity();
+  /// A smaller difference does not count even if it is significant.
+  double min_difference = 0;
+};
+
+constexpr std::array<BiasRule, 5> kBiasRules = {
+    {{Bias::kLoss, "loss_percent", Verdict::kBetterButMoreLoss, Verdict::kWorseButLessLoss, 1},
+     {Bias::kInFlight, "in_flight_percent", Verdict::kBetterButMoreInFlight,
+      Verdict::kWorseButLessInFlight, 1, 0.1},
+     {Bias::kUnfinishedTransfers, "transfers_unfinished_percent", Verdict::kBetterButFewerFinished,
+      Verdict::kWorseButMoreFinished, 5},
+     {Bias::kUnfinishedTransfers, "transfers", Verdict::kBetterButFewerFinished,
+      Verdict::kWorseButMoreFinished},
+     {Bias::kNoService, "time_without_service_s", Verdict::kBetterButLessService,
+      Verdict::kWorseButMoreService}}};
+
+/// `result` has the verdict kBetter or kWorse.
+bool is_biased(const MetricResult& result, const MetricResult& evidence, const BiasRule& rule) {
+  if (!evidence.difference) return false;
+  const bool is_increase_adverse =
+      (result.verdict == Verdict::kBetter) != evidence.metric->is_higher_better;
+  const double adverse_difference =
+      is_increase_adverse ? evidence.difference->mean : -evidence.difference->mean;
+  return adverse_difference >= rule.large_difference ||
+         (adverse_difference > rule.min_difference && evidence.difference->is_significant());
+}
+
+/// Gives the results of one traffic table their variant's loss, and applies kBiasRules.
+void qualify_results(std::span<MetricResult> results) {
+  std::map<const Variant*, std::map<std::string_view, const MetricResult*>> variant_results;
+  for (const MetricResult& result : results)
+    variant_results[result.variant][result.metric->key] = &result;
   for (MetricResult& result : results) {
-    const MetricResult* loss = losses[result.variant];
-    if (loss == nullptr) continue;
-    result.loss_percent = loss->estimate.mean;
-    if (result.metric->group == MetricGroup::kDelay && result.verdict == Verdict::kBetter &&
-        loss->verdict == Verdict::kWorse) {
-      result.verdict = Verdict::kBetterButMoreLoss;
+    auto& results_by_key = variant_results[result.variant];
+    if (const MetricResult* loss = results_by_key["loss_percent"])
+      result.loss_percent = loss->estimate.mean;
+    if (result.verdict != Verdict::kBetter && result.verdict != Verdict::kWorse) continue;
+    for (const BiasRule& rule : kBiasRules) {
+      const MetricResult* evidence = results_by_key[rule.evidence_key];
+      if (evidence == nullptr || std::ranges::count(result.metric->biases, rule.bias) == 0 ||
+          !is_biased(result, *evidence, rule))
+        continue;
+      result.verdict =
+          result.verdict == Verdict::kBetter ? rule.better_verdict : rule.worse_verdict;
+      result.bias = rule.bias;
+      break;
     }
   }
 }
@@ -79,12 +128,12 @@ std::vector<MetricResult> compute_results(const Comparison& comparison,
                             estimate_mean(values[index])};
         if (index != baseline_index) {
           result.difference = estimate_paired_difference(values[index], values[baseline_index]);
-          result.verdict = classify_difference(*metric, result.difference);
+          result.verdict = classify_difference(result, comparison.variants[baseline_index]);
         }
         results.push_back(std::move(result));
       }
     }
-    attach_loss(std::span(results).subspan(first_result));
+    qualify_results(std::span(results).subspan(first_result));
   }
   return results;
 }

@@ -13,10 +13,19 @@ namespace orbitwarp {
 enum class Verdict : std::uint8_t {
   kBaseline,
   kBetter,
-  /// A significantly lower delay, together with a significantly higher loss.
-  kBetterButMoreLoss,
   kWorse,
+  // A significant difference that a Bias may have caused, in the order of that enumeration.
+  kBetterButMoreLoss,
+  kWorseButLessLoss,
+  kBetterButMoreInFlight,
+  kWorseButLessInFlight,
+  kBetterButFewerFinished,
+  kWorseButMoreFinished,
+  kBetterButLessService,
+  kWorseButMoreService,
   kNotSignificant,
+  /// Every common seed gives the same packets, and the same value.
+  kIdenticalRuns,
   /// The variants have one seed in common.
   kNoInterval,
   /// No seed has a value in both variants.
@@ -34,6 +43,8 @@ struct MetricResult {
   /// The variant minus the baseline. Absent for kBaseline and kNoCommonSeed.
   std::optional<MeanEstimate> difference;
   Verdict verdict = Verdict::kBaseline;
+  /// The one that `verdict` names.
+  std::optional<Bias> bias;
 };
 
 /// Ordered by traffic, metric and variant, without the combinations that have no value, and without

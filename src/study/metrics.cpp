@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -27,50 +28,86 @@ std::optional<double> compute_percent(double count, double total) {
 
 Metric make_loss_reason_metric(const std::string& reason) {
   const auto read_loss = [reason](const json& traffic) {
-    double ended_count = traffic.at("packets_delivered");
-    for (const double count : traffic.at("packets_dropped")) ended_count += count;
-    return compute_percent(traffic.at("packets_dropped").at(reason), ended_count);
+    const json& measured = traffic.at("measured");
+    double ended_count = measured.at("packets_delivered");
+    for (const double count : measured.at("packets_dropped")) ended_count += count;
+    return compute_percent(measured.at("packets_dropped").at(reason), ended_count);
   };
-  return {fmt::format("loss_{}_percent", reason), "Loss by " + reason, "%",
-          MetricGroup::kLossReason, read_loss};
+  return {fmt::format("loss_{}_percent", reason),
+          "Loss by " + reason,
+          "%",
+          MetricGroup::kLossReason,
+          read_loss,
+          {Bias::kLoss, Bias::kInFlight}};
 }
 
 std::optional<double> read_reordering(const json& traffic) {
-  return compute_percent(traffic.at("packets_reordered"), traffic.at("packets_delivered"));
+  const json& measured = traffic.at("measured");
+  return compute_percent(measured.at("packets_reordered"), measured.at("packets_delivered"));
+}
+
+std::optional<double> read_unfinished_percent(const json& traffic) {
+  if (traffic.at("transfers_unfinished").is_null()) return std::nullopt;
+  const double count = traffic.at("transfers_unfinished");
+  return compute_percent(count, count + traffic.at("measured").at("transfers").get<double>());
 }
 
 std::vector<Metric> make_metrics() {
   using enum MetricGroup;
   constexpr bool kHeadline = true;
   constexpr bool kHigherIsBetter = true;
+  const std::vector<Bias> unbiased;
+  const std::vector by_loss = {Bias::kLoss};
+  const std::vector by_in_flight = {Bias::kInFlight};
+  const std::vector by_packets = {Bias::kLoss, Bias::kInFlight};
+  const std::vector by_transfers = {Bias::kUnfinishedTransfers};
+  const std::vector by_service = {Bias::kNoService};
   const auto read_ms = [](const std::string& path) {
     return make_scaled_reader(path, 1.0 / kMillisecond);
   };
+  const auto read_percent = [](const std::string& path) { return make_scaled_reader(path, 100); };
+  const auto read_number = [](const std::string& path) { return make_scaled_reader(path, 1); };
 
   std::vector<Metric> metrics = {
-      {"delay_mean_ms", "Mean delay", "ms", kDelay, read_ms("/delay_ns/mean")},
-      {"delay_p50_ms", "Median delay", "ms", kDelay, read_ms("/delay_ns/p50"), kHeadline},
-      {"delay_p95_ms", "p95 delay", "ms", kDelay, read_ms("/delay_ns/p95")},
-      {"delay_p99_ms", "p99 delay", "ms", kDelay, read_ms("/delay_ns/p99"), kHeadline},
-      {"loss_percent", "Loss", "%", kLoss, make_scaled_reader("/loss", 100), kHeadline}};
+      {"delay_mean_ms", "Mean one-way delay", "ms", kDelay, read_ms("/delay_ns/mean"), by_packets},
+      {"delay_p50_ms", "Median one-way delay", "ms", kDelay, read_ms("/delay_ns/p50"), by_packets,
+       kHeadline},
+      {"delay_p95_ms", "p95 one-way delay", "ms", kDelay, read_ms("/delay_ns/p95"), by_packets},
+      {"delay_p99_ms", "p99 one-way delay", "ms", kDelay, read_ms("/delay_ns/p99"), by_packets,
+       kHeadline},
+      {"rtt_mean_ms", "Mean RTT", "ms", kRoundTrip, read_ms("/rtt_ns/mean"), by_packets},
+      {"rtt_p50_ms", "Median RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p50"), by_packets, kHeadline},
+      {"rtt_p95_ms", "p95 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p95"), by_packets},
+      {"rtt_p99_ms", "p99 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p99"), by_packets},
+      {"loss_percent", "Loss", "%", kLoss, read_percent("/loss"), by_in_flight, kHeadline},
+      {"in_flight_percent", "In flight at the end", "%", kInFlight,
+       read_percent("/in_flight_share"), by_loss}};
   for (const std::string_view reason : std::span(kOutcomeNames).subspan(1)) {
     metrics.push_back(make_loss_reason_metric(std::string(reason)));
   }
   metrics.insert(
       metrics.end(),
       {{"goodput_mbps", "Goodput", "Mbit/s", kDelivery, make_scaled_reader("/goodput_bps", 1e-6),
-        kHeadline, kHigherIsBetter},
-       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering},
-       {"transfers", "Finished transfers", "", kTransfer, make_scaled_reader("/transfers", 1),
-        kHeadline, kHigherIsBetter},
+        unbiased, kHeadline, kHigherIsBetter},
+       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering, by_packets},
+       {"transfers", "Finished transfers", "", kTransfer, read_number("/measured/transfers"),
+        unbiased, kHeadline, kHigherIsBetter},
+       {"transfers_unfinished", "Unfinished transfers", "", kTransfer,
+        read_number("/transfers_unfinished"), unbiased, kHeadline},
+       {"transfers_unfinished_percent", "Share of unfinished transfers", "%", kTransfer,
+        read_unfinished_percent},
        {"transfer_p50_ms", "Median transfer time", "ms", kTransfer,
-        read_ms("/transfer_time_ns/p50"), kHeadline},
-       {"transfer_p95_ms", "p95 transfer time", "ms", kTransfer, read_ms("/transfer_time_ns/p95")},
-       {"handovers", "Handovers", "", kNetwork, make_scaled_reader("/handovers", 1), kHeadline},
+        read_ms("/transfer_time_ns/p50"), by_transfers, kHeadline},
+       {"transfer_p95_ms", "p95 transfer time", "ms", kTransfer, read_ms("/transfer_time_ns/p95"),
+        by_transfers},
+       {"handovers", "Handovers", "", kNetwork, read_number("/measured_handovers"), by_service,
+        kHeadline},
        {"time_without_service_s", "Time without service", "s", kNetwork,
-        make_scaled_reader("/time_without_service_s", 1), kHeadline},
+        read_number("/time_without_service_s"), unbiased, kHeadline},
+       {"time_in_setup_s", "Time in link set-up", "s", kNetwork, read_number("/time_in_setup_s"),
+        by_service},
        {"peak_link_utilization_percent", "Peak link utilization", "%", kNetwork,
-        make_scaled_reader("/peak_link_utilization", 100)}});
+        read_percent("/peak_link_utilization"), by_loss}});
   return metrics;
 }
 
@@ -79,6 +116,10 @@ std::vector<Metric> make_metrics() {
 std::span<const Metric> get_metrics() {
   static const std::vector<Metric> metrics = make_metrics();
   return metrics;
+}
+
+const Metric& get_metric(std::string_view key) {
+  return *std::ranges::find(get_metrics(), key, &Metric::key);
 }
 
 }  // namespace orbitwarp

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace orbitwarp {
 
@@ -15,12 +16,26 @@ inline constexpr std::string_view kAllTraffic = "(all)";
 
 enum class MetricGroup : std::uint8_t {
   kDelay,
+  kRoundTrip,
   kLoss,
+  kInFlight,
   kLossReason,
   kDelivery,
   kTransfer,
   /// Defined for kAllTraffic only.
   kNetwork,
+};
+
+/// A way in which a metric can look better although the network is not.
+enum class Bias : std::uint8_t {
+  /// Dropped packets have no delay, and load no further link.
+  kLoss,
+  /// Packets that are in flight at the end are neither delivered nor dropped.
+  kInFlight,
+  /// Unfinished transfers have no duration.
+  kUnfinishedTransfers,
+  /// Terminals without a link have no handovers.
+  kNoService,
 };
 
 struct Metric {
@@ -32,6 +47,7 @@ struct Metric {
   /// Takes the object of stats/summary.json that describes the traffic, or the whole summary for
   /// kNetwork. Returns nothing if the metric is undefined, such as a delay without deliveries.
   std::function<std::optional<double>(const nlohmann::json&)> read_value;
+  std::vector<Bias> biases{};
   /// True if the report's summary lists the metric.
   bool is_headline = false;
   bool is_higher_better = false;
@@ -39,5 +55,7 @@ struct Metric {
 
 /// All metrics, in the order of presentation.
 std::span<const Metric> get_metrics();
+/// Requires that a metric has this key.
+const Metric& get_metric(std::string_view key);
 
 }  // namespace orbitwarp

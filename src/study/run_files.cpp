@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "results/summary_files.h"
 #include "scenario/csv_tokenizer.h"
 
 namespace orbitwarp {
@@ -17,15 +18,21 @@ bool parse_field(const std::string& field, double& value) {
   return std::from_chars(field.data(), end, value).ptr == end;
 }
 
+Bytes derive_statistics_file(const std::filesystem::path& path) {
+  const RunReader reader(path.parent_path().parent_path());
+  return format_statistics_files(reader, reader.read_statistics()).at(path.filename());
+}
+
 }  // namespace
 
-void visit_json_file(const std::filesystem::path& path,
+void visit_json_file(const std::filesystem::path& path, int max_format_version,
                      const std::function<void(const nlohmann::json&)>& visit_content) {
   try {
     const nlohmann::json content = nlohmann::json::parse(read_file(path));
-    if (const int version = content.at("format_version"); version != kJsonFormatVersion) {
-      throw InputError("{} has format_version {}, expected {}", path.string(), version,
-                       kJsonFormatVersion);
+    if (const int version = content.at("format_version");
+        version < 1 || version > max_format_version) {
+      throw InputError("{} has format_version {}, expected at most {}", path.string(), version,
+                       max_format_version);
     }
     visit_content(content);
   } catch (const nlohmann::json::exception& error) {
@@ -33,9 +40,20 @@ void visit_json_file(const std::filesystem::path& path,
   }
 }
 
+void visit_summary(const std::filesystem::path& run_directory,
+                   const std::function<void(const nlohmann::json&)>& visit_content) {
+  const std::filesystem::path path = run_directory / kSummaryPath;
+  visit_json_file(path, kSummaryFormatVersion, [&](const nlohmann::json& stored) {
+    visit_content(has_version_1_statistics(path.parent_path())
+                      ? nlohmann::json::parse(derive_statistics_file(path))
+                      : stored);
+  });
+}
+
 void visit_csv_rows(const std::filesystem::path& path, const std::vector<std::string>& columns,
                     const std::function<void(std::span<const double>)>& visit_row) {
-  const Bytes text = read_file(path);
+  const Bytes text =
+      has_version_1_statistics(path.parent_path()) ? derive_statistics_file(path) : read_file(path);
   CsvTokenizer tokenizer(text, ',', 0);
   std::vector<std::string> fields;
   tokenizer.read_row(fields);

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "scenario/loader.h"
+#include "scenario/model_changes.h"
 #include "storage/manifest.h"
 #include "study/run_files.h"
 
@@ -11,7 +11,7 @@ namespace {
 
 TrafficMetrics read_traffic_metrics(const std::string& name, const nlohmann::json& traffic,
                                     const nlohmann::json& summary) {
-  TrafficMetrics metrics{name, traffic.at("packets_delivered")};
+  TrafficMetrics metrics{name, traffic.at("measured").at("packets_delivered")};
   for (const Metric& metric : get_metrics()) {
     const bool is_network_metric = metric.group == MetricGroup::kNetwork;
     if (is_network_metric && name != kAllTraffic) continue;
@@ -36,18 +36,22 @@ void read_summary(const nlohmann::json& summary, RunMetrics& run) {
 }  // namespace
 
 RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
-  LoadedScenario loaded = load_input_directory(run_directory / kInputDirectoryName);
+  const int model_version = read_manifest(run_directory).model_version;
+  LoadedScenario loaded = load_stored_inputs(run_directory / kInputDirectoryName, model_version);
   RunMetrics run{.directory = run_directory,
                  .scenario_name = loaded.scenario.name,
                  .seed = loaded.scenario.seed,
                  .settings = std::move(loaded.settings),
+                 .traits = get_scenario_traits(loaded.scenario),
+                 .model_version = model_version,
+                 .model_changes = describe_model_changes(loaded.scenario, model_version),
                  .duration_ns = loaded.scenario.duration_ns};
   run.settings.erase("name");
   run.settings.erase("seed");
-  run.settings["model_version"] = std::to_string(read_manifest(run_directory).model_version);
 
-  if (const std::filesystem::path path = run_directory / kSummaryPath; exists(path)) {
-    visit_json_file(path, [&](const nlohmann::json& summary) { read_summary(summary, run); });
+  if (exists(run_directory / kSummaryPath)) {
+    visit_summary(run_directory,
+                  [&](const nlohmann::json& summary) { read_summary(summary, run); });
   }
   return run;
 }

@@ -8,6 +8,7 @@
 
 #include "orbitwarp/types.h"
 #include "study/metrics.h"
+#include "study/scenario_traits.h"
 
 namespace orbitwarp {
 
@@ -16,6 +17,7 @@ using Settings = std::map<std::string, std::string>;
 
 struct TrafficMetrics {
   std::string name;
+  /// Without the warm-up and without ACKs.
   std::uint64_t packets_delivered = 0;
   /// Holds only the defined metrics. The keys point into get_metrics().
   std::map<const Metric*, double> values;
@@ -25,8 +27,12 @@ struct RunMetrics {
   std::filesystem::path directory;
   std::string scenario_name;
   std::uint64_t seed = 0;
-  /// All that determines the result apart from the seed, including the model version.
+  /// All that determines the result apart from the seed and the model version.
   Settings settings;
+  ScenarioTraits traits;
+  int model_version = 0;
+  /// The result of describe_model_changes: empty if this program gives the same run.
+  std::string model_changes;
   /// 0 for a run that has not written any statistics.
   TimeNs simulated_ns = 0;
   TimeNs duration_ns = 0;
@@ -37,7 +43,7 @@ struct RunMetrics {
   bool is_finished() const { return simulated_ns > 0 && simulated_ns == duration_ns; }
 };
 
-/// Reads the inputs and stats/, but no trace.
+/// Reads the inputs and stats/. It needs the objects only if stats/ has an earlier format.
 RunMetrics read_run_metrics(const std::filesystem::path& run_directory);
 
 }  // namespace orbitwarp

@@ -39,7 +39,10 @@ void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind
   ByteReader reader(object);
   if (reader.read_bytes(kMagic.size()) != kMagic) throw Error("the object is not a checkpoint");
   check_header_field(reader, "format version", kFormatVersion);
-  check_header_field(reader, "model version", kModelVersion);
+  if (const auto version = reader.read_value<std::uint32_t>();
+      version < 1 || version > kModelVersion) {
+    throw Error("the checkpoint has model version {}; expected 1 to {}", version, kModelVersion);
+  }
   check_header_field(reader, "epoch", epoch);
   while (!reader.is_empty()) {
     const auto chunk_kind = reader.read_value<CheckpointChunkKind>();

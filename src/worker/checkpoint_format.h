@@ -21,7 +21,7 @@ Bytes encode_checkpoint_header(Epoch epoch);
 Bytes encode_checkpoint_chunk(CheckpointChunkKind kind, ByteView content);
 
 /// Calls `visit` with the content of each chunk of `kind`. Throws Error if `object` is corrupt, or
-/// belongs to another format version, model version or epoch.
+/// belongs to another format version or epoch, or to a later model version.
 void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind kind,
                                const std::function<void(ByteView)>& visit);
 

@@ -1,6 +1,7 @@
 #include "worker/machine_context.h"
 
 #include "scenario/loader.h"
+#include "scenario/model_changes.h"
 
 namespace orbitwarp {
 namespace {
@@ -17,10 +18,16 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
   return std::min<std::size_t>(kBaseBytes + kBytesPerEndpoint * endpoint_count, 1 << 30);
 }
 
+Scenario load_job_scenario(const MachineJob& job) {
+  Scenario scenario = load_input_directory(job.input_directory).scenario;
+  check_model_unchanged(scenario, job.model_version, "the run");
+  return scenario;
+}
+
 }  // namespace
 
 MachineContext::MachineContext(const MachineJob& job)
-    : scenario(load_input_directory(job.input_directory).scenario),
+    : scenario(load_job_scenario(job)),
       settings(job, scenario),
       ephemeris(scenario),
       planner(scenario, ephemeris, settings.core_count),

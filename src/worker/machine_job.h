@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/version.h"
 #include "placement/partition_mode.h"
 #include "storage/manifest.h"
 
@@ -41,6 +42,8 @@ struct MachineJob {
   std::uint32_t machine_index = 0;
   ExecutionOptions options;
 
+  /// That of the program that started the run.
+  int model_version = kModelVersion;
   std::string input_directory;
   /// Holds `checkpoints` and `statistics`, and receives the new objects.
   std::string object_directory;

@@ -79,7 +79,7 @@ TimeNs Network::get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns) {
 
 std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
   std::int64_t rate_bps = scenario_.lasers.rate_bps;
-  std::int64_t queue_bytes = scenario_.lasers.queue_bytes;
+  std::optional<std::int64_t> queue_bytes = scenario_.lasers.queue_bytes;
   if (std::max(from, to) >= scenario_.get_satellite_count()) {
     const SiteTable& table = scenario_.get_site_table(std::max(from, to));
     rate_bps = from > to ? table.uplink_bps : table.downlink_bps;
@@ -90,7 +90,8 @@ std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_byt
   };
   const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
   LinkCounters& counters = get_counters(from, to);
-  if (queue_ns > get_serialization_ns(queue_bytes)) {
+  const std::int64_t default_bytes = std::max<std::int64_t>(150'000, rate_bps * 3 / 2000);
+  if (queue_ns > get_serialization_ns(queue_bytes.value_or(default_bytes))) {
     ++counters.drops;
     return std::nullopt;
   }

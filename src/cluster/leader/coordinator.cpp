@@ -7,7 +7,6 @@
 
 #include "base/failpoint.h"
 #include "base/parallel.h"
-#include "base/version.h"
 #include "cluster/leader/object_locations.h"
 
 namespace orbitwarp {
@@ -49,10 +48,6 @@ void Coordinator::start_generation() {
     if (!record.needs_execution()) throw Error("the run has ended");
     if (record.generation++ > 0) ++record.restarts;
   });
-  if (record_.model_version != kModelVersion) {
-    throw InputError("the run has model version {}, but the cluster now has {}",
-                     record_.model_version, kModelVersion);
-  }
   const ObjectLocations locations(leader_.nodes, run_id_);
   manifest_ = locations.download_manifest(record_.needs_recomputation ? record_.initial_manifest
                                                                       : record_.manifest);
@@ -61,6 +56,7 @@ void Coordinator::start_generation() {
   MachineJob job{
       .generation = create_generation_name(record_.generation),
       .options = record_.options,
+      .model_version = record_.model_version,
       .first_epoch = manifest_.get_end_epoch(),
       .end_epoch = record_.needs_recomputation ? record_.committed_epoch : record_.epoch_count,
       .checkpoints = manifest_.checkpoints,

@@ -122,7 +122,8 @@ ReportJson encode_tables(const Comparison& comparison) {
     report["metrics"].push_back({{"key", metric.key},
                                  {"label", metric.label},
                                  {"unit", metric.unit},
-                                 {"is_delay", metric.group == MetricGroup::kDelay},
+                                 {"is_delay", metric.group == MetricGroup::kDelay ||
+                                                  metric.group == MetricGroup::kRoundTrip},
                                  {"is_headline", metric.is_headline},
                                  {"is_higher_better", metric.is_higher_better}});
   }

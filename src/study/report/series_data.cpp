@@ -83,17 +83,28 @@ std::vector<std::vector<double>> list_handover_times_s(const RunReader& reader,
 }  // namespace
 
 ReportJson encode_network_series(const RunMetrics& run, const Scenario& catalog) {
-  enum Column { kStart, kEnd, kDelivered, kDropped, kMeanDelay, kBytes, kHandovers };
+  enum Column {
+    kStart,
+    kEnd,
+    kDelivered,
+    kDropped,
+    kMeanDelay,
+    kBytes,
+    kHandovers,
+    kAcksDelivered,
+    kAcksDropped
+  };
   TimeSeries series(run.simulated_ns, catalog.epoch_ns);
   const auto add_epoch = [&](std::span<const double> row) {
-    const PacketTotals packets = {row[kDelivered], row[kDropped],
-                                  row[kDelivered] * row[kMeanDelay]};
+    const double delivered_count = row[kDelivered] - row[kAcksDelivered];
+    const PacketTotals packets = {delivered_count, row[kDropped] - row[kAcksDropped],
+                                  delivered_count * row[kMeanDelay]};
     add_traffic(series, row[kStart], packets, row[kBytes], row[kEnd] - row[kStart]);
     series.add_sample("handovers", row[kStart], {row[kHandovers], 1});
   };
   visit_csv_rows(run.directory / "stats/epochs.csv",
                  {"start_ns", "end_ns", "packets_delivered", "packets_dropped", "mean_delay_ns",
-                  "bytes_delivered", "handovers"},
+                  "bytes_delivered", "handovers", "acks_delivered", "acks_dropped"},
                  add_epoch);
   return series.encode();
 }

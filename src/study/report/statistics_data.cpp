@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "results/summary_files.h"
 #include "study/run_files.h"
 
 namespace orbitwarp {
@@ -101,8 +102,10 @@ ReportJson encode_regions(const RunMetrics& run, const Scenario& catalog) {
       totals.delay_sum_ns += row[1] * row[3];
     }
   };
-  visit_csv_rows(run.directory / "stats/flows.csv",
-                 {"flow", "packets_delivered", "packets_dropped", "mean_delay_ns"}, add_flow);
+  visit_csv_rows(
+      run.directory / "stats/flows.csv",
+      {"flow", "measured_packets_delivered", "measured_packets_dropped", "mean_delay_ns"},
+      add_flow);
 
   ReportJson json = ReportJson::array();
   for (const auto& [corner, totals] : regions) {
@@ -116,12 +119,14 @@ ReportJson encode_regions(const RunMetrics& run, const Scenario& catalog) {
 
 ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog) {
   ReportJson json;
-  visit_json_file(run.directory / "run.json", [&](const nlohmann::json& execution) {
-    json["series"] = encode_execution_series(execution.at("epochs"), catalog);
-    for (const char* key : {"processes", "machines", "wall_s", "restarts", "migrated_satellites"}) {
-      json[key] = execution.at(key).get<double>();
-    }
-  });
+  visit_json_file(run.directory / "run.json", kRunJsonFormatVersion,
+                  [&](const nlohmann::json& execution) {
+                    json["series"] = encode_execution_series(execution.at("epochs"), catalog);
+                    for (const char* key :
+                         {"processes", "machines", "wall_s", "restarts", "migrated_satellites"}) {
+                      json[key] = execution.at(key).get<double>();
+                    }
+                  });
   return json;
 }
 

@@ -7,9 +7,10 @@
 
 #include "base/errors.h"
 #include "base/parallel.h"
-#include "base/version.h"
+#include "scenario/model_changes.h"
 #include "scenario/text.h"
 #include "storage/object_file.h"
+#include "study/sweep/handover_cost.h"
 
 namespace orbitwarp {
 namespace {
@@ -25,6 +26,7 @@ struct SweepVariant {
   std::string label;
   std::uint64_t first_seed = 0;
   std::vector<std::string> warnings;
+  std::vector<HandoverChoice> handover_choices;
 };
 
 /// The index of the first comma outside strings and brackets, or the length of `text`.
@@ -105,13 +107,14 @@ LoadedScenario load_validated_scenario(const SweepRequest& request,
 }
 
 std::string compute_fingerprint(const InputBundle& bundle) {
-  std::string checksums = std::to_string(kModelVersion);
+  // The prefix is part of the stored format.
+  std::string checksums = "1";
   for (const auto& [name, content] : bundle) checksums += name + compute_checksum(content);
   return compute_checksum(checksums);
 }
 
 SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
-                    std::size_t variant_index, std::uint64_t seed) {
+                    std::size_t variant_index, std::uint64_t seed, int model_version) {
   SweepRun run{
       fmt::format("{:02}-{:.{}}seed{}", variant_index + 1, variant.label, kMaxLabelLength, seed),
       variant.settings, seed, list_overrides(request, variant)};
@@ -120,6 +123,7 @@ SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
   run.fingerprint = compute_fingerprint(loaded.bundle);
   run.memory_bytes =
       estimate_run(loaded.scenario).get_memory_bytes(request.run_options.process_count.value_or(1));
+  run.model_changes = describe_model_changes(loaded.scenario, model_version);
   return run;
 }
 
@@ -147,14 +151,22 @@ Variation parse_variation(std::string_view argument) {
   return variation;
 }
 
-std::vector<SweepRun> expand_sweep(const SweepRequest& request) {
+std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_version) {
   std::vector<SweepVariant> variants = list_variants(request);
   run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
     const LoadedScenario loaded =
         load_validated_scenario(request, list_overrides(request, variants[index]));
     variants[index].first_seed = loaded.scenario.seed;
     variants[index].warnings = loaded.warnings;
+    if (const auto warning = describe_missing_warmup(get_scenario_traits(loaded.scenario)))
+      variants[index].warnings.push_back(*warning);
+    variants[index].handover_choices = list_handover_choices(loaded);
   });
+  std::vector<HandoverChoice> handover_choices;
+  for (const SweepVariant& variant : variants)
+    std::ranges::copy(variant.handover_choices, std::back_inserter(handover_choices));
+  // A sweep of model version 1 may lack setup_ms, and adding it would make it another sweep.
+  if (model_version > 1) check_handover_cost_stated(handover_choices);
   std::set<std::string> warnings;
   for (const SweepVariant& variant : variants)
     warnings.insert(variant.warnings.begin(), variant.warnings.end());
@@ -166,7 +178,7 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request) {
     const std::size_t variant_index = index / request.seed_count;
     const SweepVariant& variant = variants[variant_index];
     runs[index] = create_run(request, variant, variant_index,
-                             variant.first_seed + index % request.seed_count);
+                             variant.first_seed + index % request.seed_count, model_version);
   });
   return runs;
 }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "results/summary_files.h"
 #include "run/run_directory.h"
 #include "study/compare.h"
 #include "study/run_files.h"
@@ -20,7 +21,7 @@ constexpr const char* kReportFileName = "report.html";
 bool is_run_finished(const std::filesystem::path& run_directory) {
   bool is_finished = false;
   if (const std::filesystem::path path = run_directory / kSummaryPath; exists(path)) {
-    visit_json_file(path,
+    visit_json_file(path, kSummaryFormatVersion,
                     [&](const nlohmann::json& summary) { is_finished = summary.at("finished"); });
   }
   return is_finished;
@@ -36,6 +37,20 @@ void check_directory_unused(const std::filesystem::path& directory,
     throw InputError("{} holds no sweep, but already has {}; choose another --output",
                      directory.string(), name);
   }
+}
+
+/// Throws InputError if executing the unfinished `runs` would mix the results of two models.
+void check_model_unchanged(const std::filesystem::path& directory, const SweepPlan& saved_plan,
+                           std::span<const SweepRun> runs) {
+  const SweepRun* outdated = find_outdated_run(saved_plan, runs);
+  const auto is_finished = [&](const SweepRun& run) {
+    return is_run_finished(directory / run.name);
+  };
+  if (outdated == nullptr || std::ranges::all_of(runs, is_finished)) return;
+  throw InputError(
+      "cannot continue the sweep in {}: its run {} has {}. The saved runs stay readable; choose "
+      "another --output",
+      directory.string(), outdated->name, outdated->model_changes);
 }
 
 void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan) {
@@ -56,9 +71,11 @@ void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan)
 
 void run_sweep(const SweepRequest& request) {
   const std::filesystem::path& directory = request.output_directory;
-  std::vector<SweepRun> runs = expand_sweep(request);
+  std::vector<SweepRun> runs = expand_sweep(request, read_sweep_plan(directory).model_version);
   const RunDirectory locked_directory(directory);
-  if (read_sweep_plan(directory).runs.empty()) check_directory_unused(directory, runs);
+  const SweepPlan saved_plan = read_sweep_plan(directory);
+  if (saved_plan.runs.empty()) check_directory_unused(directory, runs);
+  check_model_unchanged(directory, saved_plan, runs);
   const SweepPlan plan = save_sweep_plan(directory, std::move(runs));
 
   execute_unfinished_runs(request, plan);

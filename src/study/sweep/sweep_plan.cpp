@@ -1,5 +1,6 @@
 #include "study/sweep/sweep_plan.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -14,6 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepRun, name, settings, seed, overrides, fi
 namespace {
 
 constexpr const char* kPlanFileName = "sweep.json";
+/// Version 1 has no model_version.
+constexpr int kPlanFormatVersion = 2;
 
 void check_extends_sweep(const std::filesystem::path& directory,
                          const std::vector<SweepRun>& saved_runs,
@@ -36,10 +39,19 @@ SweepPlan read_sweep_plan(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kPlanFileName;
   SweepPlan plan;
   if (!exists(path)) return plan;
-  visit_json_file(path, [&](const nlohmann::json& json) {
-    plan = {json.at("id"), json.at("runs")};
+  visit_json_file(path, kPlanFormatVersion, [&](const nlohmann::json& json) {
+    plan = {json.at("id"), json.at("runs"), json.value("model_version", 1)};
   });
   return plan;
+}
+
+const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const SweepRun> runs) {
+  for (const SweepRun& run : runs) {
+    if (run.model_changes.empty()) continue;
+    if (std::ranges::count(saved_plan.runs, run.fingerprint, &SweepRun::fingerprint) > 0)
+      return &run;
+  }
+  return nullptr;
 }
 
 SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<SweepRun> runs) {
@@ -49,9 +61,12 @@ SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<Sw
     std::random_device random_device;
     plan.id = fmt::format("{:08x}{:08x}", random_device(), random_device());
   }
+  if (find_outdated_run(plan, runs) == nullptr) plan.model_version = kModelVersion;
   plan.runs = std::move(runs);
-  const nlohmann::json json = {
-      {"format_version", kJsonFormatVersion}, {"id", plan.id}, {"runs", plan.runs}};
+  const nlohmann::json json = {{"format_version", kPlanFormatVersion},
+                               {"model_version", plan.model_version},
+                               {"id", plan.id},
+                               {"runs", plan.runs}};
   write_file_durably(directory / kPlanFileName, json.dump(2) + "\n");
   return plan;
 }

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/version.h"
 #include "study/run_metrics.h"
 
 namespace orbitwarp {
@@ -17,20 +19,27 @@ struct SweepRun {
   std::uint64_t seed = 0;
   /// All `KEY=VALUE` overrides of the scenario file, including the seed.
   std::vector<std::string> overrides;
-  /// A checksum of the input files, the overrides and the model version.
+  /// A checksum of the input files and the overrides.
   std::string fingerprint;
   /// The estimated peak memory on one machine. Not stored.
   std::uint64_t memory_bytes = 0;
+  /// The result of describe_model_changes for SweepPlan::model_version. Not stored.
+  std::string model_changes;
 };
 
 struct SweepPlan {
   /// Random, and constant for the life of the output directory.
   std::string id;
   std::vector<SweepRun> runs;
+  /// The latest version that gives the results of `runs`.
+  int model_version = kModelVersion;
 };
 
 /// Returns an empty plan if `directory` holds no sweep.
 SweepPlan read_sweep_plan(const std::filesystem::path& directory);
+
+/// One of `runs` that `saved_plan` lists and that a change of the model affects, or null.
+const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const SweepRun> runs);
 
 /// Records `runs` as the sweep of `directory`. Throws InputError if the directory already holds a
 /// sweep with a run that is not among them.

@@ -66,8 +66,8 @@ class VerifyTest : public testing::Test {
         .ended_ns = ended_ns, .last_node = 3, .size_bytes = kPacketBytes, .hop_count = 2}});
     FlowReceiver receiver;
     receiver.add_delivery(0, ended_ns, kPacketBytes);
-    recorder.record_endpoint(0, 0, packets_created_, {}, 0);
-    recorder.record_endpoint(0, 1, 0, receiver, 0);
+    recorder.record_endpoint(0, 0, 0, packets_created_, {}, 0);
+    recorder.record_endpoint(0, 0, 1, 0, receiver, 0);
     return recorder.finish_epoch(0);
   }
 

@@ -14,10 +14,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-const Metric* find_metric(std::string_view key) {
-  return &*std::ranges::find(get_metrics(), key, &Metric::key);
-}
-
 RunMetrics make_run(const std::string& scheme, std::uint64_t seed,
                     const std::map<std::string, double>& values = {{"delay_p50_ms", 10}}) {
   RunMetrics run{.directory = scheme + std::to_string(seed),
@@ -25,8 +21,9 @@ RunMetrics make_run(const std::string& scheme, std::uint64_t seed,
                  .settings = {{"epoch_s", "15"}, {"routing.scheme", scheme}},
                  .simulated_ns = 30 * kSecond,
                  .duration_ns = 30 * kSecond,
+                 .digest = scheme + std::to_string(seed),
                  .traffic = {{"web"}}};
-  for (const auto& [key, value] : values) run.traffic[0].values[find_metric(key)] = value;
+  for (const auto& [key, value] : values) run.traffic[0].values[&get_metric(key)] = value;
   return run;
 }
 
@@ -82,6 +79,75 @@ TEST(VerdictTest, LowerDelayWithMoreLossIsNotBetter) {
   EXPECT_NEAR(results.at(1).loss_percent.value(), 42, 1e-9);
   EXPECT_THAT(format_comparison_table(comparison, results),
               HasSubstr("-1.00 +-0.25 !  +2.00 +-0.25\n"));
+}
+
+/// The verdicts on the metric `key` for B against A, and for A against B.
+std::pair<Verdict, Verdict> compute_both_verdicts(const std::string& key,
+                                                  const std::string& evidence_key,
+                                                  const std::vector<double>& evidence_differences) {
+  const Comparison comparison =
+      make_paired_comparison({{key, {-1, -1.1, -0.9}}, {evidence_key, evidence_differences}});
+  const auto find_verdict = [&](std::size_t baseline_index) {
+    const std::vector results = compute_results(comparison, baseline_index);
+    return std::ranges::find(results, &get_metric(key), &MetricResult::metric)[1 - baseline_index]
+        .verdict;
+  };
+  return {find_verdict(0), find_verdict(1)};
+}
+
+TEST(VerdictTest, EachBiasQualifiesTheVerdictWithEitherBaseline) {
+  using enum Verdict;
+  const std::vector increase = {0.5, 0.51, 0.49};
+  for (const char* key : {"delay_p99_ms", "rtt_p50_ms", "loss_queue_full_percent",
+                          "reordered_percent", "peak_link_utilization_percent"}) {
+    EXPECT_EQ(compute_both_verdicts(key, "loss_percent", increase),
+              std::pair(kBetterButMoreLoss, kWorseButLessLoss))
+        << key;
+  }
+  for (const char* key : {"delay_p99_ms", "loss_percent"}) {
+    EXPECT_EQ(compute_both_verdicts(key, "in_flight_percent", increase),
+              std::pair(kBetterButMoreInFlight, kWorseButLessInFlight))
+        << key;
+  }
+  EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "transfers_unfinished_percent", increase),
+            std::pair(kBetterButFewerFinished, kWorseButMoreFinished));
+  EXPECT_EQ(compute_both_verdicts("transfer_p95_ms", "transfers", {-5, -6, -5}),
+            std::pair(kBetterButFewerFinished, kWorseButMoreFinished));
+  EXPECT_EQ(compute_both_verdicts("handovers", "time_without_service_s", increase),
+            std::pair(kBetterButLessService, kWorseButMoreService));
+}
+
+TEST(VerdictTest, BiasMustBeAdverseAndSignificantOrLarge) {
+  using enum Verdict;
+  const std::pair plain(kBetter, kWorse);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {-2, -2.1, -1.9}), plain);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, 0}), plain);
+  EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}),
+            plain);
+  EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "transfers", {5, 6, 5}), plain);
+  EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "loss_percent", {2, 2.1, 1.9}), plain);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {1, 20, 0}).first,
+            kBetterButMoreLoss);
+}
+
+TEST(VerdictTest, PrintedIntervalAgreesWithTheVerdict) {
+  const Comparison comparison = make_paired_comparison({{"delay_p50_ms", {1, 2}}});
+  std::vector results = compute_results(comparison, 0);
+  const auto format_table = [&](double mean, double half_width) {
+    results.at(1).difference = {2, mean, half_width};
+    return format_comparison_table(comparison, results);
+  };
+  EXPECT_THAT(format_table(8.094, 8.06), HasSubstr("+8.09 +-8.06"));
+  EXPECT_THAT(format_table(-8.12, 8.14), HasSubstr("-8.12 +-8.14"));
+  EXPECT_THAT(format_table(8.09002, 8.09001), HasSubstr("+8.09002 +-8.09001"));
+  EXPECT_THAT(format_table(2e-11, 1e-11), HasSubstr("+0.0000000000200 +-0.00000000001"));
+  EXPECT_THAT(format_table(9.09, 8.06), HasSubstr("+9.09 +-8.1"));
+}
+
+TEST(ComparisonTest, WarnsOfDifferentMeasuredTimes) {
+  std::vector runs = {make_run("a", 1), make_run("b", 1)};
+  runs[1].traits.warmup_ns = 15 * kSecond;
+  EXPECT_THAT(group_runs(runs, {}).warnings, ElementsAre(HasSubstr("different lengths")));
 }
 
 TEST(ComparisonTest, GroupsBySettingsInOrderOfAppearance) {

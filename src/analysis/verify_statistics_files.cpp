@@ -1,0 +1,70 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "analysis/verify_checks.h"
+#include "base/files.h"
+#include "results/summary_files.h"
+
+namespace orbitwarp {
+namespace {
+
+using nlohmann::json;
+
+/// True for the values that format version 2 defines differently for the same statistics objects.
+bool is_redefined(std::string_view key) {
+  return key.ends_with("format_version") || key.ends_with("goodput_bps") ||
+         key.ends_with("peak_link_utilization");
+}
+
+// Each function returns the location of the first difference, or an empty string.
+
+std::string compare_bytes(const Bytes& actual, const Bytes& expected) {
+  if (actual == expected) return "";
+  const auto difference = std::ranges::mismatch(actual, expected).in1;
+  return fmt::format("line {}", 1 + std::count(actual.begin(), difference, '\n'));
+}
+
+/// Format version 1 has a subset of the keys.
+std::string compare_version_1_json(const Bytes& actual, const Bytes& expected) {
+  const json actual_values = json::parse(actual).flatten();
+  json expected_values = json::parse(expected).flatten();
+  for (const auto& item : actual_values.items()) {
+    if (!is_redefined(item.key()) && item.value() != expected_values[item.key()]) return item.key();
+  }
+  return "";
+}
+
+/// Format version 1 has the first columns, and only its last one can be redefined.
+std::string compare_version_1_csv(const Bytes& actual, const Bytes& expected) {
+  const bool skips_last_column = is_redefined(ByteView(actual).substr(0, actual.find('\n')));
+  std::istringstream actual_lines(actual);
+  std::istringstream expected_lines(expected);
+  std::size_t line_number = 1;
+  for (std::string actual_line, expected_line; std::getline(expected_lines, expected_line);
+       ++line_number) {
+    if (!std::getline(actual_lines, actual_line)) break;
+    if (skips_last_column) actual_line = actual_line.substr(0, actual_line.rfind(','));
+    if (!(expected_line + ',').starts_with(actual_line + ',')) break;
+  }
+  const bool is_equal = expected_lines.eof() && actual_lines.peek() == EOF;
+  return is_equal ? "" : fmt::format("line {}", line_number);
+}
+
+}  // namespace
+
+void verify_statistics_files(const std::filesystem::path& directory,
+                             const VerificationContext& context) {
+  const bool is_version_1 = has_version_1_statistics(directory);
+  for (const auto& [name, expected] : format_statistics_files(context.reader, context.statistics)) {
+    auto* compare_content = compare_bytes;
+    if (is_version_1)
+      compare_content = name.ends_with(".json") ? compare_version_1_json : compare_version_1_csv;
+    const std::string location = compare_content(read_file(directory / name), expected);
+    if (location.empty()) continue;
+    throw Error("{} differs from the saved statistics at {}", (directory / name).string(),
+                location);
+  }
+}
+
+}  // namespace orbitwarp
