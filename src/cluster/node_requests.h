@@ -57,6 +57,11 @@ struct RunInventory {
   std::map<std::string, std::uint64_t> object_sizes;
   std::uint64_t marker_sequence = 0;
   ORBITWARP_JSON_MEMBERS(RunInventory, object_sizes, marker_sequence)
+
+  bool has_object(const ObjectInfo& object) const {
+    const auto entry = object_sizes.find(object.name);
+    return entry != object_sizes.end() && entry->second == object.size_bytes;
+  }
 };
 
 struct ListObjectsRequest {
@@ -136,9 +141,11 @@ struct PrepareMachineRequest {
   using Response = std::uint16_t;
   std::string run_id;
   std::string generation;
+  /// NodeDirectory::get_term of the leader.
+  std::uint64_t term = 0;
   ObjectInfo input_bundle;
   bool has_peers = false;
-  ORBITWARP_JSON_MEMBERS(PrepareMachineRequest, run_id, generation, input_bundle, has_peers)
+  ORBITWARP_JSON_MEMBERS(PrepareMachineRequest, run_id, generation, term, input_bundle, has_peers)
 };
 
 struct StartMachineRequest {
@@ -149,22 +156,57 @@ struct StartMachineRequest {
   ORBITWARP_JSON_MEMBERS(StartMachineRequest, job)
 };
 
-/// Returns the encoded reports after the first `received_count`. A machine process that is not
-/// polled is stopped.
-struct PollMachineRequest {
-  static constexpr const char* kMethod = "poll_machine";
-  using Response = std::vector<std::string>;
-  std::string generation;
-  std::uint64_t received_count = 0;
-  Epoch committed_epoch = 0;
-  ORBITWARP_JSON_MEMBERS(PollMachineRequest, generation, received_count, committed_epoch)
+struct ReportBatch {
+  /// Encoded MachineReports.
+  std::vector<std::string> reports;
+  /// The `first_index` of the next poll.
+  std::uint64_t next_index = 0;
+  ORBITWARP_JSON_MEMBERS(ReportBatch, reports, next_index)
 };
 
+/// Reads the ReportLog of a machine process. A process that is not polled is stopped.
+struct PollMachineRequest {
+  static constexpr const char* kMethod = "poll_machine";
+  using Response = ReportBatch;
+  std::string generation;
+  std::uint64_t first_index = 0;
+  Epoch committed_epoch = 0;
+  ORBITWARP_JSON_MEMBERS(PollMachineRequest, generation, first_index, committed_epoch)
+};
+
+struct AcknowledgeCommitRequest {
+  static constexpr const char* kMethod = "acknowledge_commit";
+  using Response = EmptyMessage;
+  std::string generation;
+  Epoch committed_epoch = 0;
+  ORBITWARP_JSON_MEMBERS(AcknowledgeCommitRequest, generation, committed_epoch)
+};
+
+/// Ignored if the process belongs to a leader of another `term`.
 struct StopMachineRequest {
   static constexpr const char* kMethod = "stop_machine";
   using Response = EmptyMessage;
   std::string generation;
-  ORBITWARP_JSON_MEMBERS(StopMachineRequest, generation)
+  std::uint64_t term = 0;
+  ORBITWARP_JSON_MEMBERS(StopMachineRequest, generation, term)
+};
+
+struct ClaimedMachine {
+  std::string run_id;
+  std::string generation;
+  /// The encoded MachineJob. Empty if the process was only prepared.
+  std::string job;
+  /// The latest commit that the process knows of.
+  Epoch committed_epoch = 0;
+  ORBITWARP_JSON_MEMBERS(ClaimedMachine, run_id, generation, job, committed_epoch)
+};
+
+/// Transfers all machine processes of the node to the leader of `term`.
+struct ClaimMachinesRequest {
+  static constexpr const char* kMethod = "claim_machines";
+  using Response = std::vector<ClaimedMachine>;
+  std::uint64_t term = 0;
+  ORBITWARP_JSON_MEMBERS(ClaimMachinesRequest, term)
 };
 
 }  // namespace orbitwarp

@@ -15,7 +15,7 @@ using ChunkReader = std::function<void(const std::function<void(ByteView)>&)>;
 /// Calls `receive` for one source after another, while it throws Error.
 void try_sources(RpcClientPool& clients, const std::string& run_id, const LocatedObject& located,
                  const std::function<void(const ChunkReader&)>& receive) {
-  std::string failure = "no node that is up has a copy";
+  std::string failure = kNoCopyReason;
   for (const Endpoint& source : located.sources) {
     const ChunkReader read_chunks = [&](const auto& consume) {
       clients.get_client(source).use_connection(kChunkTimeout, [&](TlsConnection& connection) {

@@ -7,6 +7,8 @@
 
 namespace orbitwarp {
 
+inline constexpr const char* kNoCopyReason = "no node that is up has a copy";
+
 Bytes download_bytes(RpcClientPool& clients, const std::string& run_id,
                      const LocatedObject& located);
 

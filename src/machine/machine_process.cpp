@@ -18,15 +18,6 @@ using namespace std::chrono_literals;
 constexpr auto kHeartbeatInterval = 100ms;
 constexpr auto kPeerHeartbeatTimeout = 1500ms;
 
-MachineFailed describe_exception(const std::exception& error) {
-  using Kind = MachineFailed::Kind;
-  if (dynamic_cast<const PeerLostError*>(&error) != nullptr) return {Kind::kPeerLost, error.what()};
-  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
-  if (system_error == nullptr) return {Kind::kFatal, error.what()};
-  const int code = system_error->code().value();
-  return {code == ENOSPC || code == EDQUOT ? Kind::kDiskFull : Kind::kCrash, error.what()};
-}
-
 /// Never destroyed: its threads run until the process exits.
 class MachineProcess {
  public:
@@ -93,7 +84,7 @@ class MachineProcess {
       body();
     } catch (const std::exception& error) {
       const std::scoped_lock lock(failure_mutex_);
-      if (!failure_) failure_ = describe_exception(error);
+      if (!failure_) failure_ = {classify_exception(error), error.what()};
     }
   }
 

@@ -1,7 +1,12 @@
 #include "machine/machine_protocol.h"
 
+#include <cerrno>
+#include <new>
+#include <system_error>
+
 #include "base/errors.h"
 #include "storage/json_fields.h"
+#include "transport/peer_mesh.h"
 
 namespace orbitwarp {
 
@@ -17,6 +22,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unres
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,
                                    transfer_balance, trace, statistics, checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message)
+
+MachineFailed::Kind classify_exception(const std::exception& error) {
+  using Kind = MachineFailed::Kind;
+  if (dynamic_cast<const PeerLostError*>(&error) != nullptr) return Kind::kPeerLost;
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) return Kind::kCrash;
+  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+  if (system_error == nullptr) return Kind::kFatal;
+  const int code = system_error->code().value();
+  return code == ENOSPC || code == EDQUOT ? Kind::kDiskFull : Kind::kCrash;
+}
 
 std::string encode_machine_job(const MachineJob& job) { return nlohmann::json(job).dump(); }
 

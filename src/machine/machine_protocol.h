@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -62,7 +63,7 @@ struct SegmentWritten {
 /// The generation cannot continue. The workers have been killed.
 struct MachineFailed {
   enum class Kind : std::uint8_t {
-    /// A worker died. A replay may succeed.
+    /// A worker died, or the machine lacked a resource such as memory. A replay may succeed.
     kCrash,
     /// A connection to a peer broke, usually because of a failure there.
     kPeerLost,
@@ -73,6 +74,9 @@ struct MachineFailed {
   Kind kind = Kind::kFatal;
   std::string message;
 };
+
+/// The failure that `error` means if it ends a worker or a thread of the machine process.
+MachineFailed::Kind classify_exception(const std::exception& error);
 
 using MachineReport = std::variant<WorkersStarted, Heartbeat, SegmentWritten, MachineFailed>;
 

@@ -12,11 +12,10 @@ namespace orbitwarp {
 
 WorkerPool::WorkerPool(const MachineContext& machine)
     : machine_(machine),
-      message_arena_(sizeof(ErrorMessage) * machine.settings.layout.get_worker_count(),
+      message_arena_(sizeof(WorkerError) * machine.settings.layout.get_worker_count(),
                      Arena::Sharing::kSharedWithChildren),
       // A fresh mapping holds zeros, so each message starts empty.
-      error_messages_(
-          message_arena_.allocate<ErrorMessage>(machine.settings.layout.get_worker_count())) {}
+      errors_(message_arena_.allocate<WorkerError>(machine.settings.layout.get_worker_count())) {}
 
 WorkerPool::~WorkerPool() {
   for (const auto& [pid, worker] : live_workers_) kill(pid, SIGKILL);
@@ -42,7 +41,9 @@ void WorkerPool::run_child(PartitionIndex worker, int parent_pid) const {
   try {
     run_worker(machine_, worker);
   } catch (const std::exception& error) {
-    std::string_view(error.what()).copy(error_messages_[worker].data(), sizeof(ErrorMessage) - 1);
+    auto& [kind, message] = errors_[worker];
+    kind = classify_exception(error);
+    std::string_view(error.what()).copy(message.data(), message.size() - 1);
     _exit(EXIT_FAILURE);
   }
   _exit(EXIT_SUCCESS);
@@ -68,8 +69,8 @@ std::optional<MachineFailed> WorkerPool::poll_workers() {
 }
 
 MachineFailed WorkerPool::describe_failure(PartitionIndex worker, int wait_status) const {
-  const ErrorMessage& message = error_messages_[worker];
-  if (message.front() != '\0') return {MachineFailed::Kind::kFatal, message.data()};
+  const auto& [kind, message] = errors_[worker];
+  if (message.front() != '\0') return {kind, message.data()};
   return {MachineFailed::Kind::kCrash,
           fmt::format("worker {} (pid {}) {}", worker, process_ids_[worker],
                       describe_wait_status(wait_status))};

@@ -31,15 +31,18 @@ class WorkerPool {
   std::vector<int> find_stopped_workers() const;
 
  private:
-  using ErrorMessage = std::array<char, 1024>;
+  struct WorkerError {
+    MachineFailed::Kind kind;
+    std::array<char, 1023> message;
+  };
 
   [[noreturn]] void run_child(PartitionIndex worker, int parent_pid) const;
   MachineFailed describe_failure(PartitionIndex worker, int wait_status) const;
 
   const MachineContext& machine_;
   Arena message_arena_;
-  /// By worker: the message of the exception that ended it.
-  std::span<ErrorMessage> error_messages_;
+  /// By worker: the exception that ended it.
+  std::span<WorkerError> errors_;
   /// By worker.
   std::vector<int> process_ids_;
   /// By process id: the workers that have not been reaped.

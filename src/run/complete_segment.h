@@ -6,10 +6,15 @@
 
 namespace orbitwarp {
 
+struct SegmentShare : SegmentWritten {
+  /// The node that holds the objects.
+  std::string node_name;
+};
+
 /// A segment of which every machine has written its share.
 struct CompleteSegment {
   /// By machine index.
-  std::vector<SegmentWritten> shares;
+  std::vector<SegmentShare> shares;
 
   Epoch get_end_epoch() const { return shares.front().end_epoch; }
 

@@ -36,7 +36,7 @@ std::optional<std::uint32_t> find_generation_counter(std::string_view text) {
 }
 
 GenerationMonitor::GenerationMonitor(const std::vector<MachineInfo>& machines, Epoch first_epoch)
-    : next_epoch_(first_epoch) {
+    : first_epoch_(first_epoch) {
   for (const MachineInfo& machine : machines) machines_.push_back({.name = machine.name});
 }
 
@@ -68,6 +68,7 @@ void GenerationMonitor::record_report(Machine& machine, const WorkersStarted& re
 
 void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report) {
   machine.heartbeat = report;
+  machine.simulated_ns = std::max(machine.simulated_ns, report.simulated_ns);
   if (report.packet_events == 0) samples_.clear();
   if (&machine == &machines_.front()) samples_.push_back(sample_progress());
   while (samples_.size() > 1 && has_elapsed(samples_.front().time, kRateWindow))
@@ -75,13 +76,15 @@ void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report)
 }
 
 void GenerationMonitor::record_report(Machine& machine, const SegmentWritten& report) {
+  machine.simulated_ns = std::max(machine.simulated_ns, report.end_ns);
+  if (report.end_epoch <= first_epoch_) return;
   machine.shares.push_back(report);
   if (std::ranges::any_of(machines_, [](const Machine& other) { return other.shares.empty(); })) {
     return;
   }
   CompleteSegment segment;
   for (Machine& other : machines_) {
-    segment.shares.push_back(std::move(other.shares.front()));
+    segment.shares.push_back({std::move(other.shares.front()), other.name});
     other.shares.pop_front();
   }
   try {
@@ -107,9 +110,16 @@ void GenerationMonitor::record_report(Machine& machine, const MachineFailed& rep
 std::vector<CompleteSegment> GenerationMonitor::take_segments(Milliseconds timeout) {
   std::unique_lock lock(mutex_);
   condition_.wait_for(lock, timeout, [&] {
-    return !segments_.empty() || (failure_ && failure_->kind != FailureKind::kPeerLost);
+    return has_available_segments() || (failure_ && failure_->kind != FailureKind::kPeerLost);
   });
+  if (!has_available_segments()) return {};
   return std::exchange(segments_, {});
+}
+
+bool GenerationMonitor::has_available_segments() const {
+  return !segments_.empty() && std::ranges::all_of(machines_, [](const Machine& machine) {
+    return machine.heartbeat.unresponsive_machines.empty();
+  });
 }
 
 std::optional<MachineFailed> GenerationMonitor::get_failure() const {
@@ -169,7 +179,7 @@ std::optional<std::string> GenerationMonitor::describe_timeout(const Machine& ma
 GenerationMonitor::ProgressSample GenerationMonitor::sample_progress() const {
   ProgressSample sample{.time = SteadyClock::now(), .simulated_ns = kInfiniteTime};
   for (const Machine& machine : machines_) {
-    sample.simulated_ns = std::min(sample.simulated_ns, machine.heartbeat.simulated_ns);
+    sample.simulated_ns = std::min(sample.simulated_ns, machine.simulated_ns);
     sample.packet_events += machine.heartbeat.packet_events;
   }
   return sample;

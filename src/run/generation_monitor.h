@@ -23,13 +23,15 @@ std::optional<std::uint32_t> find_generation_counter(std::string_view text);
 /// processes. Thread-safe.
 class GenerationMonitor {
  public:
+  /// Ignores the segments that end by `first_epoch`.
   GenerationMonitor(const std::vector<MachineInfo>& machines, Epoch first_epoch);
 
   /// Call several times a second for each machine, even without reports.
   void record_reports(std::size_t machine_index, const std::vector<MachineReport>& reports);
 
   /// Returns the segments completed since the last call. Waits for one, at most for `timeout` or
-  /// until a failure.
+  /// until a failure. Withholds them while a machine is cut off from a peer, since the run is then
+  /// reported as halted, although machines with a complete halo continue.
   std::vector<CompleteSegment> take_segments(Milliseconds timeout);
 
   /// The reason why the generation must end. A broken connection is withheld for a moment, because
@@ -45,6 +47,8 @@ class GenerationMonitor {
     std::string name;
     std::vector<int> worker_pids;
     Heartbeat heartbeat;
+    /// Its workers have passed this time. A heartbeat can lag behind a segment.
+    TimeNs simulated_ns = 0;
     std::deque<SegmentWritten> shares;
     SteadyClock::time_point last_report_time = SteadyClock::now();
     SteadyClock::time_point last_poll_time = SteadyClock::now();
@@ -61,12 +65,14 @@ class GenerationMonitor {
   void record_report(Machine& machine, const SegmentWritten& report);
   void record_report(Machine& machine, const MachineFailed& report);
   std::optional<std::string> describe_timeout(const Machine& machine) const;
+  bool has_available_segments() const;
   ProgressSample sample_progress() const;
 
   mutable std::mutex mutex_;
-  std::condition_variable condition_;
+  ConditionVariable condition_;
   std::vector<Machine> machines_;
-  Epoch next_epoch_;
+  const Epoch first_epoch_;
+  Epoch next_epoch_ = first_epoch_;
   std::vector<CompleteSegment> segments_;
   std::deque<ProgressSample> samples_;
   std::optional<MachineFailed> failure_;

@@ -1,19 +1,15 @@
 #pragma once
 
 #include "cluster/leader/admission.h"
-#include "cluster/leader/leader_context.h"
-#include "cluster/leader/remote_generation.h"
+#include "cluster/leader/object_locations.h"
+#include "cluster/leader/segment_committer.h"
+#include "run/execution.h"
+#include "run/generation_monitor.h"
 
 namespace orbitwarp {
 
-/// Executes one generation of a run on a thread of the leader, and commits its segments.
-///
-/// A commit (1) copies each object and the new manifest to a second node, (2) swaps the run's
-/// record if the generation is still current, and (3) stores commit markers. Only then can a client
-/// see it.
-///
-/// A generation that recomputes lost output runs from time 0 to the committed time, and replaces
-/// the manifest in a single commit if the digests agree.
+/// Runs one generation of a run on a thread of the leader: it starts an Execution, and passes its
+/// segments to a SegmentCommitter.
 class Coordinator {
  public:
   /// `on_end` is called on the coordinator's thread.
@@ -29,35 +25,33 @@ class Coordinator {
   void update_status(RunStatus& status) const;
 
  private:
+  void run_generation(const std::stop_token& stop_token);
   void start_generation();
+  /// The job that continues `manifest` on the layout.
+  MachineJob create_job(const Manifest& manifest) const;
+  /// `objects` are those that the machines of `job` need.
+  std::unique_ptr<Execution> start_execution(const MachineJob& job,
+                                             const std::vector<LocatedObject>& objects) const;
   void commit_until_end(const std::stop_token& stop_token);
   bool is_fenced() const;
-  /// Throws UnavailableError if step 1 fails. It may then be repeated.
-  void commit_segments(std::span<const CompleteSegment> segments);
-  void copy_to_partner(std::size_t machine_index, std::span<const CompleteSegment> segments);
-  /// Returns the manifest object that it replaces.
-  ObjectInfo publish_manifest(const Manifest& manifest);
-  void remove_superseded_objects(std::vector<ObjectInfo> objects);
 
   const LeaderContext& leader_;
   const std::string run_id_;
   const NodeResources layout_;
-  const SteadyClock::time_point start_time_ = SteadyClock::now();
+  const std::uint64_t initial_change_count_ = leader_.nodes.get_change_count();
 
   /// The record at the start of the generation.
   RunRecord record_;
-  Manifest manifest_;
-  double earlier_wall_s_ = 0;
-  /// The objects that the last commit superseded, which a fetch may still be reading.
-  std::vector<ObjectInfo> superseded_objects_;
+  Epoch end_epoch_ = 0;
+  std::optional<SegmentCommitter> committer_;
 
   mutable std::mutex status_mutex_;
-  std::unique_ptr<RemoteGeneration> generation_;
+  std::unique_ptr<Execution> execution_;
   std::string commit_error_;
 
   std::optional<MachineFailed> failure_;
   std::atomic<bool> has_ended_ = false;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace orbitwarp

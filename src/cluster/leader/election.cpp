@@ -131,9 +131,16 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
   }
   std::ranges::rotate(targets, std::ranges::find(targets, host_.self.name, &NodeState::name));
   targets.push_back({leader});
-  NodeDirectory::store_copies(targets, kCopyCount, [&](const NodeState& node) {
-    clients_.get_client(node.endpoint).call_method(StoreMarkerRequest{record}, kStatusTimeout);
-  });
+  std::size_t marker_count = 0;
+  for (auto node = targets.begin(); marker_count < kCopyCount; ++node) {
+    if (node == targets.end()) throw_without_leader();
+    try {
+      clients_.get_client(node->endpoint).call_method(StoreMarkerRequest{record}, kStatusTimeout);
+      ++marker_count;
+    } catch (const Error&) {
+      // The next node is tried.
+    }
+  }
   RunStatus status = record.get_status();
   if (record.needs_execution())
     status.reason = fmt::format("the coordinator on {} is silent", leader.name);

@@ -11,7 +11,7 @@ namespace orbitwarp {
 
 Leader::Leader(const LeaderHost& host, Revision revision)
     : host_(host),
-      nodes_(host.tls_context),
+      nodes_(std::make_unique<TlsNodeTransport>(host.tls_context)),
       runs_(host.metadata.get_store(), revision, nodes_, host.self.name, stop_source_.get_token()),
       context_{host.self.name, host.store, nodes_, runs_},
       scheduler_(recover_state()),
@@ -21,10 +21,9 @@ const LeaderContext& Leader::recover_state() {
   for (const MemberAddress& node : host_.cluster.nodes)
     nodes_.register_node({node.name, get_endpoint(node)});
   refresh_nodes();
-  while (!std::ranges::all_of(nodes_.list_nodes(), &NodeState::is_contacted))
-    std::this_thread::sleep_for(10ms);
+  nodes_.wait_for_first_contact("");
   while (!runs_.adopt_markers()) {
-    std::this_thread::sleep_for(100ms);
+    sleep_unless_stopped({}, 100ms);
     refresh_nodes();
   }
   for (const RunRecord& record : runs_.list_records())
@@ -34,7 +33,7 @@ const LeaderContext& Leader::recover_state() {
 
 void Leader::stop() {
   stop_source_.request_stop();
-  nodes_.get_clients().shut_down();
+  nodes_.get_transport().shut_down();
 }
 
 bool Leader::has_lost_leadership() const {
@@ -117,9 +116,11 @@ std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) co
 
 SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
   const RunRecord record = runs_.get_record(request.run_id);
-  const ObjectLocations locations(nodes_, record.id);
+  ObjectLocations locations(nodes_, record.id);
   Manifest manifest = locations.download_manifest(record.manifest);
   manifest.checkpoints.clear();
+  locations.require_objects({record.input_bundle});
+  locations.search_objects(manifest.list_objects());
   return {manifest, locations.locate_object(record.input_bundle),
           locations.locate_objects(manifest.list_objects())};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "cluster/leader/run_table.h"
 #include "cluster/node/node_store.h"
 

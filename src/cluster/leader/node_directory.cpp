@@ -2,16 +2,52 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "base/nonce.h"
+
 namespace orbitwarp {
 namespace {
 
 constexpr Milliseconds kPollInterval = 400ms;
+constexpr Milliseconds kSlowNodeDuration = 60s;
+
+/// The calls of one store_copies.
+struct CopyProgress {
+  std::mutex mutex;
+  ConditionVariable call_ended;
+  /// Of the targets.
+  std::set<std::size_t> pending_indices;
+  std::set<std::size_t> succeeded_indices;
+  std::string failure = "too few nodes are up";
+  bool is_disk_full = false;
+
+  void call_target(std::size_t index, const NodeRecord& target,
+                   const std::function<void(const NodeRecord&)>& store) {
+    std::unique_lock lock(mutex, std::defer_lock);
+    try {
+      store(target);
+      lock.lock();
+      succeeded_indices.insert(index);
+    } catch (const std::exception& error) {
+      lock.lock();
+      failure = fmt::format("{}: {}", target.name, error.what());
+      is_disk_full |= dynamic_cast<const DiskFullError*>(&error) != nullptr;
+    }
+    pending_indices.erase(index);
+    call_ended.notify_all();
+  }
+};
 
 }  // namespace
+
+NodeDirectory::NodeDirectory(std::unique_ptr<NodeTransport> transport)
+    : transport_(std::move(transport)), term_(generate_nonce()) {}
 
 void NodeDirectory::register_node(const NodeRecord& record) {
   const std::scoped_lock lock(mutex_);
   const auto [entry, is_new] = nodes_.try_emplace(record.name);
+  if (entry->second.membership != record.membership) ++change_count_;
   static_cast<NodeRecord&>(entry->second) = record;
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
@@ -20,26 +56,43 @@ void NodeDirectory::register_node(const NodeRecord& record) {
   });
 }
 
+void NodeDirectory::wait_for_first_contact(const std::string& ignored_name) {
+  std::unique_lock lock(mutex_);
+  node_contacted_.wait_for(lock, kRequestTimeout, [&] {
+    return std::ranges::all_of(nodes_, [&](const auto& entry) {
+      const NodeState& node = entry.second;
+      return node.is_contacted || node.name == ignored_name ||
+             node.membership == Membership::kRemoved;
+    });
+  });
+}
+
 void NodeDirectory::poll_node(const std::string& name) {
   std::unique_lock lock(mutex_);
   NodeState& node = nodes_.at(name);
   if (node.membership == Membership::kRemoved) return;
   const Endpoint endpoint = node.endpoint;
+  // A new leader waits for the first poll.
+  const Milliseconds timeout = (node.is_contacted ? 2 : 1) * kHeartbeatTimeout;
   lock.unlock();
   try {
-    NodeReport report = call_node(endpoint, DescribeNodeRequest{name}, 2 * kHeartbeatTimeout);
+    NodeReport report = call_node(endpoint, DescribeNodeRequest{name}, timeout);
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
+    if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
     node.report = std::move(report);
     node.error.clear();
-    node.last_report_time = SteadyClock::now();
   } catch (const Error& error) {
-    clients_.cancel_calls(endpoint);
+    transport_->cancel_calls(endpoint);
     lock.lock();
-    if (node.is_up()) spdlog::warn("node {} is down: {}", name, error.what());
+    if (node.is_up()) {
+      spdlog::warn("node {} is down: {}", name, error.what());
+      ++change_count_;
+    }
     node.error = error.what();
   }
   node.is_contacted = true;
+  node_contacted_.notify_all();
 }
 
 NodeState NodeDirectory::get_node(const std::string& name) const {
@@ -57,28 +110,65 @@ std::vector<NodeState> NodeDirectory::list_nodes() const {
   return nodes;
 }
 
-std::vector<NodeState> NodeDirectory::rank_copy_targets(const std::string& name) const {
+std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name) const {
   std::vector<NodeState> nodes = list_nodes();
   const std::size_t index = std::ranges::find(nodes, name, &NodeState::name) - nodes.begin();
   // Nodes 2i and 2i + 1 are partners.
   std::rotate(nodes.begin(), nodes.begin() + index / 2 * 2, nodes.end());
   if (index % 2 == 1 && nodes.size() > 1) std::swap(nodes[0], nodes[1]);
-  std::erase_if(nodes, [](const NodeState& node) { return !node.accepts_work(); });
-  return nodes;
-}
-
-void NodeDirectory::store_copies(const std::vector<NodeState>& targets, std::size_t count,
-                                 const std::function<void(const NodeState&)>& store) {
-  std::string failure = "too few nodes are up";
-  for (auto target = targets.begin(); count > 0 && target != targets.end(); ++target) {
-    try {
-      store(*target);
-      --count;
-    } catch (const Error& error) {
-      failure = fmt::format("{}: {}", target->name, error.what());
+  const SteadyClock::time_point now = SteadyClock::now();
+  std::vector<NodeRecord> targets;
+  for (const bool is_slow : {false, true}) {
+    for (const NodeState& node : nodes) {
+      if (node.accepts_work() && (node.slow_until_time > now) == is_slow) targets.push_back(node);
     }
   }
-  if (count > 0) throw UnavailableError("cannot store two copies: {}", failure);
+  return targets;
+}
+
+void NodeDirectory::mark_node_slow(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const SteadyClock::time_point now = SteadyClock::now();
+  if (std::exchange(nodes_.at(name).slow_until_time, now + kSlowNodeDuration) < now)
+    spdlog::warn("node {} is slow to store copies; other nodes take them", name);
+}
+
+void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
+                                 Milliseconds hedge_delay,
+                                 const std::function<void(const NodeRecord&)>& store) {
+  const auto progress = std::make_shared<CopyProgress>();
+  const std::set<std::size_t>& succeeded = progress->succeeded_indices;
+  std::set<std::size_t>& pending = progress->pending_indices;
+  const auto needs_target = [&] { return succeeded.size() + pending.size() < count; };
+  std::unique_lock lock(progress->mutex);
+  for (std::size_t index = 0; succeeded.size() < count; ++index) {
+    if (index < targets.size()) {
+      pending.insert(index);
+      background_tasks_.start_task([progress, index, target = targets[index], store] {
+        progress->call_target(index, target, store);
+      });
+    } else if (needs_target()) {
+      const std::string message = "cannot store two copies: " + progress->failure;
+      if (progress->is_disk_full) throw DiskFullError("{}", message);
+      throw UnavailableError("{}", message);
+    }
+    if (!progress->call_ended.wait_for(lock, hedge_delay,
+                                       [&] { return succeeded.size() >= count || needs_target(); }))
+      hedge_delay *= 2;
+  }
+  for (const std::size_t index : pending) {
+    if (index < *succeeded.rbegin()) mark_node_slow(targets[index].name);
+  }
+}
+
+void NodeDirectory::start_background_task(std::function<void()> task) {
+  background_tasks_.start_task([task = std::move(task)] {
+    try {
+      task();
+    } catch (const std::exception& error) {
+      spdlog::debug("background task: {}", error.what());
+    }
+  });
 }
 
 }  // namespace orbitwarp

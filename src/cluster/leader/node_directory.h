@@ -1,15 +1,19 @@
 #pragma once
 
-#include <future>
-#include <thread>
-
 #include "cluster/metadata_keys.h"
-#include "cluster/rpc/rpc_client_pool.h"
+#include "cluster/node_transport.h"
 
 namespace orbitwarp {
 
 /// Saved data is on this many nodes.
 inline constexpr std::size_t kCopyCount = 2;
+/// A node that has not confirmed a small write after this long is assisted by the next one.
+inline constexpr Milliseconds kWriteHedgeDelay = 300ms;
+
+/// A healthy node copies `size_bytes` faster than this, at 20 MB/s, on any network.
+inline Milliseconds get_max_copy_duration(std::uint64_t size_bytes) {
+  return Milliseconds(size_bytes / 20'000);
+}
 
 struct NodeState : NodeRecord {
   /// The latest one, if any.
@@ -17,23 +21,31 @@ struct NodeState : NodeRecord {
   /// Why the node is down.
   std::string error = "not yet contacted";
   bool is_contacted = false;
-  SteadyClock::time_point last_report_time = SteadyClock::now();
+  /// Until then the node is the last choice for a copy, because another node overtook its write.
+  SteadyClock::time_point slow_until_time;
 
   bool is_up() const { return error.empty(); }
-  bool is_lost() const { return !is_up() && has_elapsed(last_report_time, kLossTimeout); }
   bool accepts_work() const { return is_up() && membership == Membership::kActive; }
 };
 
 /// The leader's view of the nodes, each polled by a thread of its own. Thread-safe.
 class NodeDirectory {
  public:
-  explicit NodeDirectory(const TlsContext& tls_context) : clients_(tls_context) {}
+  explicit NodeDirectory(std::unique_ptr<NodeTransport> transport);
 
   /// Calls to a node fail as soon as it is found to be down.
-  RpcClientPool& get_clients() { return clients_; }
+  NodeTransport& get_transport() { return *transport_; }
+  /// A random number that identifies this leader's term to the nodes.
+  std::uint64_t get_term() const { return term_; }
 
   /// Adds or updates a node.
   void register_node(const NodeRecord& record);
+  /// Returns once each node but `ignored_name` has answered a poll or failed to.
+  void wait_for_first_contact(const std::string& ignored_name);
+
+  /// Increases whenever a node goes down, comes up, restarts, discards an object or changes its
+  /// membership. Until then, every copy remains where it was.
+  std::uint64_t get_change_count() const { return change_count_; }
 
   bool is_node_up(const std::string& name) const { return get_node(name).is_up(); }
 
@@ -43,51 +55,57 @@ class NodeDirectory {
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
 
-  /// The nodes that accept work, starting with `name` and its fixed partner. With random partners,
-  /// almost any two lost nodes would hold both copies of something.
-  std::vector<NodeState> rank_copy_targets(const std::string& name) const;
+  /// The nodes that accept work, starting with `name` and its fixed partner, and ending with the
+  /// slow ones. With random partners, almost any two lost nodes would hold both copies of
+  /// something.
+  std::vector<NodeRecord> rank_copy_targets(const std::string& name) const;
 
-  /// Calls `store(node)` for `targets` in order, until `count` calls have succeeded. Throws
-  /// UnavailableError if the targets run out.
-  static void store_copies(const std::vector<NodeState>& targets, std::size_t count,
-                           const std::function<void(const NodeState&)>& store);
+  /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
+  /// have succeeded. The next target is called after each failure, and after `hedge_delay`, which
+  /// then doubles. A call may outlast this function, so `store` must own what it uses. Throws
+  /// DiskFullError or UnavailableError if the targets run out.
+  void store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
+                    Milliseconds hedge_delay, const std::function<void(const NodeRecord&)>& store);
 
   template <typename Request>
   typename Request::Response call_node(const Endpoint& node, const Request& request,
                                        Milliseconds timeout = kRequestTimeout,
                                        ByteView attachment = {}) {
-    return clients_.get_client(node).call_method(request, timeout, attachment);
+    return transport_->call_method(node, request, timeout, attachment);
   }
 
   /// Calls all nodes that are up in parallel, and returns the responses of those that answer.
   template <typename Request>
   auto broadcast(const Request& request, Milliseconds timeout = kRequestTimeout) {
-    using NodeResponse = std::pair<NodeState, typename Request::Response>;
-    std::vector<std::future<NodeResponse>> calls;
-    for (const NodeState& node : list_nodes()) {
-      if (!node.is_up()) continue;
-      calls.push_back(std::async(std::launch::async, [&, node] {
-        return NodeResponse(node, call_node(node.endpoint, request, timeout));
-      }));
-    }
-    std::vector<NodeResponse> responses;
-    for (std::future<NodeResponse>& call : calls) {
+    std::vector<NodeState> nodes = list_nodes();
+    std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+    std::vector<std::pair<NodeState, typename Request::Response>> responses(nodes.size());
+    run_concurrently(nodes.size(), [&](std::size_t index) {
       try {
-        responses.push_back(call.get());
+        responses[index] = {nodes[index], call_node(nodes[index].endpoint, request, timeout)};
       } catch (const Error&) {
         // The node's polling thread reports it.
       }
-    }
+    });
+    std::erase_if(responses, [](const auto& response) { return !response.first.is_up(); });
     return responses;
   }
 
+  /// Runs `task` on a thread that ends before this object does, and ignores its exception.
+  void start_background_task(std::function<void()> task);
+
  private:
   void poll_node(const std::string& name);
+  void mark_node_slow(const std::string& name);
 
-  RpcClientPool clients_;
+  const std::unique_ptr<NodeTransport> transport_;
+  const std::uint64_t term_;
   mutable std::mutex mutex_;
+  ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
-  std::vector<std::jthread> polling_threads_;
+  std::atomic<std::uint64_t> change_count_ = 0;
+  std::list<Thread> polling_threads_;
+  TaskGroup background_tasks_;
 };
 
 }  // namespace orbitwarp

@@ -1,22 +1,19 @@
 #include "cluster/leader/object_locations.h"
 
 #include "base/compression.h"
-#include "cluster/object_download.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
 
-ObjectLocations::ObjectLocations(NodeDirectory& nodes, std::string run_id)
+ObjectLocations::ObjectLocations(NodeDirectory& nodes, std::string run_id, Milliseconds timeout)
     : nodes_(nodes),
       run_id_(std::move(run_id)),
-      inventories_(nodes.broadcast(ListObjectsRequest{run_id_})) {}
+      inventories_(nodes.broadcast(ListObjectsRequest{run_id_}, timeout)) {}
 
 std::vector<NodeState> ObjectLocations::find_holders(const ObjectInfo& object) const {
   std::vector<NodeState> holders;
   for (const auto& [node, inventory] : inventories_) {
-    const auto entry = inventory.object_sizes.find(object.name);
-    if (entry != inventory.object_sizes.end() && entry->second == object.size_bytes)
-      holders.push_back(node);
+    if (inventory.has_object(object)) holders.push_back(node);
   }
   return holders;
 }
@@ -35,9 +32,33 @@ std::vector<LocatedObject> ObjectLocations::locate_objects(
   return located;
 }
 
-Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) const {
+bool ObjectLocations::has_object(const ObjectInfo& object) const {
+  return std::ranges::any_of(inventories_,
+                             [&](const auto& entry) { return entry.second.has_object(object); });
+}
+
+bool ObjectLocations::has_objects(const std::vector<ObjectInfo>& objects) const {
+  return std::ranges::all_of(objects, std::bind_front(&ObjectLocations::has_object, this));
+}
+
+bool ObjectLocations::search_objects(const std::vector<ObjectInfo>& objects) {
+  if (has_objects(objects)) return true;
+  inventories_ = nodes_.broadcast(ListObjectsRequest{run_id_});
+  return has_objects(objects);
+}
+
+void ObjectLocations::require_objects(const std::vector<ObjectInfo>& objects) {
+  if (search_objects(objects)) return;
+  const auto missing =
+      std::ranges::find_if_not(objects, std::bind_front(&ObjectLocations::has_object, this));
+  throw MissingObjectError("cannot read object {} of run {}: {}", missing->name, run_id_,
+                           kNoCopyReason);
+}
+
+Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) {
+  require_objects({manifest});
   return nlohmann::json::parse(
-      decompress_bytes(download_bytes(nodes_.get_clients(), run_id_, locate_object(manifest))));
+      decompress_bytes(nodes_.get_transport().download_object(run_id_, locate_object(manifest))));
 }
 
 Bytes encode_manifest_object(const Manifest& manifest) {
@@ -47,11 +68,12 @@ Bytes encode_manifest_object(const Manifest& manifest) {
 ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
                          const std::string& run_id, const std::string& name, ByteView content) {
   ObjectInfo object{name, content.size(), compute_checksum(content)};
-  NodeDirectory::store_copies(nodes.rank_copy_targets(first_node), kCopyCount,
-                              [&](const NodeState& node) {
-                                nodes.call_node(node.endpoint, StoreObjectRequest{run_id, object},
-                                                kTransferTimeout, content);
-                              });
+  nodes.store_copies(nodes.rank_copy_targets(first_node), kCopyCount,
+                     kWriteHedgeDelay + get_max_copy_duration(content.size()),
+                     [&nodes, request = StoreObjectRequest{run_id, object},
+                      bytes = std::make_shared<const Bytes>(content)](const NodeRecord& node) {
+                       nodes.call_node(node.endpoint, request, kTransferTimeout, *bytes);
+                     });
   return object;
 }
 

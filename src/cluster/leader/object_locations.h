@@ -4,11 +4,19 @@
 
 namespace orbitwarp {
 
-/// Where the objects of one run were when this was constructed, by asking the nodes that are up.
-/// Locations are never stored, so a node may return with any disk.
+/// No node that is up has a copy of an object.
+class MissingObjectError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
+/// Where the objects of one run are, by asking the nodes that are up. Locations are never stored,
+/// so a node may return with any disk.
 class ObjectLocations {
  public:
-  ObjectLocations(NodeDirectory& nodes, std::string run_id);
+  /// Omits the nodes that do not answer within `timeout`.
+  ObjectLocations(NodeDirectory& nodes, std::string run_id,
+                  Milliseconds timeout = kWriteHedgeDelay);
 
   const std::vector<std::pair<NodeState, RunInventory>>& get_inventories() const {
     return inventories_;
@@ -18,10 +26,19 @@ class ObjectLocations {
   LocatedObject locate_object(const ObjectInfo& object) const;
   std::vector<LocatedObject> locate_objects(const std::vector<ObjectInfo>& objects) const;
 
+  /// Whether each of `objects` has a known holder.
+  bool has_objects(const std::vector<ObjectInfo>& objects) const;
+  /// Like has_objects, but before it returns false it asks the nodes again and waits for all.
+  bool search_objects(const std::vector<ObjectInfo>& objects);
+  /// Throws MissingObjectError unless search_objects succeeds.
+  void require_objects(const std::vector<ObjectInfo>& objects);
+
   /// Throws UnavailableError if no node has an intact copy.
-  Manifest download_manifest(const ObjectInfo& manifest) const;
+  Manifest download_manifest(const ObjectInfo& manifest);
 
  private:
+  bool has_object(const ObjectInfo& object) const;
+
   NodeDirectory& nodes_;
   std::string run_id_;
   std::vector<std::pair<NodeState, RunInventory>> inventories_;

@@ -1,67 +1,37 @@
 #include "cluster/leader/remote_generation.h"
 
-#include "base/parallel.h"
-
 namespace orbitwarp {
 
-RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, std::string run_id, MachineJob job,
-                                   std::vector<Endpoint> endpoints)
-    : nodes_(nodes),
-      run_id_(std::move(run_id)),
-      job_(std::move(job)),
-      endpoints_(std::move(endpoints)) {}
+RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, const std::string& run_id, MachineJob job)
+    : job_(std::move(job)) {
+  for (const MachineInfo& machine : job_.machines)
+    machines_.emplace_back(nodes, machine.name, run_id, job_.generation);
+}
 
-void RemoteGeneration::start_machines(const ObjectInfo& input_bundle,
-                                      const std::vector<LocatedObject>& objects) {
-  const std::size_t machine_count = endpoints_.size();
+void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
+                                        const std::vector<LocatedObject>& objects) {
   // Two rounds, because a prepared machine does not wait long for the others.
-  run_in_parallel(machine_count, machine_count, [&](std::size_t index, unsigned) {
-    nodes_.call_node(endpoints_[index], CopyObjectsRequest{run_id_, objects}, kTransferTimeout);
+  run_concurrently(machines_.size(),
+                   [&](std::size_t index) { machines_[index].copy_objects(objects); });
+  run_concurrently(machines_.size(), [&](std::size_t index) {
+    job_.machines[index].port =
+        machines_[index].prepare_process(input_bundle, machines_.size() > 1);
   });
-  const PrepareMachineRequest request{run_id_, job_.generation, input_bundle, machine_count > 1};
-  run_in_parallel(machine_count, machine_count, [&](std::size_t index, unsigned) {
-    job_.machines[index].port = nodes_.call_node(endpoints_[index], request);
-  });
-  monitor_.emplace(job_.machines, job_.first_epoch);
-  for (std::uint32_t index = 0; index < machine_count; ++index) {
-    supervisors_.emplace_back(std::bind_front(&RemoteGeneration::supervise_machine, this), index);
+}
+
+void RemoteGeneration::start_machines(Epoch committed_epoch) {
+  monitor_.emplace(job_.machines, committed_epoch);
+  if (committed_epoch > job_.first_epoch) acknowledge_commit(committed_epoch);
+  for (std::uint32_t index = 0; index < machines_.size(); ++index) {
+    job_.machine_index = index;
+    machines_[index].start_process(job_, [this, index](const std::vector<MachineReport>& reports) {
+      monitor_->record_reports(index, reports);
+    });
   }
 }
 
-void RemoteGeneration::stop_machines() {
-  for (std::jthread& supervisor : supervisors_) supervisor.request_stop();
-}
-
-void RemoteGeneration::supervise_machine(const std::stop_token& stop_token,
-                                         std::uint32_t machine_index) {
-  const Endpoint& endpoint = endpoints_[machine_index];
-  std::optional<MachineJob> unsent_job = job_;
-  unsent_job->machine_index = machine_index;
-  // Keeps the leader's rate of polls below about 250 a second per run.
-  const Milliseconds poll_interval = 4ms * endpoints_.size();
-  for (std::uint64_t received_count = 0; sleep_unless_stopped(stop_token, poll_interval);) {
-    std::vector<MachineReport> reports;
-    try {
-      if (unsent_job)
-        nodes_.call_node(endpoint, StartMachineRequest{encode_machine_job(*unsent_job)},
-                         kHeartbeatTimeout);
-      unsent_job.reset();
-      const PollMachineRequest request{job_.generation, received_count, committed_epoch_};
-      for (const std::string& line : nodes_.call_node(endpoint, request, kHeartbeatTimeout)) {
-        reports.push_back(decode_machine_report(line));
-      }
-    } catch (const std::exception&) {
-      // The monitor sees the timeout.
-      sleep_unless_stopped(stop_token, 100ms);
-    }
-    received_count += reports.size();
-    monitor_->record_reports(machine_index, reports);
-  }
-  try {
-    nodes_.call_node(endpoint, StopMachineRequest{job_.generation}, 300ms);
-  } catch (const std::exception&) {
-    // The node stops a machine process that nobody polls.
-  }
+void RemoteGeneration::acknowledge_commit(Epoch end_epoch) {
+  for (RemoteMachine& machine : machines_) machine.acknowledge_commit(end_epoch);
 }
 
 }  // namespace orbitwarp

@@ -1,40 +1,36 @@
 #pragma once
 
-#include "cluster/leader/node_directory.h"
+#include <deque>
+
+#include "cluster/leader/remote_machine.h"
+#include "run/execution.h"
 #include "run/generation_monitor.h"
 
 namespace orbitwarp {
 
-/// The machine processes of one generation. They are stopped when this object is destroyed.
-class RemoteGeneration {
+/// A generation whose machines all execute the same epochs together.
+class RemoteGeneration final : public Execution {
  public:
-  /// `endpoints` is parallel to `job.machines`, whose ports the nodes choose.
-  RemoteGeneration(NodeDirectory& nodes, std::string run_id, MachineJob job,
-                   std::vector<Endpoint> endpoints);
+  RemoteGeneration(NodeDirectory& nodes, const std::string& run_id, MachineJob job);
 
-  /// Copies `objects`, which include `input_bundle`, to every node, and starts the processes.
-  void start_machines(const ObjectInfo& input_bundle, const std::vector<LocatedObject>& objects);
+  /// Copies `objects`, which include `input_bundle`, to every node, and lets the nodes choose the
+  /// ports of the job. An adopted generation omits this.
+  void prepare_machines(const ObjectInfo& input_bundle, const std::vector<LocatedObject>& objects);
+  /// The segments start at `committed_epoch`.
+  void start_machines(Epoch committed_epoch);
 
-  const MachineJob& get_job() const { return job_; }
-  const Endpoint& get_endpoint(std::size_t machine_index) const {
-    return endpoints_[machine_index];
+  std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
+    return monitor_->take_segments(timeout);
   }
-  GenerationMonitor& get_monitor() { return *monitor_; }
-  void acknowledge_commit(Epoch end_epoch) { committed_epoch_ = end_epoch; }
-
-  /// Like destruction, but without waiting for the nodes.
-  void stop_machines();
+  void acknowledge_commit(Epoch end_epoch) override;
+  std::optional<MachineFailed> get_failure() const override { return monitor_->get_failure(); }
+  void update_status(RunStatus& status) const override { monitor_->update_status(status); }
 
  private:
-  void supervise_machine(const std::stop_token& stop_token, std::uint32_t machine_index);
-
-  NodeDirectory& nodes_;
-  const std::string run_id_;
   MachineJob job_;
-  const std::vector<Endpoint> endpoints_;
   std::optional<GenerationMonitor> monitor_;
-  std::atomic<Epoch> committed_epoch_ = 0;
-  std::vector<std::jthread> supervisors_;
+  /// By machine index.
+  std::deque<RemoteMachine> machines_;
 };
 
 }  // namespace orbitwarp

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "base/hash.h"
 #include "base/version.h"
 #include "run/generation_monitor.h"
 
@@ -37,14 +36,7 @@ Replicator::Replicator(const LeaderContext& leader) : leader_(leader) {
   });
 }
 
-std::uint64_t Replicator::get_node_fingerprint() const {
-  std::string text;
-  for (const NodeState& node : leader_.nodes.list_nodes()) {
-    text += fmt::format("{} {} {} {}\n", node.name, node.is_up() ? node.report->store_version : 0,
-                        node.is_lost(), node.accepts_work());
-  }
-  return hash_bytes(text);
-}
+std::uint64_t Replicator::get_node_fingerprint() const { return leader_.nodes.get_change_count(); }
 
 std::uint64_t Replicator::count_under_replicated_objects() const {
   const std::uint64_t fingerprint = get_node_fingerprint();
@@ -118,7 +110,7 @@ ScrubObjectsRequest Replicator::start_next_scrub() {
 
 void Replicator::check_run(const std::string& run_id, Check& check) {
   const RunRecord record = *leader_.runs.find_record(run_id);
-  const ObjectLocations locations(leader_.nodes, run_id);
+  ObjectLocations locations(leader_.nodes, run_id, kRequestTimeout);
   const std::size_t marker_count =
       std::ranges::count_if(locations.get_inventories(), [&](const auto& entry) {
         return entry.first.accepts_work() && entry.second.marker_sequence >= record.sequence;
@@ -155,7 +147,7 @@ std::size_t Replicator::replicate_object(const std::string& run_id,
   const std::vector<NodeState> holders = locations.find_holders(object);
   std::size_t active_count = std::ranges::count_if(holders, &NodeState::accepts_work);
   if (holders.empty() || active_count >= copy_count) return active_count;
-  for (const NodeState& target : leader_.nodes.rank_copy_targets(holders.front().name)) {
+  for (const NodeRecord& target : leader_.nodes.rank_copy_targets(holders.front().name)) {
     if (active_count == copy_count) break;
     if (std::ranges::count(holders, target.name, &NodeState::name) > 0) continue;
     try {

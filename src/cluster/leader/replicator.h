@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "cluster/leader/leader_context.h"
 #include "cluster/leader/object_locations.h"
 

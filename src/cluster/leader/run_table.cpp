@@ -141,14 +141,12 @@ void RunTable::retry_until_success(const std::function<bool()>& attempt) {
   throw UnavailableError("{} is no longer the leader", leader_name_);
 }
 
-/// Readers of the record wait for this, so an unresponsive node is skipped early. A slow disk
-/// completes its write meanwhile, and confirms it to the next attempt.
 void RunTable::store_markers(const RunRecord& record) {
-  NodeDirectory::store_copies(
-      nodes_.rank_copy_targets(leader_name_), kCopyCount, [&](const NodeState& node) {
-        nodes_.call_node(node.endpoint, StoreMarkerRequest{record}, kHeartbeatTimeout);
-        crash_at_failpoint("commit_after_first_marker");
-      });
+  nodes_.store_copies(nodes_.rank_copy_targets(leader_name_), kCopyCount, kWriteHedgeDelay,
+                      [&nodes = nodes_, record](const NodeRecord& node) {
+                        nodes.call_node(node.endpoint, StoreMarkerRequest{record});
+                        crash_at_failpoint("commit_after_first_marker");
+                      });
 }
 
 bool RunTable::adopt_markers() {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/input_bundle_codec.h"
+#include "cluster/node/report_log.h"
 #include "run/generation_monitor.h"
 #include "run/machine_handle.h"
 #include "run/run_directory.h"
@@ -13,9 +14,11 @@
 namespace orbitwarp {
 namespace {
 
-constexpr Milliseconds kReportWait = 200ms;
-/// A machine process whose coordinator has not polled it for this long has been given up.
-constexpr Milliseconds kOrphanTimeout = kLossTimeout + 2s;
+/// A machine process whose coordinator has not polled it for this long has been given up. That
+/// leaves time for a new leader to adopt it.
+constexpr Milliseconds kOrphanTimeout = 2 * kLossTimeout;
+/// A process that waits for an acknowledgement or a stop gets it at most this late.
+constexpr Milliseconds kControlInterval = 10ms;
 /// Saturated workers must not delay the daemon or etcd.
 constexpr int kWorkerNiceIncrement = 5;
 
@@ -24,16 +27,15 @@ constexpr int kWorkerNiceIncrement = 5;
 struct MachineSessions::Session {
   std::string run_id;
   FileDescriptor listener;
+  /// Of the leader that may stop the process.
+  std::atomic<std::uint64_t> term = 0;
 
   std::mutex mutex;
   std::condition_variable changed;
   std::optional<MachineJob> job;
   bool is_stopped = false;
   SteadyClock::time_point last_poll_time;
-  Epoch committed_epoch = 0;
-  /// The reports after the first `received_count`.
-  std::vector<std::string> reports;
-  std::uint64_t received_count = 0;
+  ReportLog reports;
 
   void request_stop() {
     const std::scoped_lock lock(mutex);
@@ -59,6 +61,7 @@ std::uint16_t MachineSessions::prepare_machine(const PrepareMachineRequest& requ
                     decode_input_bundle(bundle));
   const auto session = std::make_shared<Session>();
   session->run_id = request.run_id;
+  session->term = request.term;
   if (request.has_peers) session->listener = listen_for_peers();
   {
     const std::scoped_lock lock(mutex_);
@@ -97,15 +100,14 @@ void MachineSessions::supervise_machine(Session& session) const {
     options.descriptors[kPeerListenerDescriptor] = session.listener.get();
   MachineHandle machine(*session.job, options);
   for (Epoch acknowledged_epoch = 0;;) {
-    const std::vector<MachineReport> reports = machine.read_reports(kReportWait / 8);
+    const std::vector<MachineReport> reports = machine.read_reports(kControlInterval);
     const std::scoped_lock report_lock(session.mutex);
     if (session.is_stopped || has_elapsed(session.last_poll_time, kOrphanTimeout)) return;
-    for (const MachineReport& report : reports)
-      session.reports.push_back(encode_machine_report(report));
-    session.changed.notify_all();
-    if (std::exchange(acknowledged_epoch, session.committed_epoch) != session.committed_epoch) {
-      machine.acknowledge_segment(acknowledged_epoch);
-    }
+    for (const MachineReport& report : reports) session.reports.add_report(report);
+    if (!reports.empty()) session.changed.notify_all();
+    const Epoch committed_epoch = session.reports.get_committed_epoch();
+    if (std::exchange(acknowledged_epoch, committed_epoch) != committed_epoch)
+      machine.acknowledge_segment(committed_epoch);
   }
 }
 
@@ -118,7 +120,7 @@ std::shared_ptr<MachineSessions::Session> MachineSessions::find_session(
 
 void MachineSessions::start_machine(MachineJob job) {
   const std::shared_ptr<Session> session = find_session(job.generation);
-  if (!session) throw Error("generation {} is not prepared", job.generation);
+  if (!session) return;  // The first poll reports it.
   job.input_directory = store_.create_run_subdirectory(session->run_id, kInputDirectoryName);
   job.object_directory = store_.create_run_subdirectory(session->run_id, kObjectDirectoryName);
   job.credentials_directory = cluster_.get_credentials_directory();
@@ -128,27 +130,44 @@ void MachineSessions::start_machine(MachineJob job) {
   session->changed.notify_all();
 }
 
-std::vector<std::string> MachineSessions::poll_machine(const PollMachineRequest& request) {
+ReportBatch MachineSessions::poll_machine(const PollMachineRequest& request) {
   const std::shared_ptr<Session> session = find_session(request.generation);
-  if (!session) {
-    return {encode_machine_report(MachineFailed{MachineFailed::Kind::kPeerLost,
-                                                "the node no longer runs the machine process"})};
-  }
+  if (!session) return describe_missing_process();
   std::unique_lock lock(session->mutex);
-  // A request that timed out may be served after its successor.
-  const std::uint64_t confirmed_count = request.received_count - session->received_count;
-  if (confirmed_count > session->reports.size()) return {};
-  session->reports.erase(session->reports.begin(), session->reports.begin() + confirmed_count);
-  session->received_count = request.received_count;
-  session->committed_epoch = std::max(session->committed_epoch, request.committed_epoch);
+  session->reports.acknowledge_commit(request.committed_epoch);
   session->last_poll_time = SteadyClock::now();
-  session->changed.wait_for(lock, kReportWait,
-                            [&] { return !session->reports.empty() || session->is_stopped; });
-  return session->reports;
+  session->changed.wait_for(lock, kMaxReportWait, [&] {
+    return session->reports.has_urgent_report(request.first_index) || session->is_stopped;
+  });
+  if (session->is_stopped) return describe_missing_process();
+  return session->reports.read_reports(request.first_index);
 }
 
-void MachineSessions::stop_machine(const std::string& generation) {
-  if (const std::shared_ptr<Session> session = find_session(generation)) session->request_stop();
+void MachineSessions::acknowledge_commit(const AcknowledgeCommitRequest& request) {
+  if (const std::shared_ptr<Session> session = find_session(request.generation)) {
+    const std::scoped_lock lock(session->mutex);
+    session->reports.acknowledge_commit(request.committed_epoch);
+  }
+}
+
+void MachineSessions::stop_machine(const StopMachineRequest& request) {
+  const std::shared_ptr<Session> session = find_session(request.generation);
+  if (session && session->term == request.term) session->request_stop();
+}
+
+std::vector<ClaimedMachine> MachineSessions::claim_machines(const ClaimMachinesRequest& request) {
+  std::vector<ClaimedMachine> machines;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [generation, session] : sessions_) {
+    const std::scoped_lock session_lock(session->mutex);
+    if (session->is_stopped) continue;
+    session->term = request.term;
+    session->last_poll_time = SteadyClock::now();
+    machines.push_back({session->run_id, generation,
+                        session->job ? encode_machine_job(*session->job) : "",
+                        session->reports.get_committed_epoch()});
+  }
+  return machines;
 }
 
 }  // namespace orbitwarp

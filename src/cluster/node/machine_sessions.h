@@ -16,8 +16,10 @@ class MachineSessions {
 
   std::uint16_t prepare_machine(const PrepareMachineRequest& request);
   void start_machine(MachineJob job);
-  std::vector<std::string> poll_machine(const PollMachineRequest& request);
-  void stop_machine(const std::string& generation);
+  ReportBatch poll_machine(const PollMachineRequest& request);
+  void acknowledge_commit(const AcknowledgeCommitRequest& request);
+  void stop_machine(const StopMachineRequest& request);
+  std::vector<ClaimedMachine> claim_machines(const ClaimMachinesRequest& request);
 
  private:
   struct Session;

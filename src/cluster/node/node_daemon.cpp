@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/available_memory.h"
+#include "base/parallel.h"
 #include "cluster/leader/election.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/object_download.h"
@@ -13,6 +14,9 @@
 
 namespace orbitwarp {
 namespace {
+
+/// Their round trips and syncs overlap.
+constexpr unsigned kParallelDownloads = 4;
 
 class NodeDaemon {
  public:
@@ -87,8 +91,9 @@ class NodeDaemon {
         [this](const auto& request) { return store_.read_log(request.run_id); });
     server_.add_handler<CopyObjectsRequest>([this](const auto& request) {
       const auto directory = store_.create_run_subdirectory(request.run_id, kObjectDirectoryName);
-      for (const LocatedObject& object : request.objects)
-        download_file(clients_, request.run_id, object, directory);
+      run_in_parallel(request.objects.size(), kParallelDownloads, [&](std::size_t index, unsigned) {
+        download_file(clients_, request.run_id, request.objects[index], directory);
+      });
     });
     server_.add_raw_handler(
         StoreObjectRequest::kMethod, [this](const RequestEnvelope& envelope, TlsConnection&) {
@@ -113,7 +118,11 @@ class NodeDaemon {
     server_.add_handler<StartMachineRequest>(
         [this](const auto& request) { machines_.start_machine(decode_machine_job(request.job)); });
     server_.add_handler<StopMachineRequest>(
-        [this](const auto& request) { machines_.stop_machine(request.generation); });
+        std::bind_front(&MachineSessions::stop_machine, &machines_));
+    server_.add_handler<AcknowledgeCommitRequest>(
+        std::bind_front(&MachineSessions::acknowledge_commit, &machines_));
+    server_.add_handler<ClaimMachinesRequest>(
+        std::bind_front(&MachineSessions::claim_machines, &machines_));
   }
 
   const NodeOptions& options_;

@@ -1,21 +1,31 @@
 #include "cluster/rpc/envelope.h"
 
 #include "base/version.h"
+#include "machine/machine_protocol.h"
 #include "metadata/metadata_store.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr int kProtocolVersion = 1;
+constexpr int kProtocolVersion = 2;
 
 std::string_view get_error_type(const std::exception& error) {
   if (dynamic_cast<const InputError*>(&error) != nullptr) return "input";
-  const bool is_transient = dynamic_cast<const UnavailableError*>(&error) != nullptr ||
-                            dynamic_cast<const MetadataUnavailableError*>(&error) != nullptr;
-  return is_transient ? "unavailable" : "failure";
+  if (is_disk_full_error(error)) return "disk_full";
+  return is_transient_error(error) ? "unavailable" : "failure";
 }
 
 }  // namespace
+
+bool is_transient_error(const std::exception& error) {
+  return dynamic_cast<const UnavailableError*>(&error) != nullptr ||
+         dynamic_cast<const MetadataUnavailableError*>(&error) != nullptr;
+}
+
+bool is_disk_full_error(const std::exception& error) {
+  return dynamic_cast<const DiskFullError*>(&error) != nullptr ||
+         classify_exception(error) == MachineFailed::Kind::kDiskFull;
+}
 
 void send_request(TlsConnection& connection, const RequestEnvelope& request) {
   connection.send_message(encode_json({{"protocol_version", kProtocolVersion},
@@ -55,6 +65,7 @@ nlohmann::json receive_response(TlsConnection& connection) {
   const std::string message = json.at("error");
   if (json.at("type") == "input") throw InputError("{}", message);
   if (json.at("type") == "unavailable") throw UnavailableError("{}", message);
+  if (json.at("type") == "disk_full") throw DiskFullError("{}", message);
   throw Error("{}", message);
 }
 

@@ -30,6 +30,10 @@ RequestEnvelope wrap_request(const Request& request, ByteView attachment = {}) {
   return {Request::kMethod, request, attachment};
 }
 
+/// Whether a node or etcd was unavailable, so that the request may be repeated.
+bool is_transient_error(const std::exception& error);
+bool is_disk_full_error(const std::exception& error);
+
 void send_request(TlsConnection& connection, const RequestEnvelope& request);
 
 /// Throws Error if the sender has another protocol or model version. The attachment is valid until
@@ -39,7 +43,7 @@ RequestEnvelope receive_request(TlsConnection& connection);
 void send_response(TlsConnection& connection, const nlohmann::json& body);
 void send_error(TlsConnection& connection, const std::exception& error);
 
-/// Rethrows the server's exception as InputError, UnavailableError or Error.
+/// Rethrows the server's exception as InputError, DiskFullError, UnavailableError or Error.
 nlohmann::json receive_response(TlsConnection& connection);
 
 }  // namespace orbitwarp

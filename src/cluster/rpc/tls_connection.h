@@ -19,6 +19,12 @@ class UnavailableError : public Error {
   using Error::Error;
 };
 
+/// A node has no space for a write. The request may succeed later.
+class DiskFullError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
 inline constexpr std::uint32_t kMaxMessageBytes = 256 << 20;
 
 struct Endpoint {

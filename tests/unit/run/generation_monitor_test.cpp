@@ -58,6 +58,33 @@ TEST_F(GenerationMonitorTest, HaltsWhileAWorkerIsUnresponsiveAndNamesItsMachine)
   EXPECT_EQ(status.state, RunState::kRunning);
 }
 
+TEST_F(GenerationMonitorTest, SimulatedTimeCoversEverySegmentThatCanStillBeCommitted) {
+  for (const int index : {0, 1}) {
+    monitor_.record_reports(index, {WorkersStarted{{10 + index}}, Heartbeat{.simulated_ns = 1280},
+                                    SegmentWritten{.end_epoch = 1, .end_ns = 1320}});
+  }
+  RunStatus status;
+  monitor_.update_status(status);
+  EXPECT_EQ(status.simulated_ns, 1320);
+  // A machine process sends empty heartbeats once it has killed its workers.
+  monitor_.record_reports(0, {Heartbeat{}});
+  monitor_.update_status(status);
+  EXPECT_EQ(status.simulated_ns, 1320);
+}
+
+TEST_F(GenerationMonitorTest, WithholdsSegmentsWhileAPeerIsSilent) {
+  monitor_.record_reports(0, {SegmentWritten{.end_epoch = 1}});
+  monitor_.record_reports(
+      1, {Heartbeat{.unresponsive_machines = {0}}, SegmentWritten{.end_epoch = 1}});
+  EXPECT_TRUE(monitor_.take_segments(0ms).empty());
+  monitor_.record_reports(1, {Heartbeat{}});
+  EXPECT_EQ(monitor_.take_segments(0ms).size(), 1U);
+}
+
+TEST(RestartPolicyTest, ReplaysAfterAFailedAllocation) {
+  EXPECT_FALSE(RestartPolicy().record_failure({classify_exception(std::bad_alloc())}, 0));
+}
+
 TEST(RestartPolicyTest, FailsOnlyAfterRepeatedCrashesAtOneEpoch) {
   const MachineFailed crash{FailureKind::kCrash, "signal 11"};
   RestartPolicy policy;

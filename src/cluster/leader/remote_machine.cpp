@@ -1,0 +1,107 @@
+#include "cluster/leader/remote_machine.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr Milliseconds kRetryInterval = 100ms;
+
+}  // namespace
+
+struct RemoteMachine::Supervisor {
+  NodeDirectory& nodes;
+  const Endpoint endpoint;
+  const std::string generation;
+  std::atomic<Epoch> committed_epoch = 0;
+  std::mutex handler_mutex;
+  /// Empty once the RemoteMachine is destroyed.
+  ReportHandler handle_reports;
+
+  std::optional<StartMachineRequest> unsent_start;
+  std::uint64_t next_report_index = 0;
+  SteadyClock::duration unreachable_duration{};
+
+  void forward_reports() {
+    while (true) {
+      const std::vector<MachineReport> reports = poll_reports();
+      const std::scoped_lock lock(handler_mutex);
+      if (!handle_reports) return;
+      handle_reports(reports);
+    }
+  }
+
+  std::vector<MachineReport> poll_reports() {
+    const SteadyClock::time_point start_time = SteadyClock::now();
+    const Milliseconds timeout =
+        std::clamp(std::chrono::ceil<Milliseconds>(kUnreachableTimeout - unreachable_duration),
+                   kHeartbeatTimeout / 2, kHeartbeatTimeout);
+    try {
+      if (unsent_start) nodes.call_node(endpoint, *unsent_start, timeout);
+      unsent_start.reset();
+      const ReportBatch batch = nodes.call_node(
+          endpoint, PollMachineRequest{generation, next_report_index, committed_epoch}, timeout);
+      std::vector<MachineReport> reports(batch.reports.size());
+      std::ranges::transform(batch.reports, reports.begin(), decode_machine_report);
+      // A node that does not have the process answers at once.
+      if (batch.next_index == 0 && !reports.empty()) sleep_unless_stopped({}, kRetryInterval);
+      next_report_index = batch.next_index;
+      unreachable_duration = {};
+      return reports;
+    } catch (const std::exception& error) {
+      sleep_unless_stopped({}, kRetryInterval);
+      // A longer time means that the leader itself was suspended.
+      unreachable_duration += std::min<SteadyClock::duration>(SteadyClock::now() - start_time,
+                                                              timeout + kRetryInterval);
+      if (unreachable_duration < kUnreachableTimeout) return {};
+      return {MachineFailed{MachineFailed::Kind::kPeerLost,
+                            fmt::format("the machine is silent: {}", error.what())}};
+    }
+  }
+
+  /// Ignores the response, and a failure.
+  template <typename Request>
+  void post_request(const Request& request) const {
+    nodes.start_background_task([&nodes = nodes, endpoint = endpoint, request] {
+      nodes.call_node(endpoint, request, kHeartbeatTimeout);
+    });
+  }
+};
+
+RemoteMachine::RemoteMachine(NodeDirectory& nodes, const std::string& node_name, std::string run_id,
+                             std::string generation)
+    : nodes_(nodes),
+      run_id_(std::move(run_id)),
+      supervisor_(
+          new Supervisor{nodes, nodes.get_node(node_name).endpoint, std::move(generation)}) {}
+
+RemoteMachine::~RemoteMachine() {
+  {
+    const std::scoped_lock lock(supervisor_->handler_mutex);
+    supervisor_->handle_reports = nullptr;
+  }
+  // If this request is lost, the node stops the process once nobody polls it.
+  supervisor_->post_request(StopMachineRequest{supervisor_->generation, nodes_.get_term()});
+}
+
+void RemoteMachine::copy_objects(const std::vector<LocatedObject>& objects) {
+  nodes_.call_node(supervisor_->endpoint, CopyObjectsRequest{run_id_, objects}, kTransferTimeout);
+}
+
+std::uint16_t RemoteMachine::prepare_process(const ObjectInfo& input_bundle, bool has_peers) {
+  return nodes_.call_node(supervisor_->endpoint,
+                          PrepareMachineRequest{run_id_, supervisor_->generation, nodes_.get_term(),
+                                                input_bundle, has_peers});
+}
+
+void RemoteMachine::start_process(const MachineJob& job, ReportHandler handle_reports) {
+  supervisor_->unsent_start = {encode_machine_job(job)};
+  supervisor_->handle_reports = std::move(handle_reports);
+  nodes_.start_background_task([supervisor = supervisor_] { supervisor->forward_reports(); });
+}
+
+void RemoteMachine::acknowledge_commit(Epoch end_epoch) {
+  // The next poll repeats it.
+  supervisor_->committed_epoch = end_epoch;
+  supervisor_->post_request(AcknowledgeCommitRequest{supervisor_->generation, end_epoch});
+}
+
+}  // namespace orbitwarp

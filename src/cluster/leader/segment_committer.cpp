@@ -1,0 +1,139 @@
+#include "cluster/leader/segment_committer.h"
+
+#include "base/failpoint.h"
+#include "cluster/leader/object_locations.h"
+#include "run/generation_monitor.h"
+
+namespace orbitwarp {
+namespace {
+
+std::uint64_t sum_digests(const Manifest& manifest) {
+  std::uint64_t digest = 0;
+  for (const Segment& segment : manifest.segments) digest += segment.digest;
+  return digest;
+}
+
+std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects) {
+  std::uint64_t size_bytes = 0;
+  for (const ObjectInfo& object : objects) size_bytes += object.size_bytes;
+  return size_bytes;
+}
+
+}  // namespace
+
+void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const std::string& holder,
+                         const std::vector<ObjectInfo>& objects, Milliseconds hedge_delay) {
+  if (is_failpoint_active("skip_second_copy")) return;
+  const Endpoint source = nodes.get_node(holder).endpoint;
+  CopyObjectsRequest request{run_id};
+  for (const ObjectInfo& object : objects) request.objects.push_back({object, {source}});
+  std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
+  std::erase_if(targets, [&](const NodeRecord& node) { return node.name == holder; });
+  const Milliseconds max_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
+  nodes.store_copies(targets, kCopyCount - 1, std::min(hedge_delay, max_delay),
+                     [&nodes, holder, request](const NodeRecord& target) {
+                       if (!nodes.is_node_up(holder)) throw UnavailableError("{} is down", holder);
+                       nodes.call_node(target.endpoint, request, kTransferTimeout);
+                     });
+}
+
+SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
+                                   std::optional<std::uint64_t> verified_change_count)
+    : leader_(leader),
+      record_(std::move(record)),
+      manifest_(std::move(manifest)),
+      verified_change_count_(verified_change_count) {}
+
+void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments) {
+  crash_at_failpoint("commit_before_copies");
+  copy_objects(segments);
+  Manifest manifest = manifest_;
+  std::vector<ObjectInfo> superseded;
+  for (const CompleteSegment& segment : segments) {
+    std::ranges::copy(manifest.list_state_objects(), std::back_inserter(superseded));
+    segment.append_to(manifest);
+  }
+  manifest.execution.wall_s = earlier_wall_s_ + get_elapsed_s(start_time_);
+
+  const Epoch end_epoch = manifest.get_end_epoch();
+  if (end_epoch == record_.committed_epoch && sum_digests(manifest) != record_.committed_digest) {
+    throw InputError("the recomputed output differs from the committed digest");
+  }
+  if (end_epoch >= record_.committed_epoch)
+    superseded.push_back(publish_manifest(manifest, segments.back().shares.front().node_name));
+  manifest_ = std::move(manifest);
+  remove_superseded_objects(std::move(superseded));
+}
+
+void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
+  std::map<std::string, std::vector<ObjectInfo>> objects_by_holder;
+  for (const CompleteSegment& segment : segments) {
+    for (const SegmentShare& share : segment.shares)
+      objects_by_holder[share.node_name].push_back(share.trace);
+  }
+  for (const SegmentShare& share : segments.back().shares) {
+    objects_by_holder[share.node_name].push_back(share.statistics);
+    if (share.checkpoint) objects_by_holder[share.node_name].push_back(*share.checkpoint);
+  }
+  std::uint64_t size_bytes = 0;
+  for (const auto& [holder, objects] : objects_by_holder)
+    size_bytes = std::max(size_bytes, sum_sizes(objects));
+
+  // A copy is late once it has taken twice as long as the last one suggests.
+  Milliseconds hedge_delay = Milliseconds::max();
+  if (last_copy_bytes_ > 0) {
+    const double size_ratio = std::max(1.0, static_cast<double>(size_bytes) / last_copy_bytes_);
+    hedge_delay =
+        kWriteHedgeDelay + std::chrono::ceil<Milliseconds>(2s * last_copy_s_ * size_ratio);
+  }
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  run_concurrently(objects_by_holder.size(), [&](std::size_t index) {
+    const auto& [holder, objects] = *std::next(objects_by_holder.begin(), index);
+    copy_to_second_node(leader_.nodes, record_.id, holder, objects, hedge_delay);
+  });
+  last_copy_s_ = get_elapsed_s(start_time);
+  last_copy_bytes_ = size_bytes;
+}
+
+ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
+                                              const std::string& first_node) {
+  const std::string name = fmt::format("{:08}-{}.manifest", manifest.get_end_epoch(),
+                                       create_generation_name(record_.generation));
+  ObjectInfo object =
+      upload_object(leader_.nodes, first_node, record_.id, name, encode_manifest_object(manifest));
+  crash_at_failpoint("commit_after_copies");
+  if (is_failpoint_active("slow_commit")) sleep_unless_stopped({}, 200ms);
+  // A client that sees `finished` fetches at once.
+  const bool needs_recomputation = manifest.is_finished() && has_lost_objects(manifest);
+  leader_.runs.update_record(record_.id, [&](RunRecord& record) {
+    if (record.generation != record_.generation)
+      throw FencedError("generation {} is fenced", record_.generation);
+    std::swap(record.manifest, object);
+    record.committed_ns = manifest.committed_ns;
+    record.committed_epoch = manifest.get_end_epoch();
+    record.committed_digest = sum_digests(manifest);
+    if (manifest.is_finished()) record.end_run(RunState::kFinished);
+    record.needs_recomputation = needs_recomputation;
+  });
+  return object;
+}
+
+bool SegmentCommitter::has_lost_objects(const Manifest& manifest) const {
+  if (verified_change_count_ == leader_.nodes.get_change_count()) return false;
+  const std::vector<ObjectInfo> objects = manifest.list_objects();
+  return !ObjectLocations(leader_.nodes, record_.id).search_objects(objects);
+}
+
+void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects) {
+  std::vector<std::string> names;
+  for (const ObjectInfo& object : std::exchange(superseded_objects_, std::move(objects))) {
+    if (object != record_.initial_manifest) names.push_back(object.name);
+  }
+  if (names.empty()) return;
+  leader_.nodes.start_background_task(
+      [&nodes = leader_.nodes, request = RemoveObjectsRequest{record_.id, names}] {
+        nodes.broadcast(request, kHeartbeatTimeout);
+      });
+}
+
+}  // namespace orbitwarp

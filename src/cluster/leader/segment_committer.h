@@ -1,0 +1,64 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/leader/leader_context.h"
+#include "run/complete_segment.h"
+
+namespace orbitwarp {
+
+/// The run has ended, or has a later generation.
+class FencedError : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Makes a second node hold `objects`, which are on the node `holder`. Another node is tried after
+/// `hedge_delay`, by default one that suits a slow network. Throws UnavailableError if none can.
+void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const std::string& holder,
+                         const std::vector<ObjectInfo>& objects,
+                         Milliseconds hedge_delay = Milliseconds::max());
+
+/// Commits the segments of one generation, wherever they were produced. Not thread-safe.
+///
+/// A commit (1) copies each object and the new manifest to a second node, (2) swaps the run's
+/// record if the generation is still current, and (3) stores commit markers. Only then can a client
+/// see it.
+///
+/// A generation that recomputes lost output runs from time 0 to the committed time, and replaces
+/// the manifest in a single commit if the digests agree.
+class SegmentCommitter {
+ public:
+  /// `record` has the number of the generation, and `manifest` ends where its segments begin. If
+  /// all objects of `manifest` were found, `verified_change_count` is the value that
+  /// NodeDirectory::get_change_count had before the search.
+  SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
+                   std::optional<std::uint64_t> verified_change_count);
+
+  Epoch get_end_epoch() const { return manifest_.get_end_epoch(); }
+
+  /// Throws UnavailableError if step 1 fails; it may then be repeated. Throws FencedError if step 2
+  /// fails.
+  void commit_segments(std::span<const CompleteSegment> segments);
+
+ private:
+  void copy_objects(std::span<const CompleteSegment> segments);
+  /// Returns the manifest object that it replaces.
+  ObjectInfo publish_manifest(const Manifest& manifest, const std::string& first_node);
+  bool has_lost_objects(const Manifest& manifest) const;
+  void remove_superseded_objects(std::vector<ObjectInfo> objects);
+
+  const LeaderContext& leader_;
+  const RunRecord record_;
+  Manifest manifest_;
+  const std::optional<std::uint64_t> verified_change_count_;
+  const double earlier_wall_s_ = manifest_.execution.wall_s;
+  const SteadyClock::time_point start_time_ = SteadyClock::now();
+  /// Of the last copy_objects: its duration, and the bytes of the node that had the most.
+  double last_copy_s_ = 0;
+  std::uint64_t last_copy_bytes_ = 0;
+  /// The objects that the last commit superseded, which a fetch may still be reading.
+  std::vector<ObjectInfo> superseded_objects_;
+};
+
+}  // namespace orbitwarp

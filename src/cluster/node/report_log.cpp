@@ -1,0 +1,44 @@
+#include "cluster/node/report_log.h"
+
+#include <algorithm>
+
+namespace orbitwarp {
+
+void ReportLog::add_report(const MachineReport& report) {
+  const auto has_same_type = [&](const auto& entry) {
+    return entry.second.index() == report.index();
+  };
+  if (std::holds_alternative<Heartbeat>(report)) std::erase_if(reports_, has_same_type);
+  // The first failure is the cause of any other.
+  if (std::holds_alternative<MachineFailed>(report) && std::ranges::any_of(reports_, has_same_type))
+    return;
+  reports_.emplace(next_index_++, report);
+}
+
+void ReportLog::acknowledge_commit(Epoch end_epoch) {
+  committed_epoch_ = std::max(committed_epoch_, end_epoch);
+  std::erase_if(reports_, [&](const auto& entry) {
+    const auto* segment = std::get_if<SegmentWritten>(&entry.second);
+    return segment != nullptr && segment->end_epoch <= end_epoch;
+  });
+}
+
+bool ReportLog::has_urgent_report(std::uint64_t first_index) const {
+  return std::any_of(reports_.lower_bound(first_index), reports_.end(), [](const auto& entry) {
+    return !std::holds_alternative<Heartbeat>(entry.second);
+  });
+}
+
+ReportBatch ReportLog::read_reports(std::uint64_t first_index) const {
+  ReportBatch batch{.next_index = next_index_};
+  for (auto entry = reports_.lower_bound(first_index); entry != reports_.end(); ++entry)
+    batch.reports.push_back(encode_machine_report(entry->second));
+  return batch;
+}
+
+ReportBatch describe_missing_process() {
+  return {{encode_machine_report(MachineFailed{MachineFailed::Kind::kPeerLost,
+                                               "the node no longer runs the machine process"})}};
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/node_requests.h"
+#include "machine/machine_protocol.h"
+
+namespace orbitwarp {
+
+/// A poll waits this long for a report other than a heartbeat.
+inline constexpr Milliseconds kMaxReportWait = 250ms;
+
+/// The reports of one machine process that its leader, or a successor that adopts it, may still
+/// need: all but the committed segments and the outdated heartbeats. Not thread-safe.
+class ReportLog {
+ public:
+  void add_report(const MachineReport& report);
+  void acknowledge_commit(Epoch end_epoch);
+  Epoch get_committed_epoch() const { return committed_epoch_; }
+
+  /// Whether a report other than a heartbeat has at least `first_index`.
+  bool has_urgent_report(std::uint64_t first_index) const;
+  ReportBatch read_reports(std::uint64_t first_index) const;
+
+ private:
+  /// By index, which counts all reports of the process.
+  std::map<std::uint64_t, MachineReport> reports_;
+  std::uint64_t next_index_ = 0;
+  Epoch committed_epoch_ = 0;
+};
+
+/// The answer to a poll of a process that the node does not run.
+ReportBatch describe_missing_process();
+
+}  // namespace orbitwarp

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "run/complete_segment.h"
+#include "run/run_status.h"
+#include "run/timing.h"
+
+namespace orbitwarp {
+
+/// The machine processes that produce the segments of one generation. Destruction stops them.
+/// `update_status` may be called from any thread, and must not block.
+class Execution {
+ public:
+  virtual ~Execution() = default;
+
+  /// Returns the segments completed since the last call, in order. Waits for one, at most for
+  /// `timeout` or until a failure.
+  virtual std::vector<CompleteSegment> take_segments(Milliseconds timeout) = 0;
+
+  /// All segments up to `end_epoch` are committed.
+  virtual void acknowledge_commit(Epoch end_epoch) = 0;
+
+  /// The reason why the generation must end, if there is one.
+  virtual std::optional<MachineFailed> get_failure() const = 0;
+
+  /// Sets the workers and the progress of `status`. Sets its state and reason unless the workers
+  /// are still starting.
+  virtual void update_status(RunStatus& status) const = 0;
+};
+
+}  // namespace orbitwarp
