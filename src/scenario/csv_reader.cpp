@@ -3,66 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <charconv>
 
-#include "base/suggestion.h"
 #include "scenario/limits.h"
-#include "scenario/text.h"
 
 namespace orbitwarp {
 namespace {
-
-constexpr std::size_t kHeaderSearchLines = 100;
-constexpr std::size_t kHeaderSearchBytes = 1 << 16;
-
-/// Turns "Latitude (deg)" into "latitude_deg".
-std::string normalize_column(std::string_view title) {
-  std::string column;
-  for (const unsigned char c : title) {
-    if (std::isalnum(c) != 0) {
-      column.push_back(std::tolower(c));
-    } else if (!column.empty() && column.back() != '_') {
-      column.push_back('_');
-    }
-  }
-  if (column.ends_with('_')) column.pop_back();
-  return column.empty() ? std::string(title) : column;
-}
-
-std::vector<std::string> read_header(CsvTokenizer& tokenizer) {
-  std::vector<std::string> header;
-  if (tokenizer.read_row(header) != CsvTokenizer::Status::kRow) return {};
-  std::ranges::transform(header, header.begin(), normalize_column);
-  while (!header.empty() && header.back().empty()) header.pop_back();
-  return header;
-}
-
-/// A tokenizer with the first line and delimiter that give the most of `columns`.
-CsvTokenizer seek_header(const InputFile& file, const std::vector<std::string>& columns) {
-  std::string_view text = file.content;
-  validate_utf8(text, file.path.string());
-  constexpr std::string_view kByteOrderMark = "\ufeff";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-
-  CsvTokenizer best(text, ',', 0);
-  std::ptrdiff_t best_match_count = 0;
-  for (std::size_t line = 0; line < kHeaderSearchLines && best_match_count < std::ssize(columns);
-       ++line) {
-    for (const char delimiter : {',', ';', '\t', '|'}) {
-      CsvTokenizer candidate(text.substr(0, kHeaderSearchBytes), delimiter, line);
-      const std::vector<std::string> header = read_header(candidate);
-      const std::ptrdiff_t match_count = std::ranges::count_if(
-          columns,
-          [&](const std::string& column) { return std::ranges::count(header, column) > 0; });
-      if (match_count > best_match_count) {
-        best_match_count = match_count;
-        best = CsvTokenizer(text, delimiter, line);
-      }
-    }
-  }
-  return best;
-}
 
 /// True for numbers such as "1,234" and "-12.345", but not for "0,123" or "1234,567".
 bool can_be_thousands_separator(std::string_view text, std::size_t separator_index) {
@@ -87,12 +33,10 @@ std::optional<double> parse_decimal(std::string text) {
 
 }  // namespace
 
-CsvReader::CsvReader(const InputFile& file, const std::vector<std::string>& required_columns,
-                     const std::vector<std::string>& optional_columns)
+CsvReader::CsvReader(const CsvFile& file)
     : file_name_(file.path.string()),
-      tokenizer_(seek_header(file, required_columns)),
-      header_(read_header(tokenizer_)) {
-  validate_header(required_columns, optional_columns);
+      layout_(file.layout),
+      tokenizer_(file.content, layout_.delimiter, layout_.header_line_count, layout_.has_comments) {
 }
 
 bool CsvReader::read_row() {
@@ -113,17 +57,17 @@ bool CsvReader::read_row() {
     }
     while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
   } while (fields_.empty());
-  if (fields_.size() > header_.size()) {
+  if (fields_.size() > layout_.columns.size()) {
     throw InputError(
         "{}:{}: the row has {} fields but the header has {}; quote any field that contains the "
         "delimiter",
-        file_name_, get_line(), fields_.size(), header_.size());
+        file_name_, get_line(), fields_.size(), layout_.columns.size());
   }
   return true;
 }
 
 std::string_view CsvReader::get_text(std::string_view column) const {
-  const std::size_t index = std::ranges::find(header_, column) - header_.begin();
+  const std::size_t index = std::ranges::find(layout_.columns, column) - layout_.columns.begin();
   return index < fields_.size() ? fields_[index] : std::string_view();
 }
 
@@ -151,31 +95,6 @@ std::string CsvReader::locate_field(std::string_view column) const {
   return fmt::format("{}:{}: {}", file_name_, get_line(), column);
 }
 
-void CsvReader::validate_header(const std::vector<std::string>& required_columns,
-                                const std::vector<std::string>& optional_columns) const {
-  std::vector<std::string> unknown_columns = header_;
-  std::vector<std::string> absent_columns;
-  for (const auto* columns : {&required_columns, &optional_columns}) {
-    for (const std::string& column : *columns) {
-      const std::size_t count = std::erase(unknown_columns, column);
-      if (count > 1)
-        throw InputError("{}: the column appears {} times", locate_field(column), count);
-      if (count == 0) absent_columns.push_back(column);
-    }
-  }
-  // Other columns are ignored, but a mistyped optional column must not silently take its default.
-  for (const std::string& column : unknown_columns) {
-    const std::string suggestion = format_suggestion(column, absent_columns);
-    if (!suggestion.empty())
-      throw InputError("{}: unknown column{}", locate_field(column), suggestion);
-  }
-  for (const std::string& column : required_columns) {
-    if (std::ranges::count(absent_columns, column) == 0) continue;
-    throw InputError("{}: the column is missing; expected a header row with {}",
-                     locate_field(column), fmt::join(required_columns, ", "));
-  }
-}
-
 void CsvReader::record_separator(std::string_view column, std::string_view text) {
   const std::size_t index = text.find_first_of(".,");
   if (index == std::string_view::npos) return;
@@ -196,7 +115,7 @@ void CsvReader::validate_separators() const {
   }
   // Semicolons indicate a locale in which a point may separate thousands.
   const SeparatorUsage& usage = has_comma ? comma_usage_ : point_usage_;
-  if (!usage.is_decimal && (has_comma || (has_point && tokenizer_.get_delimiter() == ';'))) {
+  if (!usage.is_decimal && (has_comma || (has_point && layout_.delimiter == ';'))) {
     throw InputError(
         "{} is ambiguous; remove the separator if it marks thousands, or append a 0 if it is "
         "decimal",

@@ -6,19 +6,18 @@
 #include <string_view>
 #include <vector>
 
+#include "scenario/csv_layout.h"
 #include "scenario/csv_tokenizer.h"
 #include "scenario/table_reader.h"
 
 namespace orbitwarp {
 
-/// Accepts a byte order mark, any line ending, commas, semicolons or tabs, decimal commas, rows
-/// above the header, empty rows, and columns in any order and letter case. Anything ambiguous
+/// Accepts a byte order mark, any line ending, decimal commas and empty rows. Anything ambiguous
 /// throws InputError with the file, line and column.
 class CsvReader {
  public:
   /// The content of `file` must outlive the reader.
-  CsvReader(const InputFile& file, const std::vector<std::string>& required_columns,
-            const std::vector<std::string>& optional_columns = {});
+  explicit CsvReader(const CsvFile& file);
 
   /// Advances to the next row that is not empty. Numbers are known to be unambiguous only once this
   /// has returned false.
@@ -43,14 +42,12 @@ class CsvReader {
     bool is_decimal = false;
   };
 
-  void validate_header(const std::vector<std::string>& required_columns,
-                       const std::vector<std::string>& optional_columns) const;
   void record_separator(std::string_view column, std::string_view text);
   void validate_separators() const;
 
   std::string file_name_;
+  CsvLayout layout_;
   CsvTokenizer tokenizer_;
-  std::vector<std::string> header_;
   std::vector<std::string> fields_;
   SeparatorUsage point_usage_;
   SeparatorUsage comma_usage_;

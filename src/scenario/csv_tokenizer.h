@@ -10,19 +10,23 @@ struct csv_parser;
 
 namespace orbitwarp {
 
+/// True if `line` starts with '#', but not with a spreadsheet's error value such as "#N/A".
+bool is_csv_comment(std::string_view line);
+
 class CsvTokenizer {
  public:
   enum class Status { kRow, kEnd, kInvalidQuote, kRowTooLong };
 
   /// `text` must outlive the tokenizer.
-  CsvTokenizer(std::string_view text, char delimiter, std::size_t skipped_line_count);
+  CsvTokenizer(std::string_view text, char delimiter, std::size_t skipped_line_count,
+               bool skips_comments = false);
 
   /// Replaces `fields` with those of the next row, without surrounding whitespace.
   Status read_row(std::vector<std::string>& fields);
 
   /// The line on which the last row starts, from 1.
   std::size_t get_line() const { return row_line_; }
-  char get_delimiter() const { return delimiter_; }
+  std::size_t get_consumed_line_count() const { return consumed_line_count_; }
 
  private:
   struct ParserDeleter {
@@ -31,10 +35,12 @@ class CsvTokenizer {
 
   /// The next line, with its line ending.
   std::string_view consume_line();
+  /// Returns false for an invalid quotation mark. `builder` receives the fields.
+  bool parse_line(std::string_view line, void* builder);
 
   std::unique_ptr<csv_parser, ParserDeleter> parser_;
   std::string_view remaining_;
-  char delimiter_;
+  bool skips_comments_;
   std::size_t consumed_line_count_ = 0;
   std::size_t row_line_ = 0;
 };

@@ -22,10 +22,14 @@ NodeId draw_site(std::uint64_t bits, std::span<const NodeId> sites, NodeId exclu
   return has_excluded && sites[index] >= excluded ? sites[index + 1] : sites[index];
 }
 
-CsvReader open_matrix(const InputFile& file, Protocol protocol) {
-  std::vector<std::string> required_columns = {"source", "destination"};
-  if (protocol != Protocol::kTcp) required_columns.emplace_back("rate_pps");
-  return {file, required_columns, {"start_s", "stop_s", "packet_bytes"}};
+/// Advances to the next row that is a flow. A complete matrix also has a diagonal of zeros.
+bool read_flow_row(CsvReader& reader) {
+  while (reader.read_row()) {
+    const bool is_zero_diagonal = reader.get_text("source") == reader.get_text("destination") &&
+                                  reader.parse_number("rate_pps", {0, kMaxRatePps}, 1) == 0;
+    if (!is_zero_diagonal) return true;
+  }
+  return false;
 }
 
 TimeNs parse_time(CsvReader& reader, std::string_view column, TimeNs default_ns) {
@@ -111,9 +115,9 @@ class FlowGenerator {
 
   void append_matrix_rows() {
     const Protocol protocol = scenario_.traffic[source_.prototype.table].protocol;
-    CsvReader reader = open_matrix(source_.file, protocol);
+    CsvReader reader(source_.file);
     const auto locate_field = [&](std::string_view column) { return reader.locate_field(column); };
-    while (reader.read_row()) {
+    while (read_flow_row(reader)) {
       parse_flow_columns(reader, protocol,
                          append_named_flow(reader.get_text("source"),
                                            reader.get_text("destination"), locate_field));
@@ -185,10 +189,20 @@ class FlowGenerator {
 
 }  // namespace
 
+CsvSchema get_matrix_schema(Protocol protocol) {
+  if (protocol != Protocol::kTcp) {
+    return {{"source", "destination", "rate_pps"}, {"start_s", "stop_s", "packet_bytes"}};
+  }
+  // The rate only marks the diagonal, and a title such as `size_bytes` could mean a whole transfer.
+  return {.required_columns = {"source", "destination"},
+          .optional_columns = {"rate_pps", "start_s", "stop_s", "packet_bytes"},
+          .exact_columns = {"packet_bytes"}};
+}
+
 void validate_flow_file(const FlowSource& source, const Scenario& scenario) {
   if (source.pattern.value != TrafficPattern::kFile) return;
   const Protocol protocol = scenario.traffic[source.prototype.table].protocol;
-  for (CsvReader reader = open_matrix(source.file, protocol); reader.read_row();) {
+  for (CsvReader reader(source.file); read_flow_row(reader);) {
     Flow flow = source.prototype;
     parse_flow_columns(reader, protocol, flow);
   }

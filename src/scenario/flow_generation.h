@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "orbitwarp/vector3.h"
-#include "scenario/input_files.h"
+#include "scenario/csv_layout.h"
 #include "scenario/scenario.h"
 
 namespace orbitwarp {
@@ -34,18 +34,20 @@ struct FlowSource {
   /// The values that all flows share, and the mean rate. A file's columns take precedence.
   Flow prototype;
   double rate_skew = 0;
-  /// For a file, an upper bound: the number of lines after the first.
+  /// For a file, an upper bound: the number of lines after the header.
   std::uint32_t flow_count = 0;
   std::optional<Located<SiteRegion>> region;
   std::optional<Located<SiteRegion>> destination_region;
   std::vector<Located<std::array<std::string, 2>>> pairs;
-  InputFile file;
+  CsvFile file;
 };
 
 /// A TCP segment needs at least one byte of payload.
 constexpr int get_min_packet_bytes(Protocol protocol) {
   return kMinPacketBytes + (protocol == Protocol::kTcp ? 1 : 0);
 }
+
+CsvSchema get_matrix_schema(Protocol protocol);
 
 /// Throws InputError if the source's file, if any, has an invalid number. Stores no row, and does
 /// not look up the site names.

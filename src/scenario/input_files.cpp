@@ -51,6 +51,15 @@ InputFile InputFiles::add_file(const Located<std::string>& path, const std::stri
   return {source, bundle_.at(name)};
 }
 
+void InputFiles::add_generated_file(const std::string& path, const std::string& role,
+                                    ByteView content) {
+  const std::filesystem::path source = get_source_path(path, role);
+  if (is_bundled() && read_input_file(source, kMaxInputBytes) != content) {
+    throw InputError("{} was written by another version of the program", source.string());
+  }
+  bundle_[make_bundle_name(path, role)] = content;
+}
+
 bool InputFiles::has_file(const std::string& path, const std::string& role) const {
   std::error_code error;
   return std::filesystem::is_regular_file(get_source_path(path, role), error);

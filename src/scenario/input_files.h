@@ -28,6 +28,8 @@ class InputFiles {
   /// Reads the file that the scenario names, and adds it to the bundle. Its name there depends on
   /// `role`, so that has_file() can tell in which role a bundle holds it.
   InputFile add_file(const Located<std::string>& path, const std::string& role = "");
+  /// Adds a file that exists only in the bundle.
+  void add_generated_file(const std::string& path, const std::string& role, ByteView content);
   bool has_file(const std::string& path, const std::string& role) const;
   bool is_bundled() const { return layout_ == Layout::kBundled; }
 

@@ -112,9 +112,10 @@ SiteSource read_site_source(const TableReader& table, NodeKind kind) {
   if (!table.is_absent() && table.select_key("count", "file") == "file") {
     table.warn_unused({"placement", "min_spacing_km", "scatter_km", "max_latitude_deg"},
                       "with file");
-    source.file = table.read_csv_file("file");
+    source.file = table.read_csv_file("file", get_site_schema());
     return source;
   }
+  table.warn_unused({"columns", "header_lines"}, "without file");
   source.count.value = table.read_integer("count", {0, get_max_site_count(kind)}, 0);
   source.count.location = table.locate_key("count");
   for (const auto& [placement, key] : {std::pair{SitePlacement::kCities, "min_spacing_km"},
@@ -137,20 +138,11 @@ void read_network_settings(const TableReader& root, Scenario& scenario) {
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario) {
   const bool is_gateway = kind == NodeKind::kGateway;
   const TableReader table = root.read_table(is_gateway ? "gateways" : "terminals");
-  std::vector<std::string> keys = {"count",
-                                   "file",
-                                   "placement",
-                                   "min_spacing_km",
-                                   "scatter_km",
-                                   "max_latitude_deg",
-                                   "min_elevation_deg",
-                                   "max_range_km",
-                                   "uplink_mbps",
-                                   "downlink_mbps",
-                                   "queue_bytes",
-                                   "setup_ms",
-                                   "during_setup",
-                                   "loss_probability"};
+  std::vector<std::string> keys = {
+      "count",           "file",          "columns",          "header_lines",      "placement",
+      "min_spacing_km",  "scatter_km",    "max_latitude_deg", "min_elevation_deg", "max_range_km",
+      "uplink_mbps",     "downlink_mbps", "queue_bytes",      "setup_ms",          "during_setup",
+      "loss_probability"};
   if (is_gateway) keys.insert(keys.end(), {"antennas", "relay", "handover"});
   table.allow_keys(keys);
 

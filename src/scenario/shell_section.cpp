@@ -9,6 +9,7 @@ namespace {
 
 void append_walker_satellites(const TableReader& table, const Shell& shell,
                               std::vector<OrbitalElements>& satellites) {
+  table.warn_unused({"columns", "header_lines"}, "without elements_file");
   const double altitude_km = table.read_number("altitude_km", {kMinAltitudeKm, kMaxAltitudeKm});
   const double inclination_deg = table.read_number("inclination_deg", {0, 180});
   const double raan_span_deg = shell.pattern == WalkerPattern::kStar ? 180 : 360;
@@ -49,9 +50,12 @@ OrbitalElements parse_elements(CsvReader& reader) {
 void append_file_satellites(const TableReader& table, const Shell& shell,
                             std::vector<OrbitalElements>& satellites) {
   table.warn_unused({"altitude_km", "inclination_deg"}, "with elements_file");
-  const InputFile file = table.read_csv_file("elements_file");
-  CsvReader reader(file, {"semi_major_axis_km", "eccentricity", "inclination_deg", "raan_deg",
-                          "argument_of_perigee_deg", "mean_anomaly_deg"});
+  const CsvFile file = table.read_csv_file(
+      "elements_file",
+      {.required_columns = {"semi_major_axis_km", "eccentricity", "inclination_deg", "raan_deg",
+                            "argument_of_perigee_deg", "mean_anomaly_deg"},
+       .optional_columns = {"name", "catalog_number"}});
+  CsvReader reader(file);
   const std::int64_t expected_row_count = shell.planes * shell.satellites_per_plane;
   std::int64_t row_count = 0;
   while (reader.read_row()) {
@@ -69,7 +73,7 @@ void append_file_satellites(const TableReader& table, const Shell& shell,
 
 Shell read_shell(const TableReader& table, const Scenario& scenario) {
   table.allow_keys({"name", "planes", "satellites_per_plane", "altitude_km", "inclination_deg",
-                    "phasing", "pattern", "elements_file"});
+                    "phasing", "pattern", "elements_file", "columns", "header_lines"});
   Shell shell;
   shell.name = table.read_name(fmt::format("shell-{}", scenario.shells.size()));
   if (table.has_key("name") && std::ranges::count(scenario.shells, shell.name, &Shell::name) > 0) {

@@ -31,8 +31,10 @@ sphere::Coordinates parse_coordinates(CsvReader& reader) {
 /// In order of descending population.
 const std::vector<City>& get_cities() {
   static const std::vector<City> kCities = [] {
-    CsvReader reader({"cities.csv", get_data_files().at("cities.csv")},
-                     {"latitude_deg", "longitude_deg", "population"});
+    const InputFile file{"cities.csv", get_data_files().at("cities.csv")};
+    const CsvSchema schema{{"latitude_deg", "longitude_deg", "population"}};
+    std::vector<std::string> ignored_warnings;
+    CsvReader reader({file, detect_csv_layout(file, schema, ignored_warnings)});
     std::vector<City> cities;
     std::uint64_t population = 0;
     while (reader.read_row()) {
@@ -145,9 +147,8 @@ Site parse_site(CsvReader& reader, NodeKind kind) {
 }
 
 /// Calls `visit(site, reader)` for each row.
-void for_each_file_site(const InputFile& file, NodeKind kind, const auto& visit) {
-  CsvReader reader(file, {"name", "latitude_deg", "longitude_deg"},
-                   {"altitude_m", "heading_deg", "speed_kmh"});
+void for_each_file_site(const CsvFile& file, NodeKind kind, const auto& visit) {
+  CsvReader reader(file);
   for (std::int64_t site_count = 0; reader.read_row(); ++site_count) {
     if (site_count == get_max_site_count(kind)) {
       throw InputError("{}: exceeds the limit of {} sites", reader.locate_field("name"),
@@ -157,11 +158,15 @@ void for_each_file_site(const InputFile& file, NodeKind kind, const auto& visit)
   }
 }
 
-std::vector<Site> read_site_file(const InputFile& file, NodeKind kind) {
+/// Two places may have one name, but a repeated name and position is a row that was copied.
+std::vector<Site> read_site_file(const CsvFile& file, NodeKind kind) {
   std::vector<Site> sites;
-  std::unordered_map<std::string, std::size_t> line_by_name;
+  std::unordered_map<Bytes, std::size_t> line_by_site;
   for_each_file_site(file, kind, [&](Site site, const CsvReader& reader) {
-    if (const auto [entry, is_new] = line_by_name.emplace(site.name, reader.get_line()); !is_new) {
+    const std::array position = {site.latitude_deg, site.longitude_deg};
+    Bytes key = site.name + Bytes(view_range_bytes(position));
+    if (const auto [entry, is_new] = line_by_site.emplace(std::move(key), reader.get_line());
+        !is_new) {
       throw InputError("{}: \"{}\" is a duplicate of line {}", reader.locate_field("name"),
                        site.name, entry->second);
     }
@@ -171,6 +176,10 @@ std::vector<Site> read_site_file(const InputFile& file, NodeKind kind) {
 }
 
 }  // namespace
+
+CsvSchema get_site_schema() {
+  return {{"name", "latitude_deg", "longitude_deg"}, {"altitude_m", "heading_deg", "speed_kmh"}};
+}
 
 std::int64_t get_max_site_count(NodeKind kind) {
   return kind == NodeKind::kGateway ? kMaxGateways : kMaxTerminals;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "scenario/input_files.h"
+#include "scenario/csv_layout.h"
 #include "scenario/scenario.h"
 
 namespace orbitwarp {
@@ -15,13 +15,15 @@ enum class SitePlacement : std::uint8_t { kCities, kPopulation, kUniform };
 struct SiteSource {
   NodeKind kind = NodeKind::kGateway;
   /// If present, the other members are unused.
-  std::optional<InputFile> file;
+  std::optional<CsvFile> file;
   Located<std::uint32_t> count{0};
   SitePlacement placement = SitePlacement::kUniform;
   double min_spacing_km = 500;
   double scatter_km = 50;
   double max_latitude_deg = 60;
 };
+
+CsvSchema get_site_schema();
 
 std::int64_t get_max_site_count(NodeKind kind);
 

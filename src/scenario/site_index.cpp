@@ -1,25 +1,55 @@
 #include "scenario/site_index.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <span>
+#include <utility>
 
 #include "base/suggestion.h"
 
 namespace orbitwarp {
 
-NodeId SiteIndex::find_by_name(std::string_view name) {
-  if (node_by_name_.empty()) {
-    for (NodeId site = scenario_.get_satellite_count(); site < scenario_.get_node_count(); ++site) {
-      const auto [entry, is_new] = node_by_name_.emplace(scenario_.get_site(site).name, site);
-      if (!is_new) entry->second = kNoNode;
-    }
+void SiteIndex::index_names() {
+  for (NodeId site = scenario_.get_satellite_count(); site < scenario_.get_node_count(); ++site) {
+    const auto [entry, is_new] = node_by_name_.emplace(scenario_.get_site(site).name, site);
+    if (is_new) continue;
+    std::vector<NodeId>& sites = nodes_by_repeated_name_[entry->first];
+    if (sites.empty()) sites.push_back(std::exchange(entry->second, kNoNode));
+    sites.push_back(site);
   }
-  const auto entry = node_by_name_.find(name);
-  return entry == node_by_name_.end() ? kNoNode : entry->second;
+}
+
+NodeId SiteIndex::find_by_name(std::string_view name) {
+  if (node_by_name_.empty()) index_names();
+  if (const auto entry = node_by_name_.find(name); entry != node_by_name_.end()) {
+    return entry->second;
+  }
+  const std::size_t separator = name.rfind('#');
+  const auto entry = nodes_by_repeated_name_.find(name.substr(0, separator));
+  if (entry == nodes_by_repeated_name_.end()) return kNoNode;
+  std::size_t number = 0;
+  const bool is_number =
+      std::from_chars(name.begin() + separator + 1, name.end(), number).ptr == name.end();
+  return is_number && number >= 1 && number <= entry->second.size() ? entry->second[number - 1]
+                                                                    : kNoNode;
 }
 
 std::string SiteIndex::explain_missing_name(std::string_view name) const {
-  if (node_by_name_.contains(name)) {
-    return fmt::format("both a gateway and a terminal are named \"{}\"", name);
+  if (const auto entry = nodes_by_repeated_name_.find(name);
+      entry != nodes_by_repeated_name_.end()) {
+    constexpr std::size_t kMaxListedSites = 5;
+    const std::vector<NodeId>& sites = entry->second;
+    std::vector<std::string> choices;
+    for (const NodeId node : std::span(sites).first(std::min(sites.size(), kMaxListedSites))) {
+      const Site& site = scenario_.get_site(node);
+      choices.push_back(fmt::format("\"{}#{}\" for the {} at {}, {}", name, choices.size() + 1,
+                                    node < scenario_.get_router_count() ? "gateway" : "terminal",
+                                    site.latitude_deg, site.longitude_deg));
+    }
+    return fmt::format("{} sites are named \"{}\"; write {}", sites.size(), name,
+                       fmt::join(choices, " or "));
   }
   std::vector<std::string> names;
   for (NodeId site = scenario_.get_satellite_count(); site < scenario_.get_node_count(); ++site) {

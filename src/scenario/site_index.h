@@ -17,7 +17,8 @@ class SiteIndex {
   /// The sites of `scenario` must stay unchanged.
   explicit SiteIndex(const Scenario& scenario) : scenario_(scenario) {}
 
-  /// kNoNode unless exactly one site has the name.
+  /// kNoNode unless exactly one site has the name. Of several sites with one name, "NAME#2" is the
+  /// second by node id.
   NodeId find_by_name(std::string_view name);
   /// The reason why find_by_name() returned kNoNode.
   std::string explain_missing_name(std::string_view name) const;
@@ -29,8 +30,11 @@ class SiteIndex {
   const Vector3& get_unit_vector(NodeId site);
 
  private:
+  void index_names();
+
   const Scenario& scenario_;
   std::unordered_map<std::string_view, NodeId> node_by_name_;
+  std::unordered_map<std::string_view, std::vector<NodeId>> nodes_by_repeated_name_;
   std::vector<Vector3> unit_vectors_;
   std::optional<sphere::NearestPointIndex> gateway_index_;
   std::vector<NodeId> nearest_gateways_;

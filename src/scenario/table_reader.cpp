@@ -154,15 +154,52 @@ std::vector<std::string> TableReader::read_strings(std::string_view key) const {
   return values;
 }
 
-InputFile TableReader::read_csv_file(std::string_view key) const {
+CsvFile TableReader::read_csv_file(std::string_view key, const CsvSchema& schema) const {
   const Located<std::string> path = read_string(key);
-  InputFile file = context_->files.add_file(path);
+  const InputFile file = context_->files.add_file(path);
   if (const std::int64_t line_count = count_lines(file.content); line_count > kMaxCsvLines) {
     reject_key(key, "{} has {} lines; the limit is {}", file.path.string(), line_count,
                kMaxCsvLines);
   }
-  record_setting(key, describe_file(path.value, file));
-  return file;
+  validate_utf8(file.content, file.path.string());
+  const std::string description = record_setting(key, describe_file(path.value, file));
+  if (has_key("columns")) return {file, read_csv_layout(file, schema)};
+
+  // A bundle states the CSV version of a file only if version 1 would read it differently. So a
+  // stored run keeps the sites and flows that it simulated, and other bundles are the same in both
+  // versions.
+  const std::string version_path = path.value + ".version";
+  const std::string role = prefix_ + std::string(key);
+  const CsvLayout version_1_layout = detect_version_1_layout(file, schema);
+  if (context_->files.is_bundled() && !context_->files.has_file(version_path, role)) {
+    return {file, version_1_layout};
+  }
+  const CsvLayout layout = read_csv_layout(file, schema);
+  if (layout != version_1_layout) {
+    context_->files.add_generated_file(version_path, role, "2\n");
+    record_setting(key, description + " v2");
+  }
+  return {file, layout};
+}
+
+CsvLayout TableReader::read_csv_layout(const InputFile& file, const CsvSchema& schema) const {
+  std::vector<std::string> warnings;
+  CsvLayout layout;
+  if (has_key("columns") && read_presence("columns")) {
+    const Located<std::vector<std::string>> titles{read_strings("columns"), locate_key("columns")};
+    record_setting("columns", format_node(*find_value("columns", false)));
+    layout = make_csv_layout(file, schema, titles,
+                             read_integer("header_lines", {0, kMaxCsvLines}, 0), warnings);
+  } else {
+    warn_unused({"header_lines"}, "without columns");
+    layout = detect_csv_layout(file, schema, warnings);
+  }
+  // Several tables may name one file.
+  for (const std::string& warning : warnings) {
+    std::vector<std::string>& all_warnings = context_->loaded.warnings;
+    if (std::ranges::count(all_warnings, warning) == 0) all_warnings.push_back(warning);
+  }
+  return layout;
 }
 
 std::vector<InputFile> TableReader::read_files(std::string_view key) const {

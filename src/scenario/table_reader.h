@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "scenario/csv_layout.h"
 #include "scenario/document.h"
 #include "scenario/input_files.h"
 #include "scenario/loader.h"
@@ -66,7 +67,8 @@ class TableReader {
                                    const std::optional<std::string>& default_value = {}) const;
   std::string read_name(const std::optional<std::string>& default_value = {}) const;
   std::vector<std::string> read_strings(std::string_view key) const;
-  InputFile read_csv_file(std::string_view key) const;
+  /// Also reads the keys `columns` and `header_lines`.
+  CsvFile read_csv_file(std::string_view key, const CsvSchema& schema) const;
   std::vector<InputFile> read_files(std::string_view key) const;
   /// For a string in a scheme's options: its file, if it is a file option. A bundle records that
   /// itself, so reading a stored run does not call `is_declared_as_file`, which loads plugins.
@@ -101,6 +103,7 @@ class TableReader {
   }
 
  private:
+  CsvLayout read_csv_layout(const InputFile& file, const CsvSchema& schema) const;
   std::string locate_node(const DocumentNode& node, std::string_view key) const;
   [[noreturn]] void reject_value(const DocumentNode& node, std::string_view key,
                                  std::string_view expected) const;

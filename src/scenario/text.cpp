@@ -41,6 +41,19 @@ std::int64_t count_lines(std::string_view text) {
   return line_count;
 }
 
+std::string_view remove_first_line(std::string_view& text) {
+  const std::size_t length =
+      std::ranges::find_if(text, [](char c) { return c == '\n' || c == '\r'; }) - text.begin();
+  const std::string_view line = text.substr(0, length + (text.substr(length, 2) == "\r\n" ? 2 : 1));
+  text.remove_prefix(line.size());
+  return line;
+}
+
+std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\ufeff";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
 std::optional<std::string> find_name_error(std::string_view name) {
   if (name.empty()) return "must not be empty";
   if (name.size() > kMaxNameBytes) {

@@ -14,6 +14,11 @@ void validate_utf8(std::string_view text, std::string_view file_name);
 /// A line ends with LF, CR, CRLF or the end of the text.
 std::int64_t count_lines(std::string_view text);
 
+/// Returns the removed line, with its line ending.
+std::string_view remove_first_line(std::string_view& text);
+
+std::string_view remove_byte_order_mark(std::string_view text);
+
 /// The reason why `name` cannot name a scenario, shell, site or traffic table.
 std::optional<std::string> find_name_error(std::string_view name);
 

@@ -65,14 +65,26 @@ std::optional<Located<SiteRegion>> read_region(const TableReader& traffic_table,
   return {{region, traffic_table.locate_key(key)}};
 }
 
-void read_endpoints(const TableReader& table, FlowSource& source) {
+void read_matrix_file(const TableReader& table, Protocol protocol, FlowSource& source) {
+  source.file = table.read_csv_file("file", get_matrix_schema(protocol));
+  const CsvLayout& layout = source.file.layout;
+  const std::size_t line_count = count_lines(source.file.content);
+  source.flow_count = line_count - std::min(line_count, layout.header_line_count);
+  if (protocol == Protocol::kTcp && std::ranges::count(layout.columns, "rate_pps") > 0) {
+    table.warn_unused({"file"}, "in its column rate_pps with this protocol");
+  }
+}
+
+void read_endpoints(const TableReader& table, Protocol protocol, FlowSource& source) {
   const TrafficPattern pattern = source.pattern.value;
   source.region = read_region(table, "region");
   source.destination_region = read_region(table, "destination_region");
+  if (pattern != TrafficPattern::kFile) {
+    table.warn_unused({"columns", "header_lines"}, kWithThisPattern);
+  }
   if (pattern == TrafficPattern::kFile) {
     table.warn_unused({"flows", "pairs", "region", "destination_region"}, kWithThisPattern);
-    source.file = table.read_csv_file("file");
-    source.flow_count = std::max<std::int64_t>(count_lines(source.file.content) - 1, 0);
+    read_matrix_file(table, protocol, source);
   } else if (pattern == TrafficPattern::kPairs) {
     table.warn_unused({"flows", "file", "region", "destination_region"}, kWithThisPattern);
     source.pairs = table.read_string_pairs("pairs");
@@ -120,7 +132,7 @@ FlowSource read_flow_source(const TableReader& table, Protocol protocol) {
   source.prototype.packet_bytes =
       table.read_integer("packet_bytes", {get_min_packet_bytes(protocol), kMaxPacketBytes},
                          protocol == Protocol::kPing ? 64 : 1200);
-  read_endpoints(table, source);
+  read_endpoints(table, protocol, source);
   read_rates(table, protocol, source);
   return source;
 }
@@ -134,6 +146,7 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
     // clang-format off
     table.allow_keys({
         "name", "protocol", "pattern", "flows", "pairs", "file", "region", "destination_region",
+        "columns", "header_lines",
         "start_s", "stop_s", "packet_bytes", "rate_pps", "rate_skew", "arrivals", "on_s", "off_s",
         "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
         "delayed_ack", "sack"});

@@ -69,7 +69,8 @@ TEST_F(LoaderTest, AppliesOverrides) {
   ASSERT_EQ(scenario.flows.size(), 3U);
   EXPECT_EQ(scenario.flows[2].rate_pps, 20);
   EXPECT_EQ(scenario.routing.scheme.value, "multipath");
-  EXPECT_EQ(scenario.routing.options.at("multipath").value.at("stretch").value, OptionValue(1.5));
+  EXPECT_EQ(std::get<double>(scenario.routing.options.at("multipath").value.at("stretch").value),
+            1.5);
   EXPECT_EQ(scenario.gateways.max_range_km, SiteTable().max_range_km);
   EXPECT_THAT(scenario.failures.at(0).nodes, ElementsAre(1, 3));
   EXPECT_EQ(scenario.failures.at(0).detection_ns, 2 * kSecond);
