@@ -1,7 +1,13 @@
 """Fixtures shared by the tests that drive the built program."""
 
+import os
+
 import pytest
+from program import PROGRAM
 from studies import run_sweep
+
+# The Python package runs this program.
+os.environ["ORBITWARP_PROGRAM"] = str(PROGRAM)
 
 
 @pytest.fixture(scope="session")

@@ -12,8 +12,8 @@ from studies import FORMULA_NAME, compare_as_json, read_summary
 
 
 def compute_loss_percent(traffic, reasons):
-    dropped = traffic["packets_dropped"]
-    ended_count = traffic["packets_delivered"] + sum(dropped.values())
+    dropped = traffic["measured"]["packets_dropped"]
+    ended_count = traffic["measured"]["packets_delivered"] + sum(dropped.values())
     return 100 * sum(dropped[reason] for reason in reasons) / ended_count
 
 
@@ -25,7 +25,7 @@ def test_values_come_from_the_summaries(finished_sweep):
     total, (peer, _, tcp) = summary["total"], summary["traffic"]
     expected = {
         ("(all)", "delay_p99_ms"): total["delay_ns"]["p99"] / 1e6,
-        ("(all)", "loss_percent"): compute_loss_percent(summary, summary["packets_dropped"]),
+        ("(all)", "loss_percent"): compute_loss_percent(total, total["packets_dropped"]),
         ("(all)", "handovers"): summary["handovers"],
         ("(all)", "time_without_service_s"): summary["time_without_service_s"],
         ("(all)", "peak_link_utilization_percent"): 100 * summary["peak_link_utilization"],
@@ -33,6 +33,7 @@ def test_values_come_from_the_summaries(finished_sweep):
         ("peer", "loss_link_loss_percent"): compute_loss_percent(peer, ["link_loss"]),
         ("peer", "goodput_mbps"): peer["packets_delivered"] * 1200 * 8 / 60 / 1e6,
         ("peer", "reordered_percent"): 100 * peer["packets_reordered"] / peer["packets_delivered"],
+        (FORMULA_NAME, "rtt_p50_ms"): tcp["rtt_ns"]["p50"] / 1e6,
         (FORMULA_NAME, "transfer_p95_ms"): tcp["transfer_time_ns"]["p95"] / 1e6,
     }
     actual = {

@@ -27,7 +27,7 @@ REPOSITORY_COMMAND = re.compile(
 
 PROGRAM_WRAPPER = f"""#!/bin/sh
 case "$1" in
-  run|submit|sweep) set -- "$@" --set duration_s={DURATION_S} ;;
+  run|submit|sweep) set -- "$@" --set duration_s={DURATION_S} --set output.warmup_s=0 ;;
 esac
 exec {shlex.quote(str(PROGRAM))} "$@"
 """

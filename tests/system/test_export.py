@@ -102,7 +102,9 @@ def test_capture_has_contiguous_tcp_sequence_numbers(run_directory):
 
 def test_statistics_agree_with_the_packets(run_directory):
     delivered = export_table(run_directory, "packets").query("outcome == 'delivered'")
-    delivered = delivered.sort_values(["ended_ns", "packet"])
+    tcp_flows = export_table(run_directory, "tcp").flow
+    is_ack = delivered.flow.isin(tcp_flows) & (delivered.packet % 2 == 1)
+    delivered = delivered[~is_ack].sort_values(["ended_ns", "packet"])
     delays = delivered.ended_ns - delivered.created_ns
     variations = delays.groupby([delivered.flow, delivered.source]).diff().abs()
     total = json.loads((run_directory / "stats/summary.json").read_text())["total"]

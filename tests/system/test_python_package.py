@@ -9,18 +9,13 @@ import sys
 
 import pandas
 import pytest
-from program import PROGRAM, REPOSITORY, run_orbitwarp
+from program import REPOSITORY, run_orbitwarp
 from studies import FORMULA_NAME, MARKUP_NAME, compare_as_json, write_scenario
 
 import orbitwarp
 from orbitwarp._tables import parse_chunks
 
 pytestmark = pytest.mark.release_only
-
-
-@pytest.fixture(autouse=True)
-def select_program(monkeypatch):
-    monkeypatch.setenv("ORBITWARP_PROGRAM", str(PROGRAM))
 
 
 @pytest.fixture
@@ -42,7 +37,8 @@ def test_table_equals_the_export(run, name):
 def test_statistics_have_the_original_names(run):
     summary = run.read_summary()
     assert set(run.read_statistics("flows")["traffic"]) == {"peer", MARKUP_NAME, FORMULA_NAME}
-    assert run.read_statistics("delay_histogram")["packets"].sum() == summary["packets_delivered"]
+    delay_count = run.read_statistics("delay_histogram")["packets"].sum()
+    assert delay_count == summary["total"]["measured"]["packets_delivered"]
     digests = run.read_statistics("epochs")["digest"]
     assert sum(int(digest, 16) for digest in digests) % 2**64 == int(summary["digest"], 16)
 

@@ -168,7 +168,9 @@ std::size_t Replicator::replicate_object(const std::string& run_id,
 
 void Replicator::handle_lost_output(const RunRecord& record, Check& check) const {
   if (!check.loss_time) check.loss_time = SteadyClock::now();
-  const bool can_recompute = record.committed_epoch > 0 && record.model_version == kModelVersion &&
+  // The attempt fails a run that a change of the model affects, so an ended run does not risk it.
+  const bool can_recompute = record.committed_epoch > 0 &&
+                             (record.model_version == kModelVersion || !record.end_state) &&
                              record.manifest != check.recomputed_manifest;
   if (record.needs_recomputation || !can_recompute || !has_elapsed(*check.loss_time, kLossTimeout))
     return;
