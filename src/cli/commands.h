@@ -13,6 +13,7 @@ void add_plugin_command(CLI::App& app);
 void add_schemes_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_export_command(CLI::App& app);
+void add_explain_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_queue_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);

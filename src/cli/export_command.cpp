@@ -1,13 +1,13 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <cmath>
 #include <csignal>
 
 #include "analysis/export.h"
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/flow_option.h"
 
 namespace orbitwarp {
 namespace {
@@ -17,7 +17,7 @@ struct ExportArguments {
   std::string table;
   double from_s = 0;
   double to_s = INFINITY;
-  std::optional<std::string> flow;
+  std::optional<FlowId> flow;
 };
 
 TimeNs convert_time_option(std::string_view option, double seconds) {
@@ -25,22 +25,13 @@ TimeNs convert_time_option(std::string_view option, double seconds) {
   return std::llround(std::min<double>(seconds * kSecond, kInfiniteTime));
 }
 
-FlowId parse_flow_id(std::string_view text) {
-  FlowId flow = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), flow);
-  if (error != std::errc() || end != text.end()) {
-    throw InputError("--flow is \"{}\", expected a flow id", text);
-  }
-  return flow;
-}
-
 void run_export(const ExportArguments& arguments) {
-  ExportFilter filter{.from_ns = convert_time_option("--from-s", arguments.from_s),
-                      .to_ns = convert_time_option("--to-s", arguments.to_s)};
+  const ExportFilter filter{.from_ns = convert_time_option("--from-s", arguments.from_s),
+                            .to_ns = convert_time_option("--to-s", arguments.to_s),
+                            .flow = arguments.flow};
   if (filter.to_ns < filter.from_ns) {
     throw InputError("--to-s {} is less than --from-s {}", arguments.to_s, arguments.from_s);
   }
-  if (arguments.flow) filter.flow = parse_flow_id(*arguments.flow);
 
   // A reader such as `head` may close the pipe early, which is no failure.
   std::signal(SIGPIPE, SIG_IGN);
@@ -64,7 +55,7 @@ void add_export_command(CLI::App& app) {
       ->required();
   command.add_option("--from-s", arguments->from_s, "Keep the rows from this simulated time on");
   command.add_option("--to-s", arguments->to_s, "Keep the rows before this simulated time");
-  command.add_option("--flow", arguments->flow, "Keep the rows of this flow")->type_name("ID");
+  add_flow_option(command, arguments->flow, "Keep the rows of this flow");
   command.footer(
       "All tables but pcap are CSV.\n\n"
       "Examples:\n"

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "scenario/serialization_time.h"
+
 namespace orbitwarp {
 namespace {
-
-TimeNs get_serialization_ns(std::int64_t size_bytes, std::int64_t rate_bps) {
-  const __int128_t bit_nanoseconds = __int128_t{size_bytes} * 8 * kSecond;
-  return static_cast<TimeNs>(
-      std::min<__int128_t>((bit_nanoseconds + rate_bps - 1) / rate_bps, kInfiniteTime));
-}
 
 LinkClass make_link_class(const LinkParameters& parameters) {
   LinkClass link_class{

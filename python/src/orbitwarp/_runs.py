@@ -37,6 +37,11 @@ class Run:
         """Returns ``run.json``."""
         return dict(json.loads((self.directory / "run.json").read_bytes()))
 
+    def explain(self, *, flow: int | None = None, top: int | None = None) -> dict[str, Any]:
+        """Returns where and why the packets of one or all flows were dropped or queued."""
+        options = format_options(flow=flow, top=top, json=True)
+        return dict(json.loads(call_program("explain", self.directory, *options)))
+
     def read_statistics(self, name: StatisticsName) -> pandas.DataFrame:
         """Returns ``stats/<name>.csv``."""
         with (self.directory / f"stats/{name}.csv").open("rb") as stream:

@@ -1,0 +1,83 @@
+#include "analysis/flow_waits.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "results/link_utilization.h"
+#include "scenario/serialization_time.h"
+
+namespace orbitwarp {
+namespace {
+
+class WaitAccumulator {
+ public:
+  explicit WaitAccumulator(const Scenario& catalog) : catalog_(catalog) {}
+
+  /// `ready_ns` is when the packet was created at, or arrived at, the hop's sender.
+  void add_hop(const HopRecord& hop, TimeNs ready_ns) {
+    const TimeNs serialization_ns = get_serialization_ns(
+        hop.size_bytes, get_link_rate_bps(catalog_, hop.from_node, hop.to_node));
+    ++result_.hop_count;
+    if (hop.to_node == get_packet_destination(catalog_.flows[hop.flow], hop.packet)) {
+      ++result_.delivery_count;
+    }
+    result_.propagation_ns += hop.arrive_ns - hop.send_ns;
+    result_.serialization_ns += serialization_ns;
+    add_wait(hop, /*is_held=*/true, ready_ns, hop.enqueue_ns);
+    add_wait(hop, /*is_held=*/false, hop.enqueue_ns, hop.send_ns - serialization_ns);
+  }
+
+  FlowWaits finish_sums() && {
+    std::ranges::stable_sort(result_.waits, std::greater(), &WaitTotals::sum_ns);
+    return std::move(result_);
+  }
+
+ private:
+  void add_wait(const HopRecord& hop, bool is_held, TimeNs start_ns, TimeNs end_ns) {
+    const TimeNs wait_ns = end_ns - start_ns;
+    if (wait_ns <= 0) return;
+    (is_held ? result_.held_ns : result_.queueing_ns) += wait_ns;
+    const TransmitterId transmitter = get_transmitter_id(catalog_, hop.from_node, hop.to_node);
+    const bool is_reverse = hop.packet % 2 == 1;
+    const auto [entry, is_new] =
+        indices_.try_emplace({transmitter, is_reverse, is_held}, result_.waits.size());
+    if (is_new) result_.waits.push_back({transmitter, is_reverse, is_held});
+    WaitTotals& totals = result_.waits[entry->second];
+    ++totals.packet_count;
+    totals.sum_ns += wait_ns;
+    if (wait_ns <= totals.max_ns) return;
+    totals.max_ns = wait_ns;
+    totals.max_start_ns = start_ns;
+  }
+
+  const Scenario& catalog_;
+  FlowWaits result_;
+  /// Indices into `result_.waits`.
+  std::map<std::tuple<TransmitterId, bool, bool>, std::size_t> indices_;
+};
+
+}  // namespace
+
+FlowWaits sum_flow_waits(const RunReader& reader, FlowId flow) {
+  WaitAccumulator accumulator(reader.get_catalog());
+  const EpochRange epochs{0, reader.get_epoch_count()};
+  auto hops = reader.read_rows<HopRecord>(epochs, {flow, flow + 1});
+  auto packets = reader.read_rows<PacketRecord>(epochs, {flow, flow + 1});
+  for (std::optional<HopRecord> previous_hop; hops.has_row(); hops.advance()) {
+    const HopRecord& hop = hops.get_row();
+    while (packets.has_row() && packets.get_row().packet < hop.packet) packets.advance();
+    TimeNs ready_ns = hop.enqueue_ns;
+    if (previous_hop && previous_hop->packet == hop.packet) {
+      ready_ns = previous_hop->arrive_ns;
+    } else if (hop.hop == 0 && packets.has_row() && packets.get_row().packet == hop.packet) {
+      ready_ns = packets.get_row().created_ns;
+    }
+    accumulator.add_hop(hop, ready_ns);
+    previous_hop = hop;
+  }
+  return std::move(accumulator).finish_sums();
+}
+
+}  // namespace orbitwarp
