@@ -18,7 +18,10 @@ function(orbitwarp_embed_files target name directory)
     list(LENGTH paths index)
     list(APPEND paths ${path})
     set(symbol orbitwarp_${name}_${index})
-    string(APPEND definitions
+    # A compiler cache may not see the input of .incbin, so the source holds its hash.
+    file(SHA256 ${path} hash)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+    string(APPEND definitions "// SHA-256 ${hash}\n"
            "asm(R\"(.pushsection .rodata\n${symbol}_begin: .incbin \"${path}\"\n"
            "${symbol}_end: .popsection)\");\n"
            "extern \"C\" const char ${symbol}_begin[], ${symbol}_end[];\n")
