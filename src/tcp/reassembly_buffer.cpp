@@ -4,9 +4,9 @@
 
 namespace orbitwarp {
 
-void ReassemblyBuffer::insert_segment(SegmentNumber segment) {
+bool ReassemblyBuffer::insert_segment(SegmentNumber segment) {
   while (run_lengths_.get_end() <= segment) run_lengths_.push_back(0);
-  if (run_lengths_[segment] != 0) return;
+  if (run_lengths_[segment] != 0) return false;
   const SegmentRange run{segment - get_run_length(segment - 1),
                          segment + 1 + get_run_length(segment + 1)};
   for (const SegmentNumber member : {run.begin, segment, run.end - 1}) {
@@ -14,11 +14,13 @@ void ReassemblyBuffer::insert_segment(SegmentNumber segment) {
   }
   if (run.begin == get_next_expected()) run_lengths_.erase_before(run.end);
   update_recent_blocks(run);
+  return true;
 }
 
 void ReassemblyBuffer::write_sack_blocks(TcpHeader& ack) const {
+  unsigned index = ack.get_first_sack_index();
   for (const SegmentRange& block : recent_blocks_) {
-    if (block.begin < block.end) ack.add_sack_block(block);
+    if (block.begin < block.end && index < kMaxSackBlocks) ack.set_sack_block(index++, block);
   }
 }
 

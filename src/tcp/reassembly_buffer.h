@@ -15,9 +15,10 @@ class ReassemblyBuffer {
 
   /// Moves an empty buffer to `next_expected`, and keeps its memory.
   void restart_at(SegmentNumber next_expected) { run_lengths_.erase_before(next_expected); }
-  /// Requires `segment >= get_next_expected()`. A duplicate changes nothing.
-  void insert_segment(SegmentNumber segment);
-  /// Adds the most recently changed blocks to `ack`, newest first.
+  /// Requires `segment >= get_next_expected()`. Returns false for a duplicate, which changes
+  /// nothing.
+  bool insert_segment(SegmentNumber segment);
+  /// Fills the free blocks of `ack` with the most recently changed ones, newest first.
   void write_sack_blocks(TcpHeader& ack) const;
 
   void serialize_state(TcpStateArchive& archive);
@@ -28,7 +29,7 @@ class ReassemblyBuffer {
 
   /// 0 for a missing segment. The first and last entry of a run of received segments hold its
   /// length.
-  SegmentWindow<std::uint32_t> run_lengths_;
+  SegmentWindow<std::uint32_t, 16> run_lengths_;
   /// Unused elements are empty ranges at the end.
   std::array<SegmentRange, kMaxSackBlocks> recent_blocks_{};
 };

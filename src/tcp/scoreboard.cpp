@@ -1,42 +1,41 @@
 #include "tcp/scoreboard.h"
 
+#include <utility>
+
 namespace orbitwarp {
 
-AckSample Scoreboard::record_ack(TimeNs now_ns, const TcpHeader& ack) {
+AckSample Scoreboard::record_ack(TimeNs now_ns, const TcpHeader& ack, TimeNs ambiguous_after_ns) {
   AckSample sample;
-  const SentSegment* newest = nullptr;
-  const std::int64_t prior_sacked_count = sacked_count_;
-  const SegmentNumber first_unacked = std::max(get_first_unacked(), ack.get_segment());
-  mark_delivered({0, first_unacked}, newest);
-  for (unsigned index = 0; index < ack.sack_block_count; ++index) {
-    mark_delivered(ack.get_sack_block(index), newest);
+  const SegmentNumber prior_highest = highest_delivered_;
+  const std::int32_t prior_retransmitted_count = counts_[kResent] + counts_[kResentLost];
+  sample.acked_count = ack.get_segment() - get_first_unacked();
+  mark_delivered({get_first_unacked(), ack.get_segment()}, now_ns, ambiguous_after_ns, sample);
+  segments_.erase_before(ack.get_segment());
+  counts_[kDelivered] -= sample.acked_count;
+  // Karn's rule: the segments behind a retransmitted one may have arrived long ago.
+  if (counts_[kResent] + counts_[kResentLost] < prior_retransmitted_count) {
+    sample.shortest_rtt_ns = sample.longest_rtt_ns = 0;
   }
-  sample.acked_count = first_unacked - get_first_unacked();
-  // The segments that duplicate ACKs announced were counted as delivered then.
-  const auto announced_count =
-      std::clamp<std::int64_t>(sample.acked_count - 1, 0, duplicate_ack_count_);
-  duplicate_ack_count_ -= announced_count;
-  sample.delivered_count = sacked_count_ - prior_sacked_count - announced_count;
-  // Without SACK, an ACK that fills a hole also covers segments that arrived long ago. Counting
-  // them would overstate the delivery rate, and one ACK answers at most two arrivals.
-  if (!uses_sack_) sample.delivered_count = std::min<std::int64_t>(sample.delivered_count, 2);
-  total_delivered_ += sample.delivered_count;
-  sample.total_delivered = total_delivered_;
-
-  if (newest != nullptr) {
-    sample.prior_delivered = newest->total_delivered;
-    sample.interval_ns =
-        std::max(newest->sent_ns - newest->flight_start_ns, now_ns - newest->delivered_ns);
-    if (newest->transmission_count == 1) sample.rtt_ns = now_ns - newest->sent_ns;
-    delivered_ns_ = now_ns;
-    flight_start_ns_ = newest->sent_ns;
+  for (unsigned index = ack.get_first_sack_index(); index < kMaxSackBlocks; ++index) {
+    const SegmentRange block = ack.get_sack_block(index);
+    if (block.begin == block.end) break;
+    mark_delivered(block, now_ns, ambiguous_after_ns, sample);
   }
+  if (counts_[kResent] == 0) resent_queue_.erase_before(resent_queue_.get_end());
 
-  segments_.erase_before(first_unacked);
-  sacked_count_ -= sample.acked_count;
-  lost_end_ = std::max(lost_end_, first_unacked);
-  retransmitted_end_ = std::max(retransmitted_end_, first_unacked);
-  sample.lost_count = mark_lost_before(highest_sacked_.back());
+  if (uses_sack_) {
+    const SegmentNumber duplicate = ack.get_duplicate_segment();
+    if (duplicate != kNoSegment) ++sample.delivered_count;
+    sample.shows_reordering =
+        sample.lowest_original < prior_highest || duplicate >= get_first_unacked();
+  } else if (sample.acked_count > 0) {
+    // The segments that duplicate ACKs announced were counted as delivered then. Others arrived
+    // long ago too if those ACKs were lost, and one ACK answers at most two arrivals.
+    const std::int32_t announced_count = std::min(sample.acked_count - 1, duplicate_ack_count_);
+    sample.delivered_count = std::min(sample.acked_count - announced_count, 2);
+    duplicate_ack_count_ =
+        std::min(duplicate_ack_count_ - announced_count, std::max(get_outstanding_count() - 1, 0));
+  }
   return sample;
 }
 
@@ -45,92 +44,159 @@ void Scoreboard::record_duplicate_ack(AckSample& sample) {
   if (duplicate_ack_count_ + 1 >= get_outstanding_count()) return;
   ++duplicate_ack_count_;
   ++sample.delivered_count;
-  sample.total_delivered = ++total_delivered_;
+}
+
+template <typename Predicate>
+void Scoreboard::mark_lost_while(Predicate is_lost) {
+  while (counts_[kSent] > 0) {
+    sent_cursor_ = find_segment(sent_cursor_, kSent);
+    if (!is_lost(sent_cursor_)) break;
+    mark_lost(sent_cursor_);
+  }
+  while (counts_[kResent] > 0) {
+    const SegmentNumber segment = find_oldest_resent();
+    if (!is_lost(segment)) break;
+    mark_lost(segment);
+    resent_queue_.erase_before(resent_queue_.get_begin() + 1);
+  }
+}
+
+TimeNs Scoreboard::mark_overtaken_lost(TimeNs now_ns, TimeNs reordering_window_ns) {
+  TimeNs next_deadline_ns = kInfiniteTime;
+  mark_lost_while([&](SegmentNumber segment) {
+    if (!is_overtaken(segment)) return false;
+    const TimeNs deadline_ns =
+        segments_[segment].get_sent_ns() + rack_rtt_ns_ + reordering_window_ns;
+    if (deadline_ns > now_ns) next_deadline_ns = std::min(next_deadline_ns, deadline_ns);
+    return deadline_ns <= now_ns;
+  });
+  return next_deadline_ns;
 }
 
 void Scoreboard::mark_first_lost() {
-  mark_lost_before(get_first_unacked() + 1);
-  restart_retransmission();
+  if (segments_[get_first_unacked()].get_state() == kSent) mark_lost(get_first_unacked());
 }
 
-void Scoreboard::mark_all_lost() {
+void Scoreboard::mark_lost_at_timeout(TimeNs now_ns) {
   clear_duplicate_acks();
-  mark_lost_before(get_next_unsent());
-  restart_retransmission();
+  mark_lost_while([&](SegmentNumber segment) {
+    return !uses_sack_ || segments_[segment].get_sent_ns() + rack_rtt_ns_ <= now_ns;
+  });
+  mark_first_lost();
+  if (segments_[get_first_unacked()].get_state() != kResent) return;
+  mark_lost(get_first_unacked());
+  for (auto index = resent_queue_.get_begin(); index < resent_queue_.get_end(); ++index) {
+    if (resent_queue_[index] == get_first_unacked()) resent_queue_[index] = kNoSegment;
+  }
+}
+
+void Scoreboard::unmark_lost() {
+  while (counts_[kLost] > 0) {
+    lost_cursor_ = find_segment(lost_cursor_, kLost);
+    sent_cursor_ = std::min(sent_cursor_, lost_cursor_);
+    set_state(lost_cursor_, kSent, segments_[lost_cursor_].get_sent_ns());
+  }
 }
 
 SegmentNumber Scoreboard::send_new_segment(TimeNs now_ns) {
-  segments_.push_back(stamp_transmission(now_ns, 1));
+  segments_.push_back({kSent, now_ns});
+  ++counts_[kSent];
   return get_next_unsent() - 1;
+}
+
+SegmentNumber Scoreboard::resend_lost_segment(TimeNs now_ns) {
+  const State state = counts_[kResentLost] > 0 ? kResentLost : kLost;
+  SegmentNumber& cursor = get_lost_cursor(state);
+  cursor = find_segment(cursor, state);
+  return resend_segment(cursor, now_ns);
 }
 
 SegmentNumber Scoreboard::resend_last_segment(TimeNs now_ns) {
   const SegmentNumber last = get_next_unsent() - 1;
-  if (last < retransmitted_end_ || segments_[last].sacked_run_length > 0) return kNoSegment;
-  segments_[last] = stamp_transmission(now_ns, segments_[last].transmission_count + 1);
-  return last;
+  return segments_[last].get_state() == kSent ? resend_segment(last, now_ns) : kNoSegment;
 }
 
 void Scoreboard::serialize_state(TcpStateArchive& archive) {
   segments_.serialize_state(archive);
-  archive(highest_sacked_, lost_end_, retransmitted_end_, sacked_count_, duplicate_ack_count_,
-          lost_count_, retransmitted_count_, total_delivered_, delivered_ns_, flight_start_ns_);
+  resent_queue_.serialize_state(archive);
+  archive(counts_, duplicate_ack_count_, sent_cursor_, lost_cursor_, resent_lost_cursor_,
+          highest_delivered_, rack_segment_, rack_sent_ns_, rack_rtt_ns_);
 }
 
-Scoreboard::SentSegment Scoreboard::stamp_transmission(TimeNs now_ns,
-                                                       std::int32_t transmission_count) {
-  if (get_in_flight_count() == 0) flight_start_ns_ = delivered_ns_ = now_ns;
-  return {now_ns, flight_start_ns_, delivered_ns_, total_delivered_, 0, transmission_count};
+inline void Scoreboard::set_state(SegmentNumber segment, State state, std::int64_t value) {
+  --counts_[segments_[segment].get_state()];
+  ++counts_[state];
+  segments_[segment] = {state, value};
 }
 
-SegmentNumber Scoreboard::resend_hole_before(TimeNs now_ns, SegmentNumber end) {
-  while (retransmitted_end_ < end) {
-    SentSegment& entry = segments_[retransmitted_end_];
-    if (entry.sacked_run_length == 0) {
-      entry = stamp_transmission(now_ns, entry.transmission_count + 1);
-      ++retransmitted_count_;
-      return retransmitted_end_++;
-    }
-    retransmitted_end_ += entry.sacked_run_length;
+inline SegmentNumber Scoreboard::find_segment(SegmentNumber start, State state) const {
+  SegmentNumber segment = std::max(start, get_first_unacked());
+  while (segments_[segment].get_state() != state) segment += segments_[segment].get_stride();
+  return segment;
+}
+
+SegmentNumber Scoreboard::find_oldest_resent() {
+  for (;; resent_queue_.erase_before(resent_queue_.get_begin() + 1)) {
+    const SegmentNumber segment = resent_queue_[resent_queue_.get_begin()];
+    if (segment >= get_first_unacked() && segments_[segment].get_state() == kResent) return segment;
   }
-  return kNoSegment;
 }
 
-void Scoreboard::restart_retransmission() {
-  retransmitted_end_ = get_first_unacked();
-  retransmitted_count_ = 0;
+inline bool Scoreboard::is_overtaken(SegmentNumber segment) const {
+  return std::pair(segments_[segment].get_sent_ns(), segment) <
+         std::pair(rack_sent_ns_, rack_segment_);
 }
 
-void Scoreboard::mark_delivered(SegmentRange range, const SentSegment*& newest) {
-  SegmentNumber segment = std::max(range.begin, get_first_unacked());
-  while (segment < range.end) {
-    SentSegment& entry = segments_[segment];
-    const std::int32_t known_length = entry.sacked_run_length;
+void Scoreboard::mark_delivered(SegmentRange range, TimeNs now_ns, TimeNs ambiguous_after_ns,
+                                AckSample& sample) {
+  const SegmentNumber end = std::min(range.end, get_next_unsent());
+  for (SegmentNumber segment = range.begin; segment < end;) {
+    const Entry entry = segments_[segment];
+    if (entry.get_state() != kDelivered) {
+      sample_delivery(segment, now_ns, ambiguous_after_ns, sample);
+    }
     // Path compression: the next ACK that repeats this block skips it in one step.
-    entry.sacked_run_length = std::max<std::int32_t>(known_length, range.end - segment);
-    if (known_length == 0) {
-      ++sacked_count_;
-      if (segment < lost_end_) --lost_count_;
-      if (segment < retransmitted_end_) --retransmitted_count_;
-      if (newest == nullptr || entry.sent_ns >= newest->sent_ns) newest = &entry;
-      update_highest_sacked(segment);
-    }
-    segment += std::max(known_length, 1);
+    set_state(segment, kDelivered, std::max(entry.get_stride(), end - segment));
+    segment += entry.get_stride();
   }
 }
 
-void Scoreboard::update_highest_sacked(SegmentNumber segment) {
-  for (SegmentNumber& highest : highest_sacked_) {
-    if (segment > highest) std::swap(segment, highest);
+inline void Scoreboard::sample_delivery(SegmentNumber segment, TimeNs now_ns,
+                                        TimeNs ambiguous_after_ns, AckSample& sample) {
+  const Entry entry = segments_[segment];
+  const TimeNs sent_ns = entry.get_sent_ns();
+  const TimeNs rtt_ns = now_ns - sent_ns;
+  ++sample.delivered_count;
+  highest_delivered_ = std::max(highest_delivered_, segment);
+  if (entry.get_state() == kSent || entry.get_state() == kLost) {
+    sample.lowest_original = std::min(sample.lowest_original, segment);
+    if (sample.shortest_rtt_ns == 0) sample.shortest_rtt_ns = rtt_ns;
+    sample.shortest_rtt_ns = std::min(sample.shortest_rtt_ns, rtt_ns);
+    sample.longest_rtt_ns = std::max(sample.longest_rtt_ns, rtt_ns);
+  } else if (sent_ns > ambiguous_after_ns) {
+    return;
   }
+  if (sent_ns >= sample.newest_sent_ns) {
+    sample.newest_segment = segment;
+    sample.newest_sent_ns = sent_ns;
+    rack_rtt_ns_ = rtt_ns;
+  }
+  if (is_overtaken(segment)) return;
+  rack_segment_ = segment;
+  rack_sent_ns_ = sent_ns;
 }
 
-std::int64_t Scoreboard::mark_lost_before(SegmentNumber end) {
-  const std::int64_t prior_lost_count = lost_count_;
-  for (; lost_end_ < end; ++lost_end_) {
-    if (segments_[lost_end_].sacked_run_length == 0) ++lost_count_;
-  }
-  return lost_count_ - prior_lost_count;
+void Scoreboard::mark_lost(SegmentNumber segment) {
+  const State state = segments_[segment].get_state() == kSent ? kLost : kResentLost;
+  set_state(segment, state, segments_[segment].get_sent_ns());
+  get_lost_cursor(state) =
+      counts_[state] == 1 ? segment : std::min(get_lost_cursor(state), segment);
+}
+
+SegmentNumber Scoreboard::resend_segment(SegmentNumber segment, TimeNs now_ns) {
+  set_state(segment, kResent, now_ns);
+  resent_queue_.push_back(segment);
+  return segment;
 }
 
 }  // namespace orbitwarp

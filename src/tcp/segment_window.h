@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <memory>
 
@@ -9,54 +10,64 @@
 
 namespace orbitwarp {
 
-/// One entry for each segment in [begin, end), in a ring buffer that only grows.
-template <typename Entry>
+/// One entry for each number in [begin, end), in a ring buffer that only grows. The first
+/// `kInlineCapacity` entries lie inside the object, so a small window adds no dependent cache miss.
+template <typename Entry, std::uint32_t kInlineCapacity>
 class SegmentWindow {
  public:
-  SegmentNumber get_begin() const { return begin_; }
-  SegmentNumber get_end() const { return end_; }
-  std::int64_t get_size() const { return end_ - begin_; }
+  static_assert(std::has_single_bit(kInlineCapacity));
 
-  Entry& operator[](SegmentNumber segment) { return entries_[segment & (capacity_ - 1)]; }
+  SegmentWindow() = default;
+  SegmentWindow(const SegmentWindow&) = delete;
+  SegmentWindow& operator=(const SegmentWindow&) = delete;
+
+  SegmentNumber get_begin() const { return begin_; }
+  SegmentNumber get_end() const { return begin_ + size_; }
+  std::int32_t get_size() const { return size_; }
+
+  Entry& operator[](SegmentNumber segment) { return entries_[segment & mask_]; }
+  const Entry& operator[](SegmentNumber segment) const { return entries_[segment & mask_]; }
 
   void push_back(const Entry& entry) {
-    if (get_size() == capacity_) grow_buffer();
-    (*this)[end_++] = entry;
+    if (size_ > mask_) [[unlikely]] {
+      reserve(size_ + 1);
+    }
+    (*this)[begin_ + size_++] = entry;
   }
 
   /// Requires `segment >= begin`.
   void erase_before(SegmentNumber segment) {
+    size_ = std::max(get_end(), segment) - segment;
     begin_ = segment;
-    end_ = std::max(end_, segment);
   }
 
+  /// Restoring requires an empty window.
   void serialize_state(TcpStateArchive& archive) {
-    archive(begin_, end_);
-    if (archive.is_restoring()) allocate_buffer();
-    for (SegmentNumber segment = begin_; segment < end_; ++segment) archive((*this)[segment]);
+    std::int32_t size = size_;
+    archive(begin_, size);
+    if (size > mask_ + 1) reserve(size);
+    size_ = size;
+    for (SegmentNumber segment = begin_; segment < get_end(); ++segment) archive((*this)[segment]);
   }
 
  private:
-  static constexpr std::uint64_t kMinCapacity = 64;
-
-  void allocate_buffer() {
-    capacity_ = std::max(kMinCapacity, std::bit_ceil<std::uint64_t>(get_size() + 1));
-    entries_ = std::make_unique_for_overwrite<Entry[]>(capacity_);
-  }
-
-  void grow_buffer() {
-    const std::unique_ptr<Entry[]> old_entries = std::move(entries_);
-    const std::int64_t old_mask = capacity_ - 1;
-    allocate_buffer();
-    for (SegmentNumber segment = begin_; segment < end_; ++segment) {
-      (*this)[segment] = old_entries[segment & old_mask];
+  void reserve(std::uint32_t entry_count) {
+    const std::int32_t mask = std::bit_ceil(entry_count) - 1;
+    auto entries = std::make_unique_for_overwrite<Entry[]>(mask + 1);
+    for (SegmentNumber segment = begin_; segment < get_end(); ++segment) {
+      entries[segment & mask] = (*this)[segment];
     }
+    heap_entries_ = std::move(entries);
+    entries_ = heap_entries_.get();
+    mask_ = mask;
   }
 
-  std::unique_ptr<Entry[]> entries_;
-  std::int64_t capacity_ = 0;
+  std::array<Entry, kInlineCapacity> inline_entries_;
+  std::unique_ptr<Entry[]> heap_entries_;
+  Entry* entries_ = inline_entries_.data();
   SegmentNumber begin_ = 0;
-  SegmentNumber end_ = 0;
+  std::int32_t size_ = 0;
+  std::int32_t mask_ = kInlineCapacity - 1;
 };
 
 }  // namespace orbitwarp

@@ -1,12 +1,19 @@
 // The header of a TCP packet. Sequence numbers count segments from 0 in each transfer.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <cstring>
 #include <type_traits>
+
+#include "orbitwarp/types.h"
 
 namespace orbitwarp {
 
 using SegmentNumber = std::int64_t;
+
+/// Returned in place of a segment. A std::optional costs a store-forwarding stall per call.
+inline constexpr SegmentNumber kNoSegment = -1;
 
 /// The segments in [begin, end).
 struct SegmentRange {
@@ -14,43 +21,84 @@ struct SegmentRange {
   SegmentNumber end = 0;
 };
 
-/// kLastData is the last segment of a transfer of known size, and carries the FIN flag.
-enum class TcpPacketKind : std::uint64_t { kSyn, kSynAck, kData, kLastData, kAck };
+enum class TcpPacketKind : std::uint64_t {
+  kSyn,
+  kSynAck,
+  kData,
+  /// The last segment of a transfer of known size. It carries the FIN flag.
+  kLastData,
+  kAck,
+  /// An ACK whose first block reports a segment that arrived twice (RFC 2883).
+  kDsack,
+};
 
 /// The IP and TCP headers on the wire, and the size of a packet without payload.
 inline constexpr std::uint16_t kTcpHeaderBytes = 40;
 inline constexpr unsigned kMaxSackBlocks = 3;
 inline constexpr unsigned kSackOffsetBits = 20;
 /// The largest number of unacknowledged segments, which is also the largest SACK offset.
-inline constexpr std::int64_t kMaxWindowSegments = (1 << kSackOffsetBits) - 1;
-inline constexpr std::uint32_t kTransferMask = (1 << 24) - 1;
+inline constexpr std::int32_t kMaxWindowSegments = (1 << kSackOffsetBits) - 1;
+
+/// The clock of the timestamp option (RFC 7323). It does not wrap within the longest run.
+constexpr std::int32_t to_timestamp_ms(TimeNs time_ns) { return time_ns / kMillisecond; }
 
 /// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long.
-struct TcpHeader {
+struct [[gnu::packed]] TcpHeader {
+  /// Offsets from `segment`. An unused block is empty.
+  struct [[gnu::packed]] Block {
+    std::uint64_t begin_offset : kSackOffsetBits;
+    std::uint64_t end_offset : kSackOffsetBits;
+  };
+
+  TcpPacketKind kind : 3;
   /// The number of a data segment, or the next segment that the sender of an ACK expects.
-  std::uint64_t segment : 40;
-  /// The transfer's index within its flow, masked with kTransferMask.
-  std::uint64_t transfer : 24;
-  TcpPacketKind kind : 4;
-  /// One offset from `segment` per SACK block.
-  std::uint64_t sack_begin_offsets : 60;
-  std::uint64_t sack_block_count : 4;
-  std::uint64_t sack_end_offsets : 60;
+  std::uint64_t segment : 37;
+  /// The low bits of the transfer's index within its flow.
+  std::uint16_t transfer;
+  /// The low bits of the timestamp that the flow's destination echoes.
+  std::uint16_t echo_ms;
+  /// Packets from the flow's source have no blocks, and store their timestamp here.
+  std::array<Block, kMaxSackBlocks> blocks;
 
   SegmentNumber get_segment() const { return static_cast<SegmentNumber>(segment); }
 
-  SegmentRange get_sack_block(unsigned index) const {
-    const auto decode = [&](std::uint64_t offsets) -> SegmentNumber {
-      return get_segment() + (offsets >> (index * kSackOffsetBits) & kMaxWindowSegments);
-    };
-    return {decode(sack_begin_offsets), decode(sack_end_offsets)};
+  std::int32_t get_timestamp_ms() const {
+    std::int32_t timestamp_ms = 0;
+    std::memcpy(&timestamp_ms, blocks.data(), sizeof timestamp_ms);
+    return timestamp_ms;
+  }
+  void set_timestamp(TimeNs now_ns) {
+    const std::int32_t timestamp_ms = to_timestamp_ms(now_ns);
+    std::memcpy(blocks.data(), &timestamp_ms, sizeof timestamp_ms);
+  }
+  /// The latest timestamp up to `now_ns` whose low bits are `echo_ms`.
+  std::int32_t get_echoed_timestamp_ms(TimeNs now_ns) const {
+    const std::int32_t now_ms = to_timestamp_ms(now_ns);
+    return now_ms - static_cast<std::uint16_t>(now_ms - echo_ms);
   }
 
-  /// Requires `sack_block_count < kMaxSackBlocks`.
-  void add_sack_block(SegmentRange block) {
-    const unsigned shift = sack_block_count++ * kSackOffsetBits;
-    sack_begin_offsets |= (block.begin - get_segment()) << shift;
-    sack_end_offsets |= (block.end - get_segment()) << shift;
+  unsigned get_first_sack_index() const { return kind == TcpPacketKind::kDsack ? 1 : 0; }
+  SegmentRange get_sack_block(unsigned index) const {
+    return {get_segment() + SegmentNumber(blocks[index].begin_offset),
+            get_segment() + SegmentNumber(blocks[index].end_offset)};
+  }
+  void set_sack_block(unsigned index, SegmentRange range) {
+    blocks[index].begin_offset = range.begin - get_segment();
+    blocks[index].end_offset = range.end - get_segment();
+  }
+
+  /// The segment that a DSACK reports, or kNoSegment. It can lie on either side of `segment`, so
+  /// its offset is stored as the difference of the first block's offsets.
+  SegmentNumber get_duplicate_segment() const {
+    if (kind != TcpPacketKind::kDsack) return kNoSegment;
+    return get_segment() + get_sack_block(0).end - get_sack_block(0).begin;
+  }
+  /// Requires that `duplicate` is within kMaxWindowSegments of `segment`.
+  void set_duplicate_segment(SegmentNumber duplicate) {
+    kind = TcpPacketKind::kDsack;
+    const std::int64_t offset = duplicate - get_segment();
+    blocks[0].begin_offset = offset < 0 ? -offset : 0;
+    blocks[0].end_offset = offset < 0 ? 0 : offset;
   }
 };
 static_assert(sizeof(TcpHeader) == 24);

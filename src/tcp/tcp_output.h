@@ -26,11 +26,11 @@ struct TcpOutput {
   bool has_started_transfer = false;
 
   /// Builds the packet in place: copying bit fields that were just written stalls the processor.
-  TcpHeader& append_packet(TcpPacketKind kind, std::uint32_t transfer, SegmentNumber segment = 0,
+  TcpHeader& append_packet(TcpPacketKind kind, std::uint16_t transfer, SegmentNumber segment = 0,
                            std::uint16_t payload_bytes = 0) {
     TcpPacket& packet = packets.emplace_back();
     packet.header.segment = segment;
-    packet.header.transfer = transfer & kTransferMask;
+    packet.header.transfer = transfer;
     packet.header.kind = kind;
     packet.size_bytes = kTcpHeaderBytes + payload_bytes;
     return packet.header;

@@ -20,34 +20,46 @@ TcpReceiver::TcpReceiver(const Scenario& scenario, FlowId flow) {
 void TcpReceiver::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
   const TcpHeader& header = packet.header;
   // A sender starts a transfer only after the previous one has arrived completely.
-  if (header.transfer == ((transfer_ + 1) & kTransferMask)) {
+  if (header.kind == TcpPacketKind::kSyn &&
+      header.transfer == static_cast<std::uint16_t>(transfer_ + 1)) {
     transfer_ = header.transfer;
     next_expected_ = 0;
   }
   if (header.transfer != transfer_) return;
   if (header.kind == TcpPacketKind::kSyn) {
-    output.append_packet(TcpPacketKind::kSynAck, transfer_);
+    recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
+    output.append_packet(TcpPacketKind::kSynAck, transfer_).echo_ms = header.get_timestamp_ms();
   } else {
-    receive_segment(now_ns, header.get_segment(), output);
+    receive_segment(now_ns, header, output);
   }
 }
 
 void TcpReceiver::serialize_state(TcpStateArchive& archive) {
   bool has_buffer = has_gap();
-  archive(next_expected_, ack_timer_ns_, transfer_, segment_bytes_, uses_sack_, delays_acks_,
-          transfer_bytes_, has_buffer);
+  archive(next_expected_, ack_timer_ns_, recent_timestamp_ms_, transfer_, segment_bytes_,
+          uses_sack_, delays_acks_, transfer_bytes_, has_buffer);
   if (!has_buffer) return;
   if (archive.is_restoring()) buffer_ = std::make_unique<ReassemblyBuffer>();
   buffer_->serialize_state(archive);
 }
 
-void TcpReceiver::receive_segment(TimeNs now_ns, SegmentNumber segment, TcpOutput& output) {
+void TcpReceiver::receive_segment(TimeNs now_ns, const TcpHeader& header, TcpOutput& output) {
+  const SegmentNumber segment = header.get_segment();
+  // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
+  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) {
+    return send_ack(output);
+  }
+  const SegmentNumber last_ack = next_expected_ - (ack_timer_ns_ == kInfiniteTime ? 0 : 1);
+  if (segment <= last_ack) {
+    recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
+  }
+
   const std::int64_t prior_bytes = get_received_bytes();
   const bool is_in_order = segment == next_expected_ && !has_gap();
   if (is_in_order) {
     ++next_expected_;
-  } else if (segment >= next_expected_) {
-    buffer_segment(segment);
+  } else if (segment < next_expected_ || !buffer_segment(segment)) {
+    return send_ack(output, segment);
   }
   output.goodput_bytes += get_received_bytes() - prior_bytes;
 
@@ -60,15 +72,20 @@ void TcpReceiver::receive_segment(TimeNs now_ns, SegmentNumber segment, TcpOutpu
   }
 }
 
-void TcpReceiver::buffer_segment(SegmentNumber segment) {
+bool TcpReceiver::buffer_segment(SegmentNumber segment) {
   if (!buffer_) buffer_ = std::make_unique<ReassemblyBuffer>();
   if (buffer_->is_empty()) buffer_->restart_at(next_expected_);
-  buffer_->insert_segment(segment);
+  const bool is_new = buffer_->insert_segment(segment);
   next_expected_ = buffer_->get_next_expected();
+  return is_new;
 }
 
-void TcpReceiver::send_ack(TcpOutput& output) {
+void TcpReceiver::send_ack(TcpOutput& output, SegmentNumber duplicate) {
   TcpHeader& ack = output.append_packet(TcpPacketKind::kAck, transfer_, next_expected_);
+  ack.echo_ms = recent_timestamp_ms_;
+  if (uses_sack_ && duplicate != kNoSegment && next_expected_ - duplicate <= kMaxWindowSegments) {
+    ack.set_duplicate_segment(duplicate);
+  }
   if (uses_sack_ && has_gap()) buffer_->write_sack_blocks(ack);
   ack_timer_ns_ = kInfiniteTime;
 }

@@ -26,15 +26,18 @@ class TcpReceiver {
     return std::min(next_expected_ * segment_bytes_, transfer_bytes_);
   }
 
-  void receive_segment(TimeNs now_ns, SegmentNumber segment, TcpOutput& output);
-  void buffer_segment(SegmentNumber segment);
-  void send_ack(TcpOutput& output);
+  void receive_segment(TimeNs now_ns, const TcpHeader& header, TcpOutput& output);
+  /// Returns false for a duplicate.
+  bool buffer_segment(SegmentNumber segment);
+  void send_ack(TcpOutput& output, SegmentNumber duplicate = kNoSegment);
 
   std::unique_ptr<ReassemblyBuffer> buffer_;
   SegmentNumber next_expected_ = 0;
   TimeNs ack_timer_ns_ = kInfiniteTime;
-  /// The masked index of the current transfer. It starts just before transfer 0.
-  std::uint32_t transfer_ = kTransferMask;
+  /// The timestamp that ACKs echo: TS.Recent of RFC 7323.
+  std::int32_t recent_timestamp_ms_ = 0;
+  /// The low bits of the current transfer's index. It starts just before transfer 0.
+  std::uint16_t transfer_ = UINT16_MAX;
 
   // Constants, saved with the state because reading them from the scenario misses the cache.
   std::uint16_t segment_bytes_ = 0;

@@ -24,6 +24,7 @@ TcpWireFields get_tcp_wire_fields(const Scenario& scenario, FlowId flow, const T
     case TcpPacketKind::kLastData:
       return {data_number, receiver_initial + 1, TcpWireFields::kFin | TcpWireFields::kAck};
     case TcpPacketKind::kAck:
+    case TcpPacketKind::kDsack:
       break;
   }
   return {receiver_initial + 1, data_number, TcpWireFields::kAck};

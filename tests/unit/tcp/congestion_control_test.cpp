@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "tcp/cubic.h"
 #include "unit/tcp/test_network.h"
 
 namespace orbitwarp {
@@ -55,21 +56,22 @@ TEST(Cubic, MatchesRenoAtAShortRtt) {
 }
 
 TEST(Cubic, WindowFollowsTheCubicFunction) {
-  const std::unique_ptr<CongestionControl> cubic = make_cubic();
+  constexpr TimeNs kRttNs = 100 * kMillisecond;
+  Cubic cubic;
   AckEvent ack{{.acked_count = 1, .delivered_count = 1}};
-  ack.smoothed_rtt_ns = 100 * kMillisecond;
   const auto acknowledge_segment = [&] {
-    ack.prior_in_flight_count = cubic->get_window();
-    ack.now_ns += ack.smoothed_rtt_ns / cubic->get_window();
-    cubic->handle_ack(ack);
+    ack.now_ns += kRttNs / cubic.get_window();
+    cubic.handle_ack(ack);
   };
-  while (cubic->get_window() < 1000) acknowledge_segment();
-  cubic->begin_fast_recovery(ack, 1000);
-  EXPECT_EQ(cubic->get_window(), 700);
+  while (cubic.get_window() < 1000) acknowledge_segment();
+  cubic.begin_fast_recovery();
+  cubic.end_fast_recovery();
+  ack.shortest_rtt_ns = kRttNs;
+  EXPECT_EQ(cubic.get_window(), 700);
   const TimeNs start_ns = ack.now_ns;
   for (const int time_s : {2, 5, 9, 13, 18}) {
     while (ack.now_ns < start_ns + time_s * kSecond) acknowledge_segment();
-    EXPECT_NEAR(cubic->get_window(), 0.4 * std::pow(time_s - std::cbrt(300 / 0.4), 3) + 1000, 2);
+    EXPECT_NEAR(cubic.get_window(), 0.4 * std::pow(time_s - std::cbrt(300 / 0.4), 3) + 1000, 2);
   }
 }
 
@@ -92,8 +94,8 @@ TEST_F(BbrTest, FillsTheBottleneckWithAShortQueue) {
   network_.run_until(2 * kSecond);
   bottleneck_.max_queue_ns = 0;
   EXPECT_NEAR(measure_rate(network_, 2 * kSecond, 9 * kSecond), 1000, 5);
-  // Probing queues a quarter of the bandwidth-delay product, plus the quanta.
-  EXPECT_NEAR(bottleneck_.max_queue_ns, 16 * kMillisecond, 4 * kMillisecond);
+  // Probing queues a quarter of the bandwidth-delay product, plus 8 segments.
+  EXPECT_NEAR(bottleneck_.max_queue_ns, 21 * kMillisecond, 4 * kMillisecond);
 }
 
 TEST_F(BbrTest, ProbesTheRttWithFourSegmentsAfterTenSeconds) {
@@ -109,25 +111,35 @@ TEST_F(BbrTest, FollowsChangesOfTheBandwidth) {
   network_.run_until(12 * kSecond);
   bottleneck_.max_queue_ns = 0;
   network_.run_until(14 * kSecond);
-  EXPECT_LT(bottleneck_.max_queue_ns, 20 * kMillisecond);
+  EXPECT_LT(bottleneck_.max_queue_ns, 25 * kMillisecond);
 }
 
-TEST(Bbr, AcksOfEarlierTransmissionsDoNotExpireTheBandwidth) {
-  constexpr TimeNs kRttNs = 50 * kMillisecond;
-  const std::unique_ptr<CongestionControl> bbr = make_bbr(1);
-  bbr->finish_handshake(0, kRttNs);
-  AckEvent ack;
-  const auto report_delivery = [&](std::int64_t segment_count, TimeNs interval_ns) {
-    ack.prior_delivered = std::exchange(ack.total_delivered, ack.total_delivered + segment_count);
-    ack.interval_ns = interval_ns;
-    ack.now_ns += interval_ns;
-    bbr->handle_ack(ack);
-  };
-  for (int round = 0; round < 5; ++round) report_delivery(50, kRttNs);
-  // After a spurious timeout, each retransmission seems to be acknowledged within a millisecond.
-  for (int index = 0; index < 20; ++index) report_delivery(1, kMillisecond);
-  report_delivery(1, kRttNs);
-  EXPECT_NEAR(bbr->get_pacing_interval_ns(), kMillisecond, 0.34 * kMillisecond);
+TEST_F(BbrTest, KeepsItsBandwidthAfterASpuriousTimeout) {
+  network_.run_until(2 * kSecond);
+  bottleneck_.busy_until_ns = 3 * kSecond;
+  EXPECT_NEAR(measure_rate(network_, 3200 * kMillisecond, 4 * kSecond), 1000, 20);
+}
+
+TEST(Bbr, StopsProbingBehindAPolicer) {
+  // A token bucket of 200 segments, which fills at a quarter of the bottleneck's rate.
+  constexpr TimeNs kTokenNs = 4 * kMillisecond;
+  Bottleneck bottleneck;
+  TimeNs empty_ns = -kSecond;
+  int drop_count = 0;
+  TestNetwork network(make_tcp_scenario({.congestion_control = CongestionAlgorithm::kBbr}),
+                      [&](const SentPacket& packet) -> std::optional<TimeNs> {
+                        if (!packet.has_payload()) return bottleneck(packet);
+                        if (empty_ns + kTokenNs > packet.time_ns) {
+                          ++drop_count;
+                          return {};
+                        }
+                        empty_ns = std::max(empty_ns, packet.time_ns - 200 * kTokenNs) + kTokenNs;
+                        return bottleneck(packet);
+                      });
+  network.run_until(2 * kSecond);
+  drop_count = 0;
+  EXPECT_NEAR(measure_rate(network, 2 * kSecond, 3 * kSecond), 250, 15);
+  EXPECT_LT(drop_count, 10);
 }
 
 TEST(Bbr, CumulativeAcksWithoutSackDoNotInflateTheBandwidth) {

@@ -21,11 +21,14 @@ TcpSettings make_reno_settings(std::int64_t segment_count) {
           .transfer_bytes = segment_count * kSegmentBytes};
 }
 
-/// A channel of constant delay that drops one transmission for each element of `drops`.
+/// A channel of constant delay that drops one transmission for each element of `drops`. With drops,
+/// arrivals are at least 1 ns apart, as on a link, because RACK orders segments by time.
 Channel make_dropping_channel(std::multiset<SegmentNumber> drops = {}) {
-  return [drops = std::move(drops)](const SentPacket& packet) mutable -> std::optional<TimeNs> {
+  const TimeNs gap_ns = drops.empty() ? 0 : 1;
+  return [gap_ns, drops = std::move(drops), arrival_ns = TimeNs{0}](const SentPacket& packet) mutable -> std::optional<TimeNs> {
     if (packet.has_payload() && drops.extract(packet.header.get_segment())) return std::nullopt;
-    return kRttNs / 2;
+    arrival_ns = std::max(arrival_ns + gap_ns, packet.time_ns + kRttNs / 2);
+    return arrival_ns - packet.time_ns;
   };
 }
 
@@ -91,29 +94,44 @@ TEST(TcpEndpoint, RecoveryWithoutSackRepairsOneLossPerRoundTrip) {
               ElementsAre(Pair(300, 10), Pair(400, 12), Pair(500, 14)));
 }
 
-TEST(TcpEndpoint, RescueRetransmissionRepairsALostTail) {
-  EXPECT_THAT(run_exchange(make_reno_settings(10), {2, 9}).retransmissions,
-              ElementsAre(Pair(200, 2), Pair(300, 9)));
+TEST(TcpEndpoint, AckOfARetransmissionRevealsALostTail) {
+  EXPECT_THAT(run_exchange(make_reno_settings(10), {2, 8, 9}).retransmissions,
+              ElementsAre(Pair(200, 2), Pair(300, 8), Pair(300, 9)));
 }
 
-TEST(TcpEndpoint, RescueRetransmissionDoesNotRepeatARetransmission) {
-  EXPECT_THAT(run_exchange(make_reno_settings(10), {2, 4}).retransmissions,
-              ElementsAre(Pair(200, 2), Pair(200, 4)));
+TEST(TcpEndpoint, LostRetransmissionIsRepairedWithoutATimeout) {
+  EXPECT_THAT(run_exchange(make_reno_settings(200), {10, 10}).retransmissions,
+              ElementsAre(Pair(300, 10), Pair(400, 10)));
 }
 
-TEST(TcpEndpoint, LostSynsDoNotReduceTheInitialWindow) {
-  TestNetwork network(make_tcp_scenario(make_reno_settings(10)), [](const SentPacket& packet) {
-    return packet.time_ns < 3 * kSecond ? std::nullopt : std::optional(kRttNs / 2);
-  });
-  network.run_until(10 * kSecond);
-  EXPECT_THAT(network.get_output().transfers,
-              ElementsAre(FieldsAre(0, 0, 0, 3 * kSecond + 2 * kRttNs, 10'000, 2)));
+TEST(TcpEndpoint, TailLossProbeFollowsTwoRoundTripsAfterTheLastAck) {
+  // The SACK of the probe reveals the other losses.
+  EXPECT_THAT(run_exchange(make_reno_settings(10), {7, 8, 9}).retransmissions,
+              ElementsAre(Pair(402, 9), Pair(502, 7), Pair(602, 8)));
 }
 
-TEST(TcpEndpoint, TimeoutStartsAtTheMinimumAndDoubles) {
-  // Only two segments follow segment 7, which is too few for a fast retransmission.
-  EXPECT_THAT(run_exchange(make_reno_settings(10), {7, 7, 7}).retransmissions,
-              ElementsAre(Pair(400, 7), Pair(800, 7), Pair(1600, 7)));
+TEST(TcpEndpoint, TailLossProbePrefersNewData) {
+  const Exchange exchange = run_exchange(make_reno_settings(11), {0, 1, 2, 3, 4, 5, 6, 7, 8, 9});
+  EXPECT_EQ(exchange.data_counts.at(302), 1);
+  EXPECT_THAT(exchange.retransmissions.at(0), Pair(402, 0));
+}
+
+TEST(TcpEndpoint, InitialWindowIsOneSegmentAfterTwoLostSyns) {
+  const auto count_first_flight = [](TimeNs blackout_end_ns) {
+    TestNetwork network(make_tcp_scenario(make_reno_settings(20)), [&](const SentPacket& packet) {
+      return packet.time_ns < blackout_end_ns ? std::nullopt : std::optional(kRttNs / 2);
+    });
+    network.run_until(blackout_end_ns + kRttNs + 1);
+    return std::ranges::count_if(network.get_trace(), &SentPacket::has_payload);
+  };
+  EXPECT_EQ(count_first_flight(kSecond), 10);
+  EXPECT_EQ(count_first_flight(3 * kSecond), 1);
+}
+
+TEST(TcpEndpoint, TimeoutExceedsTheRttByTheMinimumAndDoubles) {
+  // Only two segments follow segment 7, so RACK waits for a quarter of the RTT, plus 2 ms.
+  EXPECT_THAT(run_exchange(make_reno_settings(10), {7, 7, 7, 7}).retransmissions,
+              ElementsAre(Pair(227, 7), Pair(527, 7), Pair(1127, 7), Pair(2327, 7)));
 }
 
 TEST(TcpEndpoint, SynTimeoutDoublesUpTo60Seconds) {
@@ -164,15 +182,27 @@ TEST(TcpEndpoint, SamplesFollowTheSeriesSettings) {
 }
 
 TEST(TcpHeader, HoldsTheLargestSackOffsets) {
-  const SegmentNumber base = (SegmentNumber{1} << 39) + 5;
+  const SegmentNumber base = (SegmentNumber{1} << 36) + 5;
   TcpHeader header{};
   header.segment = base;
-  for (const int gap : {0, 2, 4})
-    header.add_sack_block({base + kMaxWindowSegments - gap - 1, base + kMaxWindowSegments - gap});
+  for (const int index : {0, 1, 2}) {
+    const SegmentNumber end = base + kMaxWindowSegments - 2 * index;
+    header.set_sack_block(index, {end - 1, end});
+  }
   for (const int index : {0, 1, 2}) {
     const SegmentNumber end = base + kMaxWindowSegments - 2 * index;
     EXPECT_THAT(header.get_sack_block(index), FieldsAre(end - 1, end));
   }
+  for (const SegmentNumber duplicate : {base - kMaxWindowSegments, base + kMaxWindowSegments}) {
+    header.set_duplicate_segment(duplicate);
+    EXPECT_EQ(header.get_duplicate_segment(), duplicate);
+  }
+}
+
+TEST(TcpHeader, RecoversTheEchoedTimestampAcrossAWrapOfItsLowBits) {
+  TcpHeader header{};
+  header.echo_ms = 65'500;
+  EXPECT_EQ(header.get_echoed_timestamp_ms((3 * 65'536 + 20) * kMillisecond), 2 * 65'536 + 65'500);
 }
 
 TEST(TcpWireFields, CountBytesWithSynAndFin) {

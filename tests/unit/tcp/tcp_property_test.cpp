@@ -69,13 +69,14 @@ RC_GTEST_PROP(TcpProperty, EveryTransferFinishesAndDeliversEachByteOnce, ()) {
   // The payload of each distinct segment, and the number of repeated packets, by transfer.
   std::map<std::uint32_t, std::uint64_t> payload_bytes;
   std::map<std::uint32_t, std::uint64_t> repeat_counts;
-  std::set<Bytes> headers;
+  std::set<std::tuple<std::uint32_t, bool, SegmentNumber>> sent_packets;
   for (const SentPacket& packet : network.get_trace()) {
     if (packet.direction == 1) continue;
-    if (!headers.emplace(view_bytes(packet.header)).second) {
-      ++repeat_counts[packet.header.transfer];
+    const std::uint32_t transfer = packet.header.transfer;
+    if (!sent_packets.emplace(transfer, packet.has_payload(), packet.header.get_segment()).second) {
+      ++repeat_counts[transfer];
     } else if (packet.has_payload()) {
-      payload_bytes[packet.header.transfer] += packet.size_bytes - kTcpHeaderBytes;
+      payload_bytes[transfer] += packet.size_bytes - kTcpHeaderBytes;
     }
   }
   const auto transfer_bytes = network.get_scenario().traffic[0].tcp.transfer_bytes;
@@ -91,35 +92,43 @@ RC_GTEST_PROP(TcpProperty, EveryTransferFinishesAndDeliversEachByteOnce, ()) {
   RC_ASSERT(network.get_output().goodput_bytes == total_bytes);
 }
 
-RC_GTEST_PROP(TcpProperty, AcksReportExactlyTheSegmentsThatArrived, ()) {
-  std::map<std::pair<std::uint32_t, SegmentNumber>, TimeNs> arrivals_ns;
-  std::map<std::uint32_t, SegmentNumber> acked_ends;
-  FaultyChannel channel;
-  TestNetwork network(draw_scenario(), [&](const SentPacket& packet) {
-    const TcpHeader& header = packet.header;
-    const auto get_arrival_ns = [&](SegmentNumber segment) -> TimeNs& {
-      return arrivals_ns.try_emplace({header.transfer, segment}, kInfiniteTime).first->second;
-    };
-    const auto assert_arrived = [&](SegmentRange range) {
-      for (SegmentNumber segment = range.begin; segment < range.end; ++segment) {
-        if (get_arrival_ns(segment) > packet.time_ns) RC_FAIL("an ACK covers a missing segment");
-      }
-    };
-    const std::optional<TimeNs> delay_ns = channel(packet);
-    TimeNs& arrival_ns = get_arrival_ns(header.get_segment());
-    if (packet.has_payload() && delay_ns) {
-      arrival_ns = std::min(arrival_ns, packet.time_ns + *delay_ns);
-    } else if (header.kind == TcpPacketKind::kAck) {
-      RC_ASSERT(arrival_ns >= packet.time_ns);
-      assert_arrived(
-          {std::exchange(acked_ends[header.transfer], header.get_segment()), header.get_segment()});
-      for (unsigned index = 0; index < header.sack_block_count; ++index) {
-        assert_arrived(header.get_sack_block(index));
-      }
+RC_GTEST_PROP(TcpProperty, AcksReportExactlyTheSegmentsThatWereAccepted, (std::uint64_t seed)) {
+  std::mt19937_64 random(seed);
+  const Scenario scenario = make_tcp_scenario({});
+  TcpEndpoint receiver(scenario, 0, 1);
+  const auto exchange_packet = [&](TcpPacketKind kind, SegmentNumber segment, int timestamp_ms) {
+    TcpOutput input;
+    input.append_packet(kind, 0, segment).set_timestamp(timestamp_ms * kMillisecond);
+    TcpOutput output;
+    receiver.receive_packet(kSecond, input.packets[0], output);
+    return output.packets.at(0).header;
+  };
+  exchange_packet(TcpPacketKind::kSyn, 0, 0);
+
+  std::set<SegmentNumber> accepted;
+  SegmentNumber next_expected = 0;
+  int recent_ms = 0;
+  for (int step = 0; step < 500; ++step) {
+    const SegmentNumber segment = std::max<SegmentNumber>(next_expected - 3, 0) + random() % 24;
+    const int timestamp_ms = step + random() % 10;
+    const bool fails_paws = timestamp_ms < recent_ms - 1 && segment >= next_expected;
+    const bool is_new = !fails_paws && accepted.insert(segment).second;
+    if (segment <= next_expected) recent_ms = std::max(recent_ms, timestamp_ms);
+    while (accepted.contains(next_expected)) ++next_expected;
+
+    const TcpHeader ack = exchange_packet(TcpPacketKind::kData, segment, timestamp_ms);
+    RC_ASSERT(ack.get_segment() == next_expected);
+    RC_ASSERT(ack.get_echoed_timestamp_ms(kSecond) == recent_ms);
+    RC_ASSERT(ack.get_duplicate_segment() == (is_new || fails_paws ? kNoSegment : segment));
+    if (is_new && segment > next_expected) {
+      RC_ASSERT(ack.get_sack_block(0).begin <= segment && segment < ack.get_sack_block(0).end);
     }
-    return delay_ns;
-  });
-  network.run_until(kDeadlineNs);
+    for (unsigned index = ack.get_first_sack_index(); index < kMaxSackBlocks; ++index) {
+      const SegmentRange block = ack.get_sack_block(index);
+      RC_ASSERT(std::distance(accepted.lower_bound(block.begin), accepted.lower_bound(block.end)) ==
+                block.end - block.begin);
+    }
+  }
 }
 
 RC_GTEST_PROP(TcpProperty, SavingAndRestoringChangesNothing, ()) {
