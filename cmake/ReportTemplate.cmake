@@ -14,6 +14,7 @@ function(orbitwarp_generate_report_template output_file)
 
   # An import map of data URLs lets the modules import each other without a bundler.
   file(GLOB modules CONFIGURE_DEPENDS ${web_directory}/scripts/*.js)
+  list(APPEND modules ${web_directory}/vendor/svgcanvas.esm.js)
   set(report_imports "{}")
   foreach(module IN LISTS modules)
     cmake_path(GET module STEM name)

@@ -156,7 +156,8 @@ class EpochDropLocator {
     const NodeId destination = get_sites(group)[1];
     if (std::ranges::binary_search(group.candidates, destination)) return destination;
     std::vector<NodeId> used_nodes;
-    std::ranges::set_intersection(group.candidates, group.next_nodes, std::back_inserter(used_nodes));
+    std::ranges::set_intersection(group.candidates, group.next_nodes,
+                                  std::back_inserter(used_nodes));
     return used_nodes.size() == 1 ? std::optional(used_nodes.front()) : std::nullopt;
   }
 

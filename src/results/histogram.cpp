@@ -20,9 +20,9 @@ std::uint64_t Histogram::count_durations() const {
   return std::reduce(counts.begin(), counts.end());
 }
 
-std::uint64_t Histogram::compute_quantile_ns(unsigned per_mille) const {
-  __uint128_t rank =
-      std::max<std::uint64_t>((__uint128_t{count_durations()} * per_mille + 999) / 1000, 1);
+std::uint64_t Histogram::compute_quantile_ns(unsigned numerator, unsigned denominator) const {
+  __uint128_t rank = std::max<std::uint64_t>(
+      (__uint128_t{count_durations()} * numerator + denominator - 1) / denominator, 1);
   std::size_t bucket = 0;
   for (; rank > counts[bucket]; ++bucket) rank -= counts[bucket];
   const std::uint64_t lowest_ns = std::max(get_bucket_start_ns(bucket), summary.min_ns);

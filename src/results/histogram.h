@@ -50,7 +50,7 @@ struct Histogram {
 
   std::uint64_t count_durations() const;
   /// The nearest-rank quantile, interpolated within its bucket. Requires a duration.
-  std::uint64_t compute_quantile_ns(unsigned per_mille) const;
+  std::uint64_t compute_quantile_ns(unsigned numerator, unsigned denominator = 1000) const;
 };
 
 }  // namespace orbitwarp

@@ -7,8 +7,8 @@
 #include <unordered_map>
 
 #include "base/random.h"
-#include "embedded/data_files.h"
 #include "orbitwarp/math.h"
+#include "scenario/cities.h"
 #include "scenario/csv_reader.h"
 #include "scenario/limits.h"
 #include "scenario/sphere.h"
@@ -17,33 +17,9 @@
 namespace orbitwarp {
 namespace {
 
-struct City {
-  sphere::Coordinates coordinates;
-  /// Of this city and all larger ones.
-  std::uint64_t cumulative_population = 0;
-};
-
 sphere::Coordinates parse_coordinates(CsvReader& reader) {
   return {reader.parse_number("latitude_deg", {-90, 90}),
           reader.parse_number("longitude_deg", {-360, 360})};
-}
-
-/// In order of descending population.
-const std::vector<City>& get_cities() {
-  static const std::vector<City> kCities = [] {
-    const InputFile file{"cities.csv", get_data_files().at("cities.csv")};
-    const CsvSchema schema{{"latitude_deg", "longitude_deg", "population"}};
-    std::vector<std::string> ignored_warnings;
-    CsvReader reader({file, detect_csv_layout(file, schema, ignored_warnings)});
-    std::vector<City> cities;
-    std::uint64_t population = 0;
-    while (reader.read_row()) {
-      population += static_cast<std::uint64_t>(reader.parse_number("population", {0, 1e9}));
-      cities.push_back({parse_coordinates(reader), population});
-    }
-    return cities;
-  }();
-  return kCities;
 }
 
 std::array<std::uint64_t, 2> draw_site_bits(const SiteSource& source, std::uint64_t seed,

@@ -45,7 +45,9 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .traits = get_scenario_traits(loaded.scenario),
                  .model_version = model_version,
                  .model_changes = describe_model_changes(loaded.scenario, model_version),
-                 .duration_ns = loaded.scenario.duration_ns};
+                 .duration_ns = loaded.scenario.duration_ns,
+                 .traced_flows = loaded.scenario.output.trace_flows,
+                 .gateways_relay = loaded.scenario.gateways.relay};
   run.settings.erase("name");
   run.settings.erase("seed");
 

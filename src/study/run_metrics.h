@@ -39,6 +39,9 @@ struct RunMetrics {
   std::string digest;
   /// kAllTraffic, followed by the traffic tables.
   std::vector<TrafficMetrics> traffic;
+  // What the report needs of the scenario, beyond the catalog.
+  std::vector<FlowId> traced_flows;
+  bool gateways_relay = true;
 
   bool is_finished() const { return simulated_ns > 0 && simulated_ns == duration_ns; }
 };

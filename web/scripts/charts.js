@@ -3,6 +3,8 @@
 import { createElement } from "dom";
 import { createFigure } from "figure";
 
+const PICTURE_WIDTH = 640;
+
 Object.assign(Chart.defaults, { animation: false, maintainAspectRatio: false, color: "#5d6978" });
 Object.assign(Chart.defaults.plugins.legend.labels, {
   boxWidth: 10,
@@ -18,52 +20,87 @@ export function createAxis(title, options = {}) {
   return { type: "linear", title: { display: true, text: title }, ...options };
 }
 
-export function createTimeAxis() {
-  return createAxis("Simulated time (s)", { bounds: "data", min: 0 });
-}
-
-/** A line through (xValues[i], yValues[i]). A null value leaves a gap. */
-export function createLine(label, color, xValues, yValues) {
-  const isMissing = (index) => (yValues[index] ?? null) === null;
+/** A line through `points`, each with an x and a y. A y of null leaves a gap. */
+export function createLine(label, color, points) {
   return {
     label,
-    data: xValues.map((x, index) => ({ x, y: yValues[index] })),
+    data: points,
     borderColor: color,
     backgroundColor: color,
     borderWidth: 1.5,
-    pointRadius: yValues.map((_, index) =>
-      isMissing(index - 1) && isMissing(index + 1) ? 1.5 : 0,
-    ),
+    pointRadius: 0,
+    // With this option Chart.js draws without Path2D, which the SVG context does not support.
+    segment: {},
   };
 }
 
-/** Returns the element that holds a chart with the Chart.js `configuration`. */
-export function createChart(configuration, heightPixels) {
+/** A line that holds each value of `series[column]` from the start to the end of its interval. */
+export function createStepLine(label, color, series, column) {
+  const intervals = d3.pairs(series.boundaries_s).map((times_s, index) => ({
+    times_s,
+    y: series[column]?.[index] ?? null,
+  }));
+  const points = intervals.flatMap(({ times_s, y }) => times_s.map((x) => ({ x, y })));
+  const rows = intervals
+    .filter(({ y }) => y !== null)
+    .map(({ times_s, y }) => [label, ...times_s, y]);
+  return { ...createLine(label, color, points), rows };
+}
+
+function createPicture(createConfiguration, height) {
+  const draw = (context, top, devicePixelRatio) => {
+    const { type, data, options } = createConfiguration();
+    Object.assign(options, {
+      responsive: false,
+      devicePixelRatio,
+      layout: { padding: { top, left: 8, right: 12, bottom: 4 } },
+    });
+    // Chart.js multiplies the size of the canvas by devicePixelRatio.
+    Object.assign(context.canvas, { width: PICTURE_WIDTH, height: top + height });
+    const canvas = { getContext: () => context };
+    const chart = new Chart(canvas, { type, data, options, platform: Chart.BasicPlatform });
+    return () => chart.destroy();
+  };
+  return { width: PICTURE_WIDTH, height, draw };
+}
+
+/**
+ * `description` is that of createFigure. `plugins` apply only on the page, and not to downloads.
+ */
+export function createChartFigure(description, { datasets, options, plugins }, heightPixels) {
+  const createConfiguration = () => ({
+    type: "line",
+    data: { datasets: datasets.map((dataset) => ({ ...dataset, data: [...dataset.data] })) },
+    options: { interaction: { mode: "nearest", intersect: false }, ...options },
+  });
   const canvas = createElement("canvas");
   const container = createElement("div", { className: "chart" }, canvas);
   container.style.height = `${heightPixels}px`;
   // Chart.js measures the container, so it starts after the caller has attached the element.
-  queueMicrotask(() => new Chart(canvas, configuration));
-  return container;
+  queueMicrotask(() => new Chart(canvas, { ...createConfiguration(), plugins }));
+  const picture = createPicture(createConfiguration, heightPixels);
+  return createFigure({ ...description, picture }, container);
 }
 
-/** `markers` are datasets that are drawn and downloaded like `lines`, but have no legend entry. */
-export function createLineFigure(title, scales, lines, markers = []) {
+/** `markers` are datasets that are drawn like `lines`, but have no legend entry. */
+export function createLineFigure(description, { lines, markers = [], plugins, ...options }) {
+  options.plugins = { legend: { labels: { filter: (item) => item.datasetIndex < lines.length } } };
   const datasets = [...lines, ...markers];
-  const header = ["Series", scales.x.title.text, scales.y.title.text];
+  return createChartFigure(description, { datasets, options, plugins }, 290 + 15 * lines.length);
+}
+
+/**
+ * A chart of results of createStepLine. Returns an array of one figure, or of none if no line has
+ * a value.
+ */
+export function createSeriesFigures(description, chart) {
+  const lines = chart.lines.filter(({ rows }) => rows.length > 0);
+  if (lines.length === 0) return [];
+  const x = createAxis("Simulated time (s)", { bounds: "data", min: 0 });
   const getCsvRows = () => [
-    header,
-    ...lines.flatMap(({ label, data }) => data.map(({ x, y }) => [label, x, y])),
-    ...markers.flatMap(({ label, data }) => data.map(({ x }) => [label, x, null])),
+    ["Series", "From (s)", "To (s)", chart.scales.y.title.text],
+    ...[...lines, ...(chart.markers ?? [])].flatMap(({ rows }) => rows),
   ];
-  const options = {
-    scales,
-    interaction: { mode: "nearest", intersect: false },
-    plugins: { legend: { labels: { filter: (item) => item.datasetIndex < lines.length } } },
-  };
-  return createFigure(
-    title,
-    getCsvRows,
-    createChart({ type: "line", data: { datasets }, options }, 290 + 15 * lines.length),
-  );
+  const scales = { x, ...chart.scales };
+  return [createLineFigure({ ...description, getCsvRows }, { ...chart, lines, scales })];
 }

@@ -1,4 +1,4 @@
-// The data that `orbitwarp compare` embeds in the page. src/study/report.cpp writes it.
+// The data that `orbitwarp compare` embeds in the page. src/study/report/ writes it.
 
 export function readEmbeddedJson(elementId) {
   return JSON.parse(document.getElementById(elementId).textContent);
@@ -30,12 +30,9 @@ export const variants = report.variants.map((variant, index) => ({
 /** The variants that have distributions, time series and a map. */
 export const detailedVariants = variants.filter((variant) => variant.details);
 
-export const flowLabels = [
-  ...new Set(detailedVariants.flatMap(({ details }) => details.flows.map((flow) => flow.label))),
-];
-
-/** The first entry stands for all traffic together. */
 export const trafficNames = [...new Set(report.results.map((result) => result.traffic))];
+/** Stands for all traffic together. */
+export const [ALL_TRAFFIC] = trafficNames;
 
 const getResultKey = (...parts) => JSON.stringify(parts);
 
@@ -54,6 +51,13 @@ class ResultIndex {
   /** Returns undefined if the variant has no value for the metric. */
   findResult(traffic, metricKey, variant) {
     return this.#results.get(getResultKey(traffic, metricKey, variant.id));
+  }
+
+  /** True if no variant has a better mean than `variant`, and at least one has a worse mean. */
+  isBest(traffic, metric, variant) {
+    const getMean = (candidate) => this.findResult(traffic, metric.key, candidate)?.mean;
+    const [min, max] = d3.extent(variants, getMean);
+    return min < max && getMean(variant) === (metric.is_higher_better ? max : min);
   }
 
   /** The metrics for which any variant has a value. */

@@ -1,48 +1,104 @@
-// The cumulative distribution of delay, and its tail.
+// The cumulative distributions of one-way delay and round-trip time, and their tails.
 
 import { createAxis, createLine, createLineFigure } from "charts";
-import { detailedVariants } from "data";
-import { createNote, setContent } from "dom";
+import { detailedVariants, resultIndexes } from "data";
+import { createNote, getControls, setContent } from "dom";
 import { formatLoss } from "format";
+import { describeSelectedTraffic, findSelectedTraffic } from "selection";
+import { Choice, observeState } from "state";
 
-/** Labels only the powers of ten of a logarithmic axis. */
-function formatDecade(value) {
-  return value.toExponential(3).startsWith("1.000") ? Number(value.toPrecision(1)) : null;
+const QUANTITIES = [
+  { key: "delay", name: "one-way delay", axis: "One-way delay (ms)", samples: "Packets" },
+  { key: "rtt", name: "round-trip time", axis: "Round-trip time (ms)", samples: "Round trips" },
+];
+const AXES = [
+  { label: "Linear", type: "linear" },
+  { label: "Logarithmic", type: "logarithmic" },
+  { label: "Up to p99", type: "linear", minPercentAbove: 1 },
+  { label: "Up to p95", type: "linear", minPercentAbove: 5 },
+];
+
+const axisChoice = new Choice({
+  label: "Axis",
+  listItems: () => AXES,
+  getText: (axis) => axis.label,
+});
+
+/** Labels only the ticks of a logarithmic axis whose mantissa is one of `mantissas`. */
+function createLogarithmicTicks(mantissas) {
+  const hasLabel = (value) => mantissas.includes(Number(value.toExponential(3).split("e")[0]));
+  return {
+    maxRotation: 0,
+    callback: (value) => (hasLabel(value) ? Number(value.toPrecision(1)) : null),
+  };
 }
 
-export function drawDelay({ results, traffic }) {
-  const distributions = detailedVariants.flatMap((variant) =>
-    variant.details.delay_distributions
-      .filter((distribution) => distribution.traffic === traffic)
-      .map((distribution) => ({ variant, ...distribution })),
-  );
-  if (distributions.length === 0) {
-    return setContent("delay", createNote("The report has no distribution for this traffic."));
-  }
-
-  const createLines = (convertPercent) =>
-    distributions.map(({ variant, delay_ms, percent_above }) => {
-      const loss = formatLoss(results.findResult(traffic, "loss_percent", variant).mean);
-      const label = `${variant.title} (${loss})`;
-      return createLine(label, variant.color, delay_ms, percent_above.map(convertPercent));
-    });
-  const cumulativeAxis = createAxis("Packets with at most this delay (%)", { min: 0, max: 100 });
-  const tailAxis = createAxis("Packets with a greater delay (%)", {
-    type: "logarithmic",
-    max: 100,
-    ticks: { callback: formatDecade },
+function listCurves(quantity) {
+  return detailedVariants.flatMap((variant) => {
+    const traffic = findSelectedTraffic(variant);
+    const distribution = traffic?.[quantity.key];
+    if (!distribution) return [];
+    const loss = resultIndexes[0].findResult(traffic.name, "loss_percent", variant);
+    return {
+      label: loss ? `${variant.title} (${formatLoss(loss.mean)})` : variant.title,
+      color: variant.color,
+      points: d3.zip(distribution.time_ms, distribution.percent_above),
+    };
   });
-  setContent(
-    "delay",
-    createLineFigure(
-      "Cumulative distribution",
-      { x: createAxis("Delay (ms)"), y: cumulativeAxis },
-      createLines((percent) => Number((100 - percent).toPrecision(12))),
+}
+
+/** The time by which every curve has fallen to `minPercentAbove`. */
+function findTimeLimit(curves, minPercentAbove = 0) {
+  return d3.max(curves, ({ points }) => points.find(([, above]) => above <= minPercentAbove)[0]);
+}
+
+function createDistributionFigures(quantity) {
+  const curves = listCurves(quantity);
+  if (curves.length === 0) return [];
+  const axis = axisChoice.getItem();
+  const limit = findTimeLimit(curves, axis.minPercentAbove);
+  const x = createAxis(quantity.axis, { type: axis.type });
+  if (axis.type === "logarithmic") x.ticks = createLogarithmicTicks([1, 2, 3, 5, 7]);
+  const scope = [describeSelectedTraffic(), "mean over seeds"];
+  if (axis !== AXES[0]) scope.push(axis.label.toLowerCase());
+
+  const createCurveFigure = (title, y, convertPercent) => {
+    const isVisible = (point) => point.x <= limit && (y.type === "linear" || point.y > 0);
+    const lines = curves.map(({ label, color, points }) => {
+      const converted = points.map(([time, above]) => ({ x: time, y: convertPercent(above) }));
+      return createLine(label, color, converted.filter(isVisible));
+    });
+    const getCsvRows = () => [
+      ["Series", x.title.text, y.title.text],
+      ...lines.flatMap(({ label, data }) => data.map((point) => [label, point.x, point.y])),
+    ];
+    return createLineFigure({ title, scope, getCsvRows }, { lines, scales: { x, y } });
+  };
+  return [
+    createCurveFigure(
+      `Distribution of the ${quantity.name}`,
+      createAxis(`${quantity.samples} within this time (%)`, { min: 0, max: 100 }),
+      (above) => Number((100 - above).toPrecision(12)),
     ),
-    createLineFigure(
-      "Tail",
-      { x: createAxis("Delay (ms)"), y: tailAxis },
-      createLines((percent) => (percent > 0 ? percent : null)),
+    createCurveFigure(
+      `Tail of the ${quantity.name}`,
+      createAxis(`${quantity.samples} that took longer (%)`, {
+        type: "logarithmic",
+        max: 100,
+        ticks: createLogarithmicTicks([1]),
+      }),
+      (above) => above,
     ),
-  );
+  ];
+}
+
+function drawDelay() {
+  const figures = QUANTITIES.flatMap(createDistributionFigures);
+  if (figures.length > 0) setContent("delay", ...figures);
+  else setContent("delay", createNote("The report has no distribution for this traffic."));
+}
+
+export function initializeDelay() {
+  axisChoice.appendSelect(getControls("delay"));
+  observeState(drawDelay);
 }

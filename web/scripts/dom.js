@@ -28,32 +28,19 @@ export function createTable(headings, rows) {
   );
 }
 
-/** Appends a drop-down list to `parent`, and returns a function that gives the selected item. */
-export function appendSelect(parent, label, items, getText, initialItem = items[0]) {
-  const options = items.map((item) =>
-    createElement("option", { selected: item === initialItem }, getText(item)),
-  );
-  const select = createElement("select", { name: label }, ...options);
-  parent.append(createElement("label", {}, label, select));
-  return () => items[select.selectedIndex];
-}
-
-/** Appends a checked checkbox to `parent`, and returns a function that gives its state. */
-export function appendCheckbox(parent, label) {
-  const input = createElement("input", { type: "checkbox", name: label, checked: true });
-  parent.append(createElement("label", {}, input, label));
-  return () => input.checked;
-}
-
 export function getControls(sectionId) {
   return document.querySelector(`#${sectionId} > .controls`);
 }
 
+export function listCharts(sectionId) {
+  const canvases = [...document.querySelectorAll(`#${sectionId} canvas`)];
+  return canvases.flatMap((canvas) => Chart.getChart(canvas) ?? []);
+}
+
 /** Replaces the content of a section, and releases the charts in it. */
 export function setContent(sectionId, ...children) {
-  const content = document.querySelector(`#${sectionId} > .content`);
-  for (const canvas of content.querySelectorAll("canvas")) Chart.getChart(canvas)?.destroy();
-  content.replaceChildren(...children);
+  for (const chart of listCharts(sectionId)) chart.destroy();
+  document.querySelector(`#${sectionId} > .content`).replaceChildren(...children);
 }
 
 export function hideSection(sectionId) {

@@ -1,15 +1,17 @@
 // Forest plots of the paired differences by traffic table: a selected metric, and the loss.
 
-import { createAxis, createChart } from "charts";
+import { createAxis, createChartFigure, createLine } from "charts";
 import { detailedVariants, report } from "data";
-import { appendSelect, getControls, hideSection, setContent } from "dom";
-import { createFigure } from "figure";
-import { VERDICT_LABELS, formatDifference, getDifferenceUnit } from "format";
+import { createNote, getControls, hideSection, setContent } from "dom";
+import { formatDifference, formatVerdict, getDifferenceUnit } from "format";
+import { baselineChoice } from "selection";
+import { Choice, observeState } from "state";
 
 const CSV_COLUMNS = [
   "variant",
   "label",
   "traffic",
+  "metric",
   "difference",
   "difference_low",
   "difference_high",
@@ -21,12 +23,12 @@ const lossMetric = report.metrics.find((metric) => metric.key === "loss_percent"
 const selectableMetrics = report.metrics.filter(
   (metric) => metric !== lossMetric && report.results.some((row) => row.metric === metric.key),
 );
-const getMetric = appendSelect(
-  getControls("effects"),
-  "Metric",
-  selectableMetrics,
-  (metric) => metric.label,
-);
+const metricChoice = new Choice({
+  label: "Metric",
+  listItems: () => selectableMetrics,
+  getText: (metric) => metric.label,
+  getKey: (metric) => metric.key,
+});
 
 /** Each result becomes a line from its lower to its upper bound, a point at its mean, and a gap. */
 function createIntervalDataset(variant, results, trafficNames, rowOffset) {
@@ -42,10 +44,7 @@ function createIntervalDataset(variant, results, trafficNames, rowOffset) {
   });
   const isSignificant = ({ result }) => result.difference_low > 0 || result.difference_high < 0;
   return {
-    label: variant.title,
-    data,
-    borderColor: variant.color,
-    backgroundColor: variant.color,
+    ...createLine(variant.title, variant.color, data),
     borderWidth: 2,
     pointBorderWidth: 1.5,
     pointRadius: [0, 3.5, 0, 0],
@@ -75,7 +74,11 @@ function createScales(metric, baseline, trafficNames) {
 
 function createEffectFigure(metric, results) {
   const others = detailedVariants.filter((variant) => variant !== results.baseline);
-  const rows = results.rows.filter((row) => row.metric === metric.key && row.difference !== null);
+  const isDrawn = (row) => row.difference !== null && others.some(({ id }) => id === row.variant);
+  const rows = results.rows.filter((row) => row.metric === metric.key && isDrawn(row));
+  if (rows.length === 0) {
+    return createNote(`${metric.label}: no seed has a value in both the baseline and a variant.`);
+  }
   const trafficNames = [...new Set(rows.map((row) => row.traffic))];
   const datasets = others.map((variant, index) =>
     createIntervalDataset(
@@ -88,25 +91,32 @@ function createEffectFigure(metric, results) {
   const callbacks = {
     title: ([item]) => item.raw.result.traffic,
     label: ({ dataset, raw: { result } }) =>
-      `${dataset.label}: ${formatDifference(result)}, ${VERDICT_LABELS[result.verdict]}`,
+      `${dataset.label}: ${formatDifference(result)}, ${formatVerdict(result.verdict)}`,
   };
   const options = {
     scales: createScales(metric, results.baseline, trafficNames),
-    interaction: { mode: "nearest", intersect: false },
     plugins: { tooltip: { callbacks, filter: (_, index) => index === 0 } },
   };
-  const heightPixels = Math.min(2000, 110 + trafficNames.length * (20 + 7 * others.length));
-  return createFigure(
-    `${metric.label} difference`,
-    () => [CSV_COLUMNS, ...rows.map((row) => CSV_COLUMNS.map((column) => row[column]))],
-    createChart({ type: "line", data: { datasets }, options }, heightPixels),
+  const rowPixels = 20 + 7 * others.length;
+  const heightPixels = Math.min(2000, 110 + 10 * others.length + trafficNames.length * rowPixels);
+  const description = {
+    title: `${metric.label} difference`,
+    scope: [`from ${results.baseline.title}`, "by traffic table", "95% intervals"],
+    getCsvRows: () => [CSV_COLUMNS, ...rows.map((row) => CSV_COLUMNS.map((column) => row[column]))],
+  };
+  return createChartFigure(description, { datasets, options }, heightPixels);
+}
+
+function drawEffects() {
+  const results = baselineChoice.getItem();
+  setContent(
+    "effects",
+    ...[metricChoice.getItem(), lossMetric].map((metric) => createEffectFigure(metric, results)),
   );
 }
 
-export function drawEffects({ results }) {
+export function initializeEffects() {
   if (detailedVariants.length < 2) return hideSection("effects");
-  setContent(
-    "effects",
-    ...[getMetric(), lossMetric].map((metric) => createEffectFigure(metric, results)),
-  );
+  metricChoice.appendSelect(getControls("effects"));
+  observeState(drawEffects);
 }

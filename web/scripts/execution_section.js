@@ -1,69 +1,102 @@
 // The lookahead, load balance and time breakdown of one run.
 
-import { createAxis, createLine, createLineFigure, createTimeAxis } from "charts";
+import { createAxis, createSeriesFigures, createStepLine } from "charts";
 import { detailedVariants } from "data";
-import { appendSelect, createNote, getControls, setContent } from "dom";
-import { formatCount, formatNumber } from "format";
+import { createElement, createNote, getControls, setContent } from "dom";
+import { formatCount, formatNumber, formatPercent } from "format";
+import { Choice, observeState } from "state";
 
 const PHASES = [
-  ["events_s", "Events", "#1f77d0"],
-  ["planning_s", "Planning", "#159570"],
-  ["handoff_s", "Hand-off", "#e07b00"],
-  ["output_s", "Output", "#7a55d1"],
-  ["checkpoint_s", "Checkpoints", "#c2408f"],
-  ["waiting_s", "Waiting", "#b8c2cf"],
+  { key: "events_s", label: "Events", color: "#1f77d0" },
+  { key: "planning_s", label: "Planning", color: "#159570" },
+  { key: "handoff_s", label: "Hand-off", color: "#e07b00" },
+  { key: "output_s", label: "Output", color: "#7a55d1" },
+  { key: "checkpoint_s", label: "Checkpoints", color: "#c2408f" },
+  { key: "waiting_s", label: "Waiting", color: "#8a8f98" },
 ];
+/** By the phase with the largest share. */
+const CONCLUSIONS = {
+  events_s: "executing events, so the number of packets limits the speed",
+  planning_s: "planning links and routes, so the network's size and epoch_s limit the speed",
+  handoff_s: "handing state to the next epoch, so the number of epochs limits the speed",
+  output_s: "writing output, so a larger output.packet_sample or output.hop_sample should help",
+  checkpoint_s: "writing checkpoints, so the disk and the size of the state limit the speed",
+  waiting_s: "waiting for other processes, so more processes are unlikely to help",
+};
 const LOOKAHEADS = [
-  ["worker_lookahead_ms", "Between workers", "#1f77d0"],
-  ["machine_lookahead_ms", "Between machines", "#e07b00"],
+  { key: "worker_lookahead_ms", label: "Between workers", color: "#1f77d0" },
+  { key: "machine_lookahead_ms", label: "Between machines", color: "#e07b00" },
 ];
 const IMBALANCES = [
-  ["load_imbalance", "Over the mean load", "#1f77d0"],
-  ["load_over_least_possible", "Over the least possible load", "#e07b00"],
+  { key: "load_imbalance", label: "Over the mean load", color: "#1f77d0" },
+  { key: "load_over_least_possible", label: "Over the least possible load", color: "#e07b00" },
 ];
 
-function describeExecution(execution) {
+const variantChoice = new Choice({
+  label: "Run",
+  listItems: () => detailedVariants,
+  getText: (variant) => variant.title,
+  getKey: (variant) => variant.id,
+});
+
+function describeLayout(execution) {
+  const { mode, work_ratio: workRatio } = execution;
   return [
     `${formatCount(execution.processes, "worker")} on ${formatCount(execution.machines, "machine")}`,
+    `mode ${mode ?? "not recorded"}`,
+    `work ratio ${workRatio === null ? "not recorded" : formatNumber(workRatio, 3)}`,
     `${formatNumber(execution.wall_s)} s of wall time`,
     formatCount(execution.restarts, "restart"),
     formatCount(execution.migrated_satellites, "satellite migration"),
   ].join(" · ");
 }
 
-function createFigures(series) {
-  const createLines = (columns) =>
-    columns
-      .filter(([column]) => series[column].some((value) => value !== null))
-      .map(([column, label, color]) => createLine(label, color, series.time_s, series[column]));
-  const createScales = (title, options) => ({ x: createTimeAxis(), y: createAxis(title, options) });
-  const areas = createLines(PHASES).map((line) => ({ ...line, fill: "stack", borderWidth: 0 }));
-  const lookaheads = createLines(LOOKAHEADS);
-  const timeScales = createScales("Process-seconds per epoch", { stacked: true, min: 0 });
+function describeConclusion({ phase_percents: percents, series }) {
+  const { key } = d3.greatest(PHASES, (phase) => percents[phase.key]);
+  const hasLookahead = LOOKAHEADS.some((line) => series[line.key].some((value) => value !== null));
+  return (
+    `The largest share of the processes' time, ${formatPercent(percents[key])}, went to ${CONCLUSIONS[key]}.` +
+    (hasLookahead ? "" : " The lookahead was unlimited, since no link joined two workers.")
+  );
+}
+
+function createFigures({ title: variantTitle, details: { execution } }) {
+  const createChart = (title, y, columns) => {
+    const lines = columns.map(({ key, label, color }) =>
+      createStepLine(label, color, execution.series, key),
+    );
+    const scope = [variantTitle, "first seed"];
+    return createSeriesFigures({ title, scope }, { lines, scales: { y } });
+  };
+  const phases = PHASES.map((phase) => ({
+    ...phase,
+    label: `${phase.label} (${formatPercent(execution.phase_percents[phase.key])})`,
+  }));
   return [
-    createLineFigure("Time breakdown", timeScales, areas),
-    createLineFigure(
-      lookaheads.length > 0 ? "Lookahead" : "Lookahead: unlimited, since no link joins two workers",
-      createScales("Least lookahead (ms)", { min: 0 }),
-      lookaheads,
+    ...createChart(
+      "Time breakdown",
+      createAxis("Share of the time (%)", { min: 0, max: 100 }),
+      phases,
     ),
-    createLineFigure(
+    ...createChart("Lookahead", createAxis("Least lookahead (ms)", { min: 0 }), LOOKAHEADS),
+    ...createChart(
       "Load balance",
-      createScales("Load ratio of the busiest worker", { suggestedMin: 1, suggestedMax: 1.5 }),
-      createLines(IMBALANCES),
+      createAxis("Load ratio of the busiest worker", { suggestedMin: 1, suggestedMax: 1.5 }),
+      execution.processes > 1 ? IMBALANCES : [],
     ),
   ];
 }
 
 export function initializeExecution() {
   const controls = getControls("execution");
-  const getVariant = appendSelect(controls, "Variant", detailedVariants, ({ title }) => title);
-  const description = controls.appendChild(createNote(""));
-  const drawExecution = () => {
-    const { execution } = getVariant().details;
-    description.textContent = describeExecution(execution);
-    setContent("execution", ...createFigures(execution.series));
-  };
-  controls.addEventListener("change", drawExecution);
-  drawExecution();
+  variantChoice.appendSelect(controls);
+  const layout = createNote("");
+  const conclusion = createElement("p", { className: "conclusion" });
+  controls.append(layout, conclusion);
+  observeState(() => {
+    const variant = variantChoice.getItem();
+    layout.textContent = describeLayout(variant.details.execution);
+    conclusion.textContent = describeConclusion(variant.details.execution);
+    setContent("execution", ...createFigures(variant));
+  });
 }

@@ -1,43 +1,35 @@
-// A titled frame whose content downloads as PNG and CSV.
+// A titled frame with download buttons.
 
+import { report } from "data";
 import { createElement } from "dom";
+import { saveCsv, savePng, saveSvg } from "download";
 
-/** A leading apostrophe keeps a spreadsheet from evaluating a string as a formula. */
-function formatCsvField(value) {
-  if (typeof value !== "string") return value ?? "";
-  return `"${value.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
-}
-
-function saveBlob(blob, title, extension) {
-  const href = URL.createObjectURL(blob);
-  const download = `${title.toLowerCase().replace(/\W+/g, "-")}.${extension}`;
-  createElement("a", { href, download }).click();
-  URL.revokeObjectURL(href);
-}
-
-function saveCsv(rows, title) {
-  const lines = rows.map((row) => `${row.map(formatCsvField).join(",")}\n`);
-  saveBlob(new Blob(lines, { type: "text/csv" }), title, "csv");
-}
-
-function savePng(canvas, title) {
-  const copy = createElement("canvas", { width: canvas.width, height: canvas.height });
-  const context = copy.getContext("2d");
-  context.fillStyle = "white";
-  context.fillRect(0, 0, copy.width, copy.height);
-  context.drawImage(canvas, 0, 0);
-  copy.toBlob((blob) => saveBlob(blob, title, "png"));
-}
-
-/** `getCsvRows` returns the header row followed by the data rows. */
-export function createFigure(title, getCsvRows, ...children) {
-  const caption = createElement("figcaption", {}, createElement("strong", {}, title));
+/**
+ * `scope` lists what the figure covers, such as the traffic and the seeds. `getCsvRows` returns
+ * the header row followed by the rows that the figure shows. download.js describes the optional
+ * `picture`.
+ */
+export function createFigure({ title, scope, getCsvRows, picture }, ...children) {
+  const heading = [title, [...scope, `scenario ${report.scenario.name}`].join(" · ")];
+  const createButton = (label, onclick) => createElement("button", { onclick }, label);
+  const caption = createElement(
+    "figcaption",
+    {},
+    createElement(
+      "div",
+      {},
+      createElement("strong", {}, title),
+      createElement("small", {}, scope.join(" · ")),
+    ),
+  );
   const figure = createElement("figure", {}, caption, ...children);
-  const canvas = figure.querySelector("canvas");
-  if (canvas) {
-    Object.assign(canvas, { role: "img", ariaLabel: title });
-    caption.append(createElement("button", { onclick: () => savePng(canvas, title) }, "PNG"));
+  if (picture) {
+    Object.assign(figure.querySelector("canvas"), { role: "img", ariaLabel: title });
+    caption.append(
+      createButton("SVG", () => saveSvg(picture, heading)),
+      createButton("PNG", () => savePng(picture, heading)),
+    );
   }
-  caption.append(createElement("button", { onclick: () => saveCsv(getCsvRows(), title) }, "CSV"));
+  caption.append(createButton("CSV", () => saveCsv(getCsvRows(), heading)));
   return figure;
 }

@@ -1,39 +1,43 @@
 // Numbers and results as text.
 
-const createFormatter = (options) => new Intl.NumberFormat("en-US", options).format;
-const formatInteger = createFormatter({ maximumFractionDigits: 0 });
-const formatFourDigits = createFormatter({ maximumSignificantDigits: 4 });
-const formatThreeDigits = createFormatter({ maximumSignificantDigits: 3 });
-const formatTwoDigits = createFormatter({ maximumSignificantDigits: 2 });
+const MAX_DIGIT_COUNT = 17;
+const formatExactly = new Intl.NumberFormat("en-US", { maximumSignificantDigits: MAX_DIGIT_COUNT })
+  .format;
 
-export const VERDICT_LABELS = {
-  baseline: "baseline",
-  better: "better",
-  worse: "worse",
-  better_but_more_loss: "lower, but more loss",
-  not_significant: "not significant",
-  no_interval: "one seed: no interval",
-  no_common_seed: "no common seed",
-};
+/** Keeps `digitCount` significant digits, and all digits before the decimal point. */
+function roundNumber(value, digitCount) {
+  return Number(
+    Math.abs(value) >= 10 ** digitCount ? value.toFixed() : value.toPrecision(digitCount),
+  );
+}
 
-export function formatNumber(value, formatSmallNumber = formatFourDigits) {
-  return Math.abs(value) >= 1000 ? formatInteger(value) : formatSmallNumber(value);
+export function formatNumber(value, digitCount = 4) {
+  return formatExactly(roundNumber(value, digitCount));
+}
+
+export function formatVerdict(verdict) {
+  if (verdict === "no_interval") return "one seed: no interval";
+  return verdict.replace("_but_", ", but ").replaceAll("_", " ");
 }
 
 export function formatCount(count, noun) {
-  return `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 export function formatQuantity(value, unit) {
   return `${formatNumber(value)}${unit === "%" || unit === "" ? "" : " "}${unit}`;
 }
 
-export function formatLoss(percent) {
-  return `${formatThreeDigits(percent)}% loss`;
+export function formatPercent(percent) {
+  return `${formatNumber(percent, 3)}%`;
 }
 
-function formatSigned(value, formatSmallNumber) {
-  return ["−", "", "+"][Math.sign(value) + 1] + formatNumber(Math.abs(value), formatSmallNumber);
+export function formatLoss(percent) {
+  return `${formatPercent(percent)} loss`;
+}
+
+function formatSigned(value, digitCount) {
+  return ["−", "", "+"][Math.sign(value) + 1] + formatNumber(Math.abs(value), digitCount);
 }
 
 /** A difference of percentages is in percentage points. */
@@ -41,15 +45,20 @@ export function getDifferenceUnit(metric) {
   return metric.unit === "%" ? "points" : metric.unit;
 }
 
-export function formatDifference(result) {
-  const difference = formatSigned(result.difference, formatThreeDigits);
-  if (result.difference_high === null) return difference;
-  return `${difference} ± ${formatTwoDigits(result.difference_high - result.difference)}`;
+/** Has as many digits as it takes to show whether the interval excludes 0. */
+export function formatDifference({ difference, difference_high: high }) {
+  if (high === null) return formatSigned(difference, 3);
+  const [magnitude, halfWidth] = [Math.abs(difference), high - difference];
+  const preservesOrder = (digitCount) =>
+    Math.sign(roundNumber(magnitude, digitCount) - roundNumber(halfWidth, digitCount - 1)) ===
+    Math.sign(magnitude - halfWidth);
+  const digitCount = d3.range(3, MAX_DIGIT_COUNT).find(preservesOrder) ?? MAX_DIGIT_COUNT;
+  return `${formatSigned(difference, digitCount)} ± ${formatNumber(halfWidth, digitCount - 1)}`;
 }
 
 /** The difference with its unit, and relative to `baselineMean` unless that is 0. */
 export function formatChange(metric, result, baselineMean) {
   const absolute = `${formatDifference(result)} ${getDifferenceUnit(metric)}`.trim();
   if (baselineMean === 0) return absolute;
-  return `${absolute} (${formatSigned((100 * result.difference) / baselineMean, formatTwoDigits)}%)`;
+  return `${absolute} (${formatSigned((100 * result.difference) / baselineMean, 2)}%)`;
 }

@@ -1,13 +1,15 @@
-// Draws the page, and redraws the sections that depend on the selected baseline and traffic table.
+// Draws the page.
 
-import { report, resultIndexes, trafficNames, variants } from "data";
-import { drawDelay } from "delay_section";
-import { appendSelect, createElement, getControls } from "dom";
-import { drawEffects } from "effects_section";
+import { report, variants } from "data";
+import { initializeDelay } from "delay_section";
+import { createElement } from "dom";
+import { initializeEffects } from "effects_section";
 import { initializeExecution } from "execution_section";
 import { formatCount, formatNumber } from "format";
-import { drawMap, initializeMap } from "map_section";
-import { drawNetworkSeries, initializeFlowSeries } from "series_section";
+import { initializeMap } from "map_section";
+import { baselineChoice, trafficChoice } from "selection";
+import { initializeSeries } from "series_section";
+import { observeState } from "state";
 import { drawSummary } from "summary_section";
 import { drawTable } from "table_section";
 
@@ -27,36 +29,35 @@ function drawHeader() {
       formatCount(scenario[`${noun}s`], noun),
     ),
     `${formatNumber(scenario.duration_s)} simulated seconds`,
+    ...(scenario.warmup_s > 0 ? [`${formatNumber(scenario.warmup_s)} s of warm-up`] : []),
   ].join(" · ");
   document
     .getElementById("warnings")
     .append(...warnings.map((text) => createElement("li", {}, text)));
 }
 
-const controls = document.getElementById("selection");
-const getResults = appendSelect(
-  controls,
-  "Baseline",
-  resultIndexes,
-  ({ baseline }) => baseline.title,
-);
-const getTraffic = appendSelect(controls, "Traffic", trafficNames, String);
-const getSelection = () => ({ results: getResults(), traffic: getTraffic() });
-
-function drawSelection() {
-  for (const drawSection of [drawSummary, drawEffects, drawTable, drawDelay, drawMap]) {
-    drawSection(getSelection());
+function initializeNavigation() {
+  for (const choice of [baselineChoice, trafficChoice]) {
+    choice.appendSelect(document.getElementById("selection"));
+  }
+  for (const link of document.querySelectorAll("nav a")) {
+    // Following the link would replace the URL's fragment, which holds the reader's choices.
+    link.onclick = (event) => {
+      event.preventDefault();
+      document.querySelector(link.hash).scrollIntoView();
+    };
   }
 }
 
 drawHeader();
-initializeMap(getSelection);
-drawSelection();
-drawNetworkSeries();
-initializeFlowSeries();
+initializeNavigation();
+observeState(drawSummary);
+initializeEffects();
+observeState(drawTable);
+initializeDelay();
+initializeSeries();
+initializeMap();
 initializeExecution();
-controls.addEventListener("change", drawSelection);
-getControls("effects").addEventListener("change", () => drawEffects(getSelection()));
 
 // The timer fires after the first frame is painted. bench/compare_report.py reads the message.
 requestAnimationFrame(() =>

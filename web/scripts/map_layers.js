@@ -1,15 +1,15 @@
-// Draws the layers of the world map on a canvas. Coordinates are [longitude, latitude] in degrees.
+// Draws the layers of the world map on a 2D context. Coordinates are [longitude, latitude] in degrees.
 
 import { readEmbeddedJson } from "data";
-import { createElement } from "dom";
 import { formatNumber } from "format";
 
 const WIDTH = 1240;
 const MAP_HEIGHT = 620;
 const LEGEND_HEIGHT = 52;
 const LEGEND_WIDTH = 260;
-const PIXEL_RATIO = 2;
 const SPHERE = { type: "Sphere" };
+
+export const MAP_SIZE = { width: WIDTH, height: MAP_HEIGHT + LEGEND_HEIGHT };
 
 const topology = readEmbeddedJson("land-data");
 const land = topojson.feature(topology, topology.objects.land);
@@ -21,9 +21,23 @@ const projection = d3.geoNaturalEarth1().fitExtent(
   SPHERE,
 );
 
-/** Interpolates between the [red, green, blue] `colors`, spaced evenly from `min` to `max`. */
-function getColor({ min, max, colors }, value) {
-  const position = Math.min(1, Math.max(0, (value - min) / (max - min))) * (colors.length - 1);
+/** The coordinates at a position in the map. Outside the globe they are NaN. */
+export function findCoordinates(position) {
+  const coordinates = projection.invert(position);
+  return Math.abs(projection(coordinates)[0] - position[0]) < 1 ? coordinates : [NaN, NaN];
+}
+
+const raiseMagnitude = (value, exponent) => Math.sign(value) * Math.abs(value) ** exponent;
+
+/** The value at `fraction` of the length of a scale, whose `min` is 0 or `-max`. */
+function getScaleValue({ min, max, exponent }, fraction) {
+  return max * raiseMagnitude((min + fraction * (max - min)) / max, 1 / exponent);
+}
+
+/** Interpolates between the [red, green, blue] `colors`, which are evenly spaced on the scale. */
+function getColor({ min, max, colors, exponent }, value) {
+  const fraction = (max * raiseMagnitude(value / max, exponent) - min) / (max - min);
+  const position = Math.min(1, fraction) * (colors.length - 1);
   const index = Math.min(Math.floor(position), colors.length - 2);
   const channels = colors[index].map(
     (channel, channelIndex) =>
@@ -32,20 +46,38 @@ function getColor({ min, max, colors }, value) {
   return `rgb(${channels.map(Math.round)})`;
 }
 
-export class MapCanvas {
-  canvas = createElement("canvas", {
-    width: WIDTH * PIXEL_RATIO,
-    height: (MAP_HEIGHT + LEGEND_HEIGHT) * PIXEL_RATIO,
-  });
-  #context = this.canvas.getContext("2d");
-  #tracePath = d3.geoPath(projection, this.#context);
+function createPolygon({ west, south, east, north }) {
+  const ring = [
+    [west, south],
+    [west, north],
+    [east, north],
+    [east, south],
+    [west, south],
+  ];
+  return { type: "Polygon", coordinates: [ring] };
+}
 
-  #drawShape(geometry, { fill, stroke, lineWidth = 0.5, pointRadius = 1 }) {
+export class MapPainter {
+  #context;
+  #tracePath;
+
+  constructor(context) {
+    this.#context = context;
+    this.#tracePath = d3.geoPath(projection, context);
+  }
+
+  #drawText(text, [x, y], textAlign, fillStyle = "#1b2430") {
+    const font = `12px ${Chart.defaults.font.family}`;
+    Object.assign(this.#context, { font, textAlign, fillStyle }).fillText(text, x, y);
+  }
+
+  #drawShape(geometry, { fill, stroke, lineWidth = 0.5, pointRadius = 1, dashes = [] }) {
     const context = Object.assign(this.#context, {
       fillStyle: fill,
       strokeStyle: stroke,
       lineWidth,
     });
+    context.setLineDash(dashes);
     context.beginPath();
     this.#tracePath.pointRadius(pointRadius)(geometry);
     if (fill) context.fill();
@@ -53,8 +85,6 @@ export class MapCanvas {
   }
 
   drawBackground() {
-    this.#context.reset();
-    this.#context.scale(PIXEL_RATIO, PIXEL_RATIO);
     this.#drawShape(SPHERE, { fill: "#f1f5fa", stroke: "#b8c2cf" });
     this.#drawShape(d3.geoGraticule().step([30, 30])(), { stroke: "#dde4ed" });
     this.#drawShape(land, { fill: "#dde1e6" });
@@ -64,19 +94,23 @@ export class MapCanvas {
     this.#drawShape(land, { stroke: "#8995a5" });
   }
 
-  /** Each cell has the coordinates of its south-west corner, and a value. */
-  drawRegions(cells, sizeDeg, scale) {
-    for (const { longitude_deg: west, latitude_deg: south, value } of cells) {
-      const [east, north] = [west + sizeDeg, south + sizeDeg];
-      const ring = [
-        [west, south],
-        [west, north],
-        [east, north],
-        [east, south],
-        [west, south],
-      ];
-      this.#drawShape({ type: "Polygon", coordinates: [ring] }, { fill: getColor(scale, value) });
+  drawRegions(cells, scale) {
+    for (const cell of cells) {
+      this.#drawShape(createPolygon(cell), { fill: getColor(scale, cell.value) });
     }
+  }
+
+  outlineRegions(cells) {
+    for (const cell of cells) {
+      this.#drawShape(createPolygon(cell), { stroke: "#1b2430", lineWidth: 1.2 });
+    }
+  }
+
+  drawMarker(coordinates, number) {
+    const [x, y] = projection(coordinates);
+    const style = { fill: "#1b2430", stroke: "white", lineWidth: 1, pointRadius: 9 };
+    this.#drawShape({ type: "Point", coordinates }, style);
+    this.#drawText(String(number), [x, y + 4], "center", "white");
   }
 
   drawSatellites(points) {
@@ -96,17 +130,21 @@ export class MapCanvas {
     }
   }
 
-  drawPath(coordinates) {
+  drawPath(coordinates, isDashed, title) {
     const color = "#00875a";
     const ends = [coordinates[0], coordinates.at(-1)];
     this.#context.lineJoin = "round";
     this.#drawShape({ type: "LineString", coordinates }, { stroke: "white", lineWidth: 5 });
-    this.#drawShape({ type: "LineString", coordinates }, { stroke: color, lineWidth: 2.5 });
+    this.#drawShape(
+      { type: "LineString", coordinates },
+      { stroke: color, lineWidth: 2.5, dashes: isDashed ? [7, 5] : [] },
+    );
     this.#drawShape({ type: "MultiPoint", coordinates }, { fill: color, pointRadius: 3 });
     this.#drawShape(
       { type: "MultiPoint", coordinates: ends },
       { fill: "white", stroke: color, lineWidth: 2.5, pointRadius: 5 },
     );
+    this.#drawText(title, [WIDTH / 2, MAP_HEIGHT + 28], "center", color);
   }
 
   /** `side` is "left" or "right". */
@@ -119,19 +157,10 @@ export class MapCanvas {
     );
     context.fillStyle = gradient;
     context.fillRect(left, MAP_HEIGHT + 18, LEGEND_WIDTH, 10);
-    context.font = `12px ${Chart.defaults.font.family}`;
-    Object.assign(context, { fillStyle: "#1b2430", textAlign: "left" });
-    context.fillText(title, left, MAP_HEIGHT + 12);
-    context.fillText(
-      `${scale.min < 0 ? "≤ " : ""}${formatNumber(scale.min)}`,
-      left,
-      MAP_HEIGHT + 43,
-    );
-    context.textAlign = "right";
-    context.fillText(
-      `${scale.isClipped ? "≥ " : ""}${formatNumber(scale.max)}`,
-      left + LEGEND_WIDTH,
-      MAP_HEIGHT + 43,
-    );
+    this.#drawText(title, [left, MAP_HEIGHT + 12], "left");
+    for (const [index, alignment] of ["left", "center", "center", "center", "right"].entries()) {
+      const label = formatNumber(getScaleValue(scale, index / 4), 3);
+      this.#drawText(label, [left + (index / 4) * LEGEND_WIDTH, MAP_HEIGHT + 43], alignment);
+    }
   }
 }

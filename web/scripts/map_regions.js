@@ -1,6 +1,7 @@
-// The values and color scales of the map's regional layers.
+// The values, names and color scales of the map's regional layers.
 
-import { detailedVariants } from "data";
+import { detailedVariants, report } from "data";
+import { findSelectedTraffic } from "selection";
 
 const SEQUENTIAL_COLORS = [
   [255, 247, 214],
@@ -12,39 +13,55 @@ const DIVERGING_COLORS = [
   [250, 250, 245],
   [200, 30, 30],
 ];
-/** Values beyond this quantile get the last color, so that a few outliers do not set the scale. */
-const SCALE_QUANTILE = 0.98;
+/** The scale ends at the worst region. The square root keeps the others distinguishable. */
+const SCALE_EXPONENT = 0.5;
 
 export const REGION_LAYERS = [
-  { title: "Loss (%)", column: "loss_percent" },
-  { title: "Mean delay (ms)", column: "mean_delay_ms" },
-  { title: "Loss minus baseline (points)", column: "loss_percent", isDifference: true },
-  { title: "Mean delay minus baseline (ms)", column: "mean_delay_ms", isDifference: true },
+  { title: "Loss (%)", column: "loss" },
+  { title: "Mean one-way delay (ms)", column: "delay" },
+  { title: "Loss minus baseline (points)", column: "loss", isDifference: true },
+  { title: "Mean one-way delay minus baseline (ms)", column: "delay", isDifference: true },
 ];
 
 function listCells(variant, column) {
-  const cells = variant.details?.regions ?? [];
-  return cells
-    .map((cell) => ({ ...cell, value: cell[column] }))
+  return (findSelectedTraffic(variant)?.regions ?? [])
+    .map(([west, south, packetCount, loss, delay]) => ({
+      key: `${west},${south}`,
+      west,
+      south,
+      east: west + report.region_size_deg,
+      north: south + report.region_size_deg,
+      packetCount,
+      value: { loss, delay }[column],
+    }))
     .filter(({ value }) => value !== null);
 }
 
+/** The cells that have a value for the selected traffic. */
 export function listRegionCells(layer, variant, baseline) {
   const cells = listCells(variant, layer.column);
   if (!layer.isDifference) return cells;
-  const getKey = (cell) => `${cell.longitude_deg},${cell.latitude_deg}`;
-  const baselineCells = d3.index(listCells(baseline, layer.column), getKey);
+  const baselineCells = d3.index(listCells(baseline, layer.column), ({ key }) => key);
   return cells
-    .filter((cell) => baselineCells.has(getKey(cell)))
-    .map((cell) => ({ ...cell, value: cell.value - baselineCells.get(getKey(cell)).value }));
+    .filter(({ key }) => baselineCells.has(key))
+    .map((cell) => ({
+      ...cell,
+      value: Number((cell.value - baselineCells.get(cell.key).value).toPrecision(5)),
+    }));
+}
+
+export function getRegionName({ key, west, south, east, north }) {
+  const formatRange = (low, high, positiveSide, negativeSide) =>
+    low >= 0 ? `${low}–${high}°${positiveSide}` : `${Math.abs(high)}–${-low}°${negativeSide}`;
+  const bounds = `${formatRange(south, north, "N", "S")}, ${formatRange(west, east, "E", "W")}`;
+  return `${report.region_names[key]} (${bounds})`;
 }
 
 /** One scale serves all variants, so that their maps are comparable. */
 export function createRegionScale(layer, baseline) {
   const cells = detailedVariants.flatMap((variant) => listRegionCells(layer, variant, baseline));
-  const magnitudes = cells.map(({ value }) => Math.abs(value)).filter((value) => value > 0);
-  const max = Number((d3.quantile(magnitudes, SCALE_QUANTILE) ?? 1).toPrecision(2));
+  const max = d3.max(cells, ({ value }) => Math.abs(value)) || 1;
   return layer.isDifference
-    ? { min: -max, max, colors: DIVERGING_COLORS, isClipped: true }
-    : { min: 0, max, colors: SEQUENTIAL_COLORS, isClipped: true };
+    ? { min: -max, max, colors: DIVERGING_COLORS, exponent: SCALE_EXPONENT }
+    : { min: 0, max, colors: SEQUENTIAL_COLORS, exponent: SCALE_EXPONENT };
 }

@@ -1,59 +1,35 @@
-// The world map with its controls and time slider.
+// The controls of the world map, and the layers that they select.
 
-import { detailedVariants, flowLabels, report } from "data";
-import {
-  appendCheckbox,
-  appendSelect,
-  createElement,
-  createNote,
-  getControls,
-  setContent,
-} from "dom";
-import { createFigure } from "figure";
-import { formatCount, formatNumber } from "format";
-import { MapCanvas } from "map_layers";
+import { detailedVariants, report } from "data";
+import { getControls, setContent } from "dom";
+import { createMapFigure } from "map_figure";
+import { createRegionList, createTransmitterList } from "map_lists";
 import { REGION_LAYERS, createRegionScale, listRegionCells } from "map_regions";
+import { createTimeControls, describeEpoch, findEpoch } from "map_time";
+import { baselineChoice, describeSelectedTraffic, findSelectedFlow, flowChoice } from "selection";
+import { Choice, appendCheckbox, observeState } from "state";
 
-const LINK_COLORS = [
-  [176, 205, 235],
-  [66, 133, 210],
-  [40, 20, 120],
-];
+const getBaseline = () => baselineChoice.getItem().baseline;
 
-function findLongestFlowLabel() {
-  const { flows, frames } = detailedVariants[0].details;
-  return flows[d3.maxIndex(frames[0].paths, (path) => path.length)]?.label;
-}
-
-const controls = getControls("map");
-const regionLayers = REGION_LAYERS.filter(
-  (layer) => !layer.isDifference || detailedVariants.length > 1,
-);
-const getVariant = appendSelect(controls, "Variant", detailedVariants, ({ title }) => title);
-const getRegionLayer = appendSelect(
-  controls,
-  "Regions",
-  [...regionLayers, null],
-  (layer) => layer?.title ?? "None",
-);
-const getFlowLabel = appendSelect(
-  controls,
-  "Path",
-  [...flowLabels, null],
-  (label) => label ?? "None",
-  findLongestFlowLabel(),
-);
-const areSatellitesShown = appendCheckbox(controls, "Satellites");
-const areLinksShown = appendCheckbox(controls, "Links");
-const slider = createElement("input", {
-  type: "range",
-  min: 0,
-  value: 0,
-  ariaLabel: "Simulated time",
+const layerChoice = new Choice({
+  label: "Regions",
+  listItems() {
+    const canSubtract = detailedVariants.length > 1 && getBaseline().details;
+    return [...REGION_LAYERS.filter((layer) => !layer.isDifference || canSubtract), null];
+  },
+  getText: (layer) => layer?.title ?? "None",
 });
-const timeOutput = createElement("output");
-const caption = createNote("");
-const map = new MapCanvas();
+
+/** A difference from the baseline is offered only for the other variants. */
+const variantChoice = new Choice({
+  label: "Variant",
+  listItems: () =>
+    detailedVariants.filter(
+      (variant) => !layerChoice.getItem()?.isDifference || variant !== getBaseline(),
+    ),
+  getText: (variant) => variant.title,
+  getKey: (variant) => variant.id,
+});
 
 /** Decodes base64 of 16-bit hundredths into rows of `columnCount` numbers. */
 function decodeRows(base64, columnCount) {
@@ -65,77 +41,69 @@ function decodeRows(base64, columnCount) {
     );
 }
 
-/** The data of the layers that the controls select. */
-function selectLayers(baseline) {
-  const { frames, flows } = getVariant().details;
-  slider.max = frames.length - 1;
-  const frame = frames[slider.valueAsNumber];
-  const flowIndex = flows.findIndex(({ label }) => label === getFlowLabel());
+/** A long run has frames and paths for only some epochs. The latest one stands for the others. */
+function selectLayers(variant, checkboxes) {
+  const epoch = findEpoch(variant);
+  const findLatest = (items) => items.findLast((item) => item.epoch <= epoch);
+  const frame = findLatest(variant.details.frames);
   const positions = report.satellite_positions[frame.positions_index];
+  const flow = checkboxes.hasPath() ? findSelectedFlow(variant) : undefined;
+  const path = flow && findLatest(flow.paths);
+  const regionLayer = layerChoice.getItem();
   return {
     frame,
-    flow: flows[flowIndex],
-    path: decodeRows(frame.paths[flowIndex] ?? "", 2),
-    satellites: areSatellitesShown() ? decodeRows(positions, 2) : [],
-    links: areLinksShown() ? decodeRows(frame.links, 5) : [],
-    cells: getRegionLayer() ? listRegionCells(getRegionLayer(), getVariant(), baseline) : [],
+    flow,
+    path: path && { ...path, points: decodeRows(path.points, 2) },
+    satellites: checkboxes.hasSatellites() ? decodeRows(positions, 2) : [],
+    links: checkboxes.hasLinks() ? decodeRows(frame.links, 5) : [],
+    transmitters: variant.details.transmitters
+      .map((transmitter, index) => ({ ...transmitter, rank: index + 1 }))
+      .filter((transmitter) => findEpoch(variant, transmitter.peak_time_s) === epoch),
+    regionLayer,
+    regionScale: regionLayer && createRegionScale(regionLayer, getBaseline()),
+    cells: regionLayer ? listRegionCells(regionLayer, variant, getBaseline()) : [],
   };
 }
 
-function describeLayers({ flow, path, satellites, links }) {
-  const counts = `${formatCount(satellites.length, "satellite")} and the ${formatNumber(links.length)} busiest laser and gateway links.`;
-  if (!flow) return counts;
-  const route = `from ${flow.source} to ${flow.destination}`;
-  return path.length > 0
-    ? `${counts} The green path is that of one packet ${route}: ${formatCount(path.length - 1, "hop")}.`
-    : `${counts} No packet ${route} was both delivered and sampled (output.hop_sample) in this epoch.`;
+function describeTime(variant, { frame, path }) {
+  const epoch = findEpoch(variant);
+  const parts = [describeEpoch(variant, epoch)];
+  if (frame.epoch !== epoch) parts.push(`satellites and links of epoch ${frame.epoch}`);
+  if (path && path.epoch !== epoch) parts.push(`path of epoch ${path.epoch}`);
+  return parts.join(", ");
 }
 
-function getCsvRows({ path, satellites, links, cells }) {
-  return [
-    ["layer", "longitude_deg", "latitude_deg", "end_longitude_deg", "end_latitude_deg", "value"],
-    ...cells.map(({ longitude_deg: west, latitude_deg: south, value }) => [
-      getRegionLayer().title,
-      west,
-      south,
-      west + report.region_size_deg,
-      south + report.region_size_deg,
-      value,
-    ]),
-    ...links.map((link) => ["Link utilization (%)", ...link]),
-    ...d3.pairs(path).map(([from, to], hop) => ["Path hop", ...from, ...to, hop]),
-    ...satellites.map((point) => ["Satellite", ...point, null, null, null]),
-  ];
-}
-
-function createLinkScale() {
-  const frames = detailedVariants.flatMap(({ details }) => details.frames);
-  const peak = d3.max(frames, (frame) => frame.peak_utilization_percent) || 100;
-  return { min: 0, max: Number(peak.toPrecision(2)), colors: LINK_COLORS };
-}
-
-export function drawMap({ results: { baseline } }) {
-  const layers = selectLayers(baseline);
-  const linkScale = createLinkScale();
-  map.drawBackground();
-  if (getRegionLayer()) {
-    const regionScale = createRegionScale(getRegionLayer(), baseline);
-    map.drawRegions(layers.cells, report.region_size_deg, regionScale);
-    map.drawLegend("left", getRegionLayer().title, regionScale);
+function drawMap(checkboxes) {
+  const variant = variantChoice.getItem();
+  const layers = selectLayers(variant, checkboxes);
+  const { regionLayer, cells } = layers;
+  const time = describeTime(variant, layers);
+  if (!regionLayer) {
+    const figure = createMapFigure([variant.title, "first seed", time], layers);
+    return setContent("map", figure, createTransmitterList(variant));
   }
-  map.drawCoastlines();
-  map.drawSatellites(layers.satellites);
-  map.drawLinks(layers.links, linkScale);
-  if (areLinksShown()) map.drawLegend("right", "Link utilization, busier direction (%)", linkScale);
-  if (layers.path.length > 0) map.drawPath(layers.path);
-  timeOutput.value = `${formatNumber(layers.frame.time_s)} s, epoch ${layers.frame.epoch}`;
-  caption.textContent = describeLayers(layers);
+  const scope = [
+    regionLayer.title,
+    regionLayer.isDifference ? `${variant.title} minus ${getBaseline().title}` : variant.title,
+    describeSelectedTraffic(),
+    "first seed",
+  ];
+  setContent(
+    "map",
+    createMapFigure([...scope, time], layers),
+    createRegionList(scope, regionLayer, cells),
+    createTransmitterList(variant),
+  );
 }
 
-export function initializeMap(getSelection) {
-  const timeControls = createElement("div", { className: "controls" }, slider, timeOutput);
-  const getRows = () => getCsvRows(selectLayers(getSelection().results.baseline));
-  setContent("map", createFigure("World map", getRows, timeControls, map.canvas, caption));
-  controls.addEventListener("change", () => drawMap(getSelection()));
-  slider.addEventListener("input", () => drawMap(getSelection()));
+export function initializeMap() {
+  const controls = getControls("map");
+  for (const choice of [variantChoice, layerChoice, flowChoice]) choice.appendSelect(controls);
+  const checkboxes = {
+    hasPath: appendCheckbox(controls, "Path"),
+    hasSatellites: appendCheckbox(controls, "Satellites"),
+    hasLinks: appendCheckbox(controls, "Links"),
+  };
+  controls.after(createTimeControls(() => variantChoice.getItem()));
+  observeState(() => drawMap(checkboxes));
 }

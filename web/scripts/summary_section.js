@@ -2,29 +2,35 @@
 
 import { variants } from "data";
 import { createBadge, createElement, createNote, createTable, setContent } from "dom";
-import { VERDICT_LABELS, formatChange, formatCount, formatQuantity } from "format";
+import { formatChange, formatCount, formatQuantity, formatVerdict } from "format";
+import { baselineChoice, trafficChoice } from "selection";
 
-function createVariantCell(variant) {
+const HEADINGS = ["Variant", "Better", "Worse", "Not significant"];
+
+function createVariantCell(variant, bestMetrics) {
   const settings = Object.entries(variant.settings).map(([key, value]) => `${key} = ${value}`);
   const seeds = createElement("small", {}, formatCount(variant.runs.length, "seed"));
+  const labels = bestMetrics.map((metric) => metric.label).join(", ");
   return createElement(
     "th",
     { title: settings.join("\n") },
     createBadge(variant),
     variant.label,
     seeds,
+    createElement("small", { hidden: labels === "" }, `★ Best mean: ${labels}`),
   );
 }
 
 function createChange({ metric, result, baselineResult }) {
-  const suffix = result.verdict === "better_but_more_loss" ? ", but more loss" : "";
+  const suffix = formatVerdict(result.verdict).match(/, but .*/)?.[0] ?? "";
   const text = `${metric.label} ${formatChange(metric, result, baselineResult.mean)}${suffix}`;
   return createElement("span", { className: `change ${result.verdict}` }, text);
 }
 
 function createFindingCells(findings) {
-  const filterFindings = (...verdicts) =>
-    findings.filter(({ result }) => verdicts.includes(result.verdict));
+  // "better" and "worse" also match their qualified forms.
+  const filterFindings = (...prefixes) =>
+    findings.filter(({ result }) => prefixes.some((prefix) => result.verdict.startsWith(prefix)));
   const createWideCell = (...children) => [createElement("td", { colSpan: 3 }, ...children)];
 
   if (filterFindings("baseline").length > 0) {
@@ -33,20 +39,27 @@ function createFindingCells(findings) {
     );
     return createWideCell(createElement("strong", {}, "Baseline. "), values.join(" · "));
   }
+  if (findings.length > 0 && filterFindings("identical_runs").length === findings.length) {
+    return createWideCell("Identical runs: every packet is the same as in the baseline.");
+  }
   if (findings.every(({ result }) => result.difference_high === null)) {
     const changes = filterFindings("no_interval").map(createChange);
-    const reason = VERDICT_LABELS[changes.length > 0 ? "no_interval" : "no_common_seed"];
+    const reason = formatVerdict(changes.length > 0 ? "no_interval" : "no_common_seed");
     return createWideCell(...changes, createElement("small", {}, reason));
   }
-  const unchanged = filterFindings("not_significant").map(({ metric }) => metric.label);
+  const undecided = filterFindings("not_significant", "identical_runs", "no_").map(
+    ({ metric, result: { verdict } }) =>
+      verdict === "not_significant" ? metric.label : `${metric.label} (${formatVerdict(verdict)})`,
+  );
   return [
-    filterFindings("better", "better_but_more_loss").map(createChange),
+    filterFindings("better").map(createChange),
     filterFindings("worse").map(createChange),
-    [createNote(unchanged.join(", "))],
-  ].map((children) => createElement("td", {}, ...children));
+    undecided.length > 0 ? [createNote(undecided.join(", "))] : [],
+  ].map((children, index) => createElement("td", { title: HEADINGS[index + 1] }, ...children));
 }
 
-export function drawSummary({ results, traffic }) {
+export function drawSummary() {
+  const [results, traffic] = [baselineChoice.getItem(), trafficChoice.getItem()];
   const metrics = results.listMetrics(traffic).filter((metric) => metric.is_headline);
   const rows = variants.map((variant) => {
     const findings = metrics.map((metric) => ({
@@ -54,12 +67,13 @@ export function drawSummary({ results, traffic }) {
       result: results.findResult(traffic, metric.key, variant),
       baselineResult: results.findResult(traffic, metric.key, results.baseline),
     }));
+    const bestMetrics = metrics.filter((metric) => results.isBest(traffic, metric, variant));
     return [
-      createVariantCell(variant),
+      createVariantCell(variant, bestMetrics),
       ...createFindingCells(findings.filter(({ result }) => result)),
     ];
   });
-  const table = createTable(["Variant", "Better", "Worse", "Not significant"], rows);
+  const table = createTable(HEADINGS, rows);
   table.tHead.hidden = rows.every((cells) => cells.length === 2);
   setContent("summary", createElement("figure", {}, table));
 }

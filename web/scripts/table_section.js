@@ -3,38 +3,47 @@
 import { variants } from "data";
 import { createBadge, createElement, createTable, setContent } from "dom";
 import { createFigure } from "figure";
-import { VERDICT_LABELS, formatDifference, formatLoss, formatQuantity } from "format";
+import { formatDifference, formatLoss, formatQuantity, formatVerdict } from "format";
+import { baselineChoice, describeSelectedTraffic, trafficChoice } from "selection";
 
-function createResultCell(metric, result) {
+function createResultCell(metric, result, isBest) {
   if (!result) return createElement("td", {}, "no value");
   const value = createElement("strong", {}, formatQuantity(result.mean, metric.unit));
   const cell = createElement("td", { className: result.verdict }, value);
-  if (metric.is_delay)
+  if (isBest) cell.prepend(createElement("b", { className: "best", title: "Best mean" }, "★ "));
+  if (metric.is_delay && result.loss_percent !== null)
     cell.append(" ", createElement("span", {}, `at ${formatLoss(result.loss_percent)}`));
   const difference = result.difference === null ? "" : formatDifference(result);
-  const verdict = createElement("span", {}, VERDICT_LABELS[result.verdict]);
+  const verdict = createElement("span", {}, formatVerdict(result.verdict));
   cell.append(createElement("small", {}, createElement("span", {}, difference), " ", verdict));
   return cell;
 }
 
-function getCsvRows(results) {
+function getCsvRows(results, traffic) {
+  const rows = results.rows.filter((row) => row.traffic === traffic);
   const columns = Object.keys(results.rows[0]);
-  return [columns, ...results.rows.map((row) => columns.map((column) => row[column]))];
+  return [columns, ...rows.map((row) => columns.map((column) => row[column]))];
 }
 
-export function drawTable({ results, traffic }) {
+export function drawTable() {
+  const [results, traffic] = [baselineChoice.getItem(), trafficChoice.getItem()];
   const headings = ["Metric", ...variants.map((variant) => [createBadge(variant), variant.label])];
   const rows = results
     .listMetrics(traffic)
     .map((metric) => [
       createElement("th", {}, metric.label),
       ...variants.map((variant) =>
-        createResultCell(metric, results.findResult(traffic, metric.key, variant)),
+        createResultCell(
+          metric,
+          results.findResult(traffic, metric.key, variant),
+          results.isBest(traffic, metric, variant),
+        ),
       ),
     ]);
-  const table = createTable(headings, rows);
-  setContent(
-    "table",
-    createFigure("Comparison", () => getCsvRows(results), table),
-  );
+  const description = {
+    title: "Comparison",
+    scope: [describeSelectedTraffic(), `baseline ${results.baseline.title}`],
+    getCsvRows: () => getCsvRows(results, traffic),
+  };
+  setContent("table", createFigure(description, createTable(headings, rows)));
 }

@@ -2,16 +2,21 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
+#include "analysis/transmitters.h"
 #include "base/base64.h"
 #include "orbit/ephemeris.h"
 #include "results/link_utilization.h"
+#include "study/report/flow_paths.h"
 
 namespace orbitwarp {
 namespace {
 
 constexpr std::size_t kMaxSatelliteCount = 20'000;
 constexpr std::size_t kMaxLinkCount = 1500;
+constexpr std::size_t kMaxPathCount = 400;
+constexpr std::size_t kMaxTransmitterCount = 10;
 /// The base64 length of one number, rounded up.
 constexpr std::size_t kBytesPerNumber = 3;
 
@@ -72,23 +77,9 @@ void add_links(const RunReader& reader, const Ephemeris& ephemeris, MapFrame& fr
   frame.links = layer.encode();
 }
 
-/// The nodes of the first sampled packet that has all of its hops to the destination in `epoch`.
-std::vector<NodeId> find_path(const RunReader& reader, Epoch epoch, FlowId flow_id) {
-  const Flow& flow = reader.get_catalog().flows[flow_id];
-  std::vector<NodeId> path;
-  PacketId packet = 0;
-  auto hops = reader.read_rows<HopRecord>({epoch, epoch + 1}, {flow_id, flow_id + 1});
-  for (; hops.has_row(); hops.advance()) {
-    const HopRecord& hop = hops.get_row();
-    if (hop.hop == 0) {
-      path = {hop.from_node};
-      packet = hop.packet;
-    }
-    if (path.empty() || hop.packet != packet) continue;
-    path.push_back(hop.to_node);
-    if (path.front() == flow.source && path.back() == flow.destination) return path;
-  }
-  return {};
+/// The distance between at most `max_count` evenly spaced epochs.
+Epoch compute_epoch_stride(const RunReader& reader, std::size_t max_count) {
+  return (reader.get_epoch_count() + max_count - 1) / max_count;
 }
 
 }  // namespace
@@ -99,23 +90,61 @@ std::size_t estimate_satellite_bytes(const Scenario& catalog) {
 
 std::size_t estimate_traffic_bytes() { return 5 * kBytesPerNumber * kMaxLinkCount; }
 
-std::vector<MapFrame> read_map_frames(const RunReader& reader, std::span<const FlowId> flows,
-                                      std::size_t max_frame_count) {
+std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_frame_count) {
   const Scenario& catalog = reader.get_catalog();
   const Ephemeris ephemeris(catalog);
-  const Epoch stride = (reader.get_epoch_count() + max_frame_count - 1) / max_frame_count;
+  const Epoch stride = compute_epoch_stride(reader, max_frame_count);
   std::vector<MapFrame> frames;
   for (Epoch epoch = 0; epoch < reader.get_epoch_count(); epoch += stride) {
     MapFrame& frame = frames.emplace_back(MapFrame{epoch, catalog.get_boundary_ns(epoch)});
     add_satellites(catalog, ephemeris, frame);
     add_links(reader, ephemeris, frame);
-    for (const FlowId flow : flows) {
-      LayerEncoder layer(ephemeris, frame.time_ns);
-      for (const NodeId node : find_path(reader, epoch, flow)) layer.add_node(node);
-      frame.paths.push_back(layer.encode());
-    }
   }
   return frames;
+}
+
+std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const FlowId> flows,
+                                     bool gateways_relay) {
+  const Scenario& catalog = reader.get_catalog();
+  const Ephemeris ephemeris(catalog);
+  const Epoch stride = compute_epoch_stride(reader, kMaxPathCount);
+  std::vector<ReportJson> paths(flows.size());
+  for (Epoch epoch = 0; epoch < reader.get_epoch_count(); epoch += stride) {
+    std::optional<LinkGraph> graph;
+    for (std::size_t i = 0; i < flows.size(); ++i) {
+      std::vector<NodeId> nodes = find_sampled_path(reader, epoch, flows[i]);
+      const bool is_sampled = !nodes.empty();
+      if (!is_sampled) {
+        if (!graph) graph.emplace(reader, ephemeris, epoch, gateways_relay);
+        const Flow& flow = catalog.flows[flows[i]];
+        nodes = graph->find_shortest_path(flow.source, flow.destination);
+      }
+      LayerEncoder layer(ephemeris, catalog.get_boundary_ns(epoch));
+      for (const NodeId node : nodes) layer.add_node(node);
+      paths[i].push_back(
+          {{"epoch", epoch}, {"points", layer.encode()}, {"is_sampled", is_sampled}});
+    }
+  }
+  return paths;
+}
+
+ReportJson encode_worst_transmitters(const RunReader& reader) {
+  const Scenario& catalog = reader.get_catalog();
+  const Ephemeris ephemeris(catalog);
+  ReportJson json = ReportJson::array();
+  for (const TransmitterTotals& totals : rank_transmitters(reader)) {
+    const TimeNs peak_ns = catalog.get_boundary_ns(totals.peak_epoch);
+    const GeodeticPosition position = ephemeris.get_geodetic_position(totals.id.from_node, peak_ns);
+    json.push_back({{"label", format_transmitter(catalog, totals.id)},
+                    {"drops", totals.drops},
+                    {"max_queue_ms", round_number(1.0 * totals.max_queue_ns / kMillisecond)},
+                    {"peak_utilization_percent", round_number(100 * totals.peak_utilization)},
+                    {"peak_time_s", encode_seconds(peak_ns)},
+                    {"position",
+                     {round_number(position.longitude_deg), round_number(position.latitude_deg)}}});
+    if (json.size() == kMaxTransmitterCount) break;
+  }
+  return json;
 }
 
 }  // namespace orbitwarp

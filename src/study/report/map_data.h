@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "results/run_reader.h"
+#include "study/report/time_series.h"
 
 namespace orbitwarp {
 
@@ -19,9 +20,6 @@ struct MapFrame {
   /// the busier direction in percent. Sorted by decreasing utilization.
   std::string links;
   double peak_utilization_percent = 0;
-  /// For each requested flow: the coordinates of the nodes that one packet visited from the source
-  /// to the destination. Empty if the epoch has no such packet in the hop sample.
-  std::vector<std::string> paths;
 };
 
 /// The sizes of MapFrame::satellites, and of the rest of a frame.
@@ -29,7 +27,14 @@ std::size_t estimate_satellite_bytes(const Scenario& catalog);
 std::size_t estimate_traffic_bytes();
 
 /// At most `max_frame_count` frames, at evenly spaced epochs.
-std::vector<MapFrame> read_map_frames(const RunReader& reader, std::span<const FlowId> flows,
-                                      std::size_t max_frame_count);
+std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_frame_count);
+
+/// For each of `flows`, its path in every epoch, or in evenly spaced epochs of a very long run. The
+/// path is that of a sampled packet if there is one, and otherwise the shortest.
+std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const FlowId> flows,
+                                     bool gateways_relay);
+
+/// The first transmitters of rank_transmitters.
+ReportJson encode_worst_transmitters(const RunReader& reader);
 
 }  // namespace orbitwarp

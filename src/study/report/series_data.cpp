@@ -14,12 +14,25 @@ namespace {
 /// The least number of packets that a flow is expected to send per point of its series.
 constexpr double kPacketsPerPoint = 2;
 
-/// `elapsed_ns` is added to the time over which the point's throughput is averaged.
+/// `elapsed_ns` is added to the time over which the point's rates are averaged. If the drops of
+/// `packets` include ACKs, which its deliveries do not, they give a rate instead of a loss.
 void add_traffic(TimeSeries& series, TimeNs time_ns, const PacketTotals& packets, double bytes,
-                 TimeNs elapsed_ns) {
+                 TimeNs elapsed_ns, bool drops_include_acks = false) {
   series.add_sample("mean_delay_ms", time_ns, packets.get_mean_delay_ms());
-  series.add_sample("loss_percent", time_ns, packets.get_loss_percent());
   series.add_sample("delivered_mbps", time_ns, {8 * bytes, 1.0 * elapsed_ns / kMicrosecond});
+  if (drops_include_acks) {
+    series.add_sample("drops_per_s", time_ns, {packets.dropped_count, encode_seconds(elapsed_ns)});
+  } else {
+    series.add_sample("loss_percent", time_ns, packets.get_loss_percent());
+  }
+}
+
+template <typename Row>
+void visit_rows(const RunReader& reader, FlowRange flows, auto visit_row) {
+  for (Epoch epoch = 0; epoch < reader.get_epoch_count(); ++epoch) {
+    auto rows = reader.read_rows<Row>({epoch, epoch + 1}, flows);
+    for (; rows.has_row(); rows.advance()) visit_row(epoch, rows.get_row());
+  }
 }
 
 /// A multiple of `output.series_interval_ms`.
@@ -31,24 +44,34 @@ TimeNs choose_flow_interval_ns(const Scenario& catalog, const Flow& flow) {
   return interval_ns * static_cast<TimeNs>(std::ceil(min_ns / interval_ns));
 }
 
-ReportJson encode_flow_series(const RunReader& reader, FlowId flow) {
+/// The series of `flows` together, which belong to one traffic table. Null if they have no rows.
+ReportJson encode_series(const RunReader& reader, FlowRange flows, TimeNs interval_ns) {
   const Scenario& catalog = reader.get_catalog();
+  const bool is_tcp = catalog.traffic[catalog.flows[flows.first].table].protocol == Protocol::kTcp;
   const TimeNs end_ns = reader.get_manifest().committed_ns;
-  TimeSeries series(end_ns, choose_flow_interval_ns(catalog, catalog.flows[flow]));
+  TimeSeries series(end_ns, interval_ns);
   for (TimeNs time_ns = 0; time_ns < end_ns; time_ns += series.get_step_ns()) {
-    add_traffic(series, time_ns, {}, 0, std::min(series.get_step_ns(), end_ns - time_ns));
+    add_traffic(series, time_ns, {}, 0, std::min(series.get_step_ns(), end_ns - time_ns), is_tcp);
   }
-  for (Epoch epoch = 0; epoch < reader.get_epoch_count(); ++epoch) {
-    auto rows = reader.read_rows<SeriesRecord>({epoch, epoch + 1}, {flow, flow + 1});
-    for (; rows.has_row(); rows.advance()) {
-      const SeriesRecord& row = rows.get_row();
-      const PacketTotals packets = {static_cast<double>(row.packets_delivered),
-                                    static_cast<double>(row.packets_dropped),
-                                    static_cast<double>(row.delay_sum_ns)};
-      add_traffic(series, row.interval * catalog.output.series_interval_ns, packets,
-                  row.bytes_delivered, 0);
-    }
-  }
+  bool has_rows = false;
+  visit_rows<SeriesRecord>(reader, flows, [&](Epoch epoch, const SeriesRecord& row) {
+    const PacketTotals packets = {static_cast<double>(row.packets_delivered),
+                                  static_cast<double>(row.packets_dropped),
+                                  static_cast<double>(row.delay_sum_ns)};
+    // An interval that spans a boundary has a row in each epoch.
+    const auto time_ns = std::max<TimeNs>(row.interval * catalog.output.series_interval_ns,
+                                          catalog.get_boundary_ns(epoch));
+    add_traffic(series, time_ns, packets, row.bytes_delivered, 0, is_tcp);
+    has_rows = true;
+  });
+  if (!has_rows) return {};
+  visit_rows<RttRecord>(reader, flows, [&](Epoch /*epoch*/, const RttRecord& row) {
+    series.add_sample("ping_rtt_ms", row.sent_ns + row.rtt_ns, {1.0 * row.rtt_ns, kMillisecond});
+  });
+  visit_rows<TcpSampleRecord>(reader, flows, [&](Epoch /*epoch*/, const TcpSampleRecord& row) {
+    if (row.smoothed_rtt_ns == 0) return;
+    series.add_sample("tcp_rtt_ms", row.time_ns, {1.0 * row.smoothed_rtt_ns, kMillisecond});
+  });
   return series.encode();
 }
 
@@ -109,18 +132,32 @@ ReportJson encode_network_series(const RunMetrics& run, const Scenario& catalog)
   return series.encode();
 }
 
-ReportJson encode_flows(const RunReader& reader, std::span<const FlowId> flows) {
+ReportJson encode_table_series(const RunReader& reader, const TrafficTable& table) {
+  const Scenario& catalog = reader.get_catalog();
+  const FlowId flow_count = std::min(table.flow_count, catalog.output.series_flows);
+  ReportJson json = {{"flow_count", table.flow_count}, {"series_flow_count", flow_count}};
+  if (flow_count == 0) return json;
+  json["series"] =
+      encode_series(reader, {table.first_flow, table.first_flow + flow_count}, catalog.epoch_ns);
+  return json;
+}
+
+ReportJson encode_flows(const RunReader& reader, const Statistics& statistics,
+                        std::span<const FlowId> flows) {
   const Scenario& catalog = reader.get_catalog();
   const std::vector handover_times_s = list_handover_times_s(reader, flows);
   ReportJson json = ReportJson::array();
   for (std::size_t i = 0; i < flows.size(); ++i) {
     const Flow& flow = catalog.flows[flows[i]];
     const TrafficTable& table = catalog.traffic[flow.table];
-    const bool has_series = flows[i] - table.first_flow < catalog.output.series_flows;
+    const FlowStatistics& counts = statistics.flows[flows[i]];
+    const TimeNs interval_ns = choose_flow_interval_ns(catalog, flow);
     json.push_back({{"label", fmt::format("{}, flow {}", table.name, flows[i])},
                     {"source", catalog.get_site(flow.source).name},
                     {"destination", catalog.get_site(flow.destination).name},
-                    {"series", has_series ? encode_flow_series(reader, flows[i]) : ReportJson()},
+                    {"series", encode_series(reader, {flows[i], flows[i] + 1}, interval_ns)},
+                    {"traffic", table.name},
+                    {"is_active", counts.count_deliveries() + counts.packets_dropped > 0},
                     {"handover_times_s", handover_times_s[i]}});
   }
   return json;

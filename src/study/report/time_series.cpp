@@ -28,7 +28,8 @@ ReportJson Ratio::encode() const {
 }
 
 TimeSeries::TimeSeries(TimeNs duration_ns, TimeNs interval_ns)
-    : step_ns_(interval_ns * divide_rounding_up(duration_ns, interval_ns * kMaxPointCount)),
+    : duration_ns_(duration_ns),
+      step_ns_(interval_ns * divide_rounding_up(duration_ns, interval_ns * kMaxPointCount)),
       point_count_(divide_rounding_up(duration_ns, step_ns_)) {}
 
 void TimeSeries::add_sample(const std::string& column, TimeNs time_ns, const Ratio& sample) {
@@ -38,9 +39,10 @@ void TimeSeries::add_sample(const std::string& column, TimeNs time_ns, const Rat
 ReportJson TimeSeries::encode() const {
   ReportJson json;
   for (std::size_t point = 0; point < point_count_; ++point) {
-    json["time_s"].push_back(encode_seconds(point * step_ns_));
+    json["boundaries_s"].push_back(encode_seconds(point * step_ns_));
     for (const auto& [name, samples] : columns_) json[name].push_back(samples[point].encode());
   }
+  json["boundaries_s"].push_back(encode_seconds(duration_ns_));
   return json;
 }
 

@@ -51,10 +51,11 @@ class TimeSeries {
   /// Adds `sample` to the point that covers `time_ns`, which must be less than the duration.
   void add_sample(const std::string& column, TimeNs time_ns, const Ratio& sample);
 
-  /// An object of equally long arrays: the columns, and the start of each point as `time_s`.
+  /// An array per column, and `boundaries_s`: the start of each point, and the end of the last.
   ReportJson encode() const;
 
  private:
+  TimeNs duration_ns_;
   TimeNs step_ns_;
   std::size_t point_count_;
   std::map<std::string, std::vector<Ratio>> columns_;
