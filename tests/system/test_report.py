@@ -393,7 +393,7 @@ def test_idle_flow_is_not_the_default(open_report, tmp_path):
     page = open_report(tmp_path / "sweep")
     assert get_selected_flow(page) >= 30
     assert "The lookahead was unlimited" in page.get_text("#execution")
-    page.select_option("nav", "Traffic", "peer")
+    page.select_option("#flow", "Flow", "peer, flow 0")
     assert "No packet of this flow" in page.get_text("#flow")
 
 

@@ -42,7 +42,15 @@ function createTimeButton(time_s) {
 
 export function createTransmitterList(variant) {
   return createListFigure(
-    { title: "Worst transmitters", scope: ["by queue_full and link_loss drops, then by queue", variant.title, "all traffic", "first seed"] },
+    {
+      title: "Worst transmitters",
+      scope: [
+        "by queue_full and link_loss drops, then by queue",
+        variant.title,
+        "all traffic",
+        "first seed",
+      ],
+    },
     ["Transmitter", "Drops", "Longest queue (ms)", "Peak use (%)", "Peak at (s)"],
     variant.details.transmitters.map((transmitter, index) => [
       `${index + 1}. ${transmitter.label}`,
