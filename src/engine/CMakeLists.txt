@@ -1,1 +1,1 @@
-orbitwarp_add_module(engine orbitwarp_base)
+orbitwarp_add_module(engine orbitwarp_base tsl::robin_map)

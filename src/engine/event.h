@@ -51,6 +51,8 @@ struct alignas(kCacheLineBytes) Event {
   std::uint16_t traffic_table : 10;
   /// `route` applies.
   bool is_source_routed : 1;
+  /// Explicit, so that the bytes of equal events are equal.
+  std::uint16_t padding : 5;
   union {
     /// The header of the packet's protocol.
     std::array<std::int64_t, 3> payload;

@@ -1,151 +1,168 @@
-// A packed frame is a stream of bits: the count, the least value and the width of each field, and
-// then each event's offsets from those values, followed by its payload or its remaining route.
+// A frame holds a FramePrefix, the context index of each event, and the difference of each event
+// from the successor of its context. A difference is a control byte, the changes of the time and of
+// the packet's age and, if any other field changed, the lengths and changes of its 32-bit lanes.
 #include "engine/event_codec.h"
 
 #include <bit>
 
 #include "base/byte_stream.h"
+#include "base/prefetch.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr std::size_t kFieldCount = 14;
-constexpr unsigned kCountBits = std::bit_width(kMaxEventsPerFrame);
-/// Every field is below 2^63.
-constexpr unsigned kWidthBits = 6;
-
-struct FieldRange {
-  std::uint64_t min = UINT64_MAX;
-  std::uint64_t max = 0;
-  unsigned width = 0;
+struct FramePrefix {
+  std::uint16_t event_count;
+  std::uint16_t new_context_count;
 };
-using FieldRanges = std::array<FieldRange, kFieldCount>;
 
-/// Replaces each field by `transform(value, range)`.
-void transform_fields(Event& event, FieldRanges& ranges, auto transform) {
-  event.time_ns = transform(event.time_ns, ranges[0]);
-  const FlowId flow = transform(event.get_flow(), ranges[1]);
-  event.key = make_event_key(flow, transform(event.get_packet(), ranges[2]));
-  event.created_ns = transform(event.created_ns, ranges[3]);
-  event.node = transform(event.node, ranges[4]);
-  event.hop_count = transform(event.hop_count, ranges[5]);
-  event.destination = transform(event.destination, ranges[6]);
-  event.column = transform(event.column, ranges[7]);
-  event.size_bytes = transform(event.size_bytes, ranges[8]);
-  event.traffic_table = transform(event.traffic_table, ranges[9]);
-  event.has_payload = transform(event.has_payload, ranges[10]);
-  event.is_hop_sampled = transform(event.is_hop_sampled, ranges[11]);
-  event.is_forwarded = transform(event.is_forwarded, ranges[12]);
-  event.is_source_routed = transform(event.is_source_routed, ranges[13]);
+constexpr std::size_t kPrefetchDistance = 12;
+constexpr std::uint64_t kHasLanes = 1 << 6;
+/// The bytes of a value, by its length code.
+constexpr std::array<std::uint8_t, 8> kWordLengths = {0, 1, 2, 3, 4, 5, 6, 8};
+constexpr std::array<std::uint8_t, 4> kLaneLengths = {0, 1, 2, 4};
+/// All of an event but its two times. The first lane is the low half of the packet id.
+constexpr std::array<std::uint8_t, 12> kLanes = {2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+static_assert(offsetof(Event, key) == 8 && offsetof(Event, created_ns) == 16);
+constexpr unsigned kLaneCodeBytes = 2 * kLanes.size() / 8;
+constexpr std::size_t kMaxEventBytes = sizeof(std::uint32_t) + 1 + kLaneCodeBytes + sizeof(Event);
+
+using Lanes = std::array<std::uint32_t, sizeof(Event) / sizeof(std::uint32_t)>;
+
+std::uint64_t encode_zigzag(std::int64_t value) {
+  return static_cast<std::uint64_t>(value) << 1 ^ value >> 63;
+}
+std::uint64_t decode_zigzag(std::uint64_t value) { return value >> 1 ^ -(value & 1); }
+unsigned count_bytes(std::uint64_t value) { return (std::bit_width(value) + 7) / 8; }
+
+std::uint64_t get_age_ns(const Event& event) {
+  return static_cast<std::uint64_t>(event.time_ns) - event.created_ns;
 }
 
-class BitWriter {
- public:
-  /// Appends `value`, which has at most `width` bits, and returns it.
-  std::uint64_t code_bits(std::uint64_t value, unsigned width) {
-    word_ |= value << bit_count_;
-    bit_count_ += width;
-    if (bit_count_ >= 64) {
-      words_.push_back(word_);
-      bit_count_ -= 64;
-      word_ = bit_count_ == 0 ? 0 : value >> (width - bit_count_);
-    }
-    return value;
-  }
-
-  Bytes finish() {
-    words_.push_back(word_);
-    return Bytes(view_range_bytes(words_));
-  }
-
- private:
-  std::vector<std::uint64_t> words_;
-  std::uint64_t word_ = 0;
-  unsigned bit_count_ = 0;
-};
-
-class BitReader {
- public:
-  explicit BitReader(ByteView bytes) : reader_(bytes) {}
-
-  /// Returns the next `width` bits.
-  std::uint64_t code_bits(std::uint64_t /*value*/, unsigned width) {
-    if (bit_count_ < width) {
-      bits_ |= __uint128_t{reader_.read_value<std::uint64_t>()} << bit_count_;
-      bit_count_ += 64;
-    }
-    const std::uint64_t value = bits_ & ((__uint128_t{1} << width) - 1);
-    bits_ >>= width;
-    bit_count_ -= width;
-    return value;
-  }
-
- private:
-  ByteReader reader_;
-  __uint128_t bits_ = 0;
-  unsigned bit_count_ = 0;
-};
-
-void code_ranges(auto& coder, FieldRanges& ranges) {
-  for (FieldRange& range : ranges) {
-    range.width = coder.code_bits(std::bit_width(range.max - range.min), kWidthBits);
-    range.min = coder.code_bits(range.min, coder.code_bits(std::bit_width(range.min), kWidthBits));
-  }
+/// May write up to 8 bytes.
+void write_integer(char*& cursor, std::uint64_t value, unsigned size_bytes) {
+  std::memcpy(cursor, &value, sizeof value);
+  cursor += size_bytes;
 }
 
-[[gnu::flatten]] void code_event(auto& coder, FieldRanges& ranges, Event& event) {
-  transform_fields(event, ranges, [&](std::uint64_t value, const FieldRange& range) {
-    return range.min + coder.code_bits(value - range.min, range.width);
-  });
-  if (event.has_payload) {
-    for (std::int64_t& word : event.payload) word = coder.code_bits(word, 64);
-  } else if (event.is_source_routed) {
-    for (std::uint32_t hop = event.hop_count, code = 0; code != SourceRoute::kEndCode; ++hop) {
-      if (hop >= SourceRoute::kMaxLength) throw Error("a packet's source route has no end");
-      code = coder.code_bits(event.route.get_code(hop), 4);
-      event.route.set_code(hop, code);
-    }
+std::uint64_t read_integer(ByteReader& reader, unsigned size_bytes) {
+  std::uint64_t value = 0;
+  if (reader.get_remaining().size() < sizeof value) [[unlikely]] {
+    reader.read_bytes(size_bytes).copy(reinterpret_cast<char*>(&value), size_bytes);
+    return value;
   }
+  std::memcpy(&value, reader.read_bytes(size_bytes).data(), sizeof value);
+  return value & ~(UINT64_MAX << 4 * size_bytes << 4 * size_bytes);
+}
+
+void encode_difference(Event context, const Event& event, char*& cursor) {
+  const std::uint64_t time_change =
+      encode_zigzag(static_cast<std::uint64_t>(event.time_ns) - context.time_ns);
+  const std::uint64_t age_change = encode_zigzag(get_age_ns(event) - get_age_ns(context));
+  const unsigned time_code = std::min(count_bytes(time_change), 7U);
+  const unsigned age_code = std::min(count_bytes(age_change), 7U);
+  auto expected = std::bit_cast<Lanes>(context);
+  expected[kLanes.front()] += 2;
+  const auto actual = std::bit_cast<Lanes>(event);
+  std::uint32_t changed_bits = 0;
+#pragma GCC unroll 12
+  for (const std::size_t lane : kLanes) changed_bits |= actual[lane] ^ expected[lane];
+
+  write_integer(cursor, time_code | age_code << 3 | (changed_bits != 0 ? kHasLanes : 0), 1);
+  write_integer(cursor, time_change, kWordLengths[time_code]);
+  write_integer(cursor, age_change, kWordLengths[age_code]);
+  if (changed_bits == 0) return;
+  char* const code_position = std::exchange(cursor, cursor + kLaneCodeBytes);
+  std::uint32_t codes = 0;
+  for (std::size_t index = 0; index < kLanes.size(); ++index) {
+    const std::uint64_t change =
+        encode_zigzag(static_cast<std::int32_t>(actual[kLanes[index]] - expected[kLanes[index]]));
+    const unsigned code = std::min(count_bytes(change), 3U);
+    codes |= code << 2 * index;
+    write_integer(cursor, change, kLaneLengths[code]);
+  }
+  std::memcpy(code_position, &codes, kLaneCodeBytes);
+}
+
+/// Returns true if more than the times and the first lane changed.
+bool apply_difference(ByteReader& reader, Event& event) {
+  const std::uint64_t control = read_integer(reader, 1);
+  const std::uint64_t time_ns =
+      event.time_ns + decode_zigzag(read_integer(reader, kWordLengths[control & 7]));
+  const std::uint64_t age_ns =
+      get_age_ns(event) + decode_zigzag(read_integer(reader, kWordLengths[control >> 3 & 7]));
+  event.time_ns = static_cast<TimeNs>(time_ns);
+  event.created_ns = static_cast<TimeNs>(time_ns - age_ns);
+  if ((event.time_ns | event.created_ns) < 0) throw Error("a packet has a negative time");
+  event.key = (event.key & ~std::uint64_t{UINT32_MAX}) | static_cast<std::uint32_t>(event.key + 2);
+  if ((control & kHasLanes) == 0) return false;
+  const std::uint64_t codes = read_integer(reader, kLaneCodeBytes);
+  auto lanes = std::bit_cast<Lanes>(event);
+  for (std::size_t index = 0; index < kLanes.size(); ++index) {
+    lanes[kLanes[index]] +=
+        decode_zigzag(read_integer(reader, kLaneLengths[codes >> 2 * index & 3]));
+  }
+  event = std::bit_cast<Event>(lanes);
+  return codes >> 2 != 0;
 }
 
 }  // namespace
 
-Bytes pack_arrivals(ByteView events) {
-  FieldRanges ranges;
-  for (ByteReader reader(events); !reader.is_empty();) {
-    auto event = reader.read_value<Event>();
-    transform_fields(event, ranges, [](std::uint64_t value, FieldRange& range) {
-      range.min = std::min(range.min, value);
-      range.max = std::max(range.max, value);
-      return value;
-    });
+void EventEncoder::encode_events(ByteView events, Bytes& output) {
+  const std::size_t event_count = events.size() / sizeof(Event);
+  const std::size_t old_context_count = contexts_.size();
+  std::array<std::uint32_t, kMaxEventsPerFrame> indices;
+  ByteReader reader(events);
+  for (std::uint32_t& index : std::span(indices).first(event_count)) {
+    const auto event = reader.read_value<Event>();
+    const std::uint64_t key = make_event_key(event.get_flow(), 2 * event.node + event.key % 2);
+    index = context_indices_.try_emplace(key, context_indices_.size()).first->second;
   }
-  BitWriter writer;
-  writer.code_bits(events.size() / sizeof(Event), kCountBits);
-  code_ranges(writer, ranges);
-  for (ByteReader reader(events); !reader.is_empty();) {
-    auto event = reader.read_value<Event>();
-    code_event(writer, ranges, event);
+  contexts_.resize(context_indices_.size());
+
+  append_value(output,
+               FramePrefix{static_cast<std::uint16_t>(event_count),
+                           static_cast<std::uint16_t>(contexts_.size() - old_context_count)});
+  const std::size_t offset = output.size();
+  output.resize(offset + kMaxEventBytes * event_count + sizeof(std::uint64_t));
+  char* cursor = output.data() + offset;
+  const unsigned index_bytes = count_bytes(contexts_.size());
+  for (const std::uint32_t index : std::span(indices).first(event_count))
+    write_integer(cursor, index, index_bytes);
+  reader = ByteReader(events);
+  for (std::size_t index = 0; index < event_count; ++index) {
+    prefetch(&contexts_[indices[std::min(index + kPrefetchDistance, event_count - 1)]]);
+    const auto event = reader.read_value<Event>();
+    encode_difference(std::exchange(contexts_[indices[index]], event), event, cursor);
   }
-  return writer.finish();
+  output.resize(cursor - output.data());
 }
 
-void unpack_arrivals(ByteView packed, const std::function<void(const Event&)>& visit) {
-  BitReader reader(packed);
-  const std::size_t count = reader.code_bits(0, kCountBits);
-  if (count == 0 || count > kMaxEventsPerFrame) {
-    throw Error("a frame has {} events; expected 1 to {}", count, kMaxEventsPerFrame);
+[[gnu::flatten]] void EventDecoder::decode_events(ByteView frame, const Visit& validate,
+                                                  const Visit& visit) {
+  ByteReader reader(frame);
+  const auto [event_count, new_context_count] = reader.read_value<FramePrefix>();
+  if (event_count == 0 || event_count > kMaxEventsPerFrame) {
+    throw Error("a frame has {} events; expected 1 to {}", event_count, kMaxEventsPerFrame);
   }
-  FieldRanges ranges;
-  code_ranges(reader, ranges);
-  for (std::size_t index = 0; index < count; ++index) {
-    Event event{.kind = EventKind::kArrival};
-    code_event(reader, ranges, event);
-    if ((event.time_ns | event.created_ns) < 0) throw Error("a packet has a negative time");
-    if (event.has_payload && event.is_source_routed)
-      throw Error("a packet has both a payload and a source route");
+  std::size_t used_context_count = contexts_.size();
+  contexts_.resize(contexts_.size() + new_context_count);
+  const unsigned index_bytes = count_bytes(contexts_.size());
+  std::array<std::uint32_t, kMaxEventsPerFrame> indices;
+  for (std::uint32_t& index : std::span(indices).first(event_count)) {
+    index = read_integer(reader, index_bytes);
+    if (index >= contexts_.size()) throw Error("a frame names unknown context {}", index);
+  }
+  for (std::size_t index = 0; index < event_count; ++index) {
+    prefetch(
+        &contexts_[indices[std::min<std::size_t>(index + kPrefetchDistance, event_count - 1)]]);
+    const bool is_new = indices[index] >= used_context_count;
+    used_context_count += indices[index] == used_context_count ? 1 : 0;
+    Event& event = contexts_[indices[index]];
+    if (apply_difference(reader, event) || is_new) validate(event);
     visit(event);
   }
+  if (used_context_count != contexts_.size()) throw Error("a frame declares unused contexts");
 }
 
 }  // namespace orbitwarp

@@ -13,10 +13,14 @@ class LogicalProcess {
   virtual void receive_events() = 0;
 
   /// Executes all scheduled events before `bound_ns`, and sends what they cause elsewhere.
-  virtual void execute_until(TimeNs bound_ns) = 0;
+  /// Returns true if it sent an event to a local worker.
+  virtual bool execute_until(TimeNs bound_ns) = 0;
 
   /// The earliest time of a scheduled event, or of an event sent since the last call.
   virtual TimeNs take_earliest_time_ns() = 0;
+
+  /// The frames of events that it has received from local workers.
+  virtual std::uint64_t get_received_frame_count() const = 0;
 };
 
 }  // namespace orbitwarp

@@ -15,6 +15,10 @@ class Outbox {
  public:
   explicit Outbox(std::size_t receiver_count) : buffers_(receiver_count) {}
 
+  void reserve_receivers(std::size_t count) {
+    if (count > buffers_.size()) buffers_.resize(count);
+  }
+
   void add(ReceiverIndex receiver, ByteView record) {
     if (buffers_[receiver].empty()) receivers_.push_back(receiver);
     buffers_[receiver].append(record);

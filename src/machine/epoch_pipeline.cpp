@@ -82,6 +82,8 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   if (relay_ != nullptr) exchange_directive(epoch, directive);
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
+  if (relay_ != nullptr && !context.placement.node_map.has_replicas())
+    exchange_worker_maps(epoch, context.placement, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   context.is_checkpointed = directive.ends_segment && has_successor;
   outputs_[epoch].profile.planning_s = stopwatch.get_elapsed_s();
@@ -119,14 +121,28 @@ void EpochPipeline::exchange_directive(Epoch epoch, EpochDirective& directive) {
         {FrameKind::kEpochDirective, epoch, compress_bytes(serialize_values(directive))});
   }
   const std::uint64_t plan_hash = directive.plan_hash;
-  const std::vector<Bytes> frames =
-      relay_->receive_broadcasts(FrameKind::kEpochDirective, epoch, 1);
-  deserialize_values(decompress_bytes(frames.front()), directive);
+  const auto payloads = relay_->receive_broadcasts(FrameKind::kEpochDirective, epoch, 1);
+  deserialize_values(decompress_bytes(payloads.at(0)), directive);
   if (directive.plan_hash != plan_hash) {
     throw Error(
         "the plan of epoch {} differs between machines {} and {}; check the schemes with "
         "`orbitwarp plugin test`",
         epoch, job_.machines.front().name, job_.machines[job_.machine_index].name);
+  }
+}
+
+void EpochPipeline::exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena) {
+  const std::span local_workers = placement.node_map.workers;
+  relay_->broadcast(
+      {FrameKind::kWorkerMap, epoch, compress_bytes(view_range_bytes(local_workers))});
+  for (const auto& [machine, payload] :
+       relay_->receive_broadcasts(FrameKind::kWorkerMap, epoch, job_.machines.size() - 1)) {
+    if (placement.peers[machine].senders.empty()) continue;
+    const Bytes content = decompress_bytes(payload);
+    ByteReader reader(content);
+    const auto workers = arena.allocate<PartitionIndex>(local_workers.size());
+    for (PartitionIndex& worker : workers) worker = reader.read_value<PartitionIndex>();
+    placement.peers[machine].workers = workers;
   }
 }
 
@@ -166,9 +182,9 @@ std::vector<LinkCounters> EpochPipeline::gather_counters(
   std::vector<LinkCounters> totals(local_counters.begin(), local_counters.end());
   if (relay_ == nullptr) return totals;
   relay_->broadcast({FrameKind::kLinkCounters, epoch, compress_bytes(view_range_bytes(totals))});
-  for (const Bytes& frame :
+  for (const auto& [machine, payload] :
        relay_->receive_broadcasts(FrameKind::kLinkCounters, epoch, job_.machines.size() - 1)) {
-    const Bytes content = decompress_bytes(frame);
+    const Bytes content = decompress_bytes(payload);
     ByteReader reader(content);
     for (LinkCounters& total : totals) {
       // Only the owner of the sender has a value other than 0.

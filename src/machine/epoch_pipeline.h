@@ -39,6 +39,7 @@ class EpochPipeline {
   bool decide_segment_end(Epoch epoch);
   MachineAssignment assign_machines(const RouterGraph& graph);
   void exchange_directive(Epoch epoch, EpochDirective& directive);
+  void exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena);
   void retire_epoch(Epoch epoch);
   std::vector<LinkCounters> gather_counters(Epoch epoch,
                                             std::span<const LinkCounters> local_counters);

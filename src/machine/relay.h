@@ -6,8 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/stopwatch.h"
-#include "placement/placement.h"
+#include "machine/progress_sender.h"
 #include "transport/peer_mesh.h"
 #include "worker/run_settings.h"
 #include "worker/snapshot_sender.h"
@@ -17,7 +16,7 @@ namespace orbitwarp {
 /// Connects the workers of one machine to the other machines.
 ///
 /// To a worker, another machine is one more partition. The relay forwards frames in both
-/// directions, sends the least progress of the local owners to its peers, and publishes each peer's
+/// directions, sends the progress of the local owners to its peers, and publishes each peer's
 /// progress on the bus once the frames that preceded it are in the workers' inboxes.
 class Relay {
  public:
@@ -30,56 +29,49 @@ class Relay {
   /// Must precede the publication of the epoch to the workers.
   void add_epoch(Epoch epoch, const Placement& placement);
   void broadcast(const Frame& frame) const;
-  /// Blocks until `count` peers have broadcast such a frame, and returns the payloads.
-  std::vector<Bytes> receive_broadcasts(FrameKind kind, Epoch epoch, std::size_t count);
-  /// The number of promises and window reductions sent since the last call.
-  std::uint64_t take_round_count() { return round_count_.exchange(0); }
+  /// Blocks until `count` peers have broadcast such a frame, and returns the payloads by machine.
+  std::map<MachineIndex, Bytes> receive_broadcasts(FrameKind kind, Epoch epoch, std::size_t count);
+  /// The most promises and window reductions sent to one peer since the last call.
+  std::uint64_t take_round_count();
 
   const PeerMesh& get_mesh() const { return mesh_; }
 
  private:
-  /// The payload of a kProgress frame.
-  struct Progress {
-    Promise promise = -1;
-    std::uint64_t handoff_count = 0;
-
-    bool operator==(const Progress&) const = default;
-  };
-
   struct PeerState {
-    Progress progress;
+    ProgressSender sender;
+    std::optional<MachineProgress> due_progress;
+    std::atomic<std::uint64_t> round_count = 0;
+    MachineProgress received_progress;
     std::deque<TimeNs> window_times_ns;
   };
 
-  bool relay_once(std::chrono::microseconds timeout);
+  /// Each returns true if there was a frame.
+  bool send_frames();
+  bool receive_frames(std::chrono::microseconds timeout);
   void adopt_new_epochs();
-  void send_to(const MachineSet& machines, Frame frame);
-  void send_progress(const Progress& progress);
+  void send_round(const Frame& frame);
   void accept_frame(const Frame& frame);
-  void dispatch_events(const Frame& frame, const NodeMap& node_map);
   void publish_progress(MachineIndex machine);
   void complete_window();
 
   const RunSettings& settings_;
   const MachineBus& bus_;
   PeerMesh mesh_;
+  /// A worker empties its inbox even while it is blocked on the relay's.
+  const std::function<void()> make_progress_ = [this] { mesh_.poll({}); };
   SnapshotSender snapshots_;
-  Outbox event_outbox_;
-  MachineSet other_machines_;
   std::vector<PeerState> peers_;
 
-  /// The placements of the latest epochs, and the frames of epochs that have none yet.
-  std::map<Epoch, Placement> placements_;
+  /// The node maps of the latest epochs, and the snapshots of epochs that have none yet.
+  std::map<Epoch, NodeMap> node_maps_;
   std::map<Epoch, Bytes> early_frames_;
-  Progress sent_progress_;
-  Stopwatch time_since_progress_;
   std::uint64_t sent_window_round_ = 0;
-  std::atomic<std::uint64_t> round_count_ = 0;
 
+  /// Guards the members below, and each PeerState::sender.
   std::mutex mutex_;
   std::condition_variable broadcast_received_;
-  std::map<Epoch, Placement> new_placements_;
-  std::map<std::pair<FrameKind, Epoch>, std::vector<Bytes>> broadcasts_;
+  std::map<Epoch, NodeMap> new_node_maps_;
+  std::map<std::pair<FrameKind, Epoch>, std::map<MachineIndex, Bytes>> broadcasts_;
 };
 
 }  // namespace orbitwarp

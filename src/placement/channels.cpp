@@ -14,6 +14,8 @@ void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> ow
   const TimeNs overstatement_ns = is_failpoint_active("overstate_lookahead") ? kSecond : 0;
   std::vector<std::vector<Channel>> inputs(workers.size());
   std::vector<std::vector<PartitionIndex>> dependents(workers.size());
+  placement.peers = arena.construct<PeerChannel>(layout.machine_count);
+  std::vector<std::vector<PartitionIndex>> peer_senders(layout.machine_count);
 
   const auto add_link = [&](PartitionIndex sender, PartitionIndex receiver,
                             const RouterEdge& edge) {
@@ -37,7 +39,12 @@ void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> ow
   };
   const auto add_direction = [&](NodeId from, NodeId to, const RouterEdge& edge) {
     if (owner_machines[from] == layout.machine) {
-      placement.dependent_machines |= node_map.get_dependent_machines(from, to);
+      for_each_machine(node_map.get_dependent_machines(from, to), [&](MachineIndex machine) {
+        TimeNs& lookahead_ns = placement.peers[machine].lookahead_ns;
+        lookahead_ns = std::min(lookahead_ns, edge.min_delay_ns);
+        if (std::ranges::count(peer_senders[machine], node_map.workers[from]) == 0)
+          peer_senders[machine].push_back(node_map.workers[from]);
+      });
     } else if (node_map.workers[from] == kNoPartition && !node_map.has_replicas()) {
       add_link(layout.get_machine_partition(owner_machines[from]), node_map.workers[to], edge);
     }
@@ -52,6 +59,8 @@ void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> ow
     add_direction(edge.router_b, edge.router_a, edge);
   }
 
+  for (MachineIndex machine = 0; machine < layout.machine_count; ++machine)
+    placement.peers[machine].senders = arena.copy(peer_senders[machine]);
   for (std::size_t worker = 0; worker < workers.size(); ++worker) {
     workers[worker].inputs = arena.copy(inputs[worker]);
     workers[worker].dependents = arena.copy(dependents[worker]);

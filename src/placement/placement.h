@@ -24,13 +24,23 @@ struct WorkerPlacement {
   std::span<const PartitionIndex> snapshot_senders;
 };
 
+/// The links from this machine into another.
+struct PeerChannel {
+  /// The owners that send on them. Empty if the other machine does not depend on this one.
+  std::span<const PartitionIndex> senders;
+  /// Their least delay.
+  TimeNs lookahead_ns = kInfiniteTime;
+  /// The other machine's NodeMap::workers.
+  std::span<const PartitionIndex> workers;
+};
+
 /// Trivially copyable. All spans point into the arena of the epoch.
 struct Placement {
   NodeMap node_map;
   SliceGrid slices;
   std::span<const WorkerPlacement> workers;
-  /// The machines that have an input from this one.
-  MachineSet dependent_machines;
+  /// By machine.
+  std::span<PeerChannel> peers;
   /// The least delay of a link between two local workers.
   TimeNs worker_lookahead_ns = kInfiniteTime;
   /// A lower bound of how far the owners of any machine may run ahead of another machine.

@@ -25,6 +25,7 @@ MachineBus::MachineBus(const MachineLayout& layout, std::size_t inbox_capacity_b
       arena_(2 * inbox_capacity_bytes * (layout.get_worker_count() + 3),
              Arena::Sharing::kSharedWithChildren),
       progress_(arena_.construct<PartitionProgress>(layout.get_partition_count())),
+      activities_(arena_.construct<WorkerActivity>(layout.get_worker_count())),
       window_(arena_.construct<WindowReduction>(1).data()),
       flush_count_(arena_.construct<std::atomic<std::uint64_t>>(1).data()),
       notifiers_(arena_.construct<Notifier>(layout.get_worker_count() + 3)),
@@ -33,7 +34,7 @@ MachineBus::MachineBus(const MachineLayout& layout, std::size_t inbox_capacity_b
 
 void MachineBus::send(PartitionIndex receiver, Frame frame,
                       const std::function<void()>& make_progress) const {
-  frame.machine = receiver - get_receiver(receiver);
+  if (receiver >= layout_.get_worker_count()) frame.machine = receiver - get_receiver(receiver);
   send_with_backoff(get_inbox(receiver), get_notifier(receiver), frame, make_progress);
 }
 
@@ -43,6 +44,7 @@ void MachineBus::send_all(std::span<AddressedFrame> frames,
   for (auto& [receiver, frame, reservation] : frames) {
     frame.machine = receiver - get_receiver(receiver);
     reservation = get_inbox(receiver).try_reserve(frame);
+    if (!reservation) break;
   }
   for (const auto& [receiver, frame, reservation] : frames) {
     if (reservation) reservation->write_frame(frame);

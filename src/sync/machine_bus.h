@@ -29,6 +29,15 @@ struct alignas(kCacheLineBytes) PartitionProgress {
   std::atomic<std::uint64_t> packet_events = 0;
 };
 
+/// What a worker publishes for sync/idle_detection.h. The frames are those of events between local
+/// workers.
+struct alignas(kCacheLineBytes) WorkerActivity {
+  std::atomic<TimeNs> next_event_ns = 0;
+  std::atomic<std::uint64_t> received_frame_count = 0;
+  /// Increases before the frames are sent.
+  std::atomic<std::uint64_t> sent_frame_count = 0;
+};
+
 constexpr Topic get_progress_topic(PartitionIndex partition) { return partition + 4; }
 inline constexpr Topic kWindowTopic = 1;
 inline constexpr Topic kPlanTopic = 2;
@@ -54,6 +63,7 @@ class MachineBus {
 
   const MachineLayout& get_layout() const { return layout_; }
   PartitionProgress& get_progress(PartitionIndex partition) const { return progress_[partition]; }
+  WorkerActivity& get_activity(PartitionIndex worker) const { return activities_[worker]; }
   WindowReduction& get_window() const { return *window_; }
   /// A worker increments this to make all workers encode their buffered rows.
   std::atomic<std::uint64_t>& get_flush_count() const { return *flush_count_; }
@@ -73,7 +83,7 @@ class MachineBus {
     Frame frame;
     std::optional<Inbox::Reservation> reservation;
   };
-  /// Does what `send` does for each of `frames`, in any order, with overlapping cache misses.
+  /// Does what `send` does for each of `frames`, with overlapping cache misses.
   void send_all(std::span<AddressedFrame> frames, const std::function<void()>& make_progress) const;
 
   /// The collector of the machine process receives the output of the workers.
@@ -102,6 +112,7 @@ class MachineBus {
   MachineLayout layout_;
   Arena arena_;
   std::span<PartitionProgress> progress_;
+  std::span<WorkerActivity> activities_;
   WindowReduction* window_;
   std::atomic<std::uint64_t>* flush_count_;
   /// Of the workers, the relay, the collector and the planner.

@@ -1,3 +1,4 @@
+#include "sync/idle_detection.h"
 #include "sync/protocols.h"
 
 namespace orbitwarp {
@@ -17,14 +18,16 @@ struct Limit {
   Promise promise = 0;
 };
 
-Limit find_limit(const SyncContext& context) {
+/// No worker executes an event before `idle_end_ns`.
+Limit find_limit(const SyncContext& context, TimeNs idle_end_ns) {
   const SliceGrid& slices = context.placement.slices;
   Limit limit{slices.get_end_ns()};
   for (const Channel& input : context.placement.workers[context.worker].inputs) {
     const Promise promise = context.bus.get_progress(input.sender).promise;
     const bool has_started = promise >= make_running_promise(slices.get_start_ns());
     const TimeNs safe_time_ns =
-        has_started ? input.lookahead.get_safe_time_ns(slices, get_promised_time_ns(promise))
+        has_started ? input.lookahead.get_safe_time_ns(
+                          slices, std::max(get_promised_time_ns(promise), idle_end_ns))
                     : slices.get_start_ns();
     if (safe_time_ns < limit.safe_time_ns) limit = {safe_time_ns, input.sender, promise};
   }
@@ -63,6 +66,9 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
           : std::clamp(context.placement.worker_lookahead_ns / 2, kMinStepNs, kMaxStepNs);
 
   TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
+  const bool skips_idle_time = context.placement.machine_lookahead_ns == kInfiniteTime &&
+                               !context.placement.node_map.has_replicas();
+  TimeNs idle_end_ns = 0;
   SyncCounts counts;
   const auto publish_promise = [&](Promise promise) {
     bus.get_progress(context.worker).promise = promise;
@@ -75,16 +81,20 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
        ++counts.rounds) {
     publish_promise(make_running_promise(clock_ns));
     if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
-    Limit limit = find_limit(context);
-    for (; limit.safe_time_ns <= clock_ns; limit = find_limit(context)) {
+    Limit limit = find_limit(context, idle_end_ns);
+    for (; limit.safe_time_ns <= clock_ns; limit = find_limit(context, idle_end_ns)) {
       context.waiter.wait_until(get_progress_topic(limit.sender), [&] {
         return bus.get_progress(limit.sender).promise != limit.promise;
       });
     }
     // The promises were read first, so the inbox has every event that precedes them.
     context.process.receive_events();
-    clock_ns = std::min(limit.safe_time_ns, clock_ns + max_step_ns);
-    context.process.execute_until(clock_ns);
+    clock_ns = std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns);
+    if (context.process.execute_until(clock_ns) || !skips_idle_time) continue;
+    const TimeNs next_event_ns = std::min(context.process.take_earliest_time_ns(), end_ns);
+    publish_activity(bus.get_activity(context.worker), next_event_ns,
+                     context.process.get_received_frame_count());
+    if (next_event_ns > limit.safe_time_ns) idle_end_ns = find_idle_end_ns(bus, idle_end_ns);
   }
   publish_promise(make_finished_promise(end_ns));
   return counts;

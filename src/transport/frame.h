@@ -10,8 +10,10 @@ namespace orbitwarp {
 
 enum class FrameKind : std::uint16_t {
   // To a worker, directly or through the machine processes.
-  /// An array of events or, between machines, the result of pack_arrivals.
+  /// An array of events.
   kEvents,
+  /// The output of an EventEncoder on another machine.
+  kEncodedEvents,
   /// Snapshot records from which the frame's epoch starts.
   kSnapshots,
 
@@ -24,6 +26,7 @@ enum class FrameKind : std::uint16_t {
   kProgress,
   kWindowTime,
   kEpochDirective,
+  kWorkerMap,
   kLinkCounters,
   kPing,
   kPong,
@@ -34,7 +37,9 @@ struct FrameHeader {
   /// The receiver of a frame on its way to another machine.
   std::uint16_t machine = 0;
   Epoch epoch = 0;
-  std::uint64_t payload_bytes = 0;
+  std::uint32_t payload_bytes = 0;
+  std::uint16_t sending_worker = 0;
+  std::uint16_t receiving_worker = 0;
 };
 
 struct Frame {
@@ -42,8 +47,14 @@ struct Frame {
   Epoch epoch = 0;
   ByteView payload;
   std::uint16_t machine = 0;
+  // Only for kEncodedEvents.
+  std::uint16_t sending_worker = 0;
+  std::uint16_t receiving_worker = 0;
 
-  FrameHeader make_header() const { return {kind, machine, epoch, payload.size()}; }
+  FrameHeader make_header() const {
+    return {kind,           machine,         epoch, static_cast<std::uint32_t>(payload.size()),
+            sending_worker, receiving_worker};
+  }
 };
 
 inline void append_frame(Bytes& stream, const Frame& frame) {
@@ -64,8 +75,8 @@ std::size_t for_each_frame(ByteView stream, Visit&& visit) {
       throw Error("a frame has {} bytes; the limit is {}", header.payload_bytes, kMaxPayloadBytes);
     }
     if (header.payload_bytes > reader.get_remaining().size()) break;
-    visit(
-        Frame{header.kind, header.epoch, reader.read_bytes(header.payload_bytes), header.machine});
+    visit(Frame{header.kind, header.epoch, reader.read_bytes(header.payload_bytes), header.machine,
+                header.sending_worker, header.receiving_worker});
     consumed_bytes += sizeof header + header.payload_bytes;
   }
   return consumed_bytes;

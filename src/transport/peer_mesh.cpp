@@ -25,6 +25,8 @@ constexpr auto kPingInterval = 400ms;
 /// This many pings follow each other without a pause when a connection opens.
 constexpr unsigned kInitialPingCount = 4;
 constexpr std::size_t kReadBytes = 64 << 10;
+/// Enqueued frames leave once they have this size.
+constexpr std::size_t kMaxWaitingBytes = 48 << 10;
 
 /// The first message on a connection.
 struct ConnectionHeader {
@@ -35,6 +37,7 @@ struct ConnectionHeader {
 struct Peer {
   std::unique_ptr<TlsStream> stream;
   Bytes queued;
+  bool is_write_due = false;
   /// The write in progress. Empty if there is none.
   Bytes writing;
   /// Complete frames for `receive`.
@@ -59,7 +62,16 @@ class PeerMesh::Implementation {
     }
   }
 
-  void send(const Frame& frame) { append_frame(peers[frame.machine].queued, frame); }
+  void enqueue(const Frame& frame) {
+    Peer& peer = peers[frame.machine];
+    append_frame(peer.queued, frame);
+    peer.is_write_due |= peer.queued.size() >= kMaxWaitingBytes;
+  }
+
+  void send(const Frame& frame) {
+    enqueue(frame);
+    peers[frame.machine].is_write_due = true;
+  }
 
   void start_writes() {
     const bool is_ping_due = Clock::now() >= next_ping_time;
@@ -68,7 +80,7 @@ class PeerMesh::Implementation {
       Peer& peer = peers[machine];
       if (!peer.stream || !peer.writing.empty()) continue;
       if (is_ping_due) send_ping(machine);
-      if (peer.queued.empty()) continue;
+      if (!std::exchange(peer.is_write_due, false)) continue;
       peer.writing.swap(peer.queued);
       spawn(machine, write_frames(peer));
     }
@@ -176,10 +188,12 @@ PeerMesh::~PeerMesh() = default;
 
 void PeerMesh::send(const Frame& frame) { implementation_->send(frame); }
 
+void PeerMesh::enqueue(const Frame& frame) { implementation_->enqueue(frame); }
+
 void PeerMesh::poll(std::chrono::microseconds timeout) {
   Implementation& mesh = *implementation_;
   mesh.start_writes();
-  if (mesh.context.poll() > 0) return;
+  if (mesh.context.poll() > 0 || timeout == 0us) return;
   // run_one_for would round the timeout up to a millisecond; a timer does not.
   mesh.poll_timer.expires_after(timeout);
   mesh.poll_timer.async_wait([](const std::error_code&) {});

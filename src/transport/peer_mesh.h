@@ -43,6 +43,8 @@ class PeerMesh {
 
   /// Queues `frame` for `frame.machine`. Never blocks, even before the connection exists.
   void send(const Frame& frame);
+  /// Like `send`, but the frame may wait for the next `send` to that peer, to share its packet.
+  void enqueue(const Frame& frame);
 
   /// Transfers data, waiting at most `timeout` for something to happen. All frames queued for a
   /// peer since the last call leave in one write. Throws PeerLostError.

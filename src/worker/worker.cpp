@@ -4,10 +4,9 @@
 
 #include "base/failpoint.h"
 #include "base/stopwatch.h"
-#include "engine/event_codec.h"
-#include "network/partition_simulator.h"
 #include "sync/protocols.h"
 #include "worker/checkpoint_writer.h"
+#include "worker/event_exchange.h"
 #include "worker/snapshot_sender.h"
 
 namespace orbitwarp {
@@ -69,7 +68,7 @@ class Worker final : private LogicalProcess {
               receive_events();
               flush_rows_together();
             }),
-        event_outbox_(settings_.layout.get_partition_count()),
+        exchange_(machine.scenario, bus_, index, [this] { receive_events(); }),
         snapshots_(bus_,
                    is_owner_ ? SnapshotSender::Source::kOwner : SnapshotSender::Source::kReplica,
                    [this] { receive_events(); }),
@@ -80,7 +79,7 @@ class Worker final : private LogicalProcess {
             },
             get_max_buffered_rows(settings_.layout)),
         simulator_(machine.model, make_partition_options(settings_.layout, is_owner_),
-                   event_outbox_, recorder_),
+                   exchange_.get_outbox(), recorder_),
         events_per_second_(settings_.events_per_second /
                            (is_owner_
                                 ? settings_.layout.owner_count * settings_.layout.machine_count
@@ -123,11 +122,11 @@ class Worker final : private LogicalProcess {
     const WorkerPlacement& placement = context.placement.workers[index_];
     waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
     if (is_owner_) recorder_.begin_epoch(epoch_);
-    simulator_.begin_epoch(
-        {&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
-         context.placement.node_map.host_routers,
-         std::bind_front(&Worker::list_receivers, this, context.placement.node_map),
-         events_per_second_});
+    exchange_.begin_epoch(context.plan, context.placement);
+    simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+                            context.placement.node_map.host_routers,
+                            std::bind_front(&EventExchange::list_receivers, &exchange_),
+                            events_per_second_});
     if (epoch_ == 0) simulator_.start_nodes();
     begun_epoch_count_ = epoch_ + 1;
     if (const auto early = early_frames_.extract(epoch_)) {
@@ -138,21 +137,7 @@ class Worker final : private LogicalProcess {
                          [&] { return bus_.get_progress(sender).handoff_count > epoch_; });
     }
     receive_events();
-    send_events();
-  }
-
-  void list_receivers(const NodeMap& node_map, NodeId sender, NodeId receiver,
-                      std::vector<ReceiverIndex>& partitions) const {
-    if (is_owner_) {
-      for_each_machine(node_map.get_dependent_machines(sender, receiver),
-                       [&](MachineIndex machine) {
-                         partitions.push_back(node_map.layout.get_machine_partition(machine));
-                       });
-    }
-    const auto [first, second] = node_map.get_dependent_workers(index_, sender, receiver);
-    for (const PartitionIndex worker : {second, first}) {
-      if (worker != kNoPartition) partitions.push_back(worker == index_ ? kOwnPartition : worker);
-    }
+    exchange_.send_events();
   }
 
   void execute_epoch(const EpochContext& context) {
@@ -197,34 +182,16 @@ class Worker final : private LogicalProcess {
         {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
   }
 
-  void send_events() {
-    event_outbox_.for_each_receiver([this](PartitionIndex receiver, ByteView events) {
-      const bool is_local = receiver < settings_.layout.get_worker_count();
-      if (is_local) ++event_frame_count_;
-      constexpr std::size_t kFrameBytes = kMaxEventsPerFrame * sizeof(Event);
-      for (std::size_t offset = 0; offset < events.size(); offset += kFrameBytes) {
-        ByteView payload = events.substr(offset, kFrameBytes);
-        if (!is_local) payload = packed_events_.emplace_back(pack_arrivals(payload));
-        event_frames_.push_back({receiver, {FrameKind::kEvents, epoch_, payload}});
-      }
-    });
-    bus_.send_all(event_frames_, [this] { receive_events(); });
-    event_frames_.clear();
-    packed_events_.clear();
-    event_outbox_.clear();
-  }
-
   void accept_frame(const Frame& frame) {
     if (frame.epoch >= begun_epoch_count_) {
       append_frame(early_frames_[frame.epoch], frame);
     } else if (frame.epoch + 1 < begun_epoch_count_) {
       throw Error("causality violation: a frame of epoch {} reached worker {} in epoch {}",
                   frame.epoch, index_, epoch_);
-    } else if (frame.kind == FrameKind::kEvents) {
-      for (ByteReader reader(frame.payload); !reader.is_empty();)
-        simulator_.receive_event(reader.read_value<Event>());
-    } else {
+    } else if (frame.kind == FrameKind::kSnapshots) {
       simulator_.restore_snapshots(frame.payload);
+    } else {
+      exchange_.receive_events(frame, simulator_);
     }
   }
 
@@ -236,18 +203,24 @@ class Worker final : private LogicalProcess {
   }
 
   void receive_events() override {
-    bus_.get_inbox(index_).receive([this](const Frame& frame) { accept_frame(frame); });
+    bus_.get_inbox(index_).receive([this](const Frame& frame) {
+      if (frame.kind == FrameKind::kEvents) ++received_frame_count_;
+      accept_frame(frame);
+    });
   }
 
-  void execute_until(TimeNs bound_ns) override {
+  bool execute_until(TimeNs bound_ns) override {
     flush_rows_together();
     simulator_.execute_until(bound_ns);
-    send_events();
+    const std::size_t frame_count = exchange_.send_events();
+    event_frame_count_ += frame_count;
     bus_.get_progress(index_).packet_events.store(simulator_.get_packet_event_count(),
                                                   std::memory_order_relaxed);
+    return frame_count > 0;
   }
 
   TimeNs take_earliest_time_ns() override { return simulator_.take_earliest_time_ns(); }
+  std::uint64_t get_received_frame_count() const override { return received_frame_count_; }
 
   const RunSettings& settings_;
   const MachineBus& bus_;
@@ -255,11 +228,9 @@ class Worker final : private LogicalProcess {
   PartitionIndex index_;
   bool is_owner_;
   Waiter waiter_;
-  Outbox event_outbox_;
+  EventExchange exchange_;
   SnapshotSender snapshots_;
   CheckpointWriter checkpoint_;
-  std::vector<MachineBus::AddressedFrame> event_frames_;
-  std::deque<Bytes> packed_events_;
   EpochRecorder recorder_;
   PartitionSimulator simulator_;
 
@@ -271,6 +242,7 @@ class Worker final : private LogicalProcess {
   /// The rate of the previous epoch.
   double events_per_second_;
   std::uint64_t event_frame_count_ = 0;
+  std::uint64_t received_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;
   ExecutionProfile profile_;
   Stopwatch stopwatch_;

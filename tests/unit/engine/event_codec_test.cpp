@@ -43,32 +43,61 @@ std::vector<Event> draw_arrivals(std::mt19937_64& random, std::size_t count) {
   return events;
 }
 
-/// All that a receiver may read of `events`.
-std::vector<std::int64_t> list_values(const std::vector<Event>& events) {
-  std::vector<std::int64_t> values;
-  const auto add_values = [&](auto... fields) { (values.push_back(fields), ...); };
-  for (const Event& event : events) {
-    add_values(event.time_ns, event.key, event.created_ns, event.node, event.hop_count,
-               event.destination, static_cast<int>(event.kind), event.column, event.has_payload,
-               event.is_hop_sampled, event.is_forwarded, event.size_bytes, event.traffic_table,
-               event.is_source_routed);
-    if (event.has_payload) std::apply(add_values, event.payload);
-    for (std::uint32_t hop = event.hop_count; event.is_source_routed; ++hop) {
-      add_values(event.route.get_code(hop));
-      if (values.back() == SourceRoute::kEndCode) break;
-    }
-  }
-  return values;
+Bytes encode_frame(const std::vector<Event>& events, EventEncoder& encoder) {
+  Bytes frame;
+  encoder.encode_events(view_range_bytes(events), frame);
+  return frame;
 }
 
-std::vector<Event> unpack_all(ByteView packed) {
+Bytes encode_first_frame(const std::vector<Event>& events) {
+  EventEncoder encoder;
+  return encode_frame(events, encoder);
+}
+
+std::vector<Event> decode_frame(ByteView frame, EventDecoder& decoder) {
   std::vector<Event> events;
-  unpack_arrivals(packed, [&](const Event& event) { events.push_back(event); });
+  decoder.decode_events(
+      frame, [](const Event&) {}, [&](const Event& event) { events.push_back(event); });
   return events;
 }
 
-bool survives_round_trip(const std::vector<Event>& events) {
-  return list_values(unpack_all(pack_arrivals(view_range_bytes(events)))) == list_values(events);
+std::vector<Event> decode_first_frame(ByteView frame) {
+  EventDecoder decoder;
+  return decode_frame(frame, decoder);
+}
+
+/// The second frame finds the contexts of the first.
+bool survives_round_trip(std::vector<Event> events) {
+  EventEncoder encoder;
+  EventDecoder decoder;
+  for (int frame = 0; frame < 2; ++frame) {
+    if (view_range_bytes(decode_frame(encode_frame(events, encoder), decoder)) !=
+        view_range_bytes(events))
+      return false;
+    for (Event& event : events) event.key += 2;
+  }
+  return true;
+}
+
+TEST(EventCodec, ValidatesAFlowOnceAndSendsItsLaterPacketsInEightBytes) {
+  EventEncoder encoder;
+  EventDecoder decoder;
+  std::mt19937_64 random(1);
+  std::vector<Event> events(100, draw_arrival(random, 40));
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    events[index].key = 2 * index;
+    events[index].created_ns = index * kMillisecond;
+    events[index].time_ns = (index + 20) * kMillisecond + random() % kMillisecond;
+  }
+  const Bytes frame = encode_frame(events, encoder);
+  EXPECT_LE(frame.size(), sizeof(Event) + 8 * events.size());
+  int validation_count = 0;
+  const auto count_validation = [&](const Event&) { ++validation_count; };
+  decoder.decode_events(frame, count_validation, [](const Event&) {});
+  EXPECT_EQ(validation_count, 1);
+  ++events.back().destination;
+  decoder.decode_events(encode_frame(events, encoder), count_validation, [](const Event&) {});
+  EXPECT_EQ(validation_count, 2);
 }
 
 RC_GTEST_PROP(EventCodec, RoundTripKeepsEveryField, (std::uint32_t seed)) {
@@ -84,23 +113,23 @@ TEST(EventCodec, RoundTripKeepsTheLargestFrame) {
 
 RC_GTEST_PROP(EventCodec, RefusesATruncatedFrame, (std::uint32_t seed)) {
   std::mt19937_64 random(seed);
-  const Bytes packed = pack_arrivals(view_range_bytes(draw_arrivals(random, 10)));
-  // The last word may hold only padding.
-  const std::size_t size_bytes = random() % (packed.size() - sizeof(std::uint64_t));
-  RC_ASSERT_THROWS_AS(unpack_all(packed.substr(0, size_bytes)), Error);
+  const Bytes encoded = encode_first_frame(draw_arrivals(random, 10));
+
+  const std::size_t size_bytes = random() % encoded.size();
+  RC_ASSERT_THROWS_AS(decode_first_frame(encoded.substr(0, size_bytes)), Error);
 }
 
-RC_GTEST_PROP(EventCodec, MutatedFrameIsRefusedOrGivesPackableEvents, (std::uint32_t seed)) {
+RC_GTEST_PROP(EventCodec, MutatedFrameIsRefusedOrGivesEncodableEvents, (std::uint32_t seed)) {
   std::mt19937_64 random(seed);
-  const Bytes packed = pack_arrivals(view_range_bytes(draw_arrivals(random, 1 + random() % 8)));
+  const Bytes encoded = encode_first_frame(draw_arrivals(random, 1 + random() % 8));
   for (int mutation = 0; mutation < 50; ++mutation) {
-    Bytes mutated = packed;
+    Bytes mutated = encoded;
     do {
       mutated[random() % mutated.size()] ^= 1 << random() % 8;
     } while (random() % 4 != 0);
     std::vector<Event> events;
     try {
-      events = unpack_all(mutated);
+      events = decode_first_frame(mutated);
     } catch (const Error&) {
       continue;
     }

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "engine/event.h"
+#include "plan/epoch_plan.h"
+#include "scenario/scenario.h"
+
+namespace orbitwarp {
+
+/// Throws Error unless `packet`, which another machine sent, is an arrival whose nodes,
+/// ports and other indices all exist.
+void validate_arrival(const Scenario& scenario, const EpochPlan& plan, const Event& packet);
+
+}  // namespace orbitwarp
