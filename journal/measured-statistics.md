@@ -38,7 +38,12 @@ run of 5 s. Leaving out the short epoch would hide traffic that occurs only in i
 Counting packets in flight as lost would give every run a loss of about its delay over its duration. They are a metric of
 their own instead, and one table of rules says which metric is evidence of which bias. The earlier rule had two gaps. It
 qualified only `better`, so choosing the other baseline gave a plain `worse`. And it required the evidence to be significant,
-which a large but noisy loss with three seeds is not. The thresholds of 0.1, 1 and 5 points are judgments, not measurements.
+which a large but noisy loss with three seeds is not.
+
+The first version was symmetric, and failed on the tutorial's study: 15 of its differences for all traffic were qualified. It
+suggested that 1 point of loss explains a median delay that is a third higher, and that 0.05 points explain twenty times
+the reordering. So `worse`, and the metrics that loss only scales, now need a difference of 5 points. The limits of 0.1, 1 and 5 points are
+judgments, not measurements.
 
 Going through the other metrics found the same kinds again:
 

@@ -148,7 +148,8 @@ std::string format_legend(std::span<const MetricResult> results) {
     if (std::ranges::count(results, std::optional(bias), &MetricResult::bias) == 0) return;
     text += fmt::format("!: the variant with the lower value {}.\n", cause);
   };
-  explain_bias(Bias::kLoss, "has more loss, and dropped packets add no delay or load");
+  explain_bias(Bias::kLoss, "has more loss, and dropped packets have no delay");
+  explain_bias(Bias::kReducedLoad, "has far more loss, and dropped packets load no further link");
   explain_bias(Bias::kInFlight, "has more packets in flight, which count as neither late nor lost");
   explain_bias(Bias::kUnfinishedTransfers,
                "finishes fewer transfers, and unfinished ones have no time");

@@ -55,39 +55,65 @@ Verdict classify_difference(const MetricResult& result, const Variant& baseline)
                                                                    : Verdict::kWorse;
 }
 
-/// A verdict is qualified if the variant that it favors is the worse one by the metric
-/// `evidence_key`.
+constexpr double kNever = std::numeric_limits<double>::infinity();
+
+/// The differences of a metric that count as evidence of a bias.
+struct EvidenceLimits {
+  double if_significant = 0;
+  /// With few seeds, even a large difference may not be significant.
+  double if_not_significant = kNever;
+};
+
+struct Qualification {
+  Verdict verdict;
+  EvidenceLimits limits{};
+};
+
+/// A verdict is qualified if the variant that it favors is the worse one by `evidence_key`.
 struct BiasRule {
   Bias bias;
   std::string_view evidence_key;
-  Verdict better_verdict;
-  Verdict worse_verdict;
-  /// A difference of this size counts even if it is not significant, as with few seeds.
-  double large_difference = std::numeric_limits<double>::infinity();
-  /// A smaller difference does not count even if it is significant.
-  double min_difference = 0;
+  Qualification better;
+  Qualification worse;
 };
 
-constexpr std::array<BiasRule, 5> kBiasRules = {
-    {{Bias::kLoss, "loss_percent", Verdict::kBetterButMoreLoss, Verdict::kWorseButLessLoss, 1},
-     {Bias::kInFlight, "in_flight_percent", Verdict::kBetterButMoreInFlight,
-      Verdict::kWorseButLessInFlight, 1, 0.1},
-     {Bias::kUnfinishedTransfers, "transfers_unfinished_percent", Verdict::kBetterButFewerFinished,
-      Verdict::kWorseButMoreFinished, 5},
-     {Bias::kUnfinishedTransfers, "transfers", Verdict::kBetterButFewerFinished,
-      Verdict::kWorseButMoreFinished},
-     {Bias::kNoService, "time_without_service_s", Verdict::kBetterButLessService,
-      Verdict::kWorseButMoreService}}};
+/// In percentage points.
+constexpr EvidenceLimits kLargeShare = {5, 5};
+
+constexpr std::array<BiasRule, 6> kBiasRules = {{{Bias::kLoss,
+                                                  "loss_percent",
+                                                  {Verdict::kBetterButMoreLoss, {0, 1}},
+                                                  {Verdict::kWorseButLessLoss, kLargeShare}},
+                                                 {Bias::kReducedLoad,
+                                                  "loss_percent",
+                                                  {Verdict::kBetterButMoreLoss, kLargeShare},
+                                                  {Verdict::kWorseButLessLoss, kLargeShare}},
+                                                 {Bias::kInFlight,
+                                                  "in_flight_percent",
+                                                  {Verdict::kBetterButMoreInFlight, {0.1, 1}},
+                                                  {Verdict::kWorseButLessInFlight, kLargeShare}},
+                                                 {Bias::kUnfinishedTransfers,
+                                                  "transfers_unfinished_percent",
+                                                  {Verdict::kBetterButFewerFinished, {0, 5}},
+                                                  {Verdict::kWorseButMoreFinished, kLargeShare}},
+                                                 {Bias::kUnfinishedTransfers,
+                                                  "transfers",
+                                                  {Verdict::kBetterButFewerFinished},
+                                                  {Verdict::kWorseButMoreFinished}},
+                                                 {Bias::kNoService,
+                                                  "time_without_service_s",
+                                                  {Verdict::kBetterButLessService},
+                                                  {Verdict::kWorseButMoreService}}}};
 
 /// `result` has the verdict kBetter or kWorse.
-bool is_biased(const MetricResult& result, const MetricResult& evidence, const BiasRule& rule) {
+bool is_biased(const MetricResult& result, const MetricResult& evidence, EvidenceLimits limits) {
   if (!evidence.difference) return false;
   const bool is_increase_adverse =
       (result.verdict == Verdict::kBetter) != evidence.metric->is_higher_better;
   const double adverse_difference =
       is_increase_adverse ? evidence.difference->mean : -evidence.difference->mean;
-  return adverse_difference >= rule.large_difference ||
-         (adverse_difference > rule.min_difference && evidence.difference->is_significant());
+  return adverse_difference > (evidence.difference->is_significant() ? limits.if_significant
+                                                                     : limits.if_not_significant);
 }
 
 /// Gives the results of one traffic table their variant's loss, and applies kBiasRules.
@@ -102,11 +128,12 @@ void qualify_results(std::span<MetricResult> results) {
     if (result.verdict != Verdict::kBetter && result.verdict != Verdict::kWorse) continue;
     for (const BiasRule& rule : kBiasRules) {
       const MetricResult* evidence = results_by_key[rule.evidence_key];
+      const Qualification& qualification =
+          result.verdict == Verdict::kBetter ? rule.better : rule.worse;
       if (evidence == nullptr || std::ranges::count(result.metric->biases, rule.bias) == 0 ||
-          !is_biased(result, *evidence, rule))
+          !is_biased(result, *evidence, qualification.limits))
         continue;
-      result.verdict =
-          result.verdict == Verdict::kBetter ? rule.better_verdict : rule.worse_verdict;
+      result.verdict = qualification.verdict;
       result.bias = rule.bias;
       break;
     }

@@ -14,7 +14,7 @@ enum class Verdict : std::uint8_t {
   kBaseline,
   kBetter,
   kWorse,
-  // A significant difference that a Bias may have caused, in the order of that enumeration.
+  // A significant difference that a Bias may have caused.
   kBetterButMoreLoss,
   kWorseButLessLoss,
   kBetterButMoreInFlight,

@@ -57,7 +57,7 @@ std::vector<Metric> make_metrics() {
   constexpr bool kHeadline = true;
   constexpr bool kHigherIsBetter = true;
   const std::vector<Bias> unbiased;
-  const std::vector by_loss = {Bias::kLoss};
+  const std::vector by_load = {Bias::kReducedLoad};
   const std::vector by_in_flight = {Bias::kInFlight};
   const std::vector by_packets = {Bias::kLoss, Bias::kInFlight};
   const std::vector by_transfers = {Bias::kUnfinishedTransfers};
@@ -81,7 +81,7 @@ std::vector<Metric> make_metrics() {
       {"rtt_p99_ms", "p99 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p99"), by_packets},
       {"loss_percent", "Loss", "%", kLoss, read_percent("/loss"), by_in_flight, kHeadline},
       {"in_flight_percent", "In flight at the end", "%", kInFlight,
-       read_percent("/in_flight_share"), by_loss}};
+       read_percent("/in_flight_share"), by_load}};
   for (const std::string_view reason : std::span(kOutcomeNames).subspan(1)) {
     metrics.push_back(make_loss_reason_metric(std::string(reason)));
   }
@@ -89,7 +89,7 @@ std::vector<Metric> make_metrics() {
       metrics.end(),
       {{"goodput_mbps", "Goodput", "Mbit/s", kDelivery, make_scaled_reader("/goodput_bps", 1e-6),
         unbiased, kHeadline, kHigherIsBetter},
-       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering, by_packets},
+       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering, by_load},
        {"transfers", "Finished transfers", "", kTransfer, read_number("/measured/transfers"),
         unbiased, kHeadline, kHigherIsBetter},
        {"transfers_unfinished", "Unfinished transfers", "", kTransfer,
@@ -107,7 +107,7 @@ std::vector<Metric> make_metrics() {
        {"time_in_setup_s", "Time in link set-up", "s", kNetwork, read_number("/time_in_setup_s"),
         by_service},
        {"peak_link_utilization_percent", "Peak link utilization", "%", kNetwork,
-        read_percent("/peak_link_utilization"), by_loss}});
+        read_percent("/peak_link_utilization"), by_load}});
   return metrics;
 }
 

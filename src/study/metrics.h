@@ -28,8 +28,10 @@ enum class MetricGroup : std::uint8_t {
 
 /// A way in which a metric can look better although the network is not.
 enum class Bias : std::uint8_t {
-  /// Dropped packets have no delay, and load no further link.
+  /// Dropped packets have no delay.
   kLoss,
+  /// Dropped packets load no further link, which matters only if they are many.
+  kReducedLoad,
   /// Packets that are in flight at the end are neither delivered nor dropped.
   kInFlight,
   /// Unfinished transfers have no duration.

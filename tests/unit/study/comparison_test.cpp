@@ -97,7 +97,7 @@ std::pair<Verdict, Verdict> compute_both_verdicts(const std::string& key,
 
 TEST(VerdictTest, EachBiasQualifiesTheVerdictWithEitherBaseline) {
   using enum Verdict;
-  const std::vector increase = {0.5, 0.51, 0.49};
+  const std::vector increase = {6.0, 6.1, 5.9};
   for (const char* key : {"delay_p99_ms", "rtt_p50_ms", "loss_queue_full_percent",
                           "reordered_percent", "peak_link_utilization_percent"}) {
     EXPECT_EQ(compute_both_verdicts(key, "loss_percent", increase),
@@ -120,6 +120,9 @@ TEST(VerdictTest, EachBiasQualifiesTheVerdictWithEitherBaseline) {
 TEST(VerdictTest, BiasMustBeAdverseAndSignificantOrLarge) {
   using enum Verdict;
   const std::pair plain(kBetter, kWorse);
+  EXPECT_EQ(compute_both_verdicts("reordered_percent", "loss_percent", {2, 2.1, 1.9}), plain);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.2, 0.21, 0.19}),
+            std::pair(kBetterButMoreLoss, kWorse));
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {-2, -2.1, -1.9}), plain);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, 0}), plain);
   EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}),
