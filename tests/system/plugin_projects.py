@@ -20,6 +20,14 @@ def build_project(directory):
         )
 
 
+def build_library(directory, name, source):
+    """Builds the C++ text `source` as the plugin `name`, and returns the path of its library."""
+    run_orbitwarp("plugin", "new", "routing", name, "--output", directory)
+    (directory / f"{name}.cpp").write_text(source)
+    build_project(directory)
+    return directory / f"build/lib{name}.so"
+
+
 def build_new_plugin(directory, kind, replacements=()):
     """Builds the scheme `custom` from the template, edited with (old, new) `replacements`.
 

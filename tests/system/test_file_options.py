@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from loopback_cluster import LoopbackCluster
-from plugin_projects import build_project
+from plugin_projects import build_library
 from program import run_orbitwarp
 from studies import read_summary
 
@@ -44,11 +44,7 @@ ARGUMENTS = ["inputs/scenario.toml", "--set=routing.weighted.weights=weights.bin
 
 @pytest.fixture(scope="module")
 def library(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("plugin")
-    run_orbitwarp("plugin", "new", "routing", "weighted", "--output", directory)
-    (directory / "weighted.cpp").write_text(SOURCE)
-    build_project(directory)
-    return directory / "build/libweighted.so"
+    return build_library(tmp_path_factory.mktemp("plugin"), "weighted", SOURCE)
 
 
 @pytest.fixture
