@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "analysis/binary_table_writer.h"
 #include "analysis/derived_tables.h"
 #include "analysis/node_names.h"
 #include "analysis/packet_capture.h"
@@ -18,27 +19,31 @@ struct ExportRequest {
   const Scenario& catalog;
   const ExportFilter& filter;
   const ByteSink& sink;
+  ExportFormat format;
 };
 
-/// Calls `write_epoch(csv, epoch)` for each epoch that passes the filter.
+/// Calls `write_epoch(writer, epoch)` for each epoch that passes the filter.
+template <typename Writer = CsvWriter>
 void export_epochs(const ExportRequest& request, std::string_view header, auto write_epoch) {
-  CsvWriter csv(request.sink, header);
+  Writer writer(request.sink, header);
   const EpochRange epochs = request.filter.get_epochs(request.reader);
-  for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) write_epoch(csv, epoch);
-  csv.flush();
+  for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) write_epoch(writer, epoch);
+  writer.flush();
 }
 
-/// Calls `write_row(csv, row)` for each stored row that passes the filter.
+/// Calls `write_row(writer, row)` for each stored row that passes the filter.
 template <typename Row>
 void export_rows(const ExportRequest& request, std::string_view header, auto get_time_ns,
                  auto write_row) {
-  export_epochs(request, header, [&](CsvWriter& csv, Epoch epoch) {
+  const auto write_epoch = [&](auto& writer, Epoch epoch) {
     auto rows = request.reader.read_rows<Row>({epoch, epoch + 1}, request.filter.get_flows());
     for (; rows.has_row(); rows.advance()) {
       const Row& row = rows.get_row();
-      if (request.filter.includes_time(std::invoke(get_time_ns, row))) write_row(csv, row);
+      if (request.filter.includes_time(std::invoke(get_time_ns, row))) write_row(writer, row);
     }
-  });
+  };
+  if (request.format == ExportFormat::kCsv) return export_epochs(request, header, write_epoch);
+  export_epochs<BinaryTableWriter>(request, header, write_epoch);
 }
 
 void export_nodes(const ExportRequest& request) {
@@ -125,47 +130,46 @@ void export_packets(const ExportRequest& request) {
   export_rows<PacketRecord>(
       request,
       "flow,packet,source,destination,size_bytes,created_ns,ended_ns,outcome,last_node,hop_count",
-      &PacketRecord::ended_ns, [&](CsvWriter& csv, const PacketRecord& row) {
+      &PacketRecord::ended_ns, [&](auto& writer, const PacketRecord& row) {
         const Flow& flow = request.catalog.flows[row.flow];
-        csv.write_row(row.flow, row.packet, get_packet_source(flow, row.packet),
-                      get_packet_destination(flow, row.packet), row.size_bytes, row.created_ns,
-                      row.ended_ns,
-                      CsvLiteral{kOutcomeNames[static_cast<std::size_t>(row.outcome)]},
-                      row.last_node, row.hop_count);
+        writer.write_row(row.flow, row.packet, get_packet_source(flow, row.packet),
+                         get_packet_destination(flow, row.packet), row.size_bytes, row.created_ns,
+                         row.ended_ns, OutcomeField(row.outcome), row.last_node, row.hop_count);
       });
 }
 
 void export_hops(const ExportRequest& request) {
   export_rows<HopRecord>(
       request, "flow,packet,hop,from_node,to_node,size_bytes,enqueue_ns,send_ns,arrive_ns",
-      &HopRecord::arrive_ns, [](CsvWriter& csv, const HopRecord& row) {
-        csv.write_row(row.flow, row.packet, row.hop, row.from_node, row.to_node, row.size_bytes,
-                      row.enqueue_ns, row.send_ns, row.arrive_ns);
+      &HopRecord::arrive_ns, [](auto& writer, const HopRecord& row) {
+        writer.write_row(row.flow, row.packet, row.hop, row.from_node, row.to_node, row.size_bytes,
+                         row.enqueue_ns, row.send_ns, row.arrive_ns);
       });
 }
 
 void export_rtt(const ExportRequest& request) {
   export_rows<RttRecord>(
       request, "flow,sent_ns,rtt_ns", [](const RttRecord& row) { return row.sent_ns + row.rtt_ns; },
-      [](CsvWriter& csv, const RttRecord& row) {
-        csv.write_row(row.flow, row.sent_ns, row.rtt_ns);
+      [](auto& writer, const RttRecord& row) {
+        writer.write_row(row.flow, row.sent_ns, row.rtt_ns);
       });
 }
 
 void export_tcp(const ExportRequest& request) {
-  export_rows<TcpSampleRecord>(
-      request, "flow,time_ns,cwnd_bytes,smoothed_rtt_ns,acked_bytes", &TcpSampleRecord::time_ns,
-      [](CsvWriter& csv, const TcpSampleRecord& row) {
-        csv.write_row(row.flow, row.time_ns, row.cwnd_bytes, row.smoothed_rtt_ns, row.acked_bytes);
-      });
+  export_rows<TcpSampleRecord>(request, "flow,time_ns,cwnd_bytes,smoothed_rtt_ns,acked_bytes",
+                               &TcpSampleRecord::time_ns,
+                               [](auto& writer, const TcpSampleRecord& row) {
+                                 writer.write_row(row.flow, row.time_ns, row.cwnd_bytes,
+                                                  row.smoothed_rtt_ns, row.acked_bytes);
+                               });
 }
 
 void export_transfers(const ExportRequest& request) {
   export_rows<TransferRecord>(request, "flow,transfer,started_ns,finished_ns,bytes,retransmissions",
                               &TransferRecord::finished_ns,
-                              [](CsvWriter& csv, const TransferRecord& row) {
-                                csv.write_row(row.flow, row.transfer, row.started_ns,
-                                              row.finished_ns, row.bytes, row.retransmissions);
+                              [](auto& writer, const TransferRecord& row) {
+                                writer.write_row(row.flow, row.transfer, row.started_ns,
+                                                 row.finished_ns, row.bytes, row.retransmissions);
                               });
 }
 
@@ -191,6 +195,7 @@ struct ExportTable {
   std::string_view name;
   Filters filters;
   void (*write_table)(const ExportRequest&);
+  bool has_binary_format = false;
 };
 
 using enum ExportTable::Filters;
@@ -200,11 +205,11 @@ constexpr ExportTable kTables[] = {
     {"transmitters", kTime, export_transmitters},
     {"handovers", kTime, export_handovers},
     {"positions", kTime, export_positions},
-    {"packets", kTimeAndFlow, export_packets},
-    {"hops", kTimeAndFlow, export_hops},
-    {"rtt", kTimeAndFlow, export_rtt},
-    {"tcp", kTimeAndFlow, export_tcp},
-    {"transfers", kTimeAndFlow, export_transfers},
+    {"packets", kTimeAndFlow, export_packets, true},
+    {"hops", kTimeAndFlow, export_hops, true},
+    {"rtt", kTimeAndFlow, export_rtt, true},
+    {"tcp", kTimeAndFlow, export_tcp, true},
+    {"transfers", kTimeAndFlow, export_transfers, true},
     {"series", kTimeAndFlow, export_series},
     {"pcap", kTimeAndFlow, export_pcap},
 };
@@ -231,7 +236,7 @@ std::vector<std::string> list_export_tables() {
 }
 
 void export_table(const RunReader& reader, std::string_view table, const ExportFilter& filter,
-                  const ByteSink& sink) {
+                  const ByteSink& sink, ExportFormat format) {
   const Scenario& catalog = reader.get_catalog();
   const ExportTable* const entry = std::ranges::find(kTables, table, &ExportTable::name);
   if (entry == std::end(kTables)) {
@@ -244,8 +249,11 @@ void export_table(const RunReader& reader, std::string_view table, const ExportF
   if (filter.flow && entry->filters != kTimeAndFlow) {
     throw InputError("--flow does not apply to the {} table", table);
   }
+  if (format == ExportFormat::kBinary && !entry->has_binary_format) {
+    throw InputError("--binary does not apply to the {} table", table);
+  }
   if (filter.flow) check_flow_option(catalog, *filter.flow);
-  entry->write_table({reader, catalog, filter, sink});
+  entry->write_table({reader, catalog, filter, sink, format});
 }
 
 }  // namespace orbitwarp

@@ -27,9 +27,11 @@ void check_flow_option(const Scenario& catalog, FlowId flow);
 
 std::vector<std::string> list_export_tables();
 
-/// Throws InputError, before any output, if the table or the flow does not exist, or if a filter
-/// does not apply to the table.
+enum class ExportFormat : std::uint8_t { kCsv, kBinary };
+
+/// Throws InputError, before any output, if the table or the flow does not exist, or if a filter or
+/// `format` does not apply to the table.
 void export_table(const RunReader& reader, std::string_view table, const ExportFilter& filter,
-                  const ByteSink& sink);
+                  const ByteSink& sink, ExportFormat format = ExportFormat::kCsv);
 
 }  // namespace orbitwarp

@@ -18,6 +18,7 @@ struct ExportArguments {
   double from_s = 0;
   double to_s = INFINITY;
   std::optional<FlowId> flow;
+  bool is_binary = false;
 };
 
 TimeNs convert_time_option(std::string_view option, double seconds) {
@@ -36,8 +37,10 @@ void run_export(const ExportArguments& arguments) {
   // A reader such as `head` may close the pipe early, which is no failure.
   std::signal(SIGPIPE, SIG_IGN);
   try {
-    export_table(RunReader(arguments.run_directory), arguments.table, filter,
-                 [](ByteView bytes) { write_all(STDOUT_FILENO, bytes, "standard output"); });
+    export_table(
+        RunReader(arguments.run_directory), arguments.table, filter,
+        [](ByteView bytes) { write_all(STDOUT_FILENO, bytes, "standard output"); },
+        arguments.is_binary ? ExportFormat::kBinary : ExportFormat::kCsv);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::broken_pipe) throw;
   }
@@ -56,8 +59,10 @@ void add_export_command(CLI::App& app) {
   command.add_option("--from-s", arguments->from_s, "Keep the rows from this simulated time on");
   command.add_option("--to-s", arguments->to_s, "Keep the rows before this simulated time");
   add_flow_option(command, arguments->flow, "Keep the rows of this flow");
+  command.add_flag("--binary", arguments->is_binary,
+                   "Write packets, hops, rtt, tcp or transfers as 64-bit integers");
   command.footer(
-      "All tables but pcap are CSV.\n\n"
+      "All tables but pcap are CSV by default.\n\n"
       "Examples:\n"
       "  orbitwarp export results packets --from-s 10 --to-s 20 > packets.csv\n"
       "  orbitwarp export results pcap --flow 7 | tshark -r -");

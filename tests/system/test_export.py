@@ -52,6 +52,7 @@ def test_filters_select_rows_of_the_full_table(run_directory, table, time_column
         ("packets --flow=-1", "expected a flow id"),
         ("packets --from-s=nan", "--from-s"),
         ("packets --from-s=2 --to-s=1", "less than"),
+        ("nodes --binary", "does not apply"),
         ("pcap", "needs --flow"),
     ],
 )

@@ -13,6 +13,7 @@ from program import REPOSITORY, run_orbitwarp
 from studies import FORMULA_NAME, MARKUP_NAME, compare_as_json, write_scenario
 
 import orbitwarp
+from orbitwarp._binary_tables import BINARY_TABLES
 from orbitwarp._tables import parse_chunks
 
 pytestmark = pytest.mark.release_only
@@ -32,6 +33,17 @@ def test_table_equals_the_export(run, name):
     for values, fields in zip(table.itertuples(index=False), rows):
         for value, field in zip(values, fields):
             assert pandas.isna(value) if field == "" else value == type(value)(field)
+
+
+@pytest.mark.parametrize("name", sorted(BINARY_TABLES))
+def test_binary_table_has_the_types_of_the_csv_table_and_is_writable(run, name):
+    text = run_orbitwarp("export", run.directory, name).stdout
+    expected = pandas.concat(parse_chunks(io.BytesIO(text.encode()), 10**6))
+    table = run.read_table(name)
+    pandas.testing.assert_frame_equal(table, expected, check_exact=True)
+    assert len(list(run.read_chunks(name, chunk_rows=len(table)))) == 1
+    table.loc[0, "flow"] = -1
+    assert table["flow"].min() == -1
 
 
 def test_statistics_have_the_original_names(run):

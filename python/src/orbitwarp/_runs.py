@@ -1,12 +1,14 @@
 """Runs a scenario on this machine, and reads run directories."""
 
 import json
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pandas  # type: ignore[import]
 
+from orbitwarp._binary_tables import BINARY_TABLES, parse_binary_chunks
 from orbitwarp._program import (
     PathLike,
     Settings,
@@ -56,7 +58,12 @@ class Run:
         flow: int | None = None,
     ) -> pandas.DataFrame:
         """Returns the rows of an ``export`` table in ``[from_s, to_s)``, of one or all flows."""
-        return pandas.concat(self.read_chunks(name, from_s=from_s, to_s=to_s, flow=flow))
+        # One binary chunk needs half the memory of concatenated ones.
+        row_count = sys.maxsize if name in BINARY_TABLES else _DEFAULT_CHUNK_ROWS
+        first_chunk, *other_chunks = self.read_chunks(
+            name, from_s=from_s, to_s=to_s, flow=flow, chunk_rows=row_count
+        )
+        return pandas.concat([first_chunk, *other_chunks]) if other_chunks else first_chunk
 
     def read_chunks(
         self,
@@ -68,9 +75,12 @@ class Run:
         chunk_rows: int = _DEFAULT_CHUNK_ROWS,
     ) -> Iterator[pandas.DataFrame]:
         """Yields the rows of ``read_table`` in DataFrames of at most ``chunk_rows`` rows."""
-        filters = format_options(from_s=from_s, to_s=to_s, flow=flow)
-        with open_output("export", self.directory, name, *filters) as stream:
-            yield from parse_chunks(stream, chunk_rows)
+        if chunk_rows < 1:
+            raise ValueError(f"chunk_rows is {chunk_rows}, expected at least 1")
+        is_binary = name in BINARY_TABLES
+        options = format_options(from_s=from_s, to_s=to_s, flow=flow, binary=is_binary)
+        with open_output("export", self.directory, name, *options) as stream:
+            yield from (parse_binary_chunks if is_binary else parse_chunks)(stream, chunk_rows)
 
 
 def run(

@@ -49,12 +49,17 @@ _COLUMN_TYPES = {name: dtype for dtype, names in _COLUMNS_BY_TYPE.items() for na
 _FORMULA_ESCAPE = r"^'(?=[=+\-@\t\r])"
 
 
+def get_column_type(name: str) -> str:
+    """Returns the pandas type of the column ``name``."""
+    return _COLUMN_TYPES.get(name, "int64")
+
+
 def parse_chunks(stream: IO[bytes], chunk_rows: int) -> Iterator[pandas.DataFrame]:
     """Yields at least one DataFrame, unless ``stream`` lacks even the header row."""
     header = stream.readline().decode().strip()
     if not header:
         return
-    types = {name: _COLUMN_TYPES.get(name, "int64") for name in header.split(",")}
+    types = {name: get_column_type(name) for name in header.split(",")}
     if {"to_node", "rate_bps"} <= types.keys():
         types["to_node"] = "Int64"  # Empty for a shared downlink.
     chunks = pandas.read_csv(
