@@ -55,7 +55,10 @@ std::string SiteIndex::explain_missing_name(std::string_view name) const {
   for (NodeId site = scenario_.get_satellite_count(); site < scenario_.get_node_count(); ++site) {
     names.push_back(scenario_.get_site(site).name);
   }
-  return fmt::format("no site is named \"{:.256}\"{}", name, format_suggestion(name, names));
+  const bool is_ascii = std::ranges::all_of(name, [](unsigned char c) { return c < 0x80; });
+  return fmt::format("no site is named \"{:.256}\"{}{}", name,
+                     is_ascii ? "" : " (accents must have the same Unicode form in all files)",
+                     format_suggestion(name, names));
 }
 
 NodeId SiteIndex::find_nearest_gateway(NodeId terminal) {
