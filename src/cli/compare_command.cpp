@@ -13,7 +13,7 @@ void add_compare_command(CLI::App& app) {
   orbitwarp compare study --baseline routing.scheme=min_hop --output report.html
   orbitwarp compare study --format csv > study.csv)");
   command.add_option("DIR", request->paths, "Run directories or sweep directories")->required();
-  command.add_option("--output", request->report_file, "Also write an HTML report")
+  command.add_option("--output", request->report_file, "Also write a report: .html, .csv or .json")
       ->type_name("FILE");
   const std::map<std::string, ComparisonFormat> formats = {{"table", ComparisonFormat::kTable},
                                                            {"csv", ComparisonFormat::kCsv},

@@ -1,17 +1,16 @@
 #include "study/compare.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <set>
 
 #include "base/errors.h"
-#include "base/files.h"
 #include "base/parallel.h"
 #include "storage/manifest.h"
 #include "study/comparison_export.h"
+#include "study/comparison_file.h"
 #include "study/comparison_table.h"
 #include "study/report/report.h"
 #include "study/sweep/sweep_plan.h"
@@ -69,23 +68,28 @@ void select_traffic(std::vector<MetricResult>& results, const std::vector<std::s
   });
 }
 
-std::string format_comparison(const Comparison& comparison, const CompareRequest& request) {
+std::string format_comparison(const Comparison& comparison, const CompareRequest& request,
+                              ComparisonFormat format) {
   std::vector<MetricResult> results = compute_results(comparison, comparison.baseline_index);
   select_traffic(results, request.traffic_names);
-  if (request.format == ComparisonFormat::kCsv) return format_comparison_csv(results);
-  if (request.format == ComparisonFormat::kJson) return format_comparison_json(comparison, results);
+  if (format == ComparisonFormat::kCsv) return format_comparison_csv(results);
+  if (format == ComparisonFormat::kJson) return format_comparison_json(comparison, results);
   return format_comparison_table(comparison, results);
 }
 
-void write_report(const path& report_file, const std::string& html) {
-  try {
-    create_directories(absolute(report_file).parent_path());
-    write_all(open_file(report_file, O_WRONLY | O_CREAT | O_TRUNC).get(), html,
-              report_file.string());
-  } catch (const std::system_error& error) {
-    throw Error("cannot write the report {}: {}", report_file.string(), error.code().message());
+std::string format_report_file(const Comparison& comparison, const CompareRequest& request) {
+  const auto has_extension = [&](const char* extension) {
+    return strcasecmp(request.report_file.extension().c_str(), extension) == 0;
+  };
+  if (has_extension(".csv")) return format_comparison(comparison, request, ComparisonFormat::kCsv);
+  if (has_extension(".json")) {
+    return format_comparison(comparison, request, ComparisonFormat::kJson);
   }
-  fmt::print(stderr, "Report: {}\n", report_file.string());
+  if (has_extension(".html") || has_extension(".htm") ||
+      request.format == ComparisonFormat::kTable) {
+    return render_report(comparison, request.report_flows);
+  }
+  return format_comparison(comparison, request, request.format);
 }
 
 }  // namespace
@@ -95,14 +99,16 @@ void compare_runs(const CompareRequest& request) {
     throw InputError("--flow is given {} times; the limit is {}", request.report_flows.size(),
                      kMaxReportFlows);
   }
+  if (!request.report_file.empty()) check_comparison_path(request.report_file);
   Comparison comparison = group_runs(read_runs(request.paths), request.options);
   comparison.warnings.insert(comparison.warnings.begin(), request.warnings.begin(),
                              request.warnings.end());
-  write_all(STDOUT_FILENO, format_comparison(comparison, request), "standard output");
+  fmt::print("{}", format_comparison(comparison, request, request.format));
   for (const std::string& warning : comparison.warnings)
     fmt::print(stderr, "warning: {}\n", warning);
-  if (!request.report_file.empty())
-    write_report(request.report_file, render_report(comparison, request.report_flows));
+  if (request.report_file.empty()) return;
+  write_comparison_file(request.report_file, format_report_file(comparison, request));
+  fmt::print(stderr, "Report: {}\n", request.report_file.string());
 }
 
 }  // namespace orbitwarp

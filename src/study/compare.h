@@ -19,7 +19,8 @@ struct CompareRequest {
   ComparisonFormat format = ComparisonFormat::kTable;
   /// If not empty, only the results of these traffic tables are printed.
   std::vector<std::string> traffic_names;
-  /// If not empty, the HTML report is written to this file.
+  /// If not empty, this file receives HTML, CSV or JSON, according to its extension. With another
+  /// extension it receives `format`, with HTML in place of the table.
   std::filesystem::path report_file;
   /// The argument `flows` of render_report.
   std::vector<FlowId> report_flows;

@@ -1,0 +1,17 @@
+// The file of `compare --output`, and a sweep's report.
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.h"
+
+namespace orbitwarp {
+
+/// Throws InputError if `path` is a directory, or a file with anything but an earlier comparison.
+void check_comparison_path(const std::filesystem::path& path);
+
+/// Checks `path`, and replaces it atomically. Follows a symbolic link, and writes to a device or a
+/// pipe directly.
+void write_comparison_file(const std::filesystem::path& path, ByteView content);
+
+}  // namespace orbitwarp
