@@ -38,6 +38,10 @@ class HandoverContext : public LinkContext {
   virtual std::uint64_t get_site_bytes(NodeId site) const = 0;
 
   virtual double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const = 0;
+  /// The rates that a link between `site` and `satellite` would have in this epoch, toward the
+  /// satellite and from it. They differ between satellites only with `rate_by_elevation`.
+  virtual std::int64_t get_uplink_bps(NodeId site, NodeId satellite) const = 0;
+  virtual std::int64_t get_downlink_bps(NodeId site, NodeId satellite) const = 0;
   /// True if the elevation and range conditions hold at `time_ns`.
   virtual bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const = 0;
   /// The time until which the candidate `satellite` stays visible without a break: the end of the

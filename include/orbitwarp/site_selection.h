@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -70,7 +71,8 @@ class SiteCandidates {
   }
 };
 
-/// One site's choice of satellites for one epoch. At first none is selected.
+/// One site's choice of satellites for one epoch. At first none is selected. The first that a
+/// terminal selects is its primary satellite, which carries its traffic.
 class SiteSelection : public SiteCandidates {
  public:
   SiteSelection(const Inputs& inputs, std::vector<NodeId>& selected)
@@ -89,9 +91,10 @@ class SiteSelection : public SiteCandidates {
 
   /// Gives the free antennas to the unselected candidates with the greatest `get_score(satellite)`,
   /// ties to the lower id. A score is a number other than NaN, or a pair or tuple of such numbers.
+  /// Selects at most `max_count` satellites, the best first.
   template <typename ScoreFunction>
-  void select_best_satellites(const ScoreFunction& get_score) {
-    const std::size_t count = get_remaining_count();
+  void select_best_satellites(const ScoreFunction& get_score, std::size_t max_count = SIZE_MAX) {
+    const std::size_t count = std::min(get_remaining_count(), max_count);
     if (count == 0) return;
     if (count == 1 && selected_.empty()) {
       return select_satellite(find_best_satellite(inputs_.candidates, get_score));

@@ -1,6 +1,6 @@
 #include "analysis/path_checker.h"
 
-#include "results/link_utilization.h"
+#include "orbit/epoch_link_class.h"
 #include "results/record_hash.h"
 
 namespace orbitwarp {
@@ -89,8 +89,12 @@ bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) cons
   link.end_ns =
       std::min(link.start_ns + DistanceInterpolator::kIntervalNs, (epoch + 1) * scenario_.epoch_ns);
   link.usable_ns = *first_epoch * scenario_.epoch_ns;
-  const LinkParameters parameters =
-      get_link_parameters(scenario_, find_link_class(scenario_, hop.from_node, hop.to_node));
+  const Epoch enqueue_epoch = hop.enqueue_ns / scenario_.epoch_ns;
+  link.enqueue_epoch_start_ns = enqueue_epoch * scenario_.epoch_ns;
+  const LinkParameters parameters = get_link_parameters(
+      scenario_, find_epoch_link_class(scenario_, context_.ephemeris, enqueue_epoch, hop.from_node,
+                                       hop.to_node));
+  link.rate_bps = parameters.rate_bps;
   if (link.usable_ns > 0) link.usable_ns += parameters.setup_ns;
   link.max_wait_ns = compute_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   return link;
@@ -100,7 +104,9 @@ inline PathChecker::CachedLink& PathChecker::find_link(const HopRecord& hop) {
   CachedLink& link =
       link_cache_[hash_words(hop.from_node, hop.to_node, 0, 0, 0, 0) % kLinkCacheSize];
   if (link.from_node != hop.from_node || link.to_node != hop.to_node ||
-      hop.send_ns < link.start_ns || hop.send_ns >= link.end_ns) {
+      hop.send_ns < link.start_ns || hop.send_ns >= link.end_ns ||
+      hop.enqueue_ns < link.enqueue_epoch_start_ns ||
+      hop.enqueue_ns >= link.enqueue_epoch_start_ns + scenario_.epoch_ns) {
     link = describe_link(hop);
   }
   return link;
@@ -121,8 +127,7 @@ inline void PathChecker::check_propagation(const HopRecord& hop, CachedLink& lin
 inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& link) const {
   check_rule(hop.enqueue_ns >= link.usable_ns, hop, "the link is not usable from enqueue_ns on");
   if (std::exchange(link.size_bytes, hop.size_bytes) != hop.size_bytes) {
-    link.serialization_ns = compute_serialization_ns(
-        hop.size_bytes, get_link_rate_bps(scenario_, hop.from_node, hop.to_node));
+    link.serialization_ns = compute_serialization_ns(hop.size_bytes, link.rate_bps);
   }
   const TimeNs wait_ns = hop.send_ns - hop.enqueue_ns - link.serialization_ns;
   check_rule(wait_ns >= 0, hop, "send_ns is earlier than the serialization time allows");

@@ -37,6 +37,9 @@ class PathChecker {
     TimeNs end_ns = 0;
     /// The earliest valid `enqueue_ns`.
     TimeNs usable_ns = 0;
+    /// The rate and the greatest wait apply to the packets enqueued in the epoch that starts here.
+    TimeNs enqueue_epoch_start_ns = 0;
+    std::int64_t rate_bps = 0;
     TimeNs max_wait_ns = 0;
     /// Of the last hop.
     std::uint16_t size_bytes = 0;

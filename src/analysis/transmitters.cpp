@@ -29,9 +29,12 @@ void visit_link_directions(const Scenario& catalog, Epoch epoch, std::span<const
     if (counters.bytes == 0 && counters.drops == 0 && counters.max_queue_ns == 0) continue;
     const NodeId from_node = index % 2 == 0 ? link.node_a : link.node_b;
     const NodeId to_node = index % 2 == 0 ? link.node_b : link.node_a;
-    visit(TransmitterRecord{get_transmitter_id(catalog, from_node, to_node),
-                            get_link_rate_bps(catalog, from_node, to_node), counters,
-                            utilizations[index]});
+    const TransmitterId id = get_transmitter_id(catalog, from_node, to_node);
+    const std::uint32_t rate_ppm =
+        id.to_node == kNoNode ? kNominalRatePpm : link.attributes.rate_ppm;
+    visit(TransmitterRecord{id,
+                            scale_by_ppm(get_link_rate_bps(catalog, from_node, to_node), rate_ppm),
+                            counters, utilizations[index]});
   }
 }
 

@@ -27,7 +27,7 @@ std::string format_transmitter(const Scenario& catalog, TransmitterId id);
 /// One transmitter in one epoch.
 struct TransmitterRecord {
   TransmitterId id;
-  /// From get_link_rate_bps.
+  /// For a shared downlink, whose links may differ, the nominal rate.
   std::int64_t rate_bps = 0;
   LinkCounters counters;
   double utilization = 0;

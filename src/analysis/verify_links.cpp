@@ -127,7 +127,8 @@ void verify_degrees(const Scenario& scenario, Epoch epoch, std::span<const LinkR
   const std::array satellite_limits = {
       kMaxLaserLinks, kUnlimited,
       scenario.handover.max_terminals_per_satellite.value_or(kUnlimited)};
-  const std::array node_b_limits = {kMaxLaserLinks, scenario.gateways.antennas, 1U};
+  const std::array node_b_limits = {kMaxLaserLinks, scenario.gateways.antennas,
+                                    scenario.terminals.antennas};
   for (const LinkRecord& link : links) {
     const NodeKind kind = scenario.get_node_kind(link.node_b);
     add_link_end(link.node_a, kind, satellite_limits[static_cast<std::size_t>(kind)]);

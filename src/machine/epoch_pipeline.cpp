@@ -14,8 +14,13 @@ constexpr Epoch kPipelineDepth = 2;
 Bytes encode_links(const EpochPlan& plan) {
   std::vector<LinkEnds> ends;
   ends.reserve(plan.links.size());
-  for (const Link& link : plan.links) ends.push_back({link.node_a, link.node_b});
-  return encode_link_block(plan.epoch, ends);
+  std::vector<LinkAttributes> attributes;
+  attributes.reserve(plan.links.size());
+  for (const Link& link : plan.links) {
+    ends.push_back({link.node_a, link.node_b});
+    attributes.push_back({link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm});
+  }
+  return encode_link_block(plan.epoch, ends) + encode_link_attribute_block(plan.epoch, attributes);
 }
 
 }  // namespace

@@ -4,6 +4,12 @@
 #include "plan/routes/route_target.h"
 
 namespace orbitwarp {
+namespace {
+
+/// How long after the set-up a standby satellite still delivers the packets that reach it.
+constexpr TimeNs kStandbyDrainNs = kSecond;
+
+}  // namespace
 
 NextHopSelector::NextHopSelector(const NetworkModel& model, TransmitterTable& transmitters)
     : model_(model),
@@ -25,7 +31,10 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
   const RoutingSettings& routing = model_.scenario.routing;
   const TimeNs transition_ns = std::max(routing.update_delay_ns + routing.update_jitter_ns,
                                         model_.scenario.handover.location_update_ns);
-  convergence_ns_ = plan.epoch == 0 ? 0 : plan.start_ns + transition_ns;
+  standby_end_ns_ = plan.epoch == 0 || plan.secondary_links.empty()
+                        ? 0
+                        : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
+  convergence_ns_ = plan.epoch == 0 ? 0 : std::max(plan.start_ns + transition_ns, standby_end_ns_);
 
   if (model_.forwarder == nullptr) return;
   for (NodeId router = 0; router < routes_.router_count; ++router) {
@@ -40,16 +49,16 @@ std::uint32_t NextHopSelector::find_column(NodeId node, NodeId destination) cons
   const NodeId router = get_access_router(*plan_, node);
   const NodeId target = get_access_router(*plan_, destination);
   if (router == kNoNode || target == kNoNode) return kUnroutableColumn;
-  const std::uint32_t column = routes_.columns[target];
   // A terminal has no row in the route table, so its satellite's row is checked here.
-  const bool is_isolated_terminal =
-      router != node && router != target && routes_.get_next_port(router, column) == kNoPort;
-  return is_isolated_terminal ? kUnroutableColumn : column;
+  return router == node || has_route(router, target) ? routes_.columns[target] : kUnroutableColumn;
 }
 
 NextHop NextHopSelector::select_next_hop(Event& packet) {
   const NodeId node = packet.node;
   const NodeId destination = packet.destination;
+  if (packet.time_ns < standby_end_ns_ && get_standby_satellite(destination) == node) {
+    return {transmitters_.find_transmitter(node, destination)};
+  }
   if (packet.time_ns >= convergence_ns_ || node >= routes_.router_count || packet.is_forwarded) {
     return follow_current_routes(packet);
   }
@@ -61,11 +70,7 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
       destination >= routes_.router_count && packet.column != kUnroutableColumn) {
     const NodeId old_target = plan_->previous_satellites[destination - routes_.router_count];
     if (old_target == node) return leave_old_target(packet);
-    if (old_target != kNoNode) {
-      Event redirected = packet;
-      redirected.column = routes_.columns[old_target];
-      return follow_current_routes(redirected);
-    }
+    if (old_target != kNoNode) return follow_routes_to(packet, old_target);
   }
   return follow_current_routes(packet);
 }
@@ -78,7 +83,43 @@ TimeNs NextHopSelector::get_route_update_ns(NodeId router) const {
          static_cast<TimeNs>(to_bounded_integer(bits, scenario.routing.update_jitter_ns));
 }
 
-NextHop NextHopSelector::follow_current_routes(const Event& packet) {
+NodeId NextHopSelector::get_standby_satellite(NodeId node) const {
+  return node < routes_.router_count ? kNoNode
+                                     : plan_->get_standby_satellite(node - routes_.router_count);
+}
+
+NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
+  const NodeId standby_satellite = get_standby_satellite(node);
+  const bool is_in_setup =
+      standby_satellite != kNoNode &&
+      time_ns < plan_->start_ns + model_.scenario.terminals.setup_ns &&
+      plan_->links[plan_->terminal_links[node - routes_.router_count]].previous_index == kNoLink;
+  return is_in_setup ? standby_satellite : get_access_router(*plan_, node);
+}
+
+NextHop NextHopSelector::follow_current_routes(Event& packet) {
+  return packet.time_ns < standby_end_ns_ ? follow_serving_links(packet) : follow_column(packet);
+}
+
+NextHop NextHopSelector::follow_serving_links(Event& packet) {
+  const NodeId router = get_serving_router(packet.node, packet.time_ns);
+  const NodeId target = get_serving_router(packet.destination, packet.time_ns);
+  if (router == kNoNode || target == kNoNode) return {};
+  if (packet.node == target) return {transmitters_.find_transmitter(target, packet.destination)};
+  if (packet.node == router) return follow_routes_to(packet, target);
+  if (!has_route(router, target)) return {};
+  // The column was unroutable if there is no route between the primary satellites.
+  packet.column = find_column(router, packet.destination);
+  return {transmitters_.find_transmitter(packet.node, router)};
+}
+
+NextHop NextHopSelector::follow_routes_to(const Event& packet, NodeId target) {
+  Event redirected = packet;
+  redirected.column = routes_.columns[target];
+  return follow_column(redirected);
+}
+
+NextHop NextHopSelector::follow_column(const Event& packet) {
   if (packet.column == kUnroutableColumn) return {};
   const bool asks_forwarder = model_.forwarder != nullptr && is_in_transit(packet);
   return {asks_forwarder ? call_forwarder(packet) : get_planned_transmitter(packet)};
@@ -94,10 +135,10 @@ NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target) {
 }
 
 NextHop NextHopSelector::leave_old_target(Event& packet) {
-  if (get_access_router(*plan_, packet.destination) != packet.node) {
-    if (!model_.scenario.handover.forward) return {nullptr, Outcome::kStaleRoute};
-    packet.is_forwarded = true;
-  }
+  Transmitter* const downlink = transmitters_.find_transmitter(packet.node, packet.destination);
+  if (downlink != nullptr || !model_.scenario.handover.forward)
+    return {downlink, Outcome::kStaleRoute};
+  packet.is_forwarded = true;
   return follow_current_routes(packet);
 }
 

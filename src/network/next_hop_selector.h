@@ -101,8 +101,18 @@ class NextHopSelector {
     return packet.node < routes_.router_count &&
            local_routes_.get_own_column(packet.node) != packet.column;
   }
+  bool has_route(NodeId router, NodeId target) const {
+    return router == target || routes_.get_next_port(router, routes_.columns[target]) != kNoPort;
+  }
   TimeNs get_route_update_ns(NodeId router) const;
-  NextHop follow_current_routes(const Event& packet);
+  NodeId get_standby_satellite(NodeId node) const;
+  /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
+  NodeId get_serving_router(NodeId node, TimeNs time_ns) const;
+  NextHop follow_current_routes(Event& packet);
+  NextHop follow_serving_links(Event& packet);
+  NextHop follow_column(const Event& packet);
+  /// For a packet at a router other than `target`.
+  NextHop follow_routes_to(const Event& packet, NodeId target);
   NextHop follow_previous_routes(NodeId router, NodeId target);
   NextHop leave_old_target(Event& packet);
   Transmitter* call_forwarder(const Event& packet);
@@ -115,6 +125,8 @@ class NextHopSelector {
   RouteTable routes_;
   LocalRoutes local_routes_;
   TimeNs convergence_ns_ = 0;
+  /// From this time on, no packet is routed onto a secondary link.
+  TimeNs standby_end_ns_ = 0;
 
   std::size_t state_bytes_per_router_;
   /// The forwarding state by router. Only the pages of this worker's routers are touched.

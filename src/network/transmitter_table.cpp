@@ -17,6 +17,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   bucket_ns_ = bucket_ns;
   transmitters_.clear();
   details_.clear();
+  secondary_indices_.clear();
   receivers_.offsets.assign(1, 0);
   receivers_.values.clear();
   first_indices_[0] = 1;
@@ -25,7 +26,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
     if (node < plan.routes.router_count) {
       add_router(node, list_receivers);
     } else {
-      add_terminal(node);
+      add_terminal(node, list_receivers);
     }
   }
 }
@@ -47,34 +48,55 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
       .link_class = link_class});
 }
 
+Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkIndex link_index,
+                                                         const ListLinkReceivers& list_receivers) {
+  if (plan_->links[link_index].is_secondary)
+    secondary_indices_[link_index][sender == plan_->links[link_index].node_a ? 0 : 1] =
+        transmitters_.size();
+  Transmitter& transmitter = add_transmitter(sender, link_index);
+  receivers_.offsets.resize(transmitters_.size(), receivers_.values.size());
+  list_receivers(get_access_router(*plan_, sender), get_access_router(*plan_, transmitter.receiver),
+                 receivers_.values);
+  receivers_.offsets.push_back(receivers_.values.size());
+  const std::span receivers = get_receivers(transmitter);
+  transmitter.is_local = !receivers.empty() && receivers.front() == kOwnPartition;
+  return transmitter;
+}
+
 void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_receivers) {
   details_.push_back({router});
   transmitters_.emplace_back();
-  receivers_.offsets.push_back(receivers_.values.size());
   first_indices_[router] = transmitters_.size();
-  for (const Port& port : plan_->get_ports(router)) {
-    Transmitter& transmitter = add_transmitter(router, port.link);
-    list_receivers(router, port.neighbor, receivers_.values);
-    receivers_.offsets.push_back(receivers_.values.size());
-    const std::span receivers = get_receivers(transmitter);
-    transmitter.is_local = !receivers.empty() && receivers.front() == kOwnPartition;
+  for (const Port& port : plan_->get_ports(router))
+    add_exporting_transmitter(router, port.link, list_receivers);
+  if (plan_->secondary_links.empty()) return;
+  for (const Link& link : std::ranges::equal_range(plan_->links, router, {}, &Link::node_a)) {
+    if (!link.is_secondary) continue;
+    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers).queue_index =
+        get_shared_downlink_index(router);
   }
 }
 
-void TransmitterTable::add_terminal(NodeId terminal) {
+void TransmitterTable::add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers) {
   const LinkIndex link = plan_->terminal_links[terminal - plan_->routes.router_count];
   first_indices_[terminal] = transmitters_.size();
   if (link == kNoLink) return;
   const NodeId satellite = plan_->links[link].node_a;
   add_transmitter(terminal, link);
   add_transmitter(satellite, link).queue_index = get_shared_downlink_index(satellite);
+  const LinkIndex secondary_link = plan_->get_secondary_link(terminal - plan_->routes.router_count);
+  if (secondary_link != kNoLink)
+    add_exporting_transmitter(terminal, secondary_link, list_receivers);
 }
 
 Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) {
   const auto [satellite, site] = std::minmax(sender, receiver);
   if (site >= plan_->routes.router_count) {
-    if (get_access_router(*plan_, site) != satellite) return nullptr;
-    return get_first(site) + (site == receiver ? kDownlinkOffset : 0);
+    if (get_access_router(*plan_, site) == satellite)
+      return get_first(site) + (site == receiver ? kDownlinkOffset : 0);
+    const LinkIndex link = plan_->get_secondary_link(site - plan_->routes.router_count);
+    if (link == kNoLink || plan_->links[link].node_a != satellite) return nullptr;
+    return &transmitters_[secondary_indices_.at(link)[sender == satellite ? 0 : 1]];
   }
   const std::span<const Port> ports = plan_->get_ports(sender);
   const auto port = std::ranges::lower_bound(ports, receiver, {}, &Port::neighbor);
@@ -95,6 +117,9 @@ void TransmitterTable::clear_queues(NodeId node) {
        index < details_.size() && details_[index].sender == node; ++index) {
     transmitters_[index].busy_until_ns = 0;
   }
+  if (is_router) return;
+  const LinkIndex link = plan_->get_secondary_link(node - plan_->routes.router_count);
+  if (link != kNoLink) find_transmitter(node, plan_->links[link].node_a)->busy_until_ns = 0;
 }
 
 void TransmitterTable::write_counters(std::span<LinkCounters> counters) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "base/grouped_values.h"
@@ -45,7 +47,8 @@ inline constexpr ReceiverIndex kOwnPartition = std::numeric_limits<ReceiverIndex
 /// The transmitters of one worker's nodes during one epoch.
 ///
 /// A router has one per port, preceded by the queue of its shared downlink. A terminal has its
-/// uplink, followed by the downlink from its satellite, which runs in the same worker.
+/// uplink, followed by the downlink from its satellite, which runs in the same worker. The ends of
+/// a secondary link may run in different workers, so each direction follows those of its sender.
 class TransmitterTable {
  public:
   static constexpr std::uint32_t kDownlinkOffset = 1;
@@ -86,7 +89,7 @@ class TransmitterTable {
   /// Null if there is no such link.
   Transmitter* find_transmitter(NodeId sender, NodeId receiver);
 
-  /// The result of ListLinkReceivers for a transmitter between routers.
+  /// The result of ListLinkReceivers for a transmitter between routers or of a secondary link.
   std::span<const ReceiverIndex> get_receivers(const Transmitter& transmitter) const {
     return receivers_[&transmitter - transmitters_.data()];
   }
@@ -123,8 +126,11 @@ class TransmitterTable {
   };
 
   Transmitter& add_transmitter(NodeId sender, LinkIndex link_index);
+  /// Adds one whose packets other partitions may need.
+  Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
+                                         const ListLinkReceivers& list_receivers);
   void add_router(NodeId router, const ListLinkReceivers& list_receivers);
-  void add_terminal(NodeId terminal);
+  void add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers);
   std::uint32_t get_shared_downlink_index(NodeId router) const {
     return first_indices_[router] - 1;
   }
@@ -138,8 +144,10 @@ class TransmitterTable {
   std::span<std::uint32_t> first_indices_;
   LargeVector<Transmitter> transmitters_;
   std::vector<Details> details_;
-  /// By the index of a router's transmitter.
+  /// By the index of an exporting transmitter.
   GroupedValues<ReceiverIndex> receivers_;
+  /// By secondary link: the indices of its local transmitters from node_a and from node_b.
+  std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
 };
 
 }  // namespace orbitwarp

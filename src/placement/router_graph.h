@@ -10,7 +10,7 @@ namespace orbitwarp {
 
 inline constexpr std::uint32_t kNoPart = std::numeric_limits<std::uint32_t>::max();
 
-/// A link between two routers.
+/// A link between two routers, or a secondary link between a router and a terminal of another.
 struct RouterEdge {
   NodeId router_a = 0;
   NodeId router_b = 0;
@@ -54,6 +54,13 @@ class RouterGraph {
         edges_->push_back({router, port.neighbor, port.link,
                            get_min_delay_ns(port.link, plan_.start_ns, plan_.end_ns)});
       }
+    }
+    for (std::size_t terminal = 0; terminal < plan_.secondary_links.size(); ++terminal) {
+      const LinkIndex link = plan_.secondary_links[terminal];
+      if (link == kNoLink) continue;
+      edges_->push_back({plan_.links[link].node_a,
+                         plan_.links[plan_.terminal_links[terminal]].node_a, link,
+                         get_min_delay_ns(link, plan_.start_ns, plan_.end_ns)});
     }
     return *edges_;
   }

@@ -80,7 +80,7 @@ std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, A
   for (NodeId node = 0; node < host_routers.size(); ++node)
     host_routers[node] = node % router_count;
   for (const Link& link : plan.links) {
-    if (link.node_b >= router_count) host_routers[link.node_b] = link.node_a;
+    if (link.node_b >= router_count && !link.is_secondary) host_routers[link.node_b] = link.node_a;
   }
   return host_routers;
 }
@@ -163,6 +163,8 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
   for (NodeId node = 0; node < previous_host_routers_.size(); ++node) {
     add_sender(node, previous_host_routers_[node]);
   }
+  for (const auto& [satellite, terminal] : previous_secondary_links_)
+    add_sender(terminal, satellite);
   for (const RouterEdge& edge : previous_edges_) {
     add_sender(edge.router_a, edge.router_b);
     add_sender(edge.router_b, edge.router_a);
@@ -181,6 +183,12 @@ std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
   previous_host_routers_.assign(node_map.host_routers.begin(), node_map.host_routers.end());
   previous_replicas_.assign(node_map.replicas.begin(), node_map.replicas.end());
   if (has_cut_links()) previous_edges_ = graph.get_edges();
+  previous_secondary_links_.clear();
+  for (const LinkIndex index : graph.get_plan().secondary_links) {
+    if (index == kNoLink) continue;
+    const Link& link = graph.get_plan().links[index];
+    previous_secondary_links_.emplace_back(link.node_a, link.node_b);
+  }
   previous_owners_.resize(graph.get_router_count());
   std::uint32_t migrated_count = 0;
   for (NodeId router = 0; router < previous_owners_.size(); ++router) {

@@ -42,6 +42,8 @@ class WorkerPlacer {
 
   // The previous epoch.
   std::vector<NodeId> previous_host_routers_;
+  /// The satellite and the terminal of each.
+  std::vector<std::pair<NodeId, NodeId>> previous_secondary_links_;
   /// By router: the local worker or the other machine that owned it.
   std::vector<PartitionIndex> previous_owners_;
   /// By router. Empty if it had none.

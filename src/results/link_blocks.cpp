@@ -8,6 +8,7 @@ namespace orbitwarp {
 namespace {
 
 enum { kNodeA, kNodeB, kLinkColumnCount };
+enum { kIsSecondary, kRateReduction, kAttributeColumnCount };
 /// Directions without any load are left out.
 enum { kSkippedDirections, kBytes, kDrops, kMaxQueue, kCounterColumnCount };
 
@@ -42,6 +43,29 @@ std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scen
     previous = link;
   }
   return links;
+}
+
+Bytes encode_link_attribute_block(Epoch epoch, std::span<const LinkAttributes> links) {
+  if (std::ranges::count(links, LinkAttributes()) == std::ssize(links)) return {};
+  ColumnEncoder columns(kAttributeColumnCount);
+  for (const LinkAttributes& link : links) {
+    columns.append_value(kIsSecondary, link.is_secondary ? 1 : 0);
+    columns.append_value(kRateReduction, kNominalRatePpm - link.rate_ppm);
+  }
+  return encode_single_page_block(BlockKind::kLinkAttributes, epoch, columns);
+}
+
+void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> links) {
+  ColumnDecoder columns(read_single_page(block), kAttributeColumnCount);
+  for (LinkRecord& link : links) {
+    link.attributes.is_secondary = columns.read_value(kIsSecondary) != 0;
+    const std::uint64_t reduction_ppm = columns.read_value(kRateReduction);
+    if (reduction_ppm >= kNominalRatePpm) {
+      throw Error("{} has an invalid rate from node {} to node {} in epoch {}",
+                  block.file->path.string(), link.node_a, link.node_b, block.header.epoch);
+    }
+    link.attributes.rate_ppm = kNominalRatePpm - reduction_ppm;
+  }
 }
 
 Bytes encode_link_counter_block(Epoch epoch, std::span<const LinkCounters> counters) {

@@ -6,14 +6,20 @@ namespace {
 /// A last epoch that is cut shorter counts as this long: one packet would otherwise fill it.
 constexpr TimeNs kMinUtilizationWindowNs = kSecond;
 
+/// The bytes that would occupy the transmitter equally long at its nominal rate.
+double compute_nominal_bytes(const LinkRecord& link, std::size_t direction) {
+  return link.counters[direction].bytes * (1.0 * kNominalRatePpm / link.attributes.rate_ppm);
+}
+
 }  // namespace
 
 std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epoch,
                                               std::span<const LinkRecord> links) {
   const NodeId first_terminal = catalog.get_router_count();
-  std::vector<std::uint64_t> downlink_bytes(catalog.get_satellite_count());
+  std::vector<double> downlink_bytes(catalog.get_satellite_count());
   for (const LinkRecord& link : links) {
-    if (link.node_b >= first_terminal) downlink_bytes[link.node_a] += link.counters[0].bytes;
+    if (link.node_b >= first_terminal)
+      downlink_bytes[link.node_a] += compute_nominal_bytes(link, 0);
   }
   const TimeNs end_ns = catalog.get_boundary_ns(epoch + 1);
   const TimeNs window_ns = std::max(end_ns - catalog.get_boundary_ns(epoch),
@@ -27,10 +33,10 @@ std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epo
         std::min(8 * bytes / (window_s * get_link_rate_bps(catalog, from_node, to_node)), 1.0));
   };
   for (const LinkRecord& link : links) {
-    add_direction(
-        link.node_a, link.node_b,
-        link.node_b >= first_terminal ? downlink_bytes[link.node_a] : link.counters[0].bytes);
-    add_direction(link.node_b, link.node_a, link.counters[1].bytes);
+    add_direction(link.node_a, link.node_b,
+                  link.node_b >= first_terminal ? downlink_bytes[link.node_a]
+                                                : compute_nominal_bytes(link, 0));
+    add_direction(link.node_b, link.node_a, compute_nominal_bytes(link, 1));
   }
   return utilizations;
 }
@@ -40,7 +46,8 @@ std::vector<NodeId> list_serving_satellites(const Scenario& catalog,
   const NodeId first_terminal = catalog.get_router_count();
   std::vector<NodeId> satellites(catalog.terminals.sites.size(), kNoNode);
   for (const LinkRecord& link : links) {
-    if (link.node_b >= first_terminal) satellites[link.node_b - first_terminal] = link.node_a;
+    if (link.node_b >= first_terminal && !link.attributes.is_secondary)
+      satellites[link.node_b - first_terminal] = link.node_a;
   }
   return satellites;
 }

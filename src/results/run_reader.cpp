@@ -99,7 +99,11 @@ BlockLocation RunReader::find_only_block(BlockKind kind, Epoch epoch) const {
 }
 
 std::vector<LinkRecord> RunReader::read_links_without_counters(Epoch epoch) const {
-  return decode_link_block(find_only_block(BlockKind::kLinks, epoch), catalog_);
+  std::vector links = decode_link_block(find_only_block(BlockKind::kLinks, epoch), catalog_);
+  for (const BlockLocation& block : list_blocks(BlockKind::kLinkAttributes, {epoch, epoch + 1})) {
+    add_link_attribute_block(block, links);
+  }
+  return links;
 }
 
 std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {

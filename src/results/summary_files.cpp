@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/parallel.h"
@@ -13,30 +14,42 @@
 namespace orbitwarp {
 namespace {
 
-/// Consecutive epochs share a task, since each needs the terminals' satellites of the one before.
+/// Consecutive epochs share a task, since each needs the links of the one before.
 constexpr Epoch kEpochsPerTask = 10;
+
+/// A terminal is in set-up if all its links are new.
+void count_interrupted_terminals(const Scenario& catalog,
+                                 std::span<const LinkRecord> previous_links,
+                                 std::span<const LinkRecord> links, EpochLinkSummary& summary) {
+  enum Service : std::uint8_t { kNone, kInSetup, kEstablished };
+  const NodeId first_terminal = catalog.get_router_count();
+  std::vector<Service> services(catalog.terminals.sites.size(), kNone);
+  auto previous = previous_links.begin();
+  for (const LinkEnds& link : links) {
+    if (link.node_b < first_terminal) continue;
+    while (previous != previous_links.end() && *previous < link) ++previous;
+    const bool is_new = previous == previous_links.end() || *previous != link;
+    Service& service = services[link.node_b - first_terminal];
+    service = std::max(service, is_new ? kInSetup : kEstablished);
+  }
+  summary.terminals_without_service = std::ranges::count(services, kNone);
+  summary.terminals_in_setup = std::ranges::count(services, kInSetup);
+}
 
 void summarize_link_epochs(const RunReader& reader, EpochRange epochs,
                            std::span<EpochLinkSummary> summaries) {
   const Scenario& catalog = reader.get_catalog();
   // The links of epoch 0 have no set-up, so it is compared with itself.
-  std::vector<NodeId> previous_satellites = list_serving_satellites(
-      catalog, reader.read_links_without_counters(std::max<Epoch>(epochs.first, 1) - 1));
+  std::vector previous_links =
+      reader.read_links_without_counters(std::max<Epoch>(epochs.first, 1) - 1);
   for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) {
     EpochLinkSummary& summary = summaries[epoch];
-    const std::vector<LinkRecord> links = reader.read_links(epoch);
+    std::vector<LinkRecord> links = reader.read_links(epoch);
     if (!links.empty()) {
       summary.peak_utilization = std::ranges::max(compute_link_utilizations(catalog, epoch, links));
     }
-    std::vector<NodeId> satellites = list_serving_satellites(catalog, links);
-    for (std::size_t terminal = 0; terminal < satellites.size(); ++terminal) {
-      if (satellites[terminal] == kNoNode) {
-        ++summary.terminals_without_service;
-      } else if (satellites[terminal] != previous_satellites[terminal]) {
-        ++summary.terminals_in_setup;
-      }
-    }
-    previous_satellites = std::move(satellites);
+    count_interrupted_terminals(catalog, previous_links, links, summary);
+    previous_links = std::move(links);
   }
 }
 

@@ -19,9 +19,20 @@ struct LinkEnds {
   auto operator<=>(const LinkEnds&) const = default;
 };
 
+/// The properties of a link in one epoch that do not follow from its ends.
+struct LinkAttributes {
+  /// node_b is a terminal, and another link is its primary one.
+  bool is_secondary = false;
+  /// The rates of both directions, relative to their nominal ones.
+  std::uint32_t rate_ppm = kNominalRatePpm;
+
+  bool operator==(const LinkAttributes&) const = default;
+};
+
 struct LinkRecord : LinkEnds {
   /// From node_a, then from node_b.
   std::array<LinkCounters, 2> counters;
+  LinkAttributes attributes;
 };
 
 /// The nodes and flows of the run. Written once, by one machine, into the first segment.
@@ -29,6 +40,9 @@ Bytes encode_catalog_block(const Scenario& scenario);
 
 /// The links of `epoch`, sorted by (node_a, node_b). Written by one machine.
 Bytes encode_link_block(Epoch epoch, std::span<const LinkEnds> links);
+
+/// One element per link of `epoch`. Written with the links. Empty if all have their defaults.
+Bytes encode_link_attribute_block(Epoch epoch, std::span<const LinkAttributes> links);
 
 /// Two counters per link of `epoch`: from node_a, then from node_b. Every machine writes one, with
 /// zeros for the directions whose sender it does not own.
@@ -43,6 +57,7 @@ Scenario decode_catalog_block(const BlockLocation& block);
 /// The counters of the result are 0.
 std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scenario& catalog);
 
+void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> links);
 void add_link_counter_block(const BlockLocation& block, std::span<LinkRecord> links);
 
 }  // namespace orbitwarp

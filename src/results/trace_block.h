@@ -29,6 +29,7 @@ enum class BlockKind : std::uint16_t {
   kTransfers,
   kSeries,
   kTcpHeaders,
+  kLinkAttributes,
 };
 
 /// The flows in [first, end).

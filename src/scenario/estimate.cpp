@@ -34,8 +34,8 @@ double estimate_disk_bytes(const Scenario& scenario, double packet_events) {
                                              scenario.output.packet_sample);
   }
   const double laser_count = 2.0 * scenario.get_satellite_count();
-  const double ground_link_count =
-      scenario.terminals.sites.size() + scenario.gateways.sites.size() * scenario.gateways.antennas;
+  const double ground_link_count = scenario.terminals.sites.size() * scenario.terminals.antennas +
+                                   scenario.gateways.sites.size() * scenario.gateways.antennas;
   const double used_link_count =
       std::min(laser_count + ground_link_count, packet_events / scenario.get_epoch_count() / 4);
   return bytes + scenario.get_epoch_count() *

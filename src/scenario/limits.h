@@ -13,6 +13,8 @@ inline constexpr std::int64_t kMaxGateways = 60'000;
 inline constexpr std::int64_t kMaxTerminals = 10'000'000;
 static_assert(kMaxSatellites + kMaxGateways + kMaxTerminals < 1 << 24);
 inline constexpr std::int64_t kMaxAntennas = 1024;
+inline constexpr std::int64_t kMaxTerminalAntennas = 2;
+inline constexpr std::size_t kMaxRateSteps = 16;
 inline constexpr std::int64_t kMaxFlows = 20'000'000;
 /// For each of `[[shells]]`, `[[traffic]]`, `[[outages]]` and `[[failures]]`.
 inline constexpr std::int64_t kMaxTables = 1000;

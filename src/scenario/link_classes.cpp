@@ -20,6 +20,26 @@ LinkParameters get_ground_parameters(const SiteTable& table, std::int64_t rate_b
           table.setup_ns, table.hold_during_setup};
 }
 
+/// The nominal classes are followed by a copy of the ground classes for each rate step.
+constexpr std::size_t kGroundClassCount = kTerminalDownlink + 1 - kGatewayUplink;
+
+std::size_t count_nominal_classes(const Scenario& /*scenario*/) { return kFixedClassCount; }
+
+/// `index` counts from the end of the nominal classes.
+LinkParameters get_rate_step_parameters(const Scenario& scenario, std::size_t index) {
+  const std::size_t nominal_class = kGatewayUplink + index % kGroundClassCount;
+  const std::size_t step = index / kGroundClassCount;
+  const SiteTable& table = nominal_class < kTerminalUplink ? scenario.gateways : scenario.terminals;
+  LinkParameters parameters = get_link_parameters(scenario, nominal_class);
+  if (step >= table.rate_steps.size()) return parameters;
+  parameters.rate_ppm = table.rate_steps[step].rate_ppm;
+  parameters.rate_bps = scale_by_ppm(parameters.rate_bps, parameters.rate_ppm);
+  // Equal limits on the waiting time keep a full shared downlink from favoring its slow links.
+  if (nominal_class == kTerminalDownlink)
+    parameters.queue_bytes = scale_by_ppm(parameters.queue_bytes, parameters.rate_ppm);
+  return parameters;
+}
+
 }  // namespace
 
 std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int64_t rate_bps) {
@@ -28,7 +48,10 @@ std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int6
 }
 
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario) {
-  std::vector<LinkParameters> classes(kFixedClassCount);
+  const std::size_t step_count =
+      std::max(scenario.gateways.rate_steps.size(), scenario.terminals.rate_steps.size());
+  std::vector<LinkParameters> classes(count_nominal_classes(scenario) +
+                                      kGroundClassCount * step_count);
   for (std::size_t index = 0; index < classes.size(); ++index) {
     classes[index] = get_link_parameters(scenario, index);
   }
@@ -43,7 +66,16 @@ LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeI
   return kLaser;
 }
 
+LinkClassIndex find_rate_step_class(const Scenario& scenario, LinkClassIndex nominal_class,
+                                    std::size_t step) {
+  return count_nominal_classes(scenario) + kGroundClassCount * step + nominal_class -
+         kGatewayUplink;
+}
+
 LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_class) {
+  const std::size_t nominal_count = count_nominal_classes(scenario);
+  if (link_class >= nominal_count)
+    return get_rate_step_parameters(scenario, link_class - nominal_count);
   const LaserSettings& lasers = scenario.lasers;
   switch (link_class) {
     case kGatewayUplink:

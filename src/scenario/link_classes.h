@@ -18,6 +18,8 @@ struct LinkParameters {
   double loss_probability = 0;
   TimeNs setup_ns = 0;
   bool hold_during_setup = true;
+  /// `rate_bps` relative to the nominal rate of the link.
+  std::uint32_t rate_ppm = kNominalRatePpm;
 };
 
 inline constexpr std::int64_t kMinDefaultQueueBytes = 150'000;
@@ -28,8 +30,17 @@ std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int6
 /// Indexed by LinkClassIndex.
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario);
 
-/// The class of one direction of a link, as far as it follows from the two ends.
+/// The nominal class of one direction of a link, which follows from the two ends.
 LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeId to_node);
+
+/// The class of a ground link of `nominal_class` at element `step` of SiteTable::rate_steps.
+LinkClassIndex find_rate_step_class(const Scenario& scenario, LinkClassIndex nominal_class,
+                                    std::size_t step);
+
+/// Rounds down.
+inline std::int64_t scale_by_ppm(std::int64_t value, std::uint32_t rate_ppm) {
+  return static_cast<std::int64_t>(__int128_t{value} * rate_ppm / kNominalRatePpm);
+}
 
 /// One element of list_link_classes().
 LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_class);

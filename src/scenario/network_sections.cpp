@@ -65,8 +65,9 @@ void read_routing(const TableReader& table, TimeNs epoch_ns, RoutingSettings& ro
 
 void read_handover(const TableReader& table, Scenario& scenario) {
   HandoverSettings& handover = scenario.handover;
-  handover.options = table.read_scheme_options(
-      {"scheme", "location_update_ms", "forward", "max_terminals_per_satellite"});
+  handover.options =
+      table.read_scheme_options({"scheme", "location_update_ms", "forward", "make_before_break",
+                                 "max_terminals_per_satellite"});
   scenario.terminals.handover_scheme =
       table.read_string("scheme", scenario.terminals.handover_scheme.value);
   handover.location_update_ns = table.read_time("location_update_ms", {0, kMaxEpochNs}, 0);
@@ -75,10 +76,37 @@ void read_handover(const TableReader& table, Scenario& scenario) {
                      handover.location_update_ns / 1e6, scenario.epoch_ns / 1e9);
   }
   handover.forward = table.read_boolean("forward", handover.forward);
+  handover.make_before_break = table.read_boolean("make_before_break", handover.make_before_break);
   if (table.read_presence("max_terminals_per_satellite")) {
     handover.max_terminals_per_satellite =
         table.read_integer("max_terminals_per_satellite", {1, kMaxTerminals});
   }
+}
+
+void read_rate_steps(const TableReader& table, SiteTable& sites) {
+  const std::vector<TableReader> rows = table.read_tables("rate_by_elevation");
+  if (rows.size() > kMaxRateSteps) {
+    table.reject_key("rate_by_elevation", "{} rows exceed the limit of {}", rows.size(),
+                     kMaxRateSteps);
+  }
+  for (const TableReader& row : rows) {
+    row.allow_keys({"elevation_deg", "fraction"});
+    const double elevation_deg = row.read_number("elevation_deg", {0, 90});
+    if (!sites.rate_steps.empty() && elevation_deg <= sites.rate_steps.back().elevation_deg) {
+      row.reject_key("elevation_deg", "{} is not above the {} of the previous row", elevation_deg,
+                     sites.rate_steps.back().elevation_deg);
+    }
+    const double rate_ppm = std::round(row.read_number("fraction", {0.001, 1}) * kNominalRatePpm);
+    if (rate_ppm * std::min(sites.uplink_bps, sites.downlink_bps) < kNominalRatePpm)
+      row.reject_key("fraction", "gives a rate below 1 bit/s");
+    sites.rate_steps.push_back({elevation_deg, static_cast<std::uint32_t>(rate_ppm)});
+  }
+}
+
+void read_terminal_antennas(const TableReader& table, Scenario& scenario) {
+  scenario.terminals.antennas = table.read_integer("antennas", {1, kMaxTerminalAntennas}, 1);
+  if (scenario.handover.make_before_break && scenario.terminals.antennas == 1)
+    table.reject_key("antennas", "must be 2 for handover.make_before_break");
 }
 
 void read_ground_links(const TableReader& table, TimeNs epoch_ns, SiteTable& sites) {
@@ -90,6 +118,7 @@ void read_ground_links(const TableReader& table, TimeNs epoch_ns, SiteTable& sit
   sites.uplink_bps = read_rate_bps(table, "uplink_mbps", sites.uplink_bps);
   sites.downlink_bps = read_rate_bps(table, "downlink_mbps", sites.downlink_bps);
   sites.queue_bytes = read_queue_bytes(table, {sites.uplink_bps, sites.downlink_bps});
+  read_rate_steps(table, sites);
   sites.setup_ns = table.read_time("setup_ms", {0, kMaxEpochNs}, 0);
   sites.is_setup_stated = table.has_key("setup_ms");
   if (sites.setup_ns >= epoch_ns) {
@@ -138,12 +167,25 @@ void read_network_settings(const TableReader& root, Scenario& scenario) {
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario) {
   const bool is_gateway = kind == NodeKind::kGateway;
   const TableReader table = root.read_table(is_gateway ? "gateways" : "terminals");
-  std::vector<std::string> keys = {
-      "count",           "file",          "columns",          "header_lines",      "placement",
-      "min_spacing_km",  "scatter_km",    "max_latitude_deg", "min_elevation_deg", "max_range_km",
-      "uplink_mbps",     "downlink_mbps", "queue_bytes",      "setup_ms",          "during_setup",
-      "loss_probability"};
-  if (is_gateway) keys.insert(keys.end(), {"antennas", "relay", "handover"});
+  std::vector<std::string> keys = {"count",
+                                   "file",
+                                   "columns",
+                                   "header_lines",
+                                   "placement",
+                                   "min_spacing_km",
+                                   "scatter_km",
+                                   "max_latitude_deg",
+                                   "min_elevation_deg",
+                                   "max_range_km",
+                                   "uplink_mbps",
+                                   "downlink_mbps",
+                                   "queue_bytes",
+                                   "setup_ms",
+                                   "during_setup",
+                                   "loss_probability",
+                                   "rate_by_elevation",
+                                   "antennas"};
+  if (is_gateway) keys.insert(keys.end(), {"relay", "handover"});
   table.allow_keys(keys);
 
   SiteTable& sites = is_gateway ? scenario.gateways : scenario.terminals;
@@ -152,6 +194,8 @@ SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& sce
     sites.antennas = table.read_integer("antennas", {1, kMaxAntennas}, sites.antennas);
     sites.relay = table.read_boolean("relay", sites.relay);
     sites.handover_scheme = table.read_string("handover", sites.handover_scheme.value);
+  } else {
+    read_terminal_antennas(table, scenario);
   }
   return read_site_source(table, kind);
 }

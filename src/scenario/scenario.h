@@ -59,6 +59,15 @@ struct Site {
   double speed_kmh = 0;
 };
 
+/// A relative rate of 1, in parts per million.
+inline constexpr std::uint32_t kNominalRatePpm = 1'000'000;
+
+/// A row of `rate_by_elevation`. It applies from its elevation up to that of the next row.
+struct RateStep {
+  double elevation_deg = 0;
+  std::uint32_t rate_ppm = kNominalRatePpm;
+};
+
 /// The gateways or the terminals.
 struct SiteTable {
   std::vector<Site> sites;
@@ -68,6 +77,8 @@ struct SiteTable {
   std::int64_t downlink_bps = 100'000'000;
   /// If absent, get_queue_bytes() derives it from the rate of each direction.
   std::optional<std::int64_t> queue_bytes;
+  /// In ascending order of elevation. The first also applies below its elevation.
+  std::vector<RateStep> rate_steps;
   TimeNs setup_ns = 0;
   /// False if `setup_ns` is the default.
   bool is_setup_stated = false;
@@ -93,6 +104,8 @@ struct HandoverSettings {
   /// At most one epoch.
   TimeNs location_update_ns = 0;
   bool forward = false;
+  /// Only if terminals have two antennas.
+  bool make_before_break = false;
   std::optional<std::uint32_t> max_terminals_per_satellite;
 };
 

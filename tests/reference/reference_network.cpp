@@ -16,6 +16,7 @@ void Network::start_next_epoch() {
     const Link& link = state.plan.links[index];
     const LinkState* previous = epoch == 0 ? nullptr : find_link(link.node_a, link.node_b);
     state.links[{link.node_a, link.node_b}] = {index, previous ? previous->first_epoch : epoch};
+    if (is_terminal(link.node_b)) state.satellites_by_site.emplace(link.node_b, link.node_a);
   }
   state.counters.resize(2 * state.links.size());
   epochs_.push_back(std::move(state));
@@ -49,6 +50,24 @@ NodeId Network::get_target(NodeId site, Epoch epoch) const {
   return link == kNoLink ? kNoNode : plan.links[link].node_a;
 }
 
+NodeId Network::get_standby_satellite(NodeId site) const {
+  if (!is_terminal(site)) return kNoNode;
+  const auto [begin, end] = epochs_.back().satellites_by_site.equal_range(site);
+  for (const auto& [_, satellite] : std::ranges::subrange(begin, end)) {
+    if (satellite != get_target(site, get_epoch()) &&
+        find_link(satellite, site)->first_epoch < get_epoch()) {
+      return satellite;
+    }
+  }
+  return kNoNode;
+}
+
+NodeId Network::get_serving_target(NodeId site, TimeNs now_ns) const {
+  const NodeId primary = get_target(site, get_epoch());
+  const NodeId standby = get_standby_satellite(site);
+  return standby != kNoNode && now_ns < get_setup_end_ns(site, primary) ? standby : primary;
+}
+
 bool Network::has_failed(NodeId node, TimeNs time_ns) const {
   return std::ranges::any_of(scenario_.failures, [&](const Downtime& failure) {
     return std::ranges::binary_search(failure.nodes, node) && failure.start_ns <= time_ns &&
@@ -77,6 +96,20 @@ TimeNs Network::get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns) {
   return std::max(now_ns, transmitter.busy_until_ns) - now_ns;
 }
 
+std::int64_t Network::scale_by_elevation(__int128_t value, NodeId from, NodeId to) const {
+  const auto [satellite, site] = std::minmax(from, to);
+  const NodeId satellite_count = scenario_.get_satellite_count();
+  if (site < satellite_count || satellite >= satellite_count) return value;
+  const TimeNs midpoint_ns = get_epoch() * scenario_.epoch_ns + scenario_.epoch_ns / 2;
+  std::optional<std::int64_t> rate_ppm;
+  for (const RateStep& step : scenario_.get_site_table(site).rate_steps) {
+    if (!rate_ppm ||
+        ephemeris_.get_elevation_deg(site, satellite, midpoint_ns) >= step.elevation_deg)
+      rate_ppm = step.rate_ppm;
+  }
+  return value * rate_ppm.value_or(1'000'000) / 1'000'000;
+}
+
 std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
   std::int64_t rate_bps = scenario_.lasers.rate_bps;
   std::optional<std::int64_t> queue_bytes = scenario_.lasers.queue_bytes;
@@ -85,13 +118,15 @@ std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_byt
     rate_bps = from > to ? table.uplink_bps : table.downlink_bps;
     queue_bytes = table.queue_bytes;
   }
+  queue_bytes = queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
+  rate_bps = scale_by_elevation(rate_bps, from, to);
+  if (is_terminal(to)) queue_bytes = scale_by_elevation(*queue_bytes, from, to);
   const auto get_serialization_ns = [&](__int128_t bytes) {
     return static_cast<TimeNs>((8 * bytes * kSecond + rate_bps - 1) / rate_bps);
   };
   const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
   LinkCounters& counters = get_counters(from, to);
-  const std::int64_t default_bytes = std::max<std::int64_t>(150'000, rate_bps * 3 / 2000);
-  if (queue_ns > get_serialization_ns(queue_bytes.value_or(default_bytes))) {
+  if (queue_ns > get_serialization_ns(*queue_bytes)) {
     ++counters.drops;
     return std::nullopt;
   }
@@ -133,9 +168,13 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(Packet& packet, TimeNs no
   const Epoch epoch = get_epoch();
   const NodeId node = packet.last_node;
   const NodeId destination = get_packet_destination(scenario_.flows[packet.flow], packet.packet);
-  NodeId target = get_target(destination, epoch);
+  NodeId target = get_serving_target(destination, now_ns);
+  if (node == get_standby_satellite(destination) &&
+      now_ns < epoch * scenario_.epoch_ns + scenario_.terminals.setup_ns + kSecond) {
+    return destination;
+  }
   if (is_terminal(node)) {
-    const NodeId satellite = get_target(node, epoch);
+    const NodeId satellite = get_serving_target(node, now_ns);
     if (satellite == kNoNode || target == kNoNode) return Outcome::kNoRoute;
     if (satellite != target && get_planned_next_hop(satellite, target, epoch) == kNoNode) {
       return Outcome::kNoRoute;

@@ -25,6 +25,7 @@ struct EpochState {
   EpochPlan plan;
   /// By (node_a, node_b).
   std::map<std::pair<NodeId, NodeId>, LinkState> links;
+  std::multimap<NodeId, NodeId> satellites_by_site;
   std::vector<LinkCounters> counters;
 };
 
@@ -43,7 +44,7 @@ class Network {
   TimeNs get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const;
   /// 0 for a link without a set-up.
   TimeNs get_setup_end_ns(NodeId from, NodeId to) const;
-  /// A gateway itself, a terminal's satellite, or kNoNode.
+  /// A gateway itself, a terminal's primary satellite, or kNoNode.
   NodeId get_target(NodeId site, Epoch epoch) const;
 
   bool has_failed(NodeId node, TimeNs time_ns) const;
@@ -63,8 +64,12 @@ class Network {
   };
 
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
+  std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
   Transmitter& get_transmitter(NodeId from, NodeId to);
   TimeNs get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns);
+  /// The other satellite of a terminal if that link is from an earlier epoch, or kNoNode.
+  NodeId get_standby_satellite(NodeId site) const;
+  NodeId get_serving_target(NodeId site, TimeNs now_ns) const;
   bool has_previous_routes(NodeId router, TimeNs now_ns) const;
   NodeId get_planned_next_hop(NodeId router, NodeId target, Epoch epoch) const;
   NodeId call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns);

@@ -215,10 +215,25 @@ class DenseScenarioGenerator(ScenarioGenerator):
         return scenario
 
 
-def write_random_scenario(directory, seed, is_dense=False):
+def add_ground_link_options(scenario, generator):
+    """Gives terminals a second antenna, and ground links rates that depend on the elevation."""
+    if generator.random() < 0.5:
+        scenario["terminals"]["antennas"] = 2
+        scenario["handover"]["make_before_break"] = generator.random() < 0.7
+    for table in ("gateways", "terminals"):
+        step_count = generator.choice([0, 0, 1, 16])
+        scenario[table]["rate_by_elevation"] = [
+            {"elevation_deg": elevation_deg, "fraction": generator.choice([0.1, 0.37, 0.9, 1])}
+            for elevation_deg in sorted(generator.sample(range(90), step_count))
+        ]
+
+
+def write_random_scenario(directory, seed, is_dense=False, varies_ground_links=False):
     """Returns the path of the scenario and its settings."""
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
     scenario = generator.draw_scenario()
+    if varies_ground_links:
+        add_ground_link_options(scenario, random.Random(f"ground links {seed}"))
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")
     return directory / "random.toml", scenario

@@ -115,8 +115,10 @@ def compare_with_reference(scenario, output):
     return tables
 
 
-def compare_random_scenario(directory, seed, is_dense=False, cluster=None):
-    scenario, settings = write_random_scenario(directory, seed, is_dense)
+def compare_random_scenario(
+    directory, seed, is_dense=False, cluster=None, varies_ground_links=False
+):
+    scenario, settings = write_random_scenario(directory, seed, is_dense, varies_ground_links)
     generator = random.Random(f"layout {seed}")
     output = directory / "run"
     if cluster is None:
@@ -134,7 +136,7 @@ def check_seed(seed, is_dense, cluster):
     """Returns False, and keeps the files, if the comparison fails."""
     directory = Path(tempfile.mkdtemp(prefix=f"orbitwarp-seed{seed}-"))
     try:
-        compare_random_scenario(directory, seed, is_dense, cluster)
+        compare_random_scenario(directory, seed, is_dense, cluster, varies_ground_links=True)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)
         return False

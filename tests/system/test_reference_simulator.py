@@ -3,6 +3,7 @@
 import tomllib
 
 import pytest
+from random_scenarios import count_satellites
 from reference_comparison import compare_random_scenario
 
 # By seed: the edge cases that its scenario must contain.
@@ -57,3 +58,20 @@ def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     tables = compare_random_scenario(tmp_path, seed)
     scenario = tomllib.loads((tmp_path / "random.toml").read_text())
     assert find_edge_cases(scenario, tables) >= set(EXPECTED_EDGE_CASES[seed].split())
+
+
+@pytest.mark.parametrize(
+    "seed, is_dense", [(1006, False), (1027, False), (1060, False), (1083, False), (2034, True)]
+)
+def test_engine_agrees_when_terminals_send_on_two_links(tmp_path, seed, is_dense):
+    tables = compare_random_scenario(tmp_path, seed, is_dense, varies_ground_links=True)
+    scenario = tomllib.loads((tmp_path / "random.toml").read_text())
+    gateway_count = len((tmp_path / "gateways.csv").read_text().splitlines()) - 1
+    first_terminal = count_satellites(scenario["shells"]) + gateway_count
+    hops = [list(map(int, row.split(","))) for row in tables["hops"]]
+    uplinks = {
+        (hop[6] // round(scenario["epoch_s"] * 1e9), hop[3], hop[4])
+        for hop in hops
+        if hop[3] >= first_terminal
+    }
+    assert len({(epoch, terminal) for epoch, terminal, _ in uplinks}) < len(uplinks)

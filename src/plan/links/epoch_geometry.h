@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "orbit/ephemeris.h"
+#include "orbit/epoch_link_class.h"
 #include "plan/links/thread_budget.h"
 
 namespace orbitwarp {
@@ -42,6 +42,10 @@ class EpochGeometry {
   /// By satellite. These copies of two samples are dense, for the loops that need no others.
   std::span<const Vector3> get_start_positions() const { return start_positions_; }
   std::span<const Vector3> get_end_positions() const { return end_positions_; }
+
+  LinkClassIndex find_link_class(NodeId from_node, NodeId to_node) const {
+    return find_epoch_link_class(scenario_, ephemeris_, epoch_, from_node, to_node);
+  }
 
   /// False during an outage or a detected failure.
   bool is_available(NodeId node) const { return is_available_[node] != 0; }

@@ -35,11 +35,18 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   std::span<const NodePair> get_gateway_links() const override { return inputs_.gateway_links; }
   std::uint64_t get_site_bytes(NodeId site) const override;
   double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const override;
+  std::int64_t get_uplink_bps(NodeId site, NodeId satellite) const override {
+    return get_rate_bps(validate_site(site), validate_satellite(satellite));
+  }
+  std::int64_t get_downlink_bps(NodeId site, NodeId satellite) const override {
+    return get_rate_bps(validate_satellite(satellite), validate_site(site));
+  }
   bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const override;
   TimeNs predict_visibility_end_ns(NodeId site, NodeId satellite) const override;
 
  private:
   NodeId validate_site(NodeId node) const;
+  std::int64_t get_rate_bps(NodeId from_node, NodeId to_node) const;
   const SiteTrack& get_site_track(NodeId site) const;
 
   Inputs inputs_;

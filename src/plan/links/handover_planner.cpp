@@ -18,6 +18,16 @@ SiteRange get_site_range(const Scenario& scenario, NodeKind kind) {
   return {scenario.get_router_count(), scenario.get_node_count()};
 }
 
+/// If the primary link is new, gives the second antenna to the first old link that may continue.
+void retain_old_link(const SiteCandidates& site, std::vector<NodeId>& selected) {
+  if (selected.empty() || site.is_previous_satellite(selected.front())) return;
+  for (const NodeId satellite : site.get_previous_satellites()) {
+    if (!site.is_candidate(satellite)) continue;
+    selected = {selected.front(), satellite};
+    return;
+  }
+}
+
 }  // namespace
 
 HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry,
@@ -174,6 +184,8 @@ void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId sit
     static_cast<SequentialHandoverScheme&>(*instance_.scheme).choose_satellites(context, selection);
   }
   validate_selection(selection);
+  if (kind_ == NodeKind::kTerminal && geometry_.get_scenario().handover.make_before_break)
+    retain_old_link(selection, selected);
   assignment_.set_satellites(site, selected);
 }
 

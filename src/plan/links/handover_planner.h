@@ -26,6 +26,7 @@ class HandoverPlanner {
                          std::span<const NodePair> gateway_links = {});
 
   const SiteAssignment& get_assignment() const { return assignment_; }
+  const SiteAssignment& get_previous_assignment() const { return previous_assignment_; }
 
   Bytes save_state() const;
   void restore_state(ByteView state);

@@ -24,8 +24,10 @@ struct Link {
   LinkIndex previous_index = kNoLink;
   /// From node_a, then from node_b.
   std::array<LinkClassIndex, 2> classes{};
+  /// node_b is a terminal, and another link is its primary one.
+  bool is_secondary = false;
   /// Explicit, so that the hash of a link covers no indeterminate bytes.
-  std::uint16_t padding = 0;
+  std::uint8_t padding = 0;
   /// The route weight: the delay at the nominal midpoint of the epoch.
   TimeNs midpoint_delay_ns = 0;
   DelayCurve curve;
@@ -52,9 +54,11 @@ struct LinkPlan {
   /// terminal has no port.
   std::span<const std::uint32_t> first_port;
   std::span<const Port> ports;
-  /// By terminal index (node id less the router count): its link, or kNoLink.
+  /// By terminal index (node id less the router count): its primary link, or kNoLink.
   std::span<const LinkIndex> terminal_links;
-  /// By terminal index: its satellite in the previous epoch, or kNoNode.
+  /// By terminal index: its secondary link, or kNoLink. Empty if terminals have one antenna.
+  std::span<const LinkIndex> secondary_links;
+  /// By terminal index: its primary satellite in the previous epoch, or kNoNode.
   std::span<const NodeId> previous_satellites;
 
   std::uint32_t links_added = 0;
@@ -64,6 +68,16 @@ struct LinkPlan {
   std::uint32_t handovers = 0;
   /// Covers the epoch number and every member of every link.
   std::uint64_t link_hash = 0;
+
+  LinkIndex get_secondary_link(NodeId terminal_index) const {
+    return secondary_links.empty() ? kNoLink : secondary_links[terminal_index];
+  }
+  /// The secondary satellite of a terminal if the link existed in the previous epoch, so that it
+  /// needs no set-up. Otherwise kNoNode.
+  NodeId get_standby_satellite(NodeId terminal_index) const {
+    const LinkIndex link = get_secondary_link(terminal_index);
+    return link == kNoLink || links[link].previous_index == kNoLink ? kNoNode : links[link].node_a;
+  }
 
   std::span<const Port> get_ports(NodeId router) const {
     return ports.subspan(first_port[router], first_port[router + 1] - first_port[router]);

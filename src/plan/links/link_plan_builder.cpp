@@ -15,8 +15,15 @@ struct LinkPlanBuilder {
   const Scenario& scenario;
   std::span<const NodePair> previous_pairs;
   std::span<const NodePair> pairs;
+  const HandoverPlanner& terminals;
   Arena& arena;
   LinkPlan plan;
+
+  bool has_secondary_links() const { return scenario.terminals.antennas > 1; }
+  bool is_secondary(NodePair link) const {
+    return has_secondary_links() && link.node_b >= scenario.get_router_count() &&
+           terminals.get_assignment().get_first_satellite(link.node_b) != link.node_a;
+  }
 
   /// Counts the changes, and returns the previous index of each link.
   std::vector<LinkIndex> compare_with_previous_epoch() {
@@ -48,8 +55,9 @@ struct LinkPlanBuilder {
             links[index] = {node_a,
                             node_b,
                             previous_indexes[index],
-                            {find_link_class(scenario, node_a, node_b),
-                             find_link_class(scenario, node_b, node_a)}};
+                            {geometry.find_link_class(node_a, node_b),
+                             geometry.find_link_class(node_b, node_a)},
+                            is_secondary(pairs[index])};
           }
           const std::span<Link> chunk = links.subspan(begin, end - begin);
           fitter.fit_delays(chunk);
@@ -66,12 +74,15 @@ struct LinkPlanBuilder {
     const auto first_port = arena.construct<std::uint32_t>(router_count + 1);
     const auto terminal_links =
         arena.construct<LinkIndex>(scenario.terminals.sites.size(), kNoLink);
+    const auto secondary_links =
+        arena.construct<LinkIndex>(has_secondary_links() ? terminal_links.size() : 0, kNoLink);
     std::vector<LinkIndex> router_links;
     router_links.reserve(pairs.size());
     for (LinkIndex index = 0; index < pairs.size(); ++index) {
       const auto [node_a, node_b] = pairs[index];
       if (node_b >= router_count) {
-        terminal_links[node_b - router_count] = index;
+        (is_secondary(pairs[index]) ? secondary_links : terminal_links)[node_b - router_count] =
+            index;
         continue;
       }
       ++first_port[node_a + 1];
@@ -81,6 +92,7 @@ struct LinkPlanBuilder {
     std::partial_sum(first_port.begin(), first_port.end(), first_port.begin());
     plan.first_port = first_port;
     plan.terminal_links = terminal_links;
+    plan.secondary_links = secondary_links;
     return router_links;
   }
 
@@ -98,16 +110,15 @@ struct LinkPlanBuilder {
 
   void count_handovers() {
     const NodeId router_count = scenario.get_router_count();
-    const auto previous_satellites = arena.construct<NodeId>(plan.terminal_links.size(), kNoNode);
-    for (const auto [satellite, node] : previous_pairs) {
-      if (node >= router_count) previous_satellites[node - router_count] = satellite;
+    const auto previous_satellites = arena.allocate<NodeId>(plan.terminal_links.size());
+    for (NodeId index = 0; index < previous_satellites.size(); ++index) {
+      const NodeId before =
+          terminals.get_previous_assignment().get_first_satellite(router_count + index);
+      const NodeId after = terminals.get_assignment().get_first_satellite(router_count + index);
+      previous_satellites[index] = before;
+      plan.handovers += (before != kNoNode) & (after != kNoNode) & (before != after);
     }
     plan.previous_satellites = previous_satellites;
-    for (const auto [satellite, node] : pairs) {
-      if (node < router_count) continue;
-      const NodeId previous_satellite = previous_satellites[node - router_count];
-      plan.handovers += (previous_satellite != kNoNode) & (previous_satellite != satellite);
-    }
   }
 };
 
@@ -115,12 +126,12 @@ struct LinkPlanBuilder {
 
 LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitter,
                          std::span<const NodePair> previous_links, std::span<const NodePair> links,
-                         Arena& arena) {
+                         const HandoverPlanner& terminals, Arena& arena) {
   const Scenario& scenario = geometry.get_scenario();
   const LinkPlan empty_plan{.epoch = geometry.get_epoch(),
                             .start_ns = geometry.get_start_ns(),
                             .end_ns = scenario.get_boundary_ns(geometry.get_epoch() + 1)};
-  LinkPlanBuilder builder{geometry, scenario, previous_links, links, arena, empty_plan};
+  LinkPlanBuilder builder{geometry, scenario, previous_links, links, terminals, arena, empty_plan};
   builder.build_links(fitter);
   builder.build_ports(builder.index_links());
   builder.count_handovers();

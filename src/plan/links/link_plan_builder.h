@@ -5,13 +5,14 @@
 #include "base/arena.h"
 #include "orbitwarp/link_context.h"
 #include "plan/links/delay_fitter.h"
+#include "plan/links/handover_planner.h"
 
 namespace orbitwarp {
 
 /// Derives the LinkPlan of the current epoch of `geometry` from the ends of its links and of those
-/// of the previous epoch, both in ascending order.
+/// of the previous epoch, both in ascending order. `terminals` tells which links are primary.
 LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitter,
                          std::span<const NodePair> previous_links, std::span<const NodePair> links,
-                         Arena& arena);
+                         const HandoverPlanner& terminals, Arena& arena);
 
 }  // namespace orbitwarp

@@ -24,7 +24,8 @@ LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters
   terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
 
   std::vector<NodePair> links = collect_links();
-  const LinkPlan plan = build_link_plan(geometry_, fitter_, previous_links_, links, arena);
+  const LinkPlan plan =
+      build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, arena);
   if (needs_counters()) measured_links_ = std::move(previous_links_);
   previous_links_ = std::move(links);
   return plan;

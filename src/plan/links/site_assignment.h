@@ -22,6 +22,9 @@ class SiteAssignment {
     return {slots.begin(), std::ranges::find(slots, kNoNode)};
   }
 
+  /// kNoNode if `site` has none.
+  NodeId get_first_satellite(NodeId site) const { return slots_[get_first_slot(site)]; }
+
   /// `site` has no satellites yet.
   void set_satellites(NodeId site, std::span<const NodeId> satellites) {
     std::ranges::copy(satellites, slots_.begin() + get_first_slot(site));

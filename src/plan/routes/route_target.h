@@ -5,7 +5,7 @@
 namespace orbitwarp {
 
 /// The router through which packets reach or leave `node`: the node itself, or a terminal's
-/// satellite. kNoNode for a terminal without a link.
+/// primary satellite. kNoNode for a terminal without a link.
 inline NodeId get_access_router(const EpochPlan& plan, NodeId node) {
   const NodeId router_count = plan.routes.router_count;
   if (node < router_count) return node;

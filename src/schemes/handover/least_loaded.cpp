@@ -18,8 +18,11 @@ class LeastLoaded : public SequentialHandoverScheme {
   void choose_satellites(const HandoverContext& context, SiteSelection& selection) override {
     selection.select_best_satellites([&](NodeId satellite) { return -loads_[satellite]; });
     const std::int64_t site_load = 1 + context.get_site_bytes(selection.get_site());
-    for (const NodeId satellite : selection.get_selected_satellites())
+    for (const NodeId satellite : selection.get_selected_satellites()) {
       loads_[satellite] += site_load;
+      // Only the primary satellite carries the traffic of a terminal.
+      if (context.get_site_kind() == NodeKind::kTerminal) break;
+    }
   }
 
  private:

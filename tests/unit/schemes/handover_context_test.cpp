@@ -68,5 +68,24 @@ TEST(HandoverContextTest, BeginEpochSeesTheCandidatesOfAllSitesAndTheGatewayLink
   }
 }
 
+TEST(HandoverContextTest, RatesFollowTheElevationAtTheMidpoint) {
+  Scenario scenario = load_link_scenario({"epoch_s=60", "handover.scheme=observed"});
+  scenario.terminals.rate_steps = {{20, 250'000}, {30, 500'000}};
+  const reference_geometry::Snapshot midpoint(scenario, 30 * kSecond);
+  std::set<int> divisors;
+  ObservedHandover::observe_context = [&](const HandoverContext& context) {
+    for (NodeId site = scenario.get_router_count(); site < scenario.get_node_count(); ++site) {
+      for (const NodeId satellite : context.get_site_candidates(site).get_candidates()) {
+        const int divisor = midpoint.get_elevation_deg(site, satellite) < 30 ? 4 : 2;
+        EXPECT_EQ(context.get_uplink_bps(site, satellite), 10'000'000 / divisor);
+        EXPECT_EQ(context.get_downlink_bps(site, satellite), 50'000'000 / divisor);
+        divisors.insert(divisor);
+      }
+    }
+  };
+  LinkTestNetwork(scenario).plan_next_epoch();
+  EXPECT_EQ(divisors.size(), 2);
+}
+
 }  // namespace
 }  // namespace orbitwarp
