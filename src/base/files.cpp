@@ -7,10 +7,22 @@
 
 #include <array>
 #include <cerrno>
+#include <vector>
 
 #include "base/errors.h"
+#include "base/parallel.h"
 
 namespace orbitwarp {
+namespace {
+
+thread_local int sync_suspension_count = 0;
+
+void sync_file(const FileDescriptor& file, const std::filesystem::path& path) {
+  if (sync_suspension_count == 0 && fsync(file.get()) != 0)
+    throw_system_error("cannot sync " + path.string());
+}
+
+}  // namespace
 
 FileDescriptor::~FileDescriptor() {
   if (descriptor_ >= 0) close(descriptor_);
@@ -44,7 +56,7 @@ Bytes read_file(const std::filesystem::path& path) {
 
 void sync_path(const std::filesystem::path& path) {
   const FileDescriptor file = open_file(path, O_RDONLY);
-  if (fsync(file.get()) != 0) throw_system_error("cannot sync " + path.string());
+  sync_file(file, path);
 }
 
 void rename_durably(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
@@ -72,12 +84,26 @@ bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) {
   return poll(&request, 1, static_cast<int>(timeout.count())) > 0;
 }
 
+SyncSuspension::SyncSuspension() { ++sync_suspension_count; }
+
+SyncSuspension::~SyncSuspension() { --sync_suspension_count; }
+
+void sync_directory_tree(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths(std::filesystem::recursive_directory_iterator(directory),
+                                           {});
+  paths.push_back(directory);
+  // Concurrent calls share the commits of the file system's journal.
+  constexpr unsigned kThreadCount = 16;
+  run_in_parallel(paths.size(), kThreadCount,
+                  [&](std::size_t index, unsigned) { sync_path(paths[index]); });
+}
+
 void write_file_durably(const std::filesystem::path& path, ByteView content, mode_t mode) {
   const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), gettid());
   try {
     const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
     write_all(file.get(), content, path.string());
-    if (fsync(file.get()) != 0) throw_system_error("cannot sync " + path.string());
+    sync_file(file, path);
     rename_durably(temporary_path, path);
   } catch (...) {
     unlink(temporary_path.c_str());

@@ -51,6 +51,19 @@ void create_directories_durably(const std::filesystem::path& path);
 /// Returns false if `timeout` passes or a signal arrives first.
 bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout);
 
+/// While it exists, the functions of this file skip fsync(2) on the creating thread. It suits a
+/// temporary directory, which is either deleted or passed to sync_directory_tree afterwards.
+class SyncSuspension {
+ public:
+  SyncSuspension();
+  SyncSuspension(const SyncSuspension&) = delete;
+  SyncSuspension& operator=(const SyncSuspension&) = delete;
+  ~SyncSuspension();
+};
+
+/// sync_path on `directory` and everything below it.
+void sync_directory_tree(const std::filesystem::path& directory);
+
 /// Replaces `path` atomically. The content survives a power loss once this returns.
 void write_file_durably(const std::filesystem::path& path, ByteView content, mode_t mode = 0644);
 

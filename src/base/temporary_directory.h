@@ -11,8 +11,9 @@ namespace orbitwarp {
 /// A new directory that is deleted with this object.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "orbitwarp-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent) {
+    std::string pattern = parent / "orbitwarp-XXXXXX";
     if (mkdtemp(pattern.data()) == nullptr) throw_system_error("cannot create " + pattern);
     path_ = pattern;
   }

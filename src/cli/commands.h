@@ -17,6 +17,7 @@ void add_explain_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_queue_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
+void add_episode_command(CLI::App& app);
 void add_machine_command(CLI::App& app);
 
 }  // namespace orbitwarp

@@ -29,6 +29,7 @@ int run_program(int argument_count, char** arguments) {
   add_verify_command(app);
   add_queue_commands(app);
   add_cluster_commands(app);
+  add_episode_command(app);
   add_machine_command(app);
 
   try {

@@ -1,1 +1,1 @@
-orbitwarp_add_module(machine orbitwarp_worker)
+orbitwarp_add_module(machine orbitwarp_policy orbitwarp_worker)

@@ -41,6 +41,18 @@ void Collector::add_machine_output(Epoch epoch, MachineEpochOutput output) {
   merge_complete_epochs();
 }
 
+RunStatistics Collector::wait_for_statistics(Epoch epoch) {
+  RunStatistics statistics(machine_.scenario);
+  std::unique_lock lock(mutex_);
+  const std::vector<Bytes>& reports = open_epochs_.at(epoch).worker_reports;
+  for (std::size_t index = 0; index < machine_.settings.layout.get_worker_count(); ++index) {
+    report_added_.wait(lock, [&] { return index < reports.size(); });
+    const ByteView worker_epoch = ByteView(reports[index]).substr(sizeof(EpochReport));
+    if (!worker_epoch.empty()) statistics.add_worker_epoch(worker_epoch);
+  }
+  return statistics;
+}
+
 void Collector::acknowledge_commit(Epoch end_epoch) {
   const std::scoped_lock lock(segment_mutex_);
   std::erase_if(uncommitted_end_epochs_, [&](Epoch epoch) { return epoch <= end_epoch; });
@@ -61,6 +73,7 @@ void Collector::receive_frames() {
         append_checkpoint_chunks(frame.epoch, frame.payload);
       } else {
         state.worker_reports.emplace_back(frame.payload);
+        report_added_.notify_one();
         merge_complete_epochs();
       }
     });

@@ -31,6 +31,9 @@ class Collector {
   /// Must precede the publication of the epoch. Blocks while too many segments are uncommitted.
   void open_epoch(Epoch epoch, bool ends_segment);
   void add_machine_output(Epoch epoch, MachineEpochOutput output);
+  /// The statistics of `epoch` alone, once all workers have reported it. Must precede its
+  /// add_machine_output.
+  RunStatistics wait_for_statistics(Epoch epoch);
   void acknowledge_commit(Epoch end_epoch);
 
   /// The body of the thread that empties the collector's inbox.
@@ -65,6 +68,7 @@ class Collector {
   ControlChannel& control_;
 
   std::mutex mutex_;
+  std::condition_variable report_added_;
   RunStatistics statistics_;
   std::map<Epoch, OpenEpoch> open_epochs_;
   /// The segment of the next epoch to open; null if that epoch starts one.

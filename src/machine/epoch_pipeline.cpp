@@ -38,11 +38,19 @@ EpochPipeline::EpochPipeline(MachineContext& machine, Collector& collector, Rela
 }
 
 void EpochPipeline::run_epochs() {
+  if (job_.is_episode()) policy_.emplace(scenario_, job_.action_file);
   prepare_first_epoch();
   for (Epoch epoch = job_.first_epoch + 1; epoch < job_.end_epoch + kPipelineDepth; ++epoch) {
     if (epoch >= job_.first_epoch + kPipelineDepth) retire_epoch(epoch - kPipelineDepth);
+    if (policy_ && epoch <= job_.end_epoch) report_to_policy(epoch - 1);
     if (epoch < job_.end_epoch) prepare_epoch(epoch);
   }
+}
+
+void EpochPipeline::report_to_policy(Epoch epoch) {
+  const RunStatistics statistics = collector_.wait_for_statistics(epoch);
+  const EpochContext& context = machine_.slots.get_context(epoch);
+  policy_->report_epoch(context.plan, context.counters, statistics.get_statistics());
 }
 
 void EpochPipeline::prepare_first_epoch() {
@@ -101,6 +109,7 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
 
 bool EpochPipeline::decide_segment_end(Epoch epoch) {
   if (epoch + 1 == job_.end_epoch) return true;
+  if (job_.is_episode()) return false;
   // The first epoch is a segment of its own, so that committed time moves at once.
   const bool is_due = epoch == job_.first_epoch ||
                       time_since_segment_end_.get_elapsed_s() >= job_.options.checkpoint_interval_s;

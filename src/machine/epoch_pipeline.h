@@ -8,6 +8,7 @@
 #include "machine/plan_sequence.h"
 #include "machine/relay.h"
 #include "placement/worker_placer.h"
+#include "policy/policy_session.h"
 
 namespace orbitwarp {
 
@@ -40,6 +41,7 @@ class EpochPipeline {
   MachineAssignment assign_machines(const RouterGraph& graph);
   void exchange_directive(Epoch epoch, EpochDirective& directive);
   void exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena);
+  void report_to_policy(Epoch epoch);
   void retire_epoch(Epoch epoch);
   std::vector<LinkCounters> gather_counters(Epoch epoch,
                                             std::span<const LinkCounters> local_counters);
@@ -50,6 +52,7 @@ class EpochPipeline {
   Collector& collector_;
   Relay* relay_;
   std::vector<std::uint32_t> process_counts_;
+  std::optional<PolicySession> policy_;
   PlanSequence plans_;
   std::optional<MachineAssigner> assigner_;
   WorkerPlacer placer_;

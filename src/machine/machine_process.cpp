@@ -9,6 +9,7 @@
 
 #include "machine/epoch_pipeline.h"
 #include "machine/worker_pool.h"
+#include "policy/policy_schemes.h"
 
 namespace orbitwarp {
 namespace {
@@ -41,9 +42,10 @@ class MachineProcess {
     std::optional<std::string> line;
     while (!line && !control_.is_closed()) line = control_.read_line(kHeartbeatInterval);
     if (!line) throw Error("the control socket closed before a job arrived");
-    auto loading = std::async(std::launch::async, [&] {
-      return std::make_unique<MachineContext>(decode_machine_job(*line));
-    });
+    const MachineJob job = decode_machine_job(*line);
+    if (job.is_episode()) register_policy_schemes();
+    auto loading =
+        std::async(std::launch::async, [&] { return std::make_unique<MachineContext>(job); });
     while (loading.wait_for(kHeartbeatInterval) != std::future_status::ready) {
       control_.send_report(Heartbeat());
     }

@@ -14,8 +14,8 @@ ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpo
 ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, options,
                                    model_version, input_directory, object_directory,
-                                   credentials_directory, first_epoch, end_epoch, checkpoints,
-                                   statistics)
+                                   credentials_directory, action_file, first_epoch, end_epoch,
+                                   checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, halo_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines)

@@ -57,6 +57,8 @@ class RunStatistics {
   void add_topology(Epoch epoch, const TopologyCounts& counts);
   void add_profile(Epoch epoch, const ExecutionProfile& profile);
 
+  const Statistics& get_statistics() const { return statistics_; }
+
   /// The content of a statistics object.
   Bytes encode() const;
   void merge_encoded(ByteView statistics_object);

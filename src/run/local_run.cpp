@@ -58,6 +58,7 @@ class LocalRun {
            const StatusObserver& observer)
       : scenario_(loaded.scenario),
         options_(request.options.execution),
+        action_file_(request.action_file),
         observer_(observer),
         end_epoch_(request.end_epoch.value_or(scenario_.get_epoch_count())),
         machine_(choose_local_layout(loaded.scenario, request.options)),
@@ -111,6 +112,7 @@ class LocalRun {
                          .options = options_,
                          .input_directory = directory_.get_input_directory(),
                          .object_directory = directory_.get_object_directory(),
+                         .action_file = action_file_,
                          .first_epoch = manifest_.get_end_epoch(),
                          .end_epoch = end_epoch_,
                          .checkpoints = manifest_.checkpoints,
@@ -161,6 +163,7 @@ class LocalRun {
   const SteadyClock::time_point start_time_ = SteadyClock::now();
   const Scenario& scenario_;
   const ExecutionOptions options_;
+  const std::filesystem::path action_file_;
   const StatusObserver& observer_;
   const Epoch end_epoch_;
   const MachineInfo machine_;

@@ -16,6 +16,8 @@ struct LocalRunRequest {
   bool resume = false;
   /// Stops the run once the epochs before this one are committed. At most the epoch count.
   std::optional<Epoch> end_epoch;
+  /// See MachineJob.
+  std::filesystem::path action_file;
 };
 
 /// Runs `loaded` on the cores of the caller's affinity mask, and writes stats/ and run.json for

@@ -31,11 +31,11 @@ class InputFiles {
   /// Adds a file that exists only in the bundle.
   void add_generated_file(const std::string& path, const std::string& role, ByteView content);
   bool has_file(const std::string& path, const std::string& role) const;
+  /// Where add_file() reads the file.
+  std::filesystem::path get_source_path(const std::string& path, const std::string& role) const;
   bool is_bundled() const { return layout_ == Layout::kBundled; }
 
  private:
-  std::filesystem::path get_source_path(const std::string& path, const std::string& role) const;
-
   std::filesystem::path directory_;
   Layout layout_;
   InputBundle& bundle_;

@@ -143,12 +143,19 @@ LoadedScenario load_inputs(const std::filesystem::path& path, InputFiles::Layout
 
 LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
                              const std::vector<std::string>& overrides) {
+  std::error_code error;
+  if (const auto input_directory = scenario_file / "input";
+      exists(input_directory / kBundledArgumentsName, error))
+    return load_input_directory(input_directory, overrides);
   return load_inputs(scenario_file, InputFiles::Layout::kOriginal, {scenario_file, overrides});
 }
 
-LoadedScenario load_input_directory(const std::filesystem::path& input_directory) {
+LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
+                                    const std::vector<std::string>& overrides) {
+  LoadArguments arguments = read_arguments(input_directory / kBundledArgumentsName);
+  arguments.overrides.insert(arguments.overrides.end(), overrides.begin(), overrides.end());
   return load_inputs(input_directory / kBundledScenarioName, InputFiles::Layout::kBundled,
-                     read_arguments(input_directory / kBundledArgumentsName));
+                     arguments);
 }
 
 }  // namespace orbitwarp

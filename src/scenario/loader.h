@@ -25,11 +25,14 @@ struct LoadedScenario {
   std::vector<std::string> warnings;
 };
 
-/// `overrides` are the `KEY=VALUE` arguments of `--set`.
+/// `overrides` are the `KEY=VALUE` arguments of `--set`. `scenario_file` may also be a run
+/// directory, which stands for its stored inputs.
 LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
                              const std::vector<std::string>& overrides = {});
 
 /// Loads a directory that holds the files of an InputBundle. Reads nothing outside it.
-LoadedScenario load_input_directory(const std::filesystem::path& input_directory);
+/// `overrides` apply after those of the bundle.
+LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
+                                    const std::vector<std::string>& overrides = {});
 
 }  // namespace orbitwarp

@@ -33,6 +33,14 @@ void read_summary(const nlohmann::json& summary, RunMetrics& run) {
   }
 }
 
+/// The actions of one policy differ between seeds, so its name identifies the variant instead.
+void name_replay_by_policy(Settings& settings, const std::string& kind) {
+  const auto policy = settings.extract(kind + ".replay.policy");
+  if (!policy || policy.mapped().empty() || settings.at(kind + ".scheme") != "replay") return;
+  settings[kind + ".scheme"] = "policy " + policy.mapped();
+  settings.erase(kind + ".replay.actions");
+}
+
 }  // namespace
 
 RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
@@ -50,6 +58,7 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .gateways_relay = loaded.scenario.gateways.relay};
   run.settings.erase("name");
   run.settings.erase("seed");
+  for (const std::string kind : {"handover", "routing"}) name_replay_by_policy(run.settings, kind);
 
   if (exists(run_directory / kSummaryPath)) {
     visit_summary(run_directory,

@@ -49,6 +49,8 @@ struct MachineJob {
   std::string object_directory;
   /// With more than one machine: the argument of configure_tls_context.
   std::string credentials_directory;
+  /// Only for an episode of orbitwarp.Environment: receives the policy's actions.
+  std::string action_file;
 
   /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
   Epoch first_epoch = 0;
@@ -56,6 +58,9 @@ struct MachineJob {
   /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
+
+  /// An episode plans each epoch from the results of the one before, and has no checkpoints.
+  bool is_episode() const { return !action_file.empty(); }
 };
 
 }  // namespace orbitwarp

@@ -96,6 +96,10 @@ class Worker final : private LogicalProcess {
       execute_epoch(context);
       charge_time(profile_.events_s);
       crash_at_failpoint("before_handoff");
+      if (settings_.job.is_episode()) {
+        report_before_handoff(context);
+        continue;
+      }
       const std::uint64_t packets_in_flight = send_snapshots(context);
       if (is_owner_) simulator_.record_totals(context.counters);
       // From here on, the machine process may overwrite `context`.
@@ -156,16 +160,33 @@ class Worker final : private LogicalProcess {
                          static_cast<double>(context.plan.end_ns - context.plan.start_ns);
   }
 
+  /// Null if this worker hands nothing off.
+  const NodeMap* wait_for_next_map(const EpochContext& context) {
+    const bool hands_off = epoch_ + 1 < settings_.job.end_epoch &&
+                           (is_owner_ || context.placement.node_map.has_replicas());
+    return hands_off ? &wait_for_context(epoch_ + 1).placement.node_map : nullptr;
+  }
+
+  /// Ends an epoch whose report the next plan depends on. The snapshots wait for that plan.
+  void report_before_handoff(const EpochContext& context) {
+    Bytes records;
+    SnapshotWriter writer([&](NodeId /*node*/, ByteView record) { records += record; });
+    const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
+    if (is_owner_) simulator_.record_totals(context.counters);
+    charge_time(profile_.handoff_s);
+    report_epoch(packets_in_flight);
+    if (const NodeMap* next_map = wait_for_next_map(context))
+      snapshots_.send_records(epoch_ + 1, *next_map, records);
+    bus_.publish_handoff(index_, epoch_ + 2);
+  }
+
   /// Sends each node's snapshot to all that run it next, and returns the number of packets in
   /// flight.
   std::uint64_t send_snapshots(const EpochContext& context) {
-    const bool hands_off = epoch_ + 1 < settings_.job.end_epoch &&
-                           (is_owner_ || context.placement.node_map.has_replicas());
-    const NodeMap* next_map =
-        hands_off ? &wait_for_context(epoch_ + 1).placement.node_map : nullptr;
+    const NodeMap* next_map = wait_for_next_map(context);
     SnapshotWriter writer([&](NodeId node, ByteView record) {
       if (is_owner_ && context.is_checkpointed) checkpoint_.add_record(record);
-      if (hands_off) snapshots_.send_record(epoch_ + 1, *next_map, node, record);
+      if (next_map != nullptr) snapshots_.send_record(epoch_ + 1, *next_map, node, record);
     });
     const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
     snapshots_.flush(epoch_ + 1);

@@ -9,8 +9,10 @@ from orbitwarp._program import InputError, OrbitWarpError, SettingValue
 from orbitwarp._runs import Run, run
 from orbitwarp._studies import Sweep, compare, sweep
 from orbitwarp._tables import TableName
+from orbitwarp._environment import Environment
 
 __all__ = [
+    "Environment",
     "InputError",
     "OrbitWarpError",
     "Run",

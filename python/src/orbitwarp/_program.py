@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from typing import IO, TypeAlias
+from typing import IO, Any, TypeAlias
 
 PathLike: TypeAlias = str | os.PathLike[str]
 SettingValue: TypeAlias = (
@@ -61,6 +61,22 @@ def _collect_lines(stream: IO[bytes], lines: collections.deque[str], is_quiet: b
             sys.stderr.write(lines[-1])
 
 
+def start_program(arguments: Sequence[PathLike], **options: Any) -> subprocess.Popen[bytes]:
+    """``options`` are those of ``subprocess.Popen``."""
+    program = os.environ.get("ORBITWARP_PROGRAM", "orbitwarp")
+    try:
+        return subprocess.Popen([program, *arguments], **options)
+    except FileNotFoundError as error:
+        raise OrbitWarpError(
+            f"cannot find the program {program!r}: add it to PATH or set ORBITWARP_PROGRAM"
+        ) from error
+
+
+def create_exit_error(command: PathLike, status: int, message: str) -> OrbitWarpError:
+    error_type = InputError if status == _BAD_INPUT_STATUS else OrbitWarpError
+    return error_type(f"{command} exited with status {status}:\n{message.strip()}")
+
+
 @contextlib.contextmanager
 def open_output(*arguments: PathLike, quiet: bool = True) -> Iterator[IO[bytes]]:
     """Starts the program, and yields its standard output, which the caller reads to the end.
@@ -68,15 +84,7 @@ def open_output(*arguments: PathLike, quiet: bool = True) -> Iterator[IO[bytes]]
     If the caller raises an exception instead, the program is terminated. Unless ``quiet`` is set,
     the program's standard error is copied to ``sys.stderr``.
     """
-    program = os.environ.get("ORBITWARP_PROGRAM", "orbitwarp")
-    try:
-        process = subprocess.Popen(
-            [program, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE
-        )
-    except FileNotFoundError as error:
-        raise OrbitWarpError(
-            f"cannot find the program {program!r}: add it to PATH or set ORBITWARP_PROGRAM"
-        ) from error
+    process = start_program(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     assert process.stdout is not None
     error_lines: collections.deque[str] = collections.deque(maxlen=_ERROR_LINE_COUNT)
     collector = threading.Thread(
@@ -92,9 +100,7 @@ def open_output(*arguments: PathLike, quiet: bool = True) -> Iterator[IO[bytes]]
             process.stdout.close()
             collector.join()
     if process.returncode != 0:
-        error_type = InputError if process.returncode == _BAD_INPUT_STATUS else OrbitWarpError
-        message = "".join(error_lines).strip()
-        raise error_type(f"{arguments[0]} exited with status {process.returncode}:\n{message}")
+        raise create_exit_error(arguments[0], process.returncode, "".join(error_lines))
 
 
 def call_program(*arguments: PathLike, quiet: bool = True) -> str:

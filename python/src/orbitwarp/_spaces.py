@@ -1,0 +1,54 @@
+"""The Gymnasium spaces of an environment. Only this module requires Gymnasium."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from gymnasium import spaces  # type: ignore[import]
+from numpy.typing import NDArray
+
+from orbitwarp._controls import (
+    MAX_WEIGHT,
+    MIN_WEIGHT,
+    RANDOM_CANDIDATE,
+    ArrayFormat,
+    HandoverControl,
+    RoutingControl,
+)
+
+
+class CandidateSpace(spaces.MultiDiscrete):  # type: ignore[misc]
+    """Columns of candidates, and the special actions below 0."""
+
+    def sample(self, mask: Any = None, **options: Any) -> NDArray[Any]:
+        """Draws from the columns of ``observation["mask"]``, if that is ``mask``.
+
+        Without arguments it returns RANDOM_CANDIDATE for all, which is valid in every state.
+        """
+        if isinstance(mask, np.ndarray):
+            counts = np.maximum(np.count_nonzero(mask, axis=1), 1)
+            return np.asarray(self.np_random.integers(counts, size=self.shape[::-1]).T)
+        if mask is None and not any(options.values()):
+            return np.full(self.shape, RANDOM_CANDIDATE, self.dtype)
+        return np.asarray(super().sample(mask, **options))
+
+
+def create_observation_space(formats: Mapping[str, ArrayFormat]) -> Any:
+    return spaces.Dict(
+        {
+            name: spaces.Box(array.low, array.high, array.shape, array.dtype)
+            for name, array in formats.items()
+        }
+    )
+
+
+def create_action_space(control: HandoverControl | RoutingControl) -> Any:
+    shape = control.action_shape
+    if isinstance(control, RoutingControl):
+        return spaces.Box(MIN_WEIGHT, MAX_WEIGHT, shape, np.float64)
+    if control.wrap_actions:
+        return spaces.MultiDiscrete(np.full(shape, control.padded_length))
+    return CandidateSpace(
+        np.full(shape, control.padded_length - RANDOM_CANDIDATE),
+        start=np.full(shape, RANDOM_CANDIDATE),
+    )

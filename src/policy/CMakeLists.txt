@@ -1,0 +1,1 @@
+orbitwarp_add_module(policy orbitwarp_plan orbitwarp_results)

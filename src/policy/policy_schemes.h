@@ -1,0 +1,11 @@
+#pragma once
+
+namespace orbitwarp {
+
+/// The name of the handover scheme and the routing scheme that ask the current PolicySession.
+inline constexpr const char* kPolicySchemeName = "orbitwarp.Environment";
+
+/// Only the processes of an episode call this, once, so no other run can select these schemes.
+void register_policy_schemes();
+
+}  // namespace orbitwarp

@@ -1,0 +1,31 @@
+// An episode is a local run in which a policy outside the program chooses the satellites of the
+// terminals or the weights of the links. See policy/policy_socket.h.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "run/run_options.h"
+
+namespace orbitwarp {
+
+struct EpisodeRequest {
+  std::filesystem::path scenario_file;
+  std::vector<std::string> overrides;
+  /// "handover" or "routing".
+  std::string control;
+  /// If not empty, a finished episode is saved here, as a run of the scheme `replay`.
+  std::filesystem::path output_directory;
+  std::string policy_name;
+  RunOptions options;
+};
+
+/// Validates `request`, and returns the sizes of its observations and its warnings, as JSON.
+std::string describe_episode(const EpisodeRequest& request);
+
+/// Throws Error, and leaves no file, if the run fails, `is_stopped()` or the policy disconnects.
+void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_stopped);
+
+}  // namespace orbitwarp

@@ -1,0 +1,29 @@
+#include "../action_file.h"
+
+namespace orbitwarp {
+namespace {
+
+class ReplayRouting : public RoutingScheme {
+ public:
+  static SchemeDescription describe_scheme() { return describe_replay_scheme(); }
+
+  explicit ReplayRouting(const SchemeOptions& options) : actions_(options) {}
+
+  void plan_routes(RoutingContext& context) override {
+    const std::vector<DirectedLink> links = list_directed_links(context);
+    const std::vector<Weight>& weights =
+        actions_.get_action(context.get_epoch(), compute_link_fingerprint(links));
+    if (weights.size() != links.size())
+      throw std::runtime_error("the action does not have one weight per link");
+    auto weight = weights.begin();
+    context.plan_shortest_paths([&](const DirectedLink& /*link*/) { return *weight++; });
+  }
+
+ private:
+  ActionFile<Weight> actions_;
+};
+
+ORBITWARP_REGISTER_SCHEME(ReplayRouting);
+
+}  // namespace
+}  // namespace orbitwarp
