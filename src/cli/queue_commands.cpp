@@ -1,8 +1,12 @@
 // The commands that act on the runs of a cluster.
+#include <fmt/format.h>
+
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/progress_printer.h"
+#include "cli/queue_options.h"
 #include "cli/run_arguments.h"
+#include "cli/status_table.h"
 #include "cluster/client/cluster_client.h"
 #include "storage/json_fields.h"
 
@@ -14,6 +18,9 @@ constexpr const char* kDurability = "saved";
 struct QueueArguments {
   std::string cluster_file;
   std::string run_id;
+  std::vector<std::string> run_ids;
+  RunFilter filter;
+  RunTags tags;
   std::string output_directory;
   std::string idempotency_key;
   RunArguments run;
@@ -22,8 +29,14 @@ struct QueueArguments {
 };
 
 void submit_run(ClusterClient& client, const QueueArguments& arguments) {
-  const std::string run_id = client.submit_run(load_run_scenario(arguments.run),
-                                               arguments.run.options, arguments.idempotency_key);
+  const LoadedScenario loaded = load_run_scenario(arguments.run);
+  RunTags tags = arguments.tags;
+  for (const std::string& setting : arguments.run.overrides) {
+    const std::size_t separator = setting.find('=');
+    tags.settings[setting.substr(0, separator)] = setting.substr(separator + 1);
+  }
+  const std::string run_id =
+      client.submit_run(loaded, arguments.run.options, tags, arguments.idempotency_key);
   fmt::print("{}\n", run_id);
   std::fflush(stdout);
   if (!arguments.waits) return;
@@ -36,16 +49,54 @@ void submit_run(ClusterClient& client, const QueueArguments& arguments) {
     throw Error("run {} is {}. {}", run_id, get_state_name(status.state), status.reason);
 }
 
+/// The named runs, or else all runs, that match the filter.
+std::vector<RunStatus> select_runs(ClusterClient& client, const QueueArguments& arguments) {
+  if (arguments.run_ids.empty()) return client.list_runs(arguments.filter);
+  std::vector<RunStatus> statuses;
+  for (const std::string& id : arguments.run_ids) {
+    RunStatus status = client.get_run_status(id);
+    if (arguments.filter.matches_status(status)) statuses.push_back(std::move(status));
+  }
+  return statuses;
+}
+
 void print_statuses(ClusterClient& client, const QueueArguments& arguments) {
-  const bool lists_all = arguments.run_id.empty();
-  const std::vector<RunStatus> statuses =
-      lists_all ? client.list_runs() : std::vector{client.get_run_status(arguments.run_id)};
-  if (arguments.prints_json) {
-    return fmt::print("{}\n", lists_all ? encode_json(statuses) : encode_json(statuses.front()));
+  const std::vector<RunStatus> statuses = select_runs(client, arguments);
+  if (!arguments.prints_json) return fmt::print("{}", format_status_table(statuses, kDurability));
+  const bool is_single_run = arguments.run_ids.size() == 1 && arguments.filter.is_empty();
+  fmt::print("{}\n", is_single_run ? encode_json(statuses.front()) : encode_json(statuses));
+}
+
+/// Calls `stop_run` with the id of each selected run. An unknown id does not skip the others.
+void stop_runs(ClusterClient& client, const QueueArguments& arguments,
+               const std::function<void(const std::string&)>& stop_run) {
+  std::vector<std::string> ids = arguments.run_ids;
+  if (!arguments.filter.is_empty()) {
+    ids.clear();
+    for (const RunStatus& status : select_runs(client, arguments)) ids.push_back(status.id);
+    // Otherwise each waiting run would start on the cores of its predecessor.
+    std::ranges::reverse(ids);
+    fmt::print(stderr, "runs that match: {}\n", ids.size());
+  } else if (ids.empty()) {
+    throw InputError("expected a run id, or one of --user, --label and --state");
   }
-  for (const RunStatus& status : statuses) {
-    fmt::print("{}  {}  {}\n", status.id, status.name, format_progress(status, kDurability));
+  std::vector<std::string> errors;
+  for (const std::string& id : ids) {
+    try {
+      stop_run(id);
+    } catch (const InputError& error) {
+      errors.emplace_back(error.what());
+    }
   }
+  if (!errors.empty()) throw InputError("{}", fmt::join(errors, "; "));
+}
+
+void cancel_runs(ClusterClient& client, const QueueArguments& arguments) {
+  stop_runs(client, arguments, [&](const std::string& id) { client.cancel_run(id); });
+}
+
+void delete_runs(ClusterClient& client, const QueueArguments& arguments) {
+  stop_runs(client, arguments, [&](const std::string& id) { client.delete_run(id); });
 }
 
 void fetch_run(ClusterClient& client, const QueueArguments& arguments) {
@@ -74,30 +125,31 @@ void add_queue_commands(CLI::App& app) {
                                  "scenarios/reference.toml --wait", submit_run);
   add_run_arguments(*submit, arguments->run);
   add_machines_option(*submit, arguments->run.options);
+  add_tag_options(*submit, arguments->tags);
   submit->add_flag("--wait", arguments->waits, "Show the progress until the run has ended");
   submit->add_option("--key", arguments->idempotency_key,
                      "Submissions with the same key create one run");
 
   CLI::App* status =
-      add_command("status", "Show one run, or all runs", "RUN --json", print_statuses);
+      add_command("status", "Show the given runs, or all runs", "RUN --json", print_statuses);
   status->add_flag("--json", arguments->prints_json, "Print JSON");
   CLI::App* fetch = add_command("fetch", "Download all that is saved of a run",
                                 "RUN --output results", fetch_run);
   fetch->add_option("--output", arguments->output_directory, "Directory for the results")
       ->required();
-  CLI::App* cancel = add_command(
-      "cancel", "Stop a run and keep its saved output", "RUN",
-      [](ClusterClient& client, const QueueArguments& given) { client.cancel_run(given.run_id); });
-  CLI::App* remove = add_command(
-      "delete", "Stop a run and remove its data", "RUN",
-      [](ClusterClient& client, const QueueArguments& given) { client.delete_run(given.run_id); });
+  CLI::App* cancel =
+      add_command("cancel", "Stop runs and keep their saved output", "--label trial", cancel_runs);
+  CLI::App* remove = add_command("delete", "Stop runs and remove their data",
+                                 "--user ada --state failed,cancelled", delete_runs);
   CLI::App* logs = add_command("logs", "Collect a run's logs from all nodes", "RUN",
                                [](ClusterClient& client, const QueueArguments& given) {
                                  fmt::print("{}", client.collect_logs(given.run_id));
                                });
-  for (CLI::App* command : {status, fetch, cancel, remove, logs}) {
-    command->add_option("RUN", arguments->run_id, "The id that `submit` printed")
-        ->required(command != status);
+  for (CLI::App* command : {fetch, logs})
+    command->add_option("RUN", arguments->run_id, "The id that `submit` printed")->required();
+  for (CLI::App* command : {status, cancel, remove}) {
+    command->add_option("RUN", arguments->run_ids, "The ids that `submit` printed");
+    add_filter_options(*command, arguments->filter);
   }
 }
 

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/queue_options.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
 #include "study/sweep/sweep.h"
@@ -59,6 +60,7 @@ Examples:
   add_cluster_option(command, arguments->cluster_file);
   add_machines_option(command, arguments->run.options);
   command.get_option("--machines")->needs("--cluster");
+  add_tag_options(command, request.tags);
   command.callback([arguments] { execute_sweep(*arguments); });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/node_requests.h"
+#include "cluster/run_filter.h"
 
 namespace orbitwarp {
 
@@ -15,8 +16,9 @@ struct SubmitRunRequest {
   ExecutionOptions options;
   Epoch epoch_count = 0;
   Manifest manifest;
+  RunTags tags;
   ORBITWARP_JSON_MEMBERS(SubmitRunRequest, idempotency_key, name, demand, options, epoch_count,
-                         manifest)
+                         manifest, tags)
 };
 
 inline constexpr Milliseconds kMaxStatusWait = 500ms;
@@ -24,11 +26,12 @@ inline constexpr Milliseconds kMaxStatusWait = 500ms;
 struct RunStatusRequest {
   static constexpr const char* kMethod = "run_status";
   using Response = std::vector<RunStatus>;
-  /// Absent: all runs.
+  /// Absent: all runs that match `filter`.
   std::optional<std::string> run_id;
   /// Delays the response until the run has ended, at most by kMaxStatusWait.
   bool waits_for_end = false;
-  ORBITWARP_JSON_MEMBERS(RunStatusRequest, run_id, waits_for_end)
+  RunFilter filter;
+  ORBITWARP_JSON_MEMBERS(RunStatusRequest, run_id, waits_for_end, filter)
 
   Milliseconds get_max_wait() const { return waits_for_end ? kMaxStatusWait : 0ms; }
 };

@@ -1,6 +1,8 @@
 // What the cluster stores about a run: in etcd, and as a commit marker on two nodes.
 #pragma once
 
+#include <ctime>
+
 #include "base/errors.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
@@ -8,7 +10,7 @@
 
 namespace orbitwarp {
 
-inline constexpr int kRunRecordFormatVersion = 1;
+inline constexpr int kRunRecordFormatVersion = 2;
 
 /// What a run needs from the scheduler.
 struct RunDemand {
@@ -19,8 +21,6 @@ struct RunDemand {
   std::uint64_t disk_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;
   std::uint64_t process_memory_bytes = 0;
-  /// Not stored. A run that a failure has displaced shares cores rather than wait.
-  bool has_started = false;
 
   ORBITWARP_JSON_MEMBERS(RunDemand, process_count, machine_count, useful_process_count, disk_bytes,
                          machine_memory_bytes, process_memory_bytes)
@@ -31,7 +31,9 @@ struct RunRecord {
   int model_version = 0;
   std::string id;
   std::string name;
-  /// The position in the queue.
+  RunTags tags;
+  /// Unix time. Absent in format version 1.
+  std::optional<std::int64_t> submission_time_s;
   std::uint64_t submission_index = 0;
   /// Increases with every change, so the newest of several copies is recognizable.
   std::uint64_t sequence = 0;
@@ -46,11 +48,16 @@ struct RunRecord {
   /// Only a coordinator of this generation may commit.
   std::uint32_t generation = 0;
   std::uint32_t restarts = 0;
+  std::uint32_t suspensions = 0;
+  /// The scheduler ended the last generation at a checkpoint, so the next one is no restart.
+  bool is_suspended = false;
   TimeNs committed_ns = 0;
   Epoch committed_epoch = 0;
   /// The sum of the digests of the committed segments.
   std::uint64_t committed_digest = 0;
   ObjectInfo manifest;
+  /// Of the objects that `manifest` lists. Absent in format version 1.
+  std::optional<std::uint64_t> size_bytes;
   /// No copy of some committed object is left.
   bool needs_recomputation = false;
 
@@ -61,6 +68,9 @@ struct RunRecord {
   bool is_deleted = false;
 
   bool needs_execution() const { return !is_deleted && (!end_state || needs_recomputation); }
+
+  /// Whether the next generation starts without a failure before it.
+  bool is_queued() const { return generation == 0 || is_suspended; }
 
   /// The sequence alone does not order two records if etcd lost writes between them.
   bool is_newer_than(const RunRecord& other) const {
@@ -84,8 +94,17 @@ struct RunRecord {
                      .committed_ns = committed_ns,
                      .simulated_ns = committed_ns,
                      .duration_ns = duration_ns,
-                     .restarts = restarts};
-    status.state = end_state.value_or(generation == 0 ? RunState::kQueued : RunState::kHalted);
+                     .restarts = restarts,
+                     .user = tags.user,
+                     .label = tags.label,
+                     .priority = tags.priority,
+                     .seed = tags.seed,
+                     .settings = tags.settings,
+                     .size_bytes = size_bytes,
+                     .suspensions = suspensions};
+    if (submission_time_s)
+      status.age_s = std::max<std::int64_t>(std::time(nullptr) - *submission_time_s, 0);
+    status.state = end_state.value_or(is_queued() ? RunState::kQueued : RunState::kHalted);
     if (needs_recomputation) {
       status.state = RunState::kRecovering;
       status.reason = "recomputing output of which both copies are lost";
@@ -97,16 +116,10 @@ struct RunRecord {
                          sequence, demand, options, duration_ns, epoch_count, input_bundle,
                          initial_manifest, generation, restarts, committed_ns, committed_epoch,
                          committed_digest, manifest, needs_recomputation, end_state, failure_reason,
-                         is_deleted)
+                         is_deleted, tags, submission_time_s, suspensions, is_suspended, size_bytes)
 };
 
-inline RunRecord decode_run_record(std::string_view text) {
-  const nlohmann::json json = nlohmann::json::parse(text);
-  if (json.at("format_version") != kRunRecordFormatVersion) {
-    throw Error("a run record has format version {}; expected {}", json.at("format_version").dump(),
-                kRunRecordFormatVersion);
-  }
-  return json;
-}
+/// Migrates a record of an earlier format version.
+RunRecord decode_run_record(std::string_view text);
 
 }  // namespace orbitwarp

@@ -27,8 +27,10 @@ void from_json(const nlohmann::json& json, RunState& state) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessLocation, node, pid)
+ORBITWARP_DEFINE_JSON_FIELDS(RunTags, user, label, priority, seed, settings)
 ORBITWARP_DEFINE_JSON_FIELDS(RunStatus, id, name, state, reason, committed_ns, simulated_ns,
                              duration_ns, restarts, events_per_s, remaining_wall_s, workers,
-                             coordinator)
+                             coordinator, age_s, cores, size_bytes, queue_position, suspensions,
+                             user, label, priority, seed, settings)
 
 }  // namespace orbitwarp

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "orbitwarp/types.h"
+#include "run/run_tags.h"
 
 namespace orbitwarp {
 
@@ -45,6 +46,24 @@ struct RunStatus {
   std::optional<double> remaining_wall_s;
   std::vector<ProcessLocation> workers;
   std::optional<ProcessLocation> coordinator;
+
+  // Only a cluster sets the remaining members.
+  /// These five are the run's RunTags.
+  std::string user;
+  std::string label;
+  std::int32_t priority = 0;
+  std::optional<std::uint64_t> seed;
+  std::map<std::string, std::string> settings;
+  /// The wall time since the submission.
+  std::optional<std::int64_t> age_s;
+  /// The cores that the run holds now.
+  std::int64_t cores = 0;
+  /// One copy of what is saved.
+  std::optional<std::uint64_t> size_bytes;
+  /// Of a run that waits, from 1.
+  std::optional<std::uint32_t> queue_position;
+  /// How often the scheduler has stopped the run at a checkpoint, to preempt or resize it.
+  std::uint32_t suspensions = 0;
 
   bool has_ended() const { return state >= RunState::kFinished; }
 };

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <set>
 
+#include "base/text_table.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -16,26 +18,6 @@ struct TrafficResults {
   std::string name;
   std::map<const Variant*, std::map<const Metric*, const MetricResult*>> results;
 };
-
-/// The first `label_column_count` columns are left-aligned, and the others right-aligned.
-std::string align_columns(const std::vector<Row>& rows, std::size_t label_column_count) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      text += column < label_column_count ? fmt::format("  {:<{}}", row[column], widths[column])
-                                          : fmt::format("  {:>{}}", row[column], widths[column]);
-    }
-    text.erase(text.find_last_not_of(' ') + 1);
-    text += '\n';
-  }
-  return text;
-}
 
 /// Fixed-point notation with at least `digit_count` significant digits.
 std::string format_number(double value, int digit_count) {

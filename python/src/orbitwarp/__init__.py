@@ -4,7 +4,7 @@ Each function calls the ``orbitwarp`` program: the one that the environment vari
 ``ORBITWARP_PROGRAM`` names, or else the one on ``PATH``.
 """
 
-from orbitwarp._cluster import Submission, submit, wait
+from orbitwarp._cluster import Submission, list_statuses, submit, wait
 from orbitwarp._program import InputError, OrbitWarpError, SettingValue
 from orbitwarp._runs import Run, run
 from orbitwarp._studies import Sweep, compare, sweep
@@ -21,6 +21,7 @@ __all__ = [
     "Sweep",
     "TableName",
     "compare",
+    "list_statuses",
     "run",
     "submit",
     "sweep",

@@ -56,13 +56,29 @@ def submit(
     machines: int | None = None,
     sync: str | None = None,
     partition: str | None = None,
+    user: str | None = None,
+    label: str | None = None,
+    priority: int | None = None,
 ) -> Submission:
     """Queues ``scenario``, and returns once the cluster has accepted it."""
     options = format_options(
         cluster=cluster, processes=processes, machines=machines, sync=sync, partition=partition
     )
+    options += format_options(user=user, label=label, priority=priority)
     run_id = call_program("submit", scenario, *options, *format_settings(settings)).strip()
     return Submission(run_id, cluster)
+
+
+def list_statuses(
+    *,
+    cluster: PathLike | None = None,
+    user: str | None = None,
+    label: str | None = None,
+    state: str | None = None,
+) -> list[dict[str, Any]]:
+    """Returns the output of ``status --json`` for the runs that match all given filters."""
+    options = format_options(cluster=cluster, user=user, label=label, state=state)
+    return list(json.loads(call_program("status", "--json", *options)))
 
 
 def wait(submission: Submission, *, timeout_s: float = math.inf) -> dict[str, Any]:

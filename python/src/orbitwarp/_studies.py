@@ -47,6 +47,9 @@ def sweep(
     cluster: PathLike | None = None,
     processes: int | None = None,
     jobs: int | None = None,
+    user: str | None = None,
+    label: str | None = None,
+    priority: int | None = None,
     quiet: bool = False,
 ) -> Sweep:
     """Runs each combination of the values in ``vary`` with ``seeds`` consecutive seeds.
@@ -60,6 +63,7 @@ def sweep(
     options = format_options(
         output=output, seeds=seeds, cluster=cluster, processes=processes, jobs=jobs
     )
+    options += format_options(user=user, label=label, priority=priority)
     call_program("sweep", scenario, *axes, *options, *format_settings(settings), quiet=quiet)
     return Sweep(output)
 

@@ -14,6 +14,8 @@ namespace orbitwarp {
 namespace {
 
 constexpr unsigned kParallelDownloads = 8;
+/// The tags are in the run's record, which every commit rewrites.
+constexpr std::size_t kMaxSettingBytes = 200;
 
 void check_fetch_target(const RunDirectory& directory, const Manifest& fetched) {
   const std::optional<Manifest> existing = directory.find_manifest();
@@ -33,7 +35,7 @@ ClusterClient::ClusterClient(const std::filesystem::path& cluster_file)
 ClusterClient::~ClusterClient() = default;
 
 std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOptions& options,
-                                      const std::string& idempotency_key) {
+                                      RunTags tags, const std::string& idempotency_key) {
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, options);
   const Bytes bundle = encode_input_bundle(loaded.bundle);
@@ -52,10 +54,15 @@ std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOpt
       estimate.disk_bytes,
       estimate.get_memory_bytes(process_count) - process_count * estimate.process_memory_bytes,
       estimate.process_memory_bytes};
+  tags.seed = scenario.seed;
+  tags.settings.erase("seed");
+  for (auto& [key, value] : tags.settings) {
+    if (value.size() > kMaxSettingBytes) value.replace(kMaxSettingBytes, value.size(), "...");
+  }
   return leader_->call_leader(
       SubmitRunRequest{idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
                        scenario.name, demand, options.execution, scenario.get_epoch_count(),
-                       create_initial_manifest(loaded)},
+                       create_initial_manifest(loaded), std::move(tags)},
       bundle);
 }
 
@@ -63,7 +70,9 @@ RunStatus ClusterClient::get_run_status(const std::string& run_id) {
   return leader_->query_statuses({run_id}).at(0);
 }
 
-std::vector<RunStatus> ClusterClient::list_runs() { return leader_->query_statuses({}); }
+std::vector<RunStatus> ClusterClient::list_runs(const RunFilter& filter) {
+  return leader_->query_statuses({.filter = filter});
+}
 
 RunStatus ClusterClient::wait_for_run(const std::string& run_id, const StatusObserver& observer) {
   for (RunStatus status{.id = run_id};;) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/run_filter.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
 #include "scenario/loader.h"
@@ -22,13 +23,14 @@ class ClusterClient {
 
   /// Returns the id of the run once it is durable. While a run with the same non-empty
   /// `idempotency_key` exists, returns its id instead. Throws InputError if the run can never fit.
-  std::string submit_run(const LoadedScenario& loaded, const RunOptions& options,
+  /// The seed of `tags` is taken from the scenario.
+  std::string submit_run(const LoadedScenario& loaded, const RunOptions& options, RunTags tags,
                          const std::string& idempotency_key = "");
 
   RunStatus get_run_status(const std::string& run_id);
 
-  /// All runs in the order of submission.
-  std::vector<RunStatus> list_runs();
+  /// The runs that match `filter`, in the order of submission.
+  std::vector<RunStatus> list_runs(const RunFilter& filter = {});
 
   /// Returns when the run has ended or `observer` returns false. Outlasts outages of the cluster.
   RunStatus wait_for_run(const std::string& run_id, const StatusObserver& observer);

@@ -7,39 +7,17 @@
 namespace orbitwarp {
 namespace {
 
-void subtract_layout(NodeResources& free, const NodeResources& layout) {
-  for (const auto& [name, used] : layout) {
+void add_layout(NodeResources& free, const NodeResources& layout, std::int64_t factor) {
+  for (const auto& [name, held] : layout) {
     const auto node = free.find(name);
     if (node == free.end()) continue;
-    const Resources& before = node->second;
-    node->second = {before.slots - used.slots, before.cores - used.cores,
-                    before.memory_bytes - used.memory_bytes, before.disk_bytes - used.disk_bytes};
+    for (const auto member : kResourceAmounts) node->second.*member += factor * held.*member;
+    node->second.requested_cores -= factor * held.requested_cores;
   }
 }
 
-/// What the machine with `index` needs on a node with `capacity`.
-Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
-                             std::int64_t index, const Resources& capacity) {
-  const std::int64_t useful_count = std::clamp<std::int64_t>(
-      demand.useful_process_count / machine_count, 1, std::min(capacity.cores, capacity.slots));
-  // Preempting one worker stalls all, so the copies and the traffic between machines get cores of
-  // their own.
-  const std::int64_t spare_core_count = capacity.cores * (machine_count > 1 ? 3 : 1) / 8;
-  const std::int64_t process_count =
-      demand.process_count ? (*demand.process_count + machine_count - 1 - index) / machine_count
-                           : std::min(useful_count, capacity.cores - spare_core_count);
-  const std::int64_t core_count =
-      demand.process_count ? std::min(process_count, capacity.cores) : useful_count;
-  // A node holds its own output, and as much again for its partner.
-  return {process_count, machine_count > 1 ? capacity.cores : core_count,
-          static_cast<std::int64_t>(demand.machine_memory_bytes +
-                                    process_count * demand.process_memory_bytes),
-          static_cast<std::int64_t>(2 * demand.disk_bytes / machine_count)};
-}
-
 /// Empty if `needed` fits.
-std::string describe_shortage(const Resources& needed, const Resources& free,
-                              bool needs_own_cores) {
+std::string describe_shortage(const Resources& needed, const Resources& free) {
   const auto describe = [](std::int64_t needed_amount, std::int64_t free_amount,
                            std::string_view unit) {
     return fmt::format("needs {} {} but has {} free", needed_amount, unit,
@@ -52,8 +30,7 @@ std::string describe_shortage(const Resources& needed, const Resources& free,
   if (needed.disk_bytes > free.disk_bytes) {
     return describe(needed.disk_bytes >> 20, free.disk_bytes >> 20, "MiB of disk");
   }
-  if (needs_own_cores && needed.cores > free.cores)
-    return describe(needed.cores, free.cores, "cores");
+  if (needed.cores > free.cores) return describe(needed.cores, free.cores, "cores");
   return "";
 }
 
@@ -61,16 +38,17 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
                        const NodeResources& capacities, const NodeResources& free) {
   std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
   std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
-    return std::tuple(node.second.cores, node.second.slots, !capacities.at(node.first).runs_etcd,
-                      node.second.disk_bytes >> 30);
+    const double load =
+        static_cast<double>(node.second.requested_cores) / capacities.at(node.first).cores;
+    return std::tuple(-load, node.second.cores, node.second.slots,
+                      !capacities.at(node.first).runs_etcd, node.second.disk_bytes >> 30);
   });
   NodeResources layout;
   std::string shortage = fmt::format("{} are available", capacities.size());
   for (const auto& [name, node_free] : candidates) {
     const Resources needed =
         get_machine_demand(demand, machine_count, layout.size(), capacities.at(name));
-    const std::string node_shortage =
-        describe_shortage(needed, node_free, !demand.process_count && !demand.has_started);
+    const std::string node_shortage = describe_shortage(needed, node_free);
     if (!node_shortage.empty()) {
       shortage = fmt::format("{} {}", name, node_shortage);
       continue;
@@ -83,6 +61,53 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
 }
 
 }  // namespace
+
+std::int64_t count_cores(const NodeResources& layout) {
+  std::int64_t core_count = 0;
+  for (const auto& [name, resources] : layout) core_count += resources.cores;
+  return core_count;
+}
+
+void acquire_layout(NodeResources& free, const NodeResources& layout) {
+  add_layout(free, layout, -1);
+}
+
+void release_layout(NodeResources& free, const NodeResources& layout) {
+  add_layout(free, layout, 1);
+}
+
+bool has_room(const NodeResources& free, const NodeResources& layout) {
+  return std::ranges::all_of(layout, [&](const auto& node) {
+    return !free.contains(node.first) ||
+           describe_shortage(node.second, free.at(node.first)).empty();
+  });
+}
+
+Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
+                             std::int64_t index, const Resources& capacity) {
+  const std::int64_t useful_count = std::clamp<std::int64_t>(
+      demand.useful_process_count / machine_count, 1, std::min(capacity.cores, capacity.slots));
+  // Preempting one worker stalls all, so the copies and the traffic between machines get cores of
+  // their own.
+  const std::int64_t spare_core_count = capacity.cores * (machine_count > 1 ? 3 : 1) / 8;
+  const std::int64_t process_count =
+      demand.process_count ? (*demand.process_count + machine_count - 1 - index) / machine_count
+                           : std::min(useful_count, capacity.cores - spare_core_count);
+  std::int64_t core_count = demand.process_count ? process_count : useful_count;
+  if (machine_count > 1) {
+    // With a complete halo, each machine executes all events of the run.
+    core_count =
+        std::max<std::int64_t>(process_count, demand.useful_process_count) + spare_core_count;
+  }
+  core_count = std::min(core_count, capacity.cores);
+  // A node holds its own output, and as much again for its partner.
+  return {.slots = process_count,
+          .cores = core_count,
+          .memory_bytes = static_cast<std::int64_t>(demand.machine_memory_bytes +
+                                                    process_count * demand.process_memory_bytes),
+          .disk_bytes = static_cast<std::int64_t>(2 * demand.disk_bytes / machine_count),
+          .requested_cores = core_count};
+}
 
 Admission choose_layout(const RunDemand& demand, const NodeResources& capacities,
                         const NodeResources& free) {
@@ -98,7 +123,6 @@ Admission choose_layout(const RunDemand& demand, const NodeResources& capacities
 }
 
 RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities) {
-  demand.has_started = true;
   if (capacities.empty() || !choose_layout(demand, capacities, capacities).layout.empty())
     return demand;
   const std::uint32_t machine_count =
@@ -109,38 +133,6 @@ RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities) {
       demand.process_count = machine_count * capacity.slots;
   }
   return demand;
-}
-
-std::map<std::string, Admission> admit_runs(std::span<const QueueEntry> queue,
-                                            const NodeResources& capacities) {
-  NodeResources free = capacities;
-  for (const QueueEntry& run : queue) subtract_layout(free, run.layout);
-  const QueueEntry* blocked = nullptr;
-  // What will be free once the runs before `blocked` have ended.
-  NodeResources free_for_blocked = capacities;
-
-  std::map<std::string, Admission> admissions;
-  for (const QueueEntry& run : queue) {
-    if (!run.layout.empty()) continue;
-    Admission& admission = admissions[run.id] = choose_layout(run.demand, capacities, free);
-    if (admission.layout.empty()) {
-      if (blocked != nullptr || choose_layout(run.demand, capacities, capacities).layout.empty())
-        continue;
-      blocked = &run;
-      for (const QueueEntry& later : queue.subspan(&run - queue.data()))
-        subtract_layout(free_for_blocked, later.layout);
-    } else if (blocked != nullptr) {
-      NodeResources remaining = free_for_blocked;
-      subtract_layout(remaining, admission.layout);
-      if (choose_layout(blocked->demand, capacities, remaining).layout.empty()) {
-        admission = {.reason = fmt::format("it would delay the earlier run {}", blocked->id)};
-      } else {
-        free_for_blocked = std::move(remaining);
-      }
-    }
-    subtract_layout(free, admission.layout);
-  }
-  return admissions;
 }
 
 }  // namespace orbitwarp

@@ -1,8 +1,8 @@
-// Decides which waiting runs start, and where. Pure functions.
+// Decides where one run fits. Pure functions.
 #pragma once
 
+#include <array>
 #include <map>
-#include <span>
 
 #include "cluster/run_record.h"
 
@@ -15,10 +15,22 @@ struct Resources {
   std::int64_t disk_bytes = 0;
   /// Of a node. etcd takes CPU time from the workers, so an otherwise equal node is preferred.
   bool runs_etcd = false;
+  /// Of a run: the cores that it could use. Of a node: the sum over its runs.
+  std::int64_t requested_cores = 0;
 };
+
+inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::cores,
+                                                &Resources::memory_bytes, &Resources::disk_bytes};
 
 /// By node name: what a run holds, or what the nodes offer.
 using NodeResources = std::map<std::string, Resources>;
+
+std::int64_t count_cores(const NodeResources& layout);
+
+// These three ignore the nodes of `layout` that are not in `free`.
+void acquire_layout(NodeResources& free, const NodeResources& layout);
+void release_layout(NodeResources& free, const NodeResources& layout);
+bool has_room(const NodeResources& free, const NodeResources& layout);
 
 /// A layout, or the reason why there is none.
 struct Admission {
@@ -26,28 +38,19 @@ struct Admission {
   std::string reason;
 };
 
-/// Chooses nodes for `demand` among `capacities`, of which `free` is unused.
+/// What the machine with `index` of a run's `machine_count` needs on a node with `capacity`.
+Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
+                             std::int64_t index, const Resources& capacity);
+
+/// Chooses nodes for `demand` among `capacities`, of which `free` is unused. It prefers the nodes
+/// with the fewest requested cores per core.
 ///
-/// Without a process count, a run waits for cores of its own, and takes one machine unless it asks
-/// for more, since light traffic finishes soonest there. With a process count, it may share cores.
+/// A run needs cores of its own, which its processes may oversubscribe. It takes one machine unless
+/// it asks for more or needs more, since light traffic finishes soonest there.
 Admission choose_layout(const RunDemand& demand, const NodeResources& capacities,
                         const NodeResources& free);
 
 /// The demand of a run that has started, reduced to the nodes that remain.
 RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities);
-
-struct QueueEntry {
-  std::string id;
-  RunDemand demand;
-  /// Empty while the run waits.
-  NodeResources layout;
-};
-
-/// Decides on each waiting run of `queue`, which is in the order of submission.
-///
-/// A run may pass the first blocked run only if that one would fit beside all later runs. So the
-/// blocked run waits only for earlier ones, however many small runs arrive.
-std::map<std::string, Admission> admit_runs(std::span<const QueueEntry> queue,
-                                            const NodeResources& capacities);
 
 }  // namespace orbitwarp

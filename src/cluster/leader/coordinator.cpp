@@ -63,7 +63,9 @@ void Coordinator::start_generation() {
   record_ = leader_.runs.update_record(run_id_, [&](RunRecord& record) {
     if (!record.needs_execution() || record.sequence != previous.sequence)
       throw FencedError("the record of run {} has changed", run_id_);
-    if (record.generation++ > 0) ++record.restarts;
+    if (!record.is_queued()) ++record.restarts;
+    ++record.generation;
+    record.is_suspended = false;
   });
   const MachineJob job = create_job(manifest);
   end_epoch_ = job.end_epoch;
@@ -114,6 +116,14 @@ bool Coordinator::is_fenced() const {
   return leader_.runs.get_generation(run_id_) != record_.generation;
 }
 
+void Coordinator::record_suspension() {
+  leader_.runs.update_record(run_id_, [&](RunRecord& record) {
+    if (record.generation != record_.generation) return;
+    record.is_suspended = true;
+    ++record.suspensions;
+  });
+}
+
 void Coordinator::commit_until_end(const std::stop_token& stop_token) {
   std::vector<CompleteSegment> segments;
   constexpr auto kNever = SteadyClock::time_point::max();
@@ -125,6 +135,7 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
       if (!segments.empty()) {
         committer_->commit_segments(segments);
         if (committer_->get_end_epoch() == end_epoch_) return;
+        if (is_suspending_) return record_suspension();
         execution_->acknowledge_commit(committer_->get_end_epoch());
       }
       segments.clear();

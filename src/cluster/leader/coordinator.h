@@ -21,6 +21,10 @@ class Coordinator {
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
 
+  /// Ends the generation after its next commit, without a failure.
+  void request_suspension() { is_suspending_ = true; }
+  bool is_suspending() const { return is_suspending_; }
+
   /// Adds what the machines report to the status of the run's record.
   void update_status(RunStatus& status) const;
 
@@ -34,6 +38,7 @@ class Coordinator {
                                              const std::vector<LocatedObject>& objects) const;
   void commit_until_end(const std::stop_token& stop_token);
   bool is_fenced() const;
+  void record_suspension();
 
   const LeaderContext& leader_;
   const std::string run_id_;
@@ -50,6 +55,7 @@ class Coordinator {
   std::string commit_error_;
 
   std::optional<MachineFailed> failure_;
+  std::atomic<bool> is_suspending_ = false;
   std::atomic<bool> has_ended_ = false;
   Thread thread_;
 };

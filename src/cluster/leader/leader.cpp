@@ -84,6 +84,8 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
       .model_version = kModelVersion,
       .id = id,
       .name = request.name,
+      .tags = request.tags,
+      .submission_time_s = std::time(nullptr),
       .submission_index = next_submission_index_++,
       .demand = request.demand,
       .options = request.options,
@@ -91,7 +93,8 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
       .epoch_count = request.epoch_count,
       .input_bundle = upload_object(nodes_, host_.self.name, id, "input.bundle", input_bundle),
       .initial_manifest = manifest,
-      .manifest = manifest};
+      .manifest = manifest,
+      .size_bytes = 0};
   crash_at_failpoint("submit_after_copies");
   runs_.update_record(id, [&](RunRecord& record) {
     if (record.sequence == 0) record = submitted;
@@ -109,7 +112,9 @@ std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) co
   std::vector<RunStatus> statuses;
   for (const RunRecord& listed : runs_.list_records()) {
     const RunRecord record = *runs_.find_reported_record(listed.id);
-    if (!record.is_deleted) statuses.push_back(scheduler_.get_status(record));
+    if (record.is_deleted) continue;
+    RunStatus status = scheduler_.get_status(record);
+    if (request.filter.matches_status(status)) statuses.push_back(std::move(status));
   }
   return statuses;
 }

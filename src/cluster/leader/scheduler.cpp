@@ -32,7 +32,7 @@ Scheduler::Scheduler(const LeaderContext& leader) : leader_(leader) {
     do {
       try {
         handle_ended_generations();
-        start_waiting_runs();
+        apply_queue_policy();
       } catch (const std::exception& error) {
         spdlog::warn("scheduler: {}", error.what());
       }
@@ -73,8 +73,11 @@ void Scheduler::handle_ended_generations() {
     if (run.coordinator && !run.coordinator->has_ended()) continue;
     const std::unique_ptr<Coordinator> ended = std::move(run.coordinator);
     if (!record.needs_execution()) {
+      if (ended) user_ranks_[record.tags.user] = ++last_user_rank_;
       runs_.erase(entry);
-    } else if (ended && ended->get_failure()) {
+    } else if (ended && !ended->get_failure()) {
+      run.last_failure.reset();
+    } else if (ended) {
       const MachineFailed& failure = run.last_failure.emplace(*ended->get_failure());
       leader_.store.append_log(
           record.id, fmt::format("generation {} failed: {}", record.generation, failure.message));
@@ -102,40 +105,75 @@ NodeResources Scheduler::get_capacities() const {
   return capacities;
 }
 
-void Scheduler::start_waiting_runs() {
+QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeResources& capacities) {
+  QueueEntry entry{.id = record.id,
+                   .demand = record.demand,
+                   .user = record.tags.user,
+                   .priority = record.tags.priority,
+                   .is_suspendable = !record.end_state && !record.needs_recomputation,
+                   .is_displaced = !record.is_queued()};
+  // What a run has already written is no longer in the free space of its nodes.
+  entry.demand.disk_bytes *= get_remaining_share(record);
+  if (record.generation > 0) entry.demand = shrink_demand(entry.demand, capacities);
+
+  const std::scoped_lock lock(mutex_);
+  entry.user_rank = user_ranks_[entry.user];
+  const ActiveRun& run = runs_[record.id];
+  entry.next_layout = run.next_layout;
+  entry.start_index = run.start_index;
+  if (!run.coordinator) return entry;
+  entry.layout = run.coordinator->get_layout();
+  for (auto& [name, resources] : entry.layout) resources.disk_bytes *= get_remaining_share(record);
+  entry.is_suspending = run.coordinator->is_suspending();
+  entry.elapsed_s = get_elapsed_s(run.start_time);
+  RunStatus status = record.get_status();
+  run.coordinator->update_status(status);
+  entry.remaining_s = status.remaining_wall_s.value_or(entry.remaining_s);
+  return entry;
+}
+
+void Scheduler::apply_queue_policy() {
   const NodeResources capacities = get_capacities();
   std::vector<QueueEntry> queue;
   for (const RunRecord& record : leader_.runs.list_records()) {
-    if (!record.needs_execution()) continue;
-    QueueEntry entry{record.id, record.demand};
-    // What a run has already written is no longer in the free space of its nodes.
-    entry.demand.disk_bytes *= get_remaining_share(record);
-    if (record.generation > 0) entry.demand = shrink_demand(entry.demand, capacities);
-    const std::scoped_lock lock(mutex_);
-    if (const ActiveRun& run = runs_[record.id]; run.coordinator)
-      entry.layout = run.coordinator->get_layout();
-    for (auto& [name, resources] : entry.layout)
-      resources.disk_bytes *= get_remaining_share(record);
-    queue.push_back(std::move(entry));
+    // An ended run holds its cores until its processes have stopped.
+    if (record.needs_execution() || has_coordinator(record.id))
+      queue.push_back(create_queue_entry(record, capacities));
   }
 
-  for (auto& [id, admission] : admit_runs(queue, capacities)) {
-    if (capacities.size() < kCopyCount) admission = {.reason = kTooFewNodesReason};
+  std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    const std::string& id = queue[index].id;
+    QueueDecision& decision = decisions[index];
+    if (capacities.size() < kCopyCount) decision = {.reason = kTooFewNodesReason};
+    if (decision.suspends) leader_.store.append_log(id, "suspending: " + decision.reason);
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
-    run.waiting_reason = admission.reason;
-    if (admission.layout.empty() || SteadyClock::now() < run.next_start_time) continue;
+    if (decision.suspends) run.coordinator->request_suspension();
+    if (!run.coordinator && run.next_layout.empty()) run.start_index = ++start_count_;
+    run.next_layout = decision.next_layout;
+    if (run.coordinator) continue;
+    run.waiting_reason = decision.reason;
+    run.queue_position = decision.queue_position;
+    if (decision.layout.empty() || SteadyClock::now() < run.next_start_time) continue;
+    run.start_time = SteadyClock::now();
     run.coordinator =
-        std::make_unique<Coordinator>(leader_, id, admission.layout, [this] { notify_change(); });
+        std::make_unique<Coordinator>(leader_, id, decision.layout, [this] { notify_change(); });
   }
+}
+
+bool Scheduler::has_coordinator(const std::string& run_id) const {
+  const std::scoped_lock lock(mutex_);
+  return runs_.contains(run_id) && runs_.at(run_id).coordinator;
 }
 
 RunStatus Scheduler::get_status(const RunRecord& record) const {
   RunStatus status = record.get_status();
   if (!record.needs_execution()) return status;
   const RunStatus recorded = status;
-  const bool has_executed = record.restarts > 0 || record.committed_ns > 0;
-  status.state = has_executed ? RunState::kRecovering : RunState::kQueued;
+  const bool has_failed =
+      record.restarts > 0 || (record.committed_ns > 0 && record.suspensions == 0);
+  status.state = has_failed && !record.is_suspended ? RunState::kRecovering : RunState::kQueued;
   status.reason = "starting";
 
   const std::scoped_lock lock(mutex_);
@@ -147,10 +185,14 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
     status.reason = run.last_failure->message;
   }
   if (!run.waiting_reason.empty()) {
-    status.state = record.generation == 0 ? RunState::kQueued : RunState::kHalted;
+    status.state = record.is_queued() ? RunState::kQueued : RunState::kHalted;
     status.reason = (run.last_failure ? status.reason + "; " : "") + run.waiting_reason;
   }
-  if (run.coordinator) run.coordinator->update_status(status);
+  status.queue_position = run.queue_position;
+  if (run.coordinator) {
+    status.cores = count_cores(run.coordinator->get_layout());
+    run.coordinator->update_status(status);
+  }
   if (run.coordinator && !leader_.runs.can_store_copies()) {
     status.reason =
         (status.state == RunState::kHalted ? status.reason + "; " : "") + kTooFewNodesReason;

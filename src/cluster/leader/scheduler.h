@@ -1,10 +1,12 @@
 #pragma once
 
 #include "cluster/leader/coordinator.h"
+#include "cluster/leader/queue_policy.h"
 
 namespace orbitwarp {
 
-/// Starts a coordinator for each run that fits, and again after each failure. Thread-safe.
+/// Starts and suspends coordinators as schedule_runs decides, and restarts failed ones.
+/// Thread-safe.
 class Scheduler {
  public:
   explicit Scheduler(const LeaderContext& leader);
@@ -25,16 +27,26 @@ class Scheduler {
     SteadyClock::time_point next_start_time;
     /// Why the run has no layout.
     std::string waiting_reason;
+    std::optional<std::uint32_t> queue_position;
+    NodeResources next_layout;
+    std::uint64_t start_index = 0;
+    SteadyClock::time_point start_time;
   };
 
   void handle_ended_generations();
-  void start_waiting_runs();
+  void apply_queue_policy();
+  QueueEntry create_queue_entry(const RunRecord& record, const NodeResources& capacities);
+  bool has_coordinator(const std::string& run_id) const;
   NodeResources get_capacities() const;
 
   const LeaderContext& leader_;
   WakeupEvent wakeup_;
   mutable std::mutex mutex_;
   std::map<std::string, ActiveRun> runs_;
+  /// QueueEntry::user_rank by user.
+  std::map<std::string, std::uint64_t> user_ranks_;
+  std::uint64_t last_user_rank_ = 0;
+  std::uint64_t start_count_ = 0;
   std::jthread thread_;
 };
 

@@ -112,6 +112,7 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
     record.committed_ns = manifest.committed_ns;
     record.committed_epoch = manifest.get_end_epoch();
     record.committed_digest = sum_digests(manifest);
+    record.size_bytes = sum_sizes(manifest.list_objects());
     if (manifest.is_finished()) record.end_run(RunState::kFinished);
     record.needs_recomputation = needs_recomputation;
   });

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 constexpr int kNodeFormatVersion = 1;
 constexpr const char* kMarkerDirectoryName = "markers";
+/// The record within a marker has a version of its own.
+constexpr int kMarkerFormatVersion = 1;
 constexpr const char* kLogFileName = "run.log";
 
 /// `directory / name`, for a name that came over the network.
@@ -44,7 +46,8 @@ NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_nam
        fs::directory_iterator(data_directory_ / kMarkerDirectoryName)) {
     if (entry.path().extension() != ".json") continue;
     try {
-      markers_[entry.path().stem()] = read_json_file(entry, kRunRecordFormatVersion).at("record");
+      markers_[entry.path().stem()] =
+          decode_run_record(read_json_file(entry, kMarkerFormatVersion).at("record").dump());
     } catch (const Error& error) {
       spdlog::warn("ignoring a commit marker: {}", error.what());
     }
@@ -121,7 +124,7 @@ void NodeStore::store_marker(const RunRecord& record) {
     throw UnavailableError("run {} has a commit marker at {} ns, but its record is at {} ns",
                            record.id, marker->second.committed_ns, record.committed_ns);
   }
-  write_json_file(path, kRunRecordFormatVersion, {{"record", record}});
+  write_json_file(path, kMarkerFormatVersion, {{"record", record}});
   markers_[record.id] = record;
 }
 

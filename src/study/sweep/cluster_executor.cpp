@@ -19,8 +19,11 @@ bool has_failed(const RunStatus& status) {
 
 class ClusterExecutor {
  public:
-  ClusterExecutor(const SweepRequest& request, const std::string& sweep_id, SweepProgress& progress)
-      : request_(request), sweep_id_(sweep_id), progress_(progress), client_(request.cluster_file) {
+  ClusterExecutor(const SweepRequest& request, SweepPlan plan, SweepProgress& progress)
+      : request_(request),
+        plan_(std::move(plan)),
+        progress_(progress),
+        client_(request.cluster_file) {
     for (const RunStatus& status : client_.list_runs()) {
       if (has_failed(status)) previously_failed_ids_.insert(status.id);
     }
@@ -32,22 +35,32 @@ class ClusterExecutor {
         submit_run(runs.front());
         runs = runs.subspan(1);
       } else {
+        save_run_ids();
         std::this_thread::sleep_for(kPollInterval);
         collect_ended_runs();
       }
     }
+    save_run_ids();
   }
 
  private:
+  void save_run_ids() {
+    if (std::exchange(has_unsaved_ids_, false)) write_sweep_plan(request_.output_directory, plan_);
+  }
+
   void submit_run(const SweepRun& run) {
     try {
       const LoadedScenario loaded = load_sweep_run(request_, run);
+      RunTags tags = request_.tags;
+      tags.settings = run.settings;
       std::string id;
       for (int attempt = 0; id.empty() || previously_failed_ids_.contains(id); ++attempt) {
-        const std::string idempotency_key = fmt::format("{}-{}-{}", sweep_id_, run.name, attempt);
-        id = client_.submit_run(loaded, request_.run_options, idempotency_key);
+        const std::string idempotency_key = fmt::format("{}-{}-{}", plan_.id, run.name, attempt);
+        id = client_.submit_run(loaded, request_.run_options, tags, idempotency_key);
       }
       active_runs_[id] = &run;
+      plan_.run_ids[run.name] = id;
+      has_unsaved_ids_ = true;
     } catch (const InputError& error) {
       progress_.record_failure(run, error.what());
     }
@@ -93,7 +106,8 @@ class ClusterExecutor {
   }
 
   const SweepRequest& request_;
-  const std::string& sweep_id_;
+  SweepPlan plan_;
+  bool has_unsaved_ids_ = false;
   SweepProgress& progress_;
   ClusterClient client_;
   std::set<std::string> previously_failed_ids_;
@@ -103,9 +117,9 @@ class ClusterExecutor {
 
 }  // namespace
 
-void execute_runs_on_cluster(const SweepRequest& request, const std::string& sweep_id,
+void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,
                              std::span<const SweepRun> runs, SweepProgress& progress) {
-  ClusterExecutor(request, sweep_id, progress).execute_runs(runs);
+  ClusterExecutor(request, plan, progress).execute_runs(runs);
 }
 
 }  // namespace orbitwarp

@@ -13,8 +13,9 @@ namespace orbitwarp {
 void execute_runs_locally(const SweepRequest& request, std::span<const SweepRun> runs,
                           SweepProgress& progress);
 
-/// Reuses the submissions of earlier invocations with the same `sweep_id`, unless they failed.
-void execute_runs_on_cluster(const SweepRequest& request, const std::string& sweep_id,
+/// Reuses the submissions of earlier invocations with the same `plan.id`, unless they failed.
+/// Records the run ids in sweep.json.
+void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,
                              std::span<const SweepRun> runs, SweepProgress& progress);
 
 }  // namespace orbitwarp

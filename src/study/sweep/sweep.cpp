@@ -63,7 +63,7 @@ void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan)
   if (request.cluster_file.empty()) {
     execute_runs_locally(request, runs, progress);
   } else {
-    execute_runs_on_cluster(request, plan.id, runs, progress);
+    execute_runs_on_cluster(request, plan, runs, progress);
   }
 }
 

@@ -41,6 +41,10 @@ SweepPlan read_sweep_plan(const std::filesystem::path& directory) {
   if (!exists(path)) return plan;
   visit_json_file(path, kPlanFormatVersion, [&](const nlohmann::json& json) {
     plan = {json.at("id"), json.at("runs"), json.value("model_version", 1)};
+    for (const nlohmann::json& run : json.at("runs")) {
+      if (const auto id = run.value("run_id", nlohmann::json()); !id.is_null())
+        plan.run_ids[run.at("name")] = id;
+    }
   });
   return plan;
 }
@@ -54,6 +58,18 @@ const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const S
   return nullptr;
 }
 
+void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& plan) {
+  nlohmann::json json = {{"format_version", kPlanFormatVersion},
+                         {"model_version", plan.model_version},
+                         {"id", plan.id},
+                         {"runs", plan.runs}};
+  for (nlohmann::json& run : json.at("runs")) {
+    const auto entry = plan.run_ids.find(run.at("name"));
+    run["run_id"] = entry == plan.run_ids.end() ? nlohmann::json() : nlohmann::json(entry->second);
+  }
+  write_file_durably(directory / kPlanFileName, json.dump(2) + "\n");
+}
+
 SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<SweepRun> runs) {
   SweepPlan plan = read_sweep_plan(directory);
   check_extends_sweep(directory, plan.runs, runs);
@@ -63,11 +79,7 @@ SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<Sw
   }
   if (find_outdated_run(plan, runs) == nullptr) plan.model_version = kModelVersion;
   plan.runs = std::move(runs);
-  const nlohmann::json json = {{"format_version", kPlanFormatVersion},
-                               {"model_version", plan.model_version},
-                               {"id", plan.id},
-                               {"runs", plan.runs}};
-  write_file_durably(directory / kPlanFileName, json.dump(2) + "\n");
+  write_sweep_plan(directory, plan);
   return plan;
 }
 

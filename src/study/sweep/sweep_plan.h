@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +34,8 @@ struct SweepPlan {
   std::vector<SweepRun> runs;
   /// The latest version that gives the results of `runs`.
   int model_version = kModelVersion;
+  /// By SweepRun::name: the id of the run's last submission to a cluster.
+  std::map<std::string, std::string> run_ids;
 };
 
 /// Returns an empty plan if `directory` holds no sweep.
@@ -40,6 +43,8 @@ SweepPlan read_sweep_plan(const std::filesystem::path& directory);
 
 /// One of `runs` that `saved_plan` lists and that a change of the model affects, or null.
 const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const SweepRun> runs);
+
+void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& plan);
 
 /// Records `runs` as the sweep of `directory`. Throws InputError if the directory already holds a
 /// sweep with a run that is not among them.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "run/run_options.h"
+#include "run/run_tags.h"
 
 namespace orbitwarp {
 
@@ -22,6 +23,8 @@ struct SweepRequest {
   std::uint32_t seed_count = 1;
   std::filesystem::path output_directory;
   RunOptions run_options;
+  /// Only a cluster reads them.
+  RunTags tags;
   /// If empty, the sweep runs on this machine.
   std::filesystem::path cluster_file;
   /// The most runs at a time. Absent: as many as the machine or the cluster can execute.

@@ -1,0 +1,25 @@
+// Divides the cluster among the runs of the queue. Pure functions; see journal/fair-queue.md.
+#pragma once
+
+#include <span>
+
+#include "cluster/leader/queue_entry.h"
+
+namespace orbitwarp {
+
+/// Returns the layout that each run of `queue`, which is in the order of submission, should have.
+///
+/// The runs of one user and priority are a *group*. The group with the greatest priority, and then
+/// the fewest cores, repeatedly takes one step: it places its next waiting run or, if none is left,
+/// adds a core to its narrowest *elastic* run. That is a run on one machine without a process
+/// count, and it starts from one core. A step preempts runs of a lesser priority, or of a group
+/// that would still have at least as many cores afterwards.
+///
+/// The first run that does not fit reserves the resources that the oldest runs will release.
+std::vector<Admission> allocate_layouts(std::span<const QueueEntry> queue,
+                                        const NodeResources& capacities);
+
+/// Whether `run` would end sooner if it restarted with `core_ratio` times as many cores.
+bool is_widening_profitable(const QueueEntry& run, double core_ratio);
+
+}  // namespace orbitwarp

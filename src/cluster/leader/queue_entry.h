@@ -1,0 +1,37 @@
+#pragma once
+
+#include <limits>
+
+#include "cluster/leader/admission.h"
+
+namespace orbitwarp {
+
+/// What the scheduling policy knows about a run that needs execution.
+struct QueueEntry {
+  std::string id;
+  RunDemand demand;
+  std::string user;
+  std::int32_t priority = 0;
+  /// Orders users who hold equally many cores: it is greatest for the user whose run ended last.
+  std::uint64_t user_rank = 0;
+
+  /// What the run holds now. Empty while it waits.
+  NodeResources layout;
+  /// It releases `layout` at its next checkpoint, and then waits.
+  bool is_suspending = false;
+  /// QueueDecision::next_layout of the previous decision.
+  NodeResources next_layout;
+  /// False if a suspension would discard the work of its generation.
+  bool is_suspendable = true;
+  /// It waits because of a failure, and shares cores if none are free.
+  bool is_displaced = false;
+  /// Increases whenever a waiting run gets a layout. Resizing keeps it.
+  std::uint64_t start_index = 0;
+  /// The wall time since its generation started, and the predicted wall time until it ends.
+  double elapsed_s = 0;
+  double remaining_s = std::numeric_limits<double>::infinity();
+
+  bool is_running() const { return !layout.empty() && !is_suspending; }
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,21 @@
+#include "cluster/run_record.h"
+
+namespace orbitwarp {
+
+RunRecord decode_run_record(std::string_view text) {
+  nlohmann::json stored = nlohmann::json::parse(text);
+  const int version = stored.at("format_version");
+  if (version < 1 || version > kRunRecordFormatVersion) {
+    throw Error("a run record has format version {}; expected 1 to {}", version,
+                kRunRecordFormatVersion);
+  }
+  if (version == 1) {
+    // Version 2 only adds members, and `insert` keeps the existing ones.
+    const nlohmann::json defaults = RunRecord();
+    stored.erase("format_version");
+    stored.insert(defaults.begin(), defaults.end());
+  }
+  return stored;
+}
+
+}  // namespace orbitwarp

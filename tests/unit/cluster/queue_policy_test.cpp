@@ -1,0 +1,249 @@
+#include "cluster/leader/queue_policy.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+namespace orbitwarp {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr double kEndless = std::numeric_limits<double>::infinity();
+const RunDemand kElasticDemand{.useful_process_count = 26};
+
+/// Applies schedule_runs to simulated runs on nodes of 8 cores, in simulated time.
+class SimulatedQueue {
+ public:
+  explicit SimulatedQueue(int node_count) {
+    for (int index = 0; index < node_count; ++index)
+      capacities_[std::to_string(index)] = {.slots = 1024, .cores = 8};
+  }
+
+  /// `work_s` is the wall time on one core. The ids count from "0".
+  void submit_runs(int run_count, QueueEntry run, double work_s = kEndless) {
+    for (int index = 0; index < run_count; ++index) {
+      run.id = std::to_string(work_s_.size());
+      work_s_[run.id] = work_s;
+      runs_.push_back(run);
+    }
+  }
+
+  void end_run(const std::string& id) { work_s_.at(id) = 0; }
+
+  void advance_time(double duration_s = 30) {
+    for (int step = 0; step < duration_s / kStepS; ++step) {
+      for (QueueEntry& run : runs_) execute_run(run);
+      std::erase_if(runs_, [&](const QueueEntry& run) { return work_s_.at(run.id) <= 0; });
+      apply_decisions();
+    }
+  }
+
+  bool is_empty() const { return runs_.empty(); }
+  int get_suspension_count() const { return suspension_count_; }
+  const QueueDecision& get_decision(const std::string& id) const { return decisions_.at(id); }
+
+  /// Of the runs of `user` that hold cores.
+  std::vector<std::int64_t> list_core_counts(const std::string& user = "") const {
+    std::vector<std::int64_t> counts;
+    for (const QueueEntry& run : runs_) {
+      if (run.user == user && !run.layout.empty()) counts.push_back(count_cores(run.layout));
+    }
+    return counts;
+  }
+
+ private:
+  static constexpr double kStepS = 0.5;
+  static constexpr double kStartupS = 1.5;
+
+  void execute_run(QueueEntry& run) {
+    if (run.layout.empty() || (run.elapsed_s += kStepS) <= kStartupS) return;
+    const double core_count = count_cores(run.layout);
+    // Amdahl's law, with an efficiency of 59% on 8 cores.
+    const double speedup = core_count / (0.9 + 0.1 * core_count);
+    run.remaining_s = (work_s_.at(run.id) -= kStepS * speedup) / speedup;
+    if (run.remaining_s <= 0) user_ranks_[run.user] = ++last_user_rank_;
+    if (std::exchange(run.is_suspending, false)) run.layout.clear();
+  }
+
+  void apply_decisions() {
+    for (QueueEntry& run : runs_) run.user_rank = user_ranks_[run.user];
+    const std::vector<QueueDecision> decisions = schedule_runs(runs_, capacities_);
+    NodeResources free = capacities_;
+    for (QueueEntry& run : runs_) {
+      const QueueDecision& decision = decisions_[run.id] = decisions[&run - runs_.data()];
+      run.is_suspending |= decision.suspends;
+      if (run.layout.empty() && run.next_layout.empty()) run.start_index = ++start_count_;
+      run.next_layout = decision.next_layout;
+      suspension_count_ += decision.suspends;
+      if (!decision.layout.empty())
+        std::tie(run.layout, run.elapsed_s, run.remaining_s) =
+            std::tuple(decision.layout, 0, kEndless);
+      if (!has_room(free, run.layout)) throw Error("run {} shares cores", run.id);
+      acquire_layout(free, run.layout);
+    }
+  }
+
+  NodeResources capacities_;
+  std::vector<QueueEntry> runs_;
+  std::map<std::string, double> work_s_;
+  std::map<std::string, QueueDecision> decisions_;
+  std::map<std::string, std::uint64_t> user_ranks_;
+  std::uint64_t last_user_rank_ = 0;
+  std::uint64_t start_count_ = 0;
+  int suspension_count_ = 0;
+};
+
+TEST(QueuePolicyTest, BacklogIsPackedEvenlyAlthoughItArrivesGradually) {
+  SimulatedQueue queue(8);
+  for (int batch = 0; batch < 6; ++batch) {
+    queue.submit_runs(4, {.demand = kElasticDemand}, 200);
+    queue.advance_time(0.5);
+  }
+  queue.advance_time(7);
+  const std::vector<std::int64_t> counts = queue.list_core_counts();
+  EXPECT_EQ(std::ranges::count(counts, 3), 16);
+  EXPECT_EQ(std::ranges::count(counts, 2), 8);
+  // One run per machine at a time would take 132 s, and packing without widening 112 s.
+  queue.advance_time(90);
+  EXPECT_TRUE(queue.is_empty());
+}
+
+TEST(QueuePolicyTest, LastRunsWidenAndMoveToAnIdleNode) {
+  SimulatedQueue queue(2);
+  queue.submit_runs(4, {.demand = kElasticDemand});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), ElementsAre(4, 4, 4, 4));
+  queue.end_run("1");
+  queue.end_run("3");
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), ElementsAre(8, 8));
+  EXPECT_EQ(queue.get_suspension_count(), 2);
+}
+
+TEST(QueuePolicyTest, RunNearItsEndIsNotWidened) {
+  SimulatedQueue queue(1);
+  queue.submit_runs(1, {.demand = kElasticDemand}, 100);
+  queue.submit_runs(1, {.demand = kElasticDemand}, 110);
+  queue.advance_time(40);
+  EXPECT_TRUE(queue.is_empty());
+  EXPECT_EQ(queue.get_suspension_count(), 0);
+}
+
+TEST(QueuePolicyTest, SecondUserGetsHalfOfTheCores) {
+  SimulatedQueue queue(2);
+  queue.submit_runs(30, {.demand = kElasticDemand, .user = "ada"});
+  queue.advance_time();
+  queue.submit_runs(2, {.demand = kElasticDemand, .user = "bob"});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts("bob"), ElementsAre(4, 4));
+  EXPECT_EQ(queue.list_core_counts("ada").size(), 8U);
+  EXPECT_EQ(queue.get_suspension_count(), 8);
+  queue.end_run("0");
+  queue.advance_time();
+  EXPECT_EQ(queue.get_suspension_count(), 8);
+}
+
+TEST(QueuePolicyTest, UsersAlternateIfOneRunFillsTheCluster) {
+  SimulatedQueue queue(1);
+  queue.submit_runs(3, {.demand = {8}, .user = "ada"});
+  queue.submit_runs(2, {.demand = {8}, .user = "bob"});
+  queue.advance_time();
+  EXPECT_EQ(queue.get_decision("3").queue_position, 1U);
+  EXPECT_EQ(queue.get_decision("1").queue_position, 2U);
+  for (const auto& [id, user] : {std::pair("0", "ada"), {"3", "bob"}, {"1", "ada"}, {"4", "bob"}}) {
+    EXPECT_THAT(queue.list_core_counts(user), ElementsAre(8)) << id;
+    queue.end_run(id);
+    queue.advance_time();
+  }
+  EXPECT_EQ(queue.get_suspension_count(), 0);
+}
+
+TEST(QueuePolicyTest, PriorityPreemptsOnlyTheRunsWhoseCoresItNeeds) {
+  SimulatedQueue queue(2);
+  queue.submit_runs(8, {.demand = {2}});
+  queue.advance_time();
+  queue.submit_runs(1, {.demand = {3}, .user = "bob", .priority = 1});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts("bob"), ElementsAre(3));
+  EXPECT_EQ(queue.get_suspension_count(), 2);
+  queue.end_run("8");
+  queue.advance_time();
+  EXPECT_EQ(queue.list_core_counts().size(), 8U);
+}
+
+TEST(QueuePolicyTest, ExplicitProcessesOversubscribeOnlyTheirOwnCores) {
+  SimulatedQueue queue(1);
+  queue.submit_runs(1, {.demand = {100}});
+  queue.submit_runs(20, {.demand = {1}});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), ElementsAre(8));
+  queue.end_run("0");
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), testing::AllOf(testing::SizeIs(8), Each(1)));
+}
+
+TEST(QueuePolicyTest, BackfillUsesOnlyCoresThatTheBlockedRunDoesNotNeed) {
+  SimulatedQueue queue(1);
+  for (const std::uint32_t count : {4, 7, 1, 1}) queue.submit_runs(1, {.demand = {count}});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), ElementsAre(4, 1));
+  EXPECT_THAT(queue.get_decision("3").reason, HasSubstr("delay the earlier run 1"));
+}
+
+TEST(QueuePolicyTest, SmallRunsOfOneUserDoNotStarveALargeRunOfAnother) {
+  SimulatedQueue queue(1);
+  queue.submit_runs(30, {.demand = {1}});
+  queue.advance_time();
+  queue.submit_runs(1, {.demand = {7}, .user = "bob"});
+  for (int id = 0; id < 7; ++id) {
+    queue.end_run(std::to_string(id));
+    queue.advance_time(2);
+  }
+  EXPECT_THAT(queue.list_core_counts("bob"), ElementsAre(7));
+}
+
+TEST(QueuePolicyTest, DisplacedRunSharesCoresInsteadOfWaiting) {
+  const NodeResources node = {{"a", {.slots = 16, .cores = 8}}};
+  std::vector<QueueEntry> queue = {{.demand = {8}, .layout = {{"a", {.slots = 8, .cores = 8}}}},
+                                   {.demand = kElasticDemand}};
+  EXPECT_TRUE(schedule_runs(queue, node)[1].layout.empty());
+  queue[1].is_displaced = true;
+  EXPECT_EQ(count_cores(schedule_runs(queue, node)[1].layout), 1);
+}
+
+void submit_random_runs(SimulatedQueue& queue, bool are_endless) {
+  for (int batch = *rc::gen::inRange(1, 8); batch > 0; --batch) {
+    const auto draw = [](std::uint32_t count) {
+      return *rc::gen::resize(100, rc::gen::inRange(0U, count));
+    };
+    RunDemand demand{.useful_process_count = 1 + draw(12)};
+    if (draw(3) == 0) demand.process_count = 2 + draw(10);
+    if (draw(5) == 0) demand.machine_count = 2;
+    const QueueEntry run{
+        .demand = demand, .user = std::to_string(draw(3)), .priority = draw(4) == 0};
+    const double work_s = are_endless ? kEndless : 1 + draw(60);
+    queue.submit_runs(1 + draw(6), run, work_s);
+    queue.advance_time(draw(4));
+  }
+}
+
+RC_GTEST_PROP(QueuePolicyTest, EveryRunEndsWithoutSharingCores, ()) {
+  SimulatedQueue queue(3);
+  submit_random_runs(queue, false);
+  queue.advance_time(2000);
+  RC_ASSERT(queue.is_empty());
+}
+
+RC_GTEST_PROP(QueuePolicyTest, SuspensionsCeaseWhileNoRunArrivesOrEnds, ()) {
+  SimulatedQueue queue(3);
+  submit_random_runs(queue, true);
+  queue.advance_time();
+  const int suspension_count = queue.get_suspension_count();
+  queue.advance_time(10);
+  RC_ASSERT(queue.get_suspension_count() == suspension_count);
+}
+
+}  // namespace
+}  // namespace orbitwarp
