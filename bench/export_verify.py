@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `orbitwarp export` and `orbitwarp verify` on an existing run.
+"""Times `orbitwarp export`, `verify` and `explain` on an existing run.
 
     bench/export_verify.py RUN_DIRECTORY
 
@@ -13,7 +13,16 @@ import time
 from pathlib import Path
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parents[1] / "build/release/bin/orbitwarp"
-EXPORTS = ["packets", "packets --flow=0", "hops", "links", "handovers", "positions", "series"]
+EXPORTS = [
+    "packets",
+    "packets --flow=0",
+    "hops",
+    "links",
+    "transmitters",
+    "handovers",
+    "positions",
+    "series",
+]
 
 
 def measure_command(label: str, command: list[str], row_count: int | None = None) -> int:
@@ -45,6 +54,8 @@ def main() -> None:
     row_counts = {name: measure_command(name, export_command + name.split()) for name in EXPORTS}
     verify_command = [arguments.program, "verify", arguments.run_directory]
     measure_command("verify (hops)", verify_command, row_counts["hops"])
+    explain_command = [arguments.program, "explain", arguments.run_directory]
+    measure_command("explain (packets)", explain_command, row_counts["packets"])
 
 
 if __name__ == "__main__":

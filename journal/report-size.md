@@ -29,5 +29,5 @@ through an import map of data URLs that CMake writes, so it needs no bundler eit
 - Legends of six variants took a third of a chart. The height now grows with the number of lines.
 - The first flow is a four-hop download that was hardly visible on the map. The default is now the longest path.
 - A few sparse regions would set the color scale, so it ends at the 98th percentile. Its legend then read "2.5" for a
-  region with 21% loss, and now reads "≥ 2.5".
+  region with 21% loss. [A later change](report-interaction.md) replaced the limit by a square-root scale.
 - Three significant digits showed −63,913 ± 111 handovers as "−63,900 ± 110". Large differences are now whole numbers.
