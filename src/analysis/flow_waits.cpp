@@ -13,12 +13,11 @@ namespace {
 
 class WaitAccumulator {
  public:
-  explicit WaitAccumulator(const Scenario& catalog) : catalog_(catalog) {}
+  explicit WaitAccumulator(const RunReader& reader) : reader_(reader) {}
 
   /// `ready_ns` is when the packet was created at, or arrived at, the hop's sender.
   void add_hop(const HopRecord& hop, TimeNs ready_ns) {
-    const TimeNs serialization_ns = get_serialization_ns(
-        hop.size_bytes, get_link_rate_bps(catalog_, hop.from_node, hop.to_node));
+    const TimeNs serialization_ns = get_serialization_ns(hop.size_bytes, find_rate_bps(hop));
     ++result_.hop_count;
     if (hop.to_node == get_packet_destination(catalog_.flows[hop.flow], hop.packet)) {
       ++result_.delivery_count;
@@ -35,6 +34,21 @@ class WaitAccumulator {
   }
 
  private:
+  /// The rate of a ground link can differ from the nominal one, by the epoch of `enqueue_ns`.
+  std::int64_t find_rate_bps(const HopRecord& hop) {
+    const std::int64_t nominal_bps = get_link_rate_bps(catalog_, hop.from_node, hop.to_node);
+    const LinkEnds ends{std::min(hop.from_node, hop.to_node), std::max(hop.from_node, hop.to_node)};
+    if (ends.node_b < catalog_.get_satellite_count()) return nominal_bps;
+    const Epoch epoch = hop.enqueue_ns / catalog_.epoch_ns;
+    const auto [entry, is_new] = rates_ppm_.try_emplace({epoch, ends}, kNominalRatePpm);
+    if (is_new) {
+      for (const LinkRecord& link : reader_.read_links_without_counters(epoch)) {
+        if (link == ends) entry->second = link.attributes.rate_ppm;
+      }
+    }
+    return scale_by_ppm(nominal_bps, entry->second);
+  }
+
   void add_wait(const HopRecord& hop, bool is_held, TimeNs start_ns, TimeNs end_ns) {
     const TimeNs wait_ns = end_ns - start_ns;
     if (wait_ns <= 0) return;
@@ -52,7 +66,9 @@ class WaitAccumulator {
     totals.max_start_ns = start_ns;
   }
 
-  const Scenario& catalog_;
+  const RunReader& reader_;
+  const Scenario& catalog_ = reader_.get_catalog();
+  std::map<std::pair<Epoch, LinkEnds>, std::uint32_t> rates_ppm_;
   FlowWaits result_;
   /// Indices into `result_.waits`.
   std::map<std::tuple<TransmitterId, bool, bool>, std::size_t> indices_;
@@ -61,7 +77,7 @@ class WaitAccumulator {
 }  // namespace
 
 FlowWaits sum_flow_waits(const RunReader& reader, FlowId flow) {
-  WaitAccumulator accumulator(reader.get_catalog());
+  WaitAccumulator accumulator(reader);
   const EpochRange epochs{0, reader.get_epoch_count()};
   auto hops = reader.read_rows<HopRecord>(epochs, {flow, flow + 1});
   auto packets = reader.read_rows<PacketRecord>(epochs, {flow, flow + 1});

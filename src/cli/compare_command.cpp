@@ -36,9 +36,9 @@ void add_compare_command(CLI::App& app) {
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      .add_option(
-          "--flow", request->report_flows,
-          "A flow for the report's time series and map (default: the first of each traffic table)")
+      .add_option("--flow", request->report_flows,
+                  "A flow for the report's time series and map (default: the traced flows, and a "
+                  "busy one of each other traffic table)")
       ->type_name("ID")
       ->allow_extra_args(false)
       ->needs("--output");

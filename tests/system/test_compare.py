@@ -103,7 +103,7 @@ def test_bad_arguments_are_refused(finished_sweep, tmp_path, arguments, message)
     assert message in result.stderr
 
 
-@pytest.mark.parametrize("name", ["stats/summary.json", "stats/flows.csv", "run.json"])
+@pytest.mark.parametrize("name", ["stats/summary.json", "stats/epochs.csv", "run.json"])
 def test_corrupt_file_is_named(finished_sweep, tmp_path, name):
     run = shutil.copytree(next(finished_sweep.glob("*-seed1")), tmp_path / "run")
     (run / name).write_text('{\n"format_version": 1}\n')

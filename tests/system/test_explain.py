@@ -145,6 +145,16 @@ def test_parts_of_the_delay_add_up(tmp_path):
     assert 98 * MILLISECOND <= held["max_ns"] <= 100 * MILLISECOND
 
 
+def test_reduced_rate_counts_as_serialization(tmp_path):
+    run = RingRun(tmp_path, "terminals.rate_by_elevation=[{elevation_deg = 0, fraction = 0.5}]")
+    times_ns = explain_run(run.output_directory, "--flow=0")["hop_time_ns"]
+    hops = run.export_table("hops")
+    uplink_count, downlink_count = (hops.hop == 0).sum(), (hops.to_node == TARGET).sum()
+    laser_count = len(hops) - uplink_count - downlink_count
+    expected_us = 1920 * uplink_count + 96 * laser_count + 384 * downlink_count
+    assert times_ns["serialization"] == 1000 * expected_us
+
+
 def test_site_without_a_link_is_named(tmp_path):
     run = RingRun(tmp_path, terminals=TERMINALS.replace("0,37.526", "60,0"))
     assert "target (25) had no link" in run_orbitwarp("explain", run.output_directory).stdout

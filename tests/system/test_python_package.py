@@ -79,6 +79,13 @@ def test_filters_and_chunks(run):
     abandoned_chunks.close()
 
 
+def test_explain_counts_the_drops_of_a_flow(run):
+    (worst,) = run.explain(top=1)["flows"]
+    outcomes = run.read_table("packets", flow=worst["flow"])["outcome"]
+    expected = outcomes[outcomes != "delivered"].value_counts().to_dict()
+    assert run.explain(flow=worst["flow"])["drops_by_reason"] == expected
+
+
 def test_corrupt_trace_raises(run, tmp_path):
     copy = orbitwarp.Run(shutil.copytree(run.directory, tmp_path / "run"))
     os.truncate(max((copy.directory / "objects").iterdir(), key=os.path.getsize), 100)

@@ -368,7 +368,8 @@ def test_execution_has_percentages_and_a_conclusion(open_report, finished_sweep,
 
 
 def test_run_of_version_1_is_drawn(open_report):
-    page = open_report(REPOSITORY / "tests/samples/sweep-v1")
+    page = open_report(REPOSITORY / "tests/samples/tcp-sweep-v1")
+    assert "no RTT distribution for TCP" in page.get_text("#warnings")
     assert "mode not recorded · work ratio not recorded" in page.get_text("#execution")
 
 
@@ -381,7 +382,8 @@ def test_unpaired_runs_have_a_warning_and_no_verdict(open_report, finished_sweep
 
 
 def test_qualified_verdicts_are_in_the_summary(open_report, tmp_path):
-    run_sweep(tmp_path, "--vary=lasers.topology=grid,none", "--set=gateways.relay=false", "--seeds=3")
+    options = ["--vary=lasers.topology=grid,none", "--set=gateways.relay=false", "--seeds=3"]
+    run_sweep(tmp_path, *options)
     page = open_report(tmp_path / "sweep")
     page.select_option("nav", "Traffic", "peer")
     assert re.search("one-way delay −.*, but more loss", page.get_text("#summary"))

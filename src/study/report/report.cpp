@@ -130,12 +130,16 @@ ReportJson encode_details(const Variant& variant, const RunReader& reader,
   const RunMetrics& run = variant.runs.front();
   const Statistics statistics = reader.read_statistics();
   std::erase_if(flows, [&](FlowId flow) { return flow >= statistics.flows.size(); });
-  ReportJson json = {{"epoch_ns", reader.get_catalog().epoch_ns},
-                     {"epoch_count", reader.get_epoch_count()},
-                     {"traffic", encode_traffic(variant, reader, statistics, max_table_count)},
-                     {"flows", encode_flows(reader, statistics, flows)},
-                     {"transmitters", encode_worst_transmitters(reader)},
-                     {"execution", encode_execution(run, reader.get_catalog())}};
+  ReportJson json = {
+      {"epoch_ns", reader.get_catalog().epoch_ns},
+      {"has_tcp_counts",
+       statistics.has_tcp_counts || std::ranges::count(reader.get_catalog().traffic, Protocol::kTcp,
+                                                       &TrafficTable::protocol) == 0},
+      {"epoch_count", reader.get_epoch_count()},
+      {"traffic", encode_traffic(variant, reader, statistics, max_table_count)},
+      {"flows", encode_flows(reader, statistics, flows)},
+      {"transmitters", encode_worst_transmitters(reader)},
+      {"execution", encode_execution(run, reader.get_catalog())}};
   std::vector<ReportJson> paths = encode_paths(reader, flows, run.gateways_relay);
   for (std::size_t i = 0; i < flows.size(); ++i) json["flows"][i]["paths"] = std::move(paths[i]);
   return json;
@@ -217,6 +221,32 @@ ReportJson encode_scenario(const RunMetrics& run, const Scenario& catalog) {
           {"duration_s", encode_seconds(run.simulated_ns)}};
 }
 
+/// Names what the charts and the map leave out.
+void add_warnings(const Comparison& comparison, std::span<const DetailedVariant> variants,
+                  ReportJson& warnings) {
+  if (variants.size() < comparison.variants.size()) {
+    warnings.push_back(
+        fmt::format("The charts and the map show {} of the {} variants. To see others, compare "
+                    "only their runs.",
+                    variants.size(), comparison.variants.size()));
+  }
+  const std::size_t max_table_count = compute_max_table_count(variants.size());
+  if (std::ranges::any_of(variants, [&](const DetailedVariant& variant) {
+        return variant.reader->get_catalog().traffic.size() > max_table_count;
+      })) {
+    warnings.push_back(fmt::format(
+        "Only the first {} traffic tables have their own distributions, time series and regions.",
+        max_table_count));
+  }
+  if (std::ranges::any_of(variants, [](const DetailedVariant& variant) {
+        return !variant.details.at("has_tcp_counts").get<bool>();
+      })) {
+    warnings.push_back(
+        "Runs of version 0.1.0 have no RTT distribution for TCP, and their delay and loss include "
+        "TCP's ACKs.");
+  }
+}
+
 std::string insert_into_template(const ReportJson& report) {
   std::string data = format_json(report);
   // Without a literal '<', no name can end the script element that holds the data.
@@ -235,21 +265,8 @@ std::string render_report(const Comparison& comparison, std::span<const FlowId> 
   report["scenario"] = encode_scenario(comparison.variants.front().runs.front(),
                                        variants.front().reader->get_catalog());
   report["region_size_deg"] = kRegionSizeDeg;
+  add_warnings(comparison, variants, report["warnings"]);
   add_details(variants, report);
-  if (variants.size() < comparison.variants.size()) {
-    report["warnings"].push_back(
-        fmt::format("The charts and the map show {} of the {} variants. To see others, compare "
-                    "only their runs.",
-                    variants.size(), comparison.variants.size()));
-  }
-  const std::size_t max_table_count = compute_max_table_count(variants.size());
-  if (std::ranges::any_of(variants, [&](const DetailedVariant& variant) {
-        return variant.reader->get_catalog().traffic.size() > max_table_count;
-      })) {
-    report["warnings"].push_back(fmt::format(
-        "Only the first {} traffic tables have their own distributions, time series and regions.",
-        max_table_count));
-  }
   return insert_into_template(report);
 }
 
