@@ -38,9 +38,13 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
   if (saved.inputs != requested.inputs) {
     const auto [saved_input, requested_input] =
         std::ranges::mismatch(saved.inputs, requested.inputs);
+    // Both lists are sorted by name, so the lesser name is changed or absent in the other.
+    const bool is_new =
+        saved_input == saved.inputs.end() ||
+        (requested_input != requested.inputs.end() && requested_input->name < saved_input->name);
     throw InputError(
         "cannot resume {}: it was started with another scenario, --set or input file ({} differs)",
-        path, saved_input != saved.inputs.end() ? saved_input->name : requested_input->name);
+        path, is_new ? requested_input->name : saved_input->name);
   }
   if (!saved.is_finished()) check_model_unchanged(scenario, saved.model_version, path);
   if (saved.committed_ns > 0 && !saved.is_finished() && saved.checkpoints.empty()) {

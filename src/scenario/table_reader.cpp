@@ -169,7 +169,7 @@ CsvFile TableReader::read_csv_file(std::string_view key, const CsvSchema& schema
   // stored run keeps the sites and flows that it simulated, and other bundles are the same in both
   // versions.
   const std::string version_path = path.value + ".version";
-  const std::string role = prefix_ + std::string(key);
+  const std::string role = "CSV version";
   const CsvLayout version_1_layout = detect_version_1_layout(file, schema);
   if (context_->files.is_bundled() && !context_->files.has_file(version_path, role)) {
     return {file, version_1_layout};

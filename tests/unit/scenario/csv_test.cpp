@@ -197,6 +197,10 @@ TEST_F(CsvTest, StoredFileKeepsTheMeaningOfItsCsvVersion) {
   EXPECT_THAT(version_2.scenario.gateways.sites, ElementsAre(FieldsAre("A", 1, 2, 300, 0, 0)));
   EXPECT_EQ(version_2.bundle, loaded.bundle);
   EXPECT_EQ(version_2.settings, loaded.settings);
+  EXPECT_THAT(load_input_directory(directory_.get_path() / "stored",
+                                   {"terminals.file=sites.csv", "traffic=[]"})
+                  .scenario.terminals.sites,
+              ElementsAre(FieldsAre("A", 1, 2, 300, 0, 0)));
 
   write_input("sites.csv", "# Title\n" + kHeader + ",note\nA,1,2,#300");
   EXPECT_EQ(load_inputs({"gateways.file=sites.csv"}).bundle.size(), loaded.bundle.size() - 1);
