@@ -1,4 +1,4 @@
-#include <unistd.h>
+#include <fmt/core.h>
 
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -22,7 +22,7 @@ void print_explanation(const ExplainArguments& arguments) {
       arguments.is_json
           ? explanation.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
           : format_explanation(explanation);
-  write_all(STDOUT_FILENO, text, "standard output");
+  fmt::print("{}", text);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <csignal>
 
 #include "analysis/export.h"
 #include "base/errors.h"
@@ -35,7 +34,6 @@ void run_export(const ExportArguments& arguments) {
   }
 
   // A reader such as `head` may close the pipe early, which is no failure.
-  std::signal(SIGPIPE, SIG_IGN);
   try {
     export_table(
         RunReader(arguments.run_directory), arguments.table, filter,

@@ -17,12 +17,19 @@ struct InitArguments {
 
 void write_preset(const InitArguments& arguments) {
   const std::string text = get_preset_text(arguments.preset);
-  if (arguments.output_file == "-") return write_all(STDOUT_FILENO, text, "standard output");
+  if (arguments.output_file == "-") return fmt::print("{}", text);
   const std::string path =
       arguments.output_file.empty() ? arguments.preset + ".toml" : arguments.output_file;
   if (std::filesystem::exists(path))
     throw InputError("{} already exists; choose another --output", path);
-  write_all(open_file(path, O_WRONLY | O_CREAT | O_EXCL).get(), text, path);
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+  try {
+    write_all(file.get(), text, path);
+  } catch (const std::system_error&) {
+    // A truncated scenario can be valid.
+    unlink(path.c_str());
+    throw;
+  }
   fmt::print(stderr, "Wrote {0}. To run it: orbitwarp run {0} --output results\n", path);
 }
 

@@ -2,15 +2,30 @@
 #include <sys/prctl.h>
 
 #include <csignal>
+#include <sstream>
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 
 namespace orbitwarp {
 namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitBadInput = 2;
+
+/// Runs the selected command, or prints the help or the version.
+void execute_command(CLI::App& app, int argument_count, char** arguments) {
+  defer_stream_errors();
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    std::ostringstream text;
+    app.exit(request, text);
+    fmt::print("{}", text.str());
+  }
+  finish_standard_output();
+}
 
 int run_program(int argument_count, char** arguments) {
   CLI::App app("A parallel packet-level simulator for large moving satellite networks.",
@@ -33,9 +48,10 @@ int run_program(int argument_count, char** arguments) {
   add_machine_command(app);
 
   try {
-    app.parse(argument_count, arguments);
+    execute_command(app, argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kExitBadInput;
+    app.exit(error);
+    return kExitBadInput;
   } catch (const std::exception& error) {
     fmt::print(stderr, "orbitwarp: {}\n", error.what());
     return dynamic_cast<const InputError*>(&error) != nullptr ? kExitBadInput : kExitFailure;
