@@ -40,6 +40,7 @@ Header find_header(const InputFile& file, const CsvSchema& schema,
     for (const char delimiter : kDelimiters) {
       CsvTokenizer tokenizer(file.content.substr(0, kHeaderSearchBytes), delimiter, line);
       const std::vector<std::string> titles = read_fields(tokenizer);
+      if (std::ssize(titles) <= best_match_count) continue;
       const std::vector<std::string> columns = match_titles(titles, schema);
       const std::ptrdiff_t match_count = std::ranges::count_if(
           schema.required_columns,
