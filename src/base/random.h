@@ -25,6 +25,7 @@ enum class RandomPurpose : std::uint32_t {
   kTerminalHandover = 13,
   kRouting = 14,
   kPartition = 15,
+  kTerminalOrder = 16,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

@@ -96,16 +96,16 @@ def test_update_jitter_switches_each_relay_once_and_forms_loops(tmp_path):
     assert get_results(packets, 0, 2.7, 3.8) == {("delivered", DETOUR_PATH)}
 
 
-@pytest.mark.parametrize(
-    "limit, expected", [(1, {24: 2, 25: 3}), (2, {24: 2, 25: 2, 26: 3}), (3, {24: 2, 25: 2, 26: 2})]
-)
-def test_terminal_limit_moves_or_disconnects_later_terminals(tmp_path, limit, expected):
+@pytest.mark.parametrize("limit, expected", [(1, [2, 3]), (2, [2, 2, 3]), (3, [2, 2, 2])])
+def test_terminal_limit_moves_or_disconnects_terminals(tmp_path, limit, expected):
     # All three prefer satellite 2, and also see satellite 3.
     terminals = "name,latitude_deg,longitude_deg\nsource,0,36\nother,0,36.5\ntarget,0,37\n"
     run = RingRun(tmp_path, f"handover.max_terminals_per_satellite={limit}", terminals=terminals)
     epochs = run.export_table("links").query("node_b >= 24").groupby("epoch")
-    assert [dict(zip(links.node_b, links.node_a)) for _, links in epochs] == 4 * [expected]
-    assert count_drops(run.export_table("packets")) == ({"no_route": 2000} if limit == 1 else {})
+    assert [sorted(links.node_a) for _, links in epochs] == 4 * [expected]
+    (connected,) = {frozenset(links.node_b) for _, links in epochs}
+    no_route_count = count_drops(run.export_table("packets")).get("no_route", 0)
+    assert no_route_count == (0 if {24, 26} <= connected else 2000)
 
 
 @pytest.mark.parametrize(

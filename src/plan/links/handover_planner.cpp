@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <mutex>
+#include <numeric>
+#include <tuple>
 
 #include "base/prefetch.h"
+#include "base/random.h"
 #include "base/serialization.h"
 #include "plan/links/epoch_handover_context.h"
 
@@ -45,9 +49,11 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
       previous_assignment_(assignment_) {
   if (kind == NodeKind::kTerminal)
     max_sites_per_satellite_ = geometry.get_scenario().handover.max_terminals_per_satellite;
-  // Choosing in id order stores the candidates of a whole batch, so its size bounds the memory.
+  // A sequential choice stores the candidates of a whole batch, so its size bounds the memory.
+  // Only the id order can be split into batches.
   constexpr NodeId kOrderedBatchSize = 1 << 16;
-  const NodeId batch_size = requires_id_order() ? kOrderedBatchSize : sites_.get_size();
+  const NodeId batch_size =
+      is_sequential() && !max_sites_per_satellite_ ? kOrderedBatchSize : sites_.get_size();
   for (NodeId site = sites_.first_site; site < sites_.end_site; site += batch_size) {
     batches_.emplace_back(SiteRange{site, std::min(site + batch_size, sites_.end_site)});
   }
@@ -59,7 +65,7 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
   std::swap(assignment_, previous_assignment_);
   assignment_.clear();
   load_available_satellites(geometry_, available_satellites_);
-  if (requires_id_order()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
+  if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
   for (SiteClusterIndex& batch : batches_)
     batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
   std::once_flag listing_flag;
@@ -80,8 +86,8 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
   instance_.call_with_error_context(geometry_.get_epoch(), [&] {
     instance_.scheme->begin_epoch(context);
     for (SiteClusterIndex& batch : batches_) {
-      if (requires_id_order()) {
-        choose_in_id_order(context, batch);
+      if (is_sequential()) {
+        choose_sequentially(context, batch);
       } else {
         choose_in_parallel(context, batch);
       }
@@ -142,16 +148,19 @@ void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
   });
 }
 
-void HandoverPlanner::choose_in_id_order(const HandoverContext& context,
-                                         const SiteClusterIndex& index) {
+void HandoverPlanner::choose_sequentially(const HandoverContext& context,
+                                          const SiteClusterIndex& index) {
   const SiteRange sites = index.get_range();
   list_candidates({&index, 1}, candidate_lists_);
   std::vector<NodeId> selected;
-  for (NodeId site = sites.first_site; site < sites.end_site; ++site) {
-    constexpr NodeId kPrefetchDistance = 8;
-    if (site + kPrefetchDistance < sites.end_site) {
-      prefetch_bytes(view_range_bytes(candidate_lists_.get_candidates(site + kPrefetchDistance)));
+  const std::vector<NodeId> order = order_sites(sites);
+  for (std::size_t rank = 0; rank < order.size(); ++rank) {
+    constexpr std::size_t kPrefetchDistance = 8;
+    if (rank + kPrefetchDistance < order.size()) {
+      prefetch_bytes(
+          view_range_bytes(candidate_lists_.get_candidates(order[rank + kPrefetchDistance])));
     }
+    const NodeId site = order[rank];
     const std::span<const NodeId> candidates =
         remove_full_satellites(candidate_lists_.get_candidates(site));
     if (candidates.empty()) continue;
@@ -159,6 +168,32 @@ void HandoverPlanner::choose_in_id_order(const HandoverContext& context,
                     {candidates, candidates}, selected);
     for (const NodeId satellite : selected) ++site_counts_[satellite];
   }
+}
+
+std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) {
+  std::vector<NodeId> order(sites.get_size());
+  std::iota(order.begin(), order.end(), sites.first_site);
+  if (!max_sites_per_satellite_) return order;
+
+  enum class Priority : std::uint8_t { kCanKeepLink, kMustHandOver, kHasNoLink };
+  std::vector<std::tuple<Priority, std::uint64_t, NodeId>> keys;
+  keys.reserve(order.size());
+  for (const NodeId site : order) {
+    const std::span<const NodeId> previous = previous_assignment_.get_satellites(site);
+    Priority priority = previous.empty() ? Priority::kHasNoLink : Priority::kMustHandOver;
+    if (std::ranges::find_first_of(previous, candidate_lists_.get_candidates(site)) !=
+        previous.end()) {
+      priority = Priority::kCanKeepLink;
+    }
+    const std::uint64_t bits =
+        draw_random_bits(geometry_.get_scenario().seed, RandomPurpose::kTerminalOrder, site,
+                         geometry_.get_epoch())[0];
+    keys.emplace_back(priority, bits, site);
+  }
+  std::ranges::sort(keys);
+  std::ranges::transform(keys, order.begin(),
+                         [](const auto& key) { return std::get<NodeId>(key); });
+  return order;
 }
 
 std::span<const NodeId> HandoverPlanner::remove_full_satellites(

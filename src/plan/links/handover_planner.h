@@ -40,7 +40,10 @@ class HandoverPlanner {
   SiteCandidates::Inputs describe_site(NodeId site, const SiteTrack& track,
                                        const Candidates& candidates) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
-  void choose_in_id_order(const HandoverContext& context, const SiteClusterIndex& index);
+  void choose_sequentially(const HandoverContext& context, const SiteClusterIndex& index);
+  /// The order of a sequential choice: by id, unless satellites can be full. Then connected sites
+  /// come first, and a seeded draw breaks the ties. Requires the sites' candidate lists.
+  std::vector<NodeId> order_sites(SiteRange sites);
   /// Runs the scheme for one site, records its choice, and leaves it in `selected`.
   void choose_for_site(const HandoverContext& context, NodeId site, const SiteTrack& track,
                        const Candidates& candidates, std::vector<NodeId>& selected);
@@ -49,9 +52,7 @@ class HandoverPlanner {
 
   std::span<const NodeId> remove_full_satellites(std::span<NodeId> candidates) const;
 
-  bool requires_id_order() const {
-    return independent_scheme_ == nullptr || max_sites_per_satellite_;
-  }
+  bool is_sequential() const { return independent_scheme_ == nullptr || max_sites_per_satellite_; }
 
   const EpochGeometry& geometry_;
   NodeKind kind_;
@@ -71,7 +72,7 @@ class HandoverPlanner {
   CandidateLists candidate_lists_;
   /// Of all sites. Only filled in an epoch in which the scheme asks for them.
   CandidateLists all_candidate_lists_;
-  /// By satellite: the sites that have chosen it in this epoch. Only if requires_id_order().
+  /// By satellite: the sites that have chosen it in this epoch. Only if is_sequential().
   std::vector<std::uint32_t> site_counts_;
 };
 

@@ -118,11 +118,23 @@ TEST(HandoverSchemesTest, HighestElevationResolvesDifferencesBelowSinglePrecisio
   }
 }
 
-TEST(HandoverSchemesTest, TerminalLimitFillsSatellitesInIdOrder) {
+TEST(HandoverSchemesTest, TerminalLimitKeepsConnectedTerminalsAndFavorsNoId) {
+  constexpr int kSeedCount = 200;
   Scenario scenario = create_equatorial_scenario("highest_elevation");
   scenario.terminals.sites.resize(8);
   scenario.handover.max_terminals_per_satellite = 2;
-  EXPECT_EQ(trace_satellites(scenario, 2), "112200--221100--");
+  std::array<int, 8> unserved_counts{};
+  for (scenario.seed = 0; scenario.seed < kSeedCount; ++scenario.seed) {
+    const std::string trace = trace_satellites(scenario, 2);
+    ASSERT_TRUE(std::ranges::is_permutation(trace.substr(0, 8), std::string("001122--"))) << trace;
+    ASSERT_TRUE(std::ranges::is_permutation(trace.substr(0, 8), trace.substr(8))) << trace;
+    for (std::size_t terminal = 0; terminal < 8; ++terminal) {
+      ASSERT_EQ(trace[terminal] == '-', trace[8 + terminal] == '-') << trace;
+      unserved_counts[terminal] += trace[terminal] == '-';
+    }
+  }
+  // The tolerance is four standard deviations.
+  for (const int count : unserved_counts) EXPECT_NEAR(count, kSeedCount / 4.0, 25);
 }
 
 TEST(HandoverSchemesTest, HighestElevationRanksByElevation) {
