@@ -40,6 +40,7 @@ class ScenarioGenerator(random.Random):
         epoch_count = self.randint(15, 30) if self.epoch_ms == 10 else self.randint(4, 12)
         self.duration_ms = self.epoch_ms * (epoch_count + self.choice([0, 0.3]))
         self.terminal_count = self.randint(2, 10)
+        self.warmup_ms = self.epoch_ms * (seed % 3)
 
     def draw_optional(self, value, probability=0.3):
         return value if self.random() < probability else None
@@ -58,7 +59,7 @@ class ScenarioGenerator(random.Random):
 
     def draw_link_settings(self):
         return {
-            "queue_bytes": self.choice([0, 3000, 20000, 150000, 150000]),
+            "queue_bytes": self.choice([0, 3000, 20000, 150000, None]),
             "loss_probability": self.draw_optional(0.02),
         }
 
@@ -154,7 +155,7 @@ class ScenarioGenerator(random.Random):
             "seed": self.randrange(2**32),
             "duration_s": self.duration_ms / 1000,
             "epoch_s": self.epoch_ms / 1000,
-            "output": {"hop_sample": 1},
+            "output": {"hop_sample": 1, "warmup_s": self.warmup_ms / 1000},
             "shells": shells,
             "lasers": {
                 **self.draw_link_settings(),
