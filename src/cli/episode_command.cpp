@@ -20,6 +20,7 @@ void add_episode_command(CLI::App& app) {
       ->check(CLI::IsMember({"handover", "routing"}));
   command.add_option("--output", request->output_directory);
   command.add_option("--policy", request->policy_name);
+  command.add_option("--input-hash", request->input_hash);
   const CLI::Option* describe = command.add_flag("--describe");
   command.callback([=] {
     request->scenario_file = arguments->scenario_file;

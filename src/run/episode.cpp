@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "base/temporary_directory.h"
 #include "policy/handover_observation.h"
 #include "policy/policy_schemes.h"
@@ -27,6 +28,15 @@ LoadedScenario load_episode_scenario(const EpisodeRequest& request) {
                      {"output.packet_sample=0", "output.hop_sample=0", "output.series_flows=0"});
   }
   return load_scenario(request.scenario_file, overrides);
+}
+
+/// Leaves out the overrides, since the seed differs between episodes.
+std::string hash_input_files(const InputBundle& bundle) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, content] : bundle) {
+    if (name != kBundledArgumentsName) hash = hash_bytes(content, hash);
+  }
+  return std::to_string(hash);
 }
 
 void check_action_file_size(const LoadedScenario& loaded, std::size_t bytes_per_action) {
@@ -77,6 +87,7 @@ std::string describe_episode(const EpisodeRequest& request) {
                             : sizeof(Weight) * count_max_directed_links(scenario));
   }
   return nlohmann::json{{"seed", scenario.seed},
+                        {"input_hash", hash_input_files(loaded.bundle)},
                         {"epoch_count", scenario.get_epoch_count()},
                         {"satellite_count", scenario.get_satellite_count()},
                         {"first_terminal", scenario.get_router_count()},
@@ -92,6 +103,10 @@ std::string describe_episode(const EpisodeRequest& request) {
 
 void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_stopped) {
   const LoadedScenario loaded = load_episode_scenario(request);
+  if (hash_input_files(loaded.bundle) != request.input_hash) {
+    throw InputError("{} or a file that it names has changed since the environment was created",
+                     request.scenario_file.string());
+  }
   const std::filesystem::path& output_directory = request.output_directory;
   const bool is_saved = !output_directory.empty();
   // The inputs are complete only at the end, so the run gets its name then.

@@ -19,6 +19,8 @@ struct EpisodeRequest {
   /// If not empty, a finished episode is saved here, as a run of the scheme `replay`.
   std::filesystem::path output_directory;
   std::string policy_name;
+  /// For run_episode: the `input_hash` that describe_episode returned.
+  std::string input_hash;
   RunOptions options;
 };
 

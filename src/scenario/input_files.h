@@ -8,6 +8,9 @@
 
 namespace orbitwarp {
 
+/// The file of a bundle that holds the overrides.
+inline constexpr const char* kBundledArgumentsName = "arguments.toml";
+
 struct InputFile {
   std::filesystem::path path;
   /// Owned by the bundle.

@@ -12,7 +12,6 @@ namespace orbitwarp {
 namespace {
 
 constexpr const char* kBundledScenarioName = "scenario.toml";
-constexpr const char* kBundledArgumentsName = "arguments.toml";
 constexpr std::int64_t kBundleVersion = 1;
 
 /// The part of a run's definition that comes from the command line.

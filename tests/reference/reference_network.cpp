@@ -51,7 +51,8 @@ NodeId Network::get_target(NodeId site, Epoch epoch) const {
 }
 
 NodeId Network::get_standby_satellite(NodeId site) const {
-  if (!is_terminal(site)) return kNoNode;
+  if (get_epoch() == 0 || get_target(site, get_epoch()) == get_target(site, get_epoch() - 1))
+    return kNoNode;
   const auto [begin, end] = epochs_.back().satellites_by_site.equal_range(site);
   for (const auto& [_, satellite] : std::ranges::subrange(begin, end)) {
     if (satellite != get_target(site, get_epoch()) &&

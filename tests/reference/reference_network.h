@@ -67,7 +67,8 @@ class Network {
   std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
   Transmitter& get_transmitter(NodeId from, NodeId to);
   TimeNs get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns);
-  /// The other satellite of a terminal if that link is from an earlier epoch, or kNoNode.
+  /// The other satellite of a terminal with a handover if that link is from an earlier epoch, or
+  /// kNoNode.
   NodeId get_standby_satellite(NodeId site) const;
   NodeId get_serving_target(NodeId site, TimeNs now_ns) const;
   bool has_previous_routes(NodeId router, TimeNs now_ns) const;

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from gymnasium.utils.env_checker import check_env
 from inspection import is_running, read_files
 from loopback_cluster import FailpointCluster
 from program import PROGRAM, REPOSITORY, SCENARIOS, run_orbitwarp, wait_until
@@ -40,7 +39,6 @@ def run_episode(environment, policy, seed=None):
     steps, is_terminated = [], False
     while not is_terminated:
         next_observation, _, is_terminated, _, info = environment.step(policy(observation))
-        assert next_observation in environment.observation_space
         steps.append((observation, info))
         observation = next_observation
     return steps
@@ -63,6 +61,12 @@ def choose_longest_visible(observation):
     return np.where(observation["current"] >= 0, observation["current"], longest)
 
 
+def draw_action(observation):
+    if "delay_ms" in observation:
+        return np.random.default_rng(1).uniform(1, 100, len(observation["mask"]))
+    return np.full(len(observation["mask"]), Environment.RANDOM_CANDIDATE)
+
+
 def list_descendants(pid):
     children = [
         int(child)
@@ -83,8 +87,16 @@ def list_descendants(pid):
     ],
 )
 def test_gymnasium_accepts_the_environment(control, settings, options):
+    checker = pytest.importorskip("gymnasium.utils.env_checker")
     with Environment(SCENARIO, control, settings=SETTINGS | settings, **options) as environment:
-        check_env(environment)
+        checker.check_env(environment)
+        observation, _ = environment.reset()
+        for _ in range(environment.epoch_count):
+            is_masked = control == "handover" and not settings
+            action = environment.action_space.sample(observation["mask"] if is_masked else None)
+            assert action in environment.action_space
+            observation = environment.step(action)[0]
+            assert observation in environment.observation_space
 
 
 @pytest.mark.parametrize(
@@ -182,9 +194,8 @@ def test_limited_columns_keep_the_current_satellite():
 @pytest.mark.parametrize("control", ["handover", "routing"])
 def test_replay_gives_the_same_bytes_and_compare_groups_the_seeds(tmp_path, control):
     environment = Environment(SCENARIO, control, tmp_path / "mine", SETTINGS)
-    environment.action_space.seed(1)
     for seed in (1, 2):
-        run_episode(environment, lambda _: environment.action_space.sample(), seed)
+        run_episode(environment, draw_action, seed)
         settings = SETTINGS | {"seed": seed}
         orbitwarp.run(SCENARIO, tmp_path / f"built-in-{seed}", settings=settings, quiet=True)
     assert [run.directory.name for run in environment.runs] == ["mine", "mine-2"]
@@ -202,7 +213,7 @@ def test_replay_gives_the_same_bytes_and_compare_groups_the_seeds(tmp_path, cont
 @pytest.mark.release_only
 def test_replay_on_a_cluster_gives_the_same_bytes(tmp_path):
     environment = Environment(SCENARIO, "handover", tmp_path / "run", SETTINGS | SOFT_HANDOVER)
-    run_episode(environment, lambda _: environment.action_space.sample())
+    run_episode(environment, lambda _: np.full((60, 2), Environment.RANDOM_CANDIDATE))
     (tmp_path / "cluster").mkdir()
     with FailpointCluster(tmp_path / "cluster") as cluster:
         run_id = cluster.submit_run(tmp_path / "run", "--machines=2", "--halo-ms=0", "--wait")
@@ -251,8 +262,9 @@ def test_invalid_action_is_named_and_can_be_corrected(control, settings, value, 
     with Environment(
         SCENARIO, control, settings=SETTINGS | settings, reward=lambda info: -info["loss"]
     ) as environment:
-        environment.reset()
-        action = environment.action_space.sample()
+        action = draw_action(environment.reset()[0])
+        if "terminals.antennas" in settings:
+            action = np.column_stack([action, action])
         with pytest.raises(InputError, match=message):
             environment.step(np.concatenate([action[:7], np.full(action[7:].shape, value)]))
         with pytest.raises(InputError, match="of shape"):
@@ -275,6 +287,15 @@ def test_invalid_use_is_refused(tmp_path):
             Environment(SCENARIO, **options)
     with pytest.raises(OrbitWarpError, match="call reset"):
         Environment(SCENARIO).step([])
+
+
+def test_scenario_that_changes_between_episodes_is_refused(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(SCENARIO.read_text())
+    environment = Environment(scenario)
+    scenario.write_text(SCENARIO.read_text().replace("duration_s = 120", "duration_s = 150"))
+    with pytest.raises(InputError, match="has changed since the environment was created"):
+        environment.reset()
 
 
 @pytest.mark.parametrize(

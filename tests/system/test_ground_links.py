@@ -70,6 +70,8 @@ def test_hysteresis_applies_between_the_two_links(tmp_path):
     run = RingRun(tmp_path, "terminals.antennas=2", "handover.scheme=hysteresis")
     assert list_satellites(run, TARGET) == 4 * [[2, 3]]
     assert run.read_summary()["handovers"] == 0
+    # Without a handover, not even packets that pass the secondary satellite use its link.
+    assert set(run.export_packets().path) == {(0, 1, 2, 3, TARGET)}
 
 
 def test_low_satellite_is_slower_than_one_overhead(tmp_path):

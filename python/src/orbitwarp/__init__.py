@@ -5,11 +5,11 @@ Each function calls the ``orbitwarp`` program: the one that the environment vari
 """
 
 from orbitwarp._cluster import Submission, list_statuses, submit, wait
+from orbitwarp._environment import Environment
 from orbitwarp._program import InputError, OrbitWarpError, SettingValue
 from orbitwarp._runs import Run, run
 from orbitwarp._studies import Sweep, compare, sweep
 from orbitwarp._tables import TableName
-from orbitwarp._environment import Environment
 
 __all__ = [
     "Environment",

@@ -77,6 +77,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
         description = json.loads(
             call_program(*self._arguments, *format_options(describe=True, output=self._output))
         )
+        self._arguments += format_options(input_hash=description["input_hash"])
         for warning in description["warnings"]:
             warnings.warn(warning, stacklevel=2)
         self._control: HandoverControl | RoutingControl = (

@@ -31,7 +31,8 @@ class Episode:
     def __init__(self, arguments: Sequence[PathLike]) -> None:
         resources = contextlib.ExitStack()
         self.close = weakref.finalize(self, resources.close)
-        self._socket, program_socket = map(resources.enter_context, socket.socketpair())
+        self._socket, program_socket = socket.socketpair()
+        resources.enter_context(self._socket)
         self._reader = resources.enter_context(self._socket.makefile("rb"))
         self._error_file = resources.enter_context(tempfile.TemporaryFile())
         with program_socket:

@@ -72,11 +72,14 @@ struct LinkPlan {
   LinkIndex get_secondary_link(NodeId terminal_index) const {
     return secondary_links.empty() ? kNoLink : secondary_links[terminal_index];
   }
-  /// The secondary satellite of a terminal if the link existed in the previous epoch, so that it
-  /// needs no set-up. Otherwise kNoNode.
+  /// The secondary satellite of a terminal that has a handover, if that link existed in the
+  /// previous epoch. Otherwise kNoNode.
   NodeId get_standby_satellite(NodeId terminal_index) const {
     const LinkIndex link = get_secondary_link(terminal_index);
-    return link == kNoLink || links[link].previous_index == kNoLink ? kNoNode : links[link].node_a;
+    const bool is_standby =
+        link != kNoLink && links[link].previous_index != kNoLink &&
+        links[terminal_links[terminal_index]].node_a != previous_satellites[terminal_index];
+    return is_standby ? links[link].node_a : kNoNode;
   }
 
   std::span<const Port> get_ports(NodeId router) const {

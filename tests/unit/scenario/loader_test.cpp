@@ -84,7 +84,7 @@ TEST_F(LoaderTest, RejectsInvalidOverridesAndValuesPastLimits) {
       {{"traffic.pear.flows=1"}, R"(did you mean "peer"?)"},
       {{"traffic.peer.arrivals=poison"}, R"(did you mean "poisson"?)"},
       {{"terminals.setup_ms=15000"}, "not shorter than an epoch"},
-      {{"terminals.antennas=2"}, "unknown key"},
+      {{"terminals.relay=true"}, "unknown key"},
       {{"terminals.count=1"}, "needs two distinct sites"},
       {{"terminals.file=absent.csv"}, "terminals.file: cannot read"},
       {{"terminals.count=10000001"}, "from 0 to 10000000"},
