@@ -26,6 +26,7 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, arguments.options);
   for (const std::string& warning : loaded.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  print_time_range_advice(scenario, arguments.options);
   const RunEstimate estimate = estimate_run(scenario, measure_route_profile(scenario));
   const std::uint32_t process_count = arguments.options.process_count.value_or(
       std::min(count_available_cores(), count_useful_processes(scenario, estimate)));

@@ -62,6 +62,17 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
       .add_option("--processes", arguments.options.process_count,
                   "Worker processes (default: the count that finishes soonest)")
       ->transform(create_count_validator(kMaxLayoutCount));
+  command
+      .add_option_function<std::string>(
+          "--time-ranges",
+          [&options = arguments.options](const std::string& text) {
+            options.time_range_count = text == "auto" ? kAutomaticRangeCount : std::stoul(text);
+          },
+          "Stretches of time to simulate at once, with the same result (default: 1, because a "
+          "later range starts before its state is proved)")
+      ->type_name("N|auto")
+      ->transform(
+          (CLI::IsMember({"auto"}) | create_count_validator(kMaxLayoutCount)).description(""));
   add_enum_option(command, "--sync", execution.sync,
                   {{"auto", SyncMode::kAuto},
                    {"window", SyncMode::kWindow},
@@ -87,6 +98,11 @@ LoadedScenario load_run_scenario(const RunArguments& arguments) {
   LoadedScenario loaded = load_scenario(arguments.scenario_file, arguments.overrides);
   for (const std::string& warning : loaded.warnings) fmt::print(stderr, "warning: {}\n", warning);
   return loaded;
+}
+
+void print_time_range_advice(const Scenario& scenario, const RunOptions& options) {
+  if (const std::optional<std::string> advice = advise_on_time_ranges(scenario, options))
+    fmt::print(stderr, "note: {}\n", *advice);
 }
 
 void add_machines_option(CLI::App& command, RunOptions& options) {

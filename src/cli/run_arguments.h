@@ -17,7 +17,8 @@ struct RunArguments {
   RunOptions options;
 };
 
-/// Adds SCENARIO, --set, --processes, --sync, --partition, --halo-ms and --checkpoint-interval-s.
+/// Adds SCENARIO, --set, --processes, --time-ranges, --sync, --partition, --halo-ms and
+/// --checkpoint-interval-s.
 void add_run_arguments(CLI::App& command, RunArguments& arguments);
 
 /// Adds --set.
@@ -25,6 +26,8 @@ void add_set_option(CLI::App& command, std::vector<std::string>& overrides);
 
 /// Loads the scenario and prints its warnings.
 LoadedScenario load_run_scenario(const RunArguments& arguments);
+
+void print_time_range_advice(const Scenario& scenario, const RunOptions& options);
 
 /// Adds --machines.
 void add_machines_option(CLI::App& command, RunOptions& options);

@@ -11,6 +11,8 @@ namespace {
 
 void execute_run(const RunArguments& arguments, LocalRunRequest request) {
   const LoadedScenario loaded = load_run_scenario(arguments);
+  if (arguments.options.time_range_count != 1)
+    print_time_range_advice(loaded.scenario, arguments.options);
   catch_stop_signals();
   request.options = arguments.options;
   const RunStatus status = [&] {

@@ -22,10 +22,11 @@ void print_run_summary(const std::filesystem::path& run_directory) {
   const auto execution = nlohmann::json::parse(read_file(run_directory / "run.json"));
   fmt::print(
       "Simulated {} s in {:.2f} s with --processes {}: {} packet events, {} handovers, digest "
-      "{}\n\n",
+      "{}\nExecution mode: {}, with a work ratio of {:.2f}\n\n",
       summary["simulated_ns"].get<double>() / 1e9, execution.at("wall_s").get<double>(),
       execution.at("processes").dump(), summary["packet_events"].dump(),
-      summary["handovers"].dump(), summary["digest"].get<std::string>());
+      summary["handovers"].dump(), summary["digest"].get<std::string>(),
+      execution.at("mode").get<std::string>(), execution.at("work_ratio").get<double>());
   constexpr std::string_view kRow = "{:<16} {:>12} {:>7} {:>12} {:>15} {:>15} {:>11} {:>15}\n";
   fmt::print(kRow, "traffic", "packets", "loss %", "in flight %", "p50 one-way ms",
              "p99 one-way ms", "p50 RTT ms", "goodput Mbit/s");

@@ -1,22 +1,23 @@
 #include "machine/collector.h"
 
+#include "results/statistics_codec.h"
 #include "worker/checkpoint_format.h"
 
 namespace orbitwarp {
 
 Collector::Collector(const MachineContext& machine, ControlChannel& control)
-    : machine_(machine),
-      job_(machine.settings.job),
-      control_(control),
-      statistics_(machine.scenario) {
+    : machine_(machine), job_(machine.settings.job), control_(control) {
+  if (job_.is_time_range()) return;
+  Statistics& statistics = statistics_.emplace(machine.scenario);
   if (job_.machine_index != 0) return;
   for (const ObjectInfo& object : job_.statistics) {
-    statistics_.merge_encoded(read_object(job_.object_directory, object));
+    merge_encoded_statistics(read_object(job_.object_directory, object), statistics);
   }
 }
 
-void Collector::open_epoch(Epoch epoch, bool ends_segment) {
-  {
+void Collector::open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode) {
+  mode_ = mode;
+  if (!job_.is_time_range()) {
     std::unique_lock lock(segment_mutex_);
     segments_changed_.wait(
         lock, [&] { return uncommitted_end_epochs_.size() < kMaxUncommittedSegments; });
@@ -28,6 +29,7 @@ void Collector::open_epoch(Epoch epoch, bool ends_segment) {
     growing_segment_->name = fmt::format("{:08}-{}-{}", epoch, job_.generation, job_.machine_index);
     growing_segment_->trace.emplace(job_.object_directory, growing_segment_->name + ".trace");
   }
+  growing_segment_->report.mode = std::max(growing_segment_->report.mode, mode);
   open_epochs_[epoch] = {growing_segment_, ends_segment};
   if (ends_segment) growing_segment_.reset();
 }
@@ -41,14 +43,15 @@ void Collector::add_machine_output(Epoch epoch, MachineEpochOutput output) {
   merge_complete_epochs();
 }
 
-RunStatistics Collector::wait_for_statistics(Epoch epoch) {
-  RunStatistics statistics(machine_.scenario);
+Statistics Collector::wait_for_statistics(Epoch epoch) {
+  Statistics statistics(machine_.scenario);
   std::unique_lock lock(mutex_);
   const std::vector<Bytes>& reports = open_epochs_.at(epoch).worker_reports;
   for (std::size_t index = 0; index < machine_.settings.layout.get_worker_count(); ++index) {
     report_added_.wait(lock, [&] { return index < reports.size(); });
     const ByteView worker_epoch = ByteView(reports[index]).substr(sizeof(EpochReport));
-    if (!worker_epoch.empty()) statistics.add_worker_epoch(worker_epoch);
+    if (!worker_epoch.empty())
+      merge_encoded_statistics(WorkerEpoch(worker_epoch).statistics, statistics);
   }
   return statistics;
 }
@@ -103,22 +106,32 @@ void Collector::merge_complete_epochs() {
 
 void Collector::merge_epoch(Epoch epoch, const OpenEpoch& state) {
   SegmentFiles& segment = *state.segment;
+  const auto add_statistics = [&](ByteView encoded) {
+    // Most segments of a short time range are discarded, so merging them would be wasted.
+    if (statistics_) return merge_encoded_statistics(encoded, *statistics_);
+    segment.statistics += encoded;
+  };
+  const MachineEpochOutput& output = *state.machine_output;
+  std::vector profiles = {output.profile};
+  segment.report.state_digest = output.state_digest;
   for (const Bytes& bytes : state.worker_reports) {
     ByteReader reader(bytes);
     const auto report = reader.read_value<EpochReport>();
-    statistics_.add_profile(epoch, report.profile);
+    profiles.push_back(report.profile);
     segment.report.transfer_balance += report.transfer_balance;
-    if (!reader.is_empty())
-      segment.report.digest += statistics_.add_worker_epoch(reader.get_remaining());
+    segment.report.state_digest += report.state_digest;
+    segment.report.packet_events += report.packet_events;
+    if (reader.is_empty()) continue;
+    const WorkerEpoch worker_epoch(reader.get_remaining());
+    segment.report.digest += worker_epoch.digest;
+    add_statistics(worker_epoch.statistics);
   }
-  const MachineEpochOutput& output = *state.machine_output;
-  statistics_.add_profile(epoch, output.profile);
-  if (output.topology) statistics_.add_topology(epoch, *output.topology);
+  add_statistics(encode_machine_epoch(epoch, profiles, output.topology));
   if (!state.ends_segment) return;
 
   segment.report.end_epoch = epoch + 1;
   segment.report.end_ns = machine_.scenario.get_boundary_ns(epoch + 1);
-  segment.statistics = statistics_.encode();
+  if (statistics_) segment.statistics = encode_statistics(*statistics_);
   const std::scoped_lock lock(segment_mutex_);
   complete_segments_.push_back(state.segment);
   uncommitted_end_epochs_.push_back(epoch + 1);

@@ -16,10 +16,11 @@ namespace orbitwarp {
 /// The machine process's own output for one epoch.
 struct MachineEpochOutput {
   /// Only on the first machine.
-  std::optional<TopologyCounts> topology;
+  TopologyCounts topology;
   ExecutionProfile profile{.role = ExecutionProfile::Role::kMachineProcess};
   Bytes trace_blocks;
   Bytes checkpoint_chunks;
+  std::uint64_t state_digest = 0;
 };
 
 /// Writes the output of one machine into the objects of each segment, and reports them once
@@ -29,11 +30,13 @@ class Collector {
   Collector(const MachineContext& machine, ControlChannel& control);
 
   /// Must precede the publication of the epoch. Blocks while too many segments are uncommitted.
-  void open_epoch(Epoch epoch, bool ends_segment);
+  void open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode);
+  /// Of the last opened epoch.
+  ExecutionMode get_mode() const { return mode_; }
   void add_machine_output(Epoch epoch, MachineEpochOutput output);
   /// The statistics of `epoch` alone, once all workers have reported it. Must precede its
   /// add_machine_output.
-  RunStatistics wait_for_statistics(Epoch epoch);
+  Statistics wait_for_statistics(Epoch epoch);
   void acknowledge_commit(Epoch end_epoch);
 
   /// The body of the thread that empties the collector's inbox.
@@ -66,10 +69,12 @@ class Collector {
   const MachineContext& machine_;
   const MachineJob& job_;
   ControlChannel& control_;
+  std::atomic<ExecutionMode> mode_ = ExecutionMode::kPartitioned;
 
   std::mutex mutex_;
   std::condition_variable report_added_;
-  RunStatistics statistics_;
+  /// From time 0. Absent in a time range.
+  std::optional<Statistics> statistics_;
   std::map<Epoch, OpenEpoch> open_epochs_;
   /// The segment of the next epoch to open; null if that epoch starts one.
   std::shared_ptr<SegmentFiles> growing_segment_;

@@ -1,6 +1,7 @@
 #include "machine/epoch_pipeline.h"
 
 #include "base/compression.h"
+#include "base/hash.h"
 #include "base/serialization.h"
 #include "results/topology_blocks.h"
 #include "worker/checkpoint_format.h"
@@ -48,9 +49,9 @@ void EpochPipeline::run_epochs() {
 }
 
 void EpochPipeline::report_to_policy(Epoch epoch) {
-  const RunStatistics statistics = collector_.wait_for_statistics(epoch);
+  const Statistics statistics = collector_.wait_for_statistics(epoch);
   const EpochContext& context = machine_.slots.get_context(epoch);
-  policy_->report_epoch(context.plan, context.counters, statistics.get_statistics());
+  policy_->report_epoch(context.plan, context.counters, statistics);
 }
 
 void EpochPipeline::prepare_first_epoch() {
@@ -63,8 +64,13 @@ void EpochPipeline::prepare_first_epoch() {
   }
   EpochSlots& slots = machine_.slots;
   if (epoch > 0) {
-    slots.get_context(epoch - 1).plan =
-        plans_.plan_epoch(epoch - 1, slots.get_arena(epoch - 1), false);
+    Arena& arena = slots.get_arena(epoch - 1);
+    if (checkpoints.empty()) machine_.planner.estimate_state(epoch - 1, arena);
+    if (slots.get_previous_plan(epoch) != nullptr || plans_.needs_counters()) {
+      slots.get_context(epoch - 1).plan = plans_.plan_epoch(epoch - 1, arena, false);
+    } else {
+      machine_.planner.skip_epoch(arena);
+    }
   }
   prepare_epoch(epoch);
 
@@ -101,7 +107,11 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   context.is_checkpointed = directive.ends_segment && has_successor;
   outputs_[epoch].profile.planning_s = stopwatch.get_elapsed_s();
 
-  collector_.open_epoch(epoch, directive.ends_segment);
+  const ExecutionMode mode = context.placement.node_map.has_replicas()
+                                 ? ExecutionMode::kReplicated
+                                 : ExecutionMode::kPartitioned;
+  collector_.open_epoch(epoch, directive.ends_segment,
+                        job_.is_time_range() ? ExecutionMode::kTimeRanges : mode);
   if (relay_ != nullptr) relay_->add_epoch(epoch, context.placement);
   machine_.slots.publish(epoch);
   machine_.bus.notify_all(kPlanTopic);
@@ -110,6 +120,7 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
 bool EpochPipeline::decide_segment_end(Epoch epoch) {
   if (epoch + 1 == job_.end_epoch) return true;
   if (job_.is_episode()) return false;
+  if (job_.is_time_range()) return (epoch + 1) % job_.range_segment_epochs == 0;
   // The first epoch is a segment of its own, so that committed time moves at once.
   const bool is_due = epoch == job_.first_epoch ||
                       time_since_segment_end_.get_elapsed_s() >= job_.options.checkpoint_interval_s;
@@ -184,8 +195,10 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
     output.trace_blocks += encode_links(plan);
     if (epoch == 0) output.trace_blocks += encode_catalog_block(scenario_);
     if (context.is_checkpointed) {
+      const Bytes planner_state = plans_.take_checkpoint(epoch);
+      output.state_digest = hash_bytes(planner_state);
       output.checkpoint_chunks =
-          encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, plans_.take_checkpoint(epoch));
+          encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);
     }
   }
   collector_.add_machine_output(epoch, std::move(output));

@@ -112,6 +112,7 @@ class MachineProcess {
     for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
       heartbeat.packet_events += bus.get_progress(worker).packet_events;
     }
+    if (collector_) heartbeat.mode = collector_->get_mode();
     if (relay_ && !is_job_complete_) {
       heartbeat.unresponsive_machines =
           relay_->get_mesh().find_unresponsive_peers(kPeerHeartbeatTimeout);

@@ -14,13 +14,14 @@ ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpo
 ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, options,
                                    model_version, input_directory, object_directory,
-                                   credentials_directory, action_file, first_epoch, end_epoch,
-                                   checkpoints, statistics)
+                                   credentials_directory, action_file, range_segment_epochs,
+                                   first_epoch, end_epoch, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, halo_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
-                                   unresponsive_machines)
+                                   unresponsive_machines, mode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,
-                                   transfer_balance, trace, statistics, checkpoint)
+                                   transfer_balance, trace, statistics, checkpoint, state_digest,
+                                   packet_events, mode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {

@@ -41,6 +41,7 @@ struct Heartbeat {
   std::vector<int> unresponsive_pids;
   /// Indices of the peers from which nothing has arrived for 1.5 seconds.
   std::vector<std::uint32_t> unresponsive_machines;
+  ExecutionMode mode = ExecutionMode::kPartitioned;
 };
 
 /// This machine's share of a segment is durable on its disk. All machines report the same sequence
@@ -58,6 +59,10 @@ struct SegmentWritten {
   ObjectInfo statistics;
   /// Absent at the end of the run.
   std::optional<ObjectInfo> checkpoint;
+  /// Only from a time range: see worker/state_comparison.h.
+  std::uint64_t state_digest = 0;
+  std::uint64_t packet_events = 0;
+  ExecutionMode mode = ExecutionMode::kPartitioned;
 };
 
 /// The generation cannot continue. The workers have been killed.

@@ -26,7 +26,8 @@ FlowEndpoints::FlowEndpoints(const NetworkModel& model, const NextHopSelector& n
       first_indices_(
           std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())) {}
 
-void FlowEndpoints::begin_epoch(TimeNs end_ns) {
+void FlowEndpoints::begin_epoch(TimeNs start_ns, TimeNs end_ns) {
+  start_ns_ = start_ns;
   end_ns_ = end_ns;
   sites_.clear();
   receivers_.clear();
@@ -46,6 +47,7 @@ void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
   for (const EndpointInfo& info : model_.receivers[site]) {
     responders_.push_back({info});
     FlowReceiver& receiver = receivers_.emplace_back();
+    if (start_ns_ > 0) receiver.history.last_delay_ns = FlowReceiver::History::kDetached;
     if (state != nullptr) receiver.history = state->read_value<FlowReceiver::History>();
     if (has_tcp_) tcp_slots_.emplace_back();
     if (get_protocol(info.traffic_table) != Protocol::kTcp) continue;
@@ -91,10 +93,29 @@ void FlowEndpoints::count_deliveries(std::span<const PacketRecord> packets) {
       prefetch(&receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)]);
     }
     if (const PacketRecord* packet = find_delivery(0)) {
-      receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)].add_delivery(
-          packet->packet, packet->ended_ns - packet->created_ns, packet->size_bytes);
+      FlowReceiver& receiver =
+          receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)];
+      const TimeNs delay_ns = packet->ended_ns - packet->created_ns;
+      if (receiver.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
+        recorder_.record_first_delay(packet->flow, packet->packet % 2, delay_ns);
+      }
+      receiver.add_delivery(packet->packet, delay_ns, packet->size_bytes);
     }
   }
+}
+
+std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
+  std::vector<std::uint64_t> highest_keys;
+  for (std::size_t index = 0; index < receivers_.size(); ++index) {
+    FlowReceiver::History& history = receivers_[index].history;
+    const EndpointInfo& info = responders_[index].info;
+    if (history.last_delay_ns >= 0)
+      recorder_.record_last_delay(info.flow, 1 - info.direction, history.last_delay_ns);
+    history.last_delay_ns = FlowReceiver::History::kDetached;
+    if (history.highest_packet > 0)
+      highest_keys.push_back(make_event_key(info.flow, history.highest_packet));
+  }
+  return highest_keys;
 }
 
 std::span<const Event> FlowEndpoints::respond_to_packet(const Event& packet) {

@@ -19,8 +19,8 @@ class FlowEndpoints {
   FlowEndpoints(const NetworkModel& model, const NextHopSelector& next_hops, CalendarQueue& queue,
                 EpochRecorder& recorder, bool records_output);
 
-  void begin_epoch(TimeNs end_ns);
-  /// Adds the endpoints of `site` as they are at time 0.
+  void begin_epoch(TimeNs start_ns, TimeNs end_ns);
+  /// Adds the endpoints of `site` as if they had received nothing.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
@@ -50,6 +50,9 @@ class FlowEndpoints {
 
   /// Updates the statistics of the receivers. Takes all packets, in the order in which they ended.
   void count_deliveries(std::span<const PacketRecord> packets);
+  /// Moves the last delays into the statistics, and returns the event key of each receiver's
+  /// highest packet.
+  std::vector<std::uint64_t> detach_histories();
   void record_activity() const;
   void save_snapshots(SnapshotWriter& writer) const;
 
@@ -86,7 +89,7 @@ class FlowEndpoints {
     prefetch(&get_receiver_ordinal(flow, packet));
   }
 
-  /// `state` is null at time 0.
+  /// `state` is null for start_site.
   void add_site(NodeId site, ByteReader* state);
   std::span<const Event> respond_to_packet(const Event& packet);
   Event& add_response(std::uint32_t index, const Event& cause, std::uint64_t counter);
@@ -100,6 +103,7 @@ class FlowEndpoints {
   EpochRecorder& recorder_;
   bool records_output_;
   bool has_tcp_;
+  TimeNs start_ns_ = 0;
   TimeNs end_ns_ = 0;
 
   std::vector<NodeId> sites_;

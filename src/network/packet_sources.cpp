@@ -54,7 +54,11 @@ void PacketSources::add_site(NodeId site, GetState get_state) {
 }
 
 void PacketSources::start_site(NodeId site) {
-  add_site(site, [&](FlowId flow) { return start_arrivals(model_.scenario, flow); });
+  add_site(site, [&](FlowId flow) {
+    ArrivalState state = start_arrivals(model_.scenario, flow);
+    skip_arrivals(model_.scenario, state, plan_->start_ns);
+    return state;
+  });
 }
 
 void PacketSources::restore_snapshot(NodeId site, ByteReader& payload) {

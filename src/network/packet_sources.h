@@ -20,7 +20,7 @@ class PacketSources {
                 EpochRecorder& recorder);
 
   void begin_epoch(const EpochPlan& plan);
-  /// Adds the sources of `site` as they are at time 0.
+  /// Adds the sources of `site` as they are at the start of the epoch.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 

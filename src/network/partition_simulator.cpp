@@ -14,7 +14,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
                                   state_.queue.get_bucket_ns());
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
   state_.sources.begin_epoch(*epoch.plan);
-  state_.endpoints.begin_epoch(state_.end_ns);
+  state_.endpoints.begin_epoch(state_.start_ns, state_.end_ns);
   propagator_.take_earliest_export_ns();
   event_loop_.begin_epoch(epoch.nodes);
 }
@@ -99,6 +99,11 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
   if (packet.is_forwarded)
     return scheduler_.schedule_packet(packet, transmission.send_ns, EventKind::kRoute);
   scheduler_.schedule_drop(packet, transmission.send_ns, Outcome::kLinkDown);
+}
+
+std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
+  packet_ends_.record_packets();
+  return state_.endpoints.detach_histories();
 }
 
 std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer) {

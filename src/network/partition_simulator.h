@@ -31,7 +31,7 @@ class PartitionSimulator {
       : state_(model, options, recorder), propagator_(state_, scheduler_, outbox) {}
 
   void begin_epoch(const PartitionEpoch& epoch);
-  /// Gives all nodes their state at time 0.
+  /// Starts from an empty network. At time 0, that is the true state.
   void start_nodes();
   void restore_snapshots(ByteView records);
 
@@ -44,6 +44,8 @@ class PartitionSimulator {
   /// See LogicalProcess.
   TimeNs take_earliest_time_ns();
 
+  /// Precedes save_snapshots at the end of a time range's segment. See FlowEndpoints.
+  std::vector<std::uint64_t> detach_histories();
   /// Returns the number of packets in the snapshots.
   std::uint64_t save_snapshots(SnapshotWriter& writer);
   /// Writes the link counters, and records the activity of the flows.

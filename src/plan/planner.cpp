@@ -42,6 +42,32 @@ EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> c
   return {links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
 }
 
+void Planner::skip_epoch(Arena& scratch) {
+  if (!implementation_->route_planner.has_scheme_state())
+    return implementation_->link_planner.skip_epoch();
+  scratch.reset();
+  plan_next_epoch(scratch, {});
+}
+
+void Planner::estimate_state(Epoch epoch, Arena& scratch) {
+  const Bytes initial_state = save_state();
+  const auto plan_from = [&](Epoch first_epoch) {
+    restore_state(initial_state);
+    implementation_->link_planner.set_next_epoch(first_epoch);
+    for (Epoch skipped = first_epoch; skipped < epoch; ++skipped) skip_epoch(scratch);
+    return save_state();
+  };
+  // A scheme with a state of its own may rely on having seen every epoch.
+  if (!implementation_->link_planner.has_scheme_state() &&
+      !implementation_->route_planner.has_scheme_state()) {
+    for (Epoch depth = 1; 3 * depth < epoch; depth *= 32) {
+      const Bytes shallow_state = plan_from(epoch - depth);
+      if (plan_from(epoch - 2 * depth) == shallow_state) return;
+    }
+  }
+  plan_from(0);
+}
+
 Bytes Planner::save_state() const {
   return serialize_values(implementation_->link_planner.save_state(),
                           implementation_->route_planner.save_state());

@@ -31,6 +31,13 @@ class Planner {
   /// Throws Error with the scheme's name, the epoch and the nodes if a scheme's answer is invalid.
   EpochPlan plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters);
 
+  // These two require that no scheme needs counters. They may reset and use `scratch`.
+  /// Has the effect of plan_next_epoch on the state.
+  void skip_epoch(Arena& scratch);
+  /// Gives a new planner the state before `epoch`. If the choice of links seems to forget its past,
+  /// only the last epochs are planned. The caller must then prove the result.
+  void estimate_state(Epoch epoch, Arena& scratch);
+
   /// All that later plans depend on, including the number of the next epoch.
   Bytes save_state() const;
   void restore_state(ByteView state);

@@ -68,6 +68,14 @@ class EpochRecorder {
                        std::uint64_t packets_created, const FlowReceiver& receiver,
                        std::uint64_t tcp_goodput_bytes);
 
+  // See DelayEnds. `direction` is 0 for packets from the flow's source.
+  void record_first_delay(FlowId flow, unsigned direction, TimeNs delay_ns) {
+    if (!is_warmup_) statistics_.add_delay_ends(2 * flow + direction, {.first_ns = delay_ns});
+  }
+  void record_last_delay(FlowId flow, unsigned direction, TimeNs delay_ns) {
+    statistics_.add_delay_ends(2 * flow + direction, {.last_ns = delay_ns});
+  }
+
   /// True if recording will soon pause to encode a block.
   bool is_nearly_full() const { return packets_.is_filled_to(0.9) || hops_.is_filled_to(0.9); }
   /// Encodes now the rows that would otherwise cause such a pause before long.

@@ -12,7 +12,10 @@ namespace orbitwarp {
 struct FlowReceiver {
   /// The part that outlasts an epoch and migrates with the endpoint.
   struct History {
-    /// Negative before the first delivery.
+    /// The `last_delay_ns` of a receiver that has left it to the statistics. See DelayEnds.
+    static constexpr TimeNs kDetached = -2;
+
+    /// -1 before the first delivery.
     TimeNs last_delay_ns = -1;
     PacketId highest_packet = 0;
   };

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "results/statistics_codec.h"
+#include "results/run_statistics.h"
 #include "scenario/loader.h"
 #include "storage/object_file.h"
 
@@ -115,11 +115,8 @@ std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {
 }
 
 Statistics RunReader::read_statistics() const {
-  Statistics statistics(catalog_);
-  for (const ObjectInfo& object : manifest_.statistics) {
-    merge_encoded_statistics(read_object(directory_ / kObjectDirectoryName, object), statistics);
-  }
-  return statistics;
+  return read_statistics_objects(directory_ / kObjectDirectoryName, get_statistics_shape(catalog_),
+                                 manifest_.statistics);
 }
 
 }  // namespace orbitwarp

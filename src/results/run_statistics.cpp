@@ -3,27 +3,15 @@
 #include <cmath>
 
 #include "base/byte_stream.h"
+#include "base/parallel.h"
 #include "results/statistics_codec.h"
+#include "storage/object_file.h"
 
 namespace orbitwarp {
 
-RunStatistics::RunStatistics(const Scenario& scenario) : statistics_(scenario) {}
+namespace {
 
-std::uint64_t RunStatistics::add_worker_epoch(ByteView worker_epoch) {
-  ByteReader reader(worker_epoch);
-  merge_encoded(reader.read_bytes(worker_epoch.size() - sizeof(std::uint64_t)));
-  return reader.read_value<std::uint64_t>();
-}
-
-void RunStatistics::add_topology(Epoch epoch, const TopologyCounts& counts) {
-  statistics_.epochs.at(epoch).merge({.links = counts.links,
-                                      .links_added = counts.links_added,
-                                      .links_removed = counts.links_removed,
-                                      .nodes_changed = counts.nodes_changed,
-                                      .handovers = counts.handovers});
-}
-
-void RunStatistics::add_profile(Epoch epoch, const ExecutionProfile& profile) {
+EpochProfile convert_profile(const ExecutionProfile& profile) {
   EpochProfile addend{.null_messages = profile.null_messages,
                       .migrated_satellites = profile.migrated_satellites,
                       .busiest_router_events = profile.busiest_router_events,
@@ -42,26 +30,70 @@ void RunStatistics::add_profile(Epoch epoch, const ExecutionProfile& profile) {
                                     profile.handoff_s, profile.output_s,  profile.checkpoint_s};
   std::ranges::transform(phase_seconds, addend.phase_microseconds.begin(),
                          [](double seconds) { return std::llround(std::max(seconds, 0.0) * 1e6); });
-  statistics_.profiles.at(epoch).merge(addend);
+  return addend;
 }
 
-Bytes RunStatistics::encode() const {
+}  // namespace
+
+WorkerEpoch::WorkerEpoch(ByteView bytes)
+    : statistics(bytes.substr(0, bytes.size() - sizeof digest)),
+      digest(ByteReader(bytes.substr(statistics.size())).read_value<std::uint64_t>()) {}
+
+Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profiles,
+                           const TopologyCounts& topology) {
   StatisticsEncoder encoder;
-  for (Epoch epoch = 0; epoch < statistics_.epochs.size(); ++epoch) {
-    encoder.add_epoch(epoch, statistics_.epochs[epoch]);
-    encoder.add_profile(epoch, statistics_.profiles[epoch]);
+  encoder.add_epoch(epoch, {.links = topology.links,
+                            .links_added = topology.links_added,
+                            .links_removed = topology.links_removed,
+                            .nodes_changed = topology.nodes_changed,
+                            .handovers = topology.handovers});
+  for (const ExecutionProfile& profile : profiles)
+    encoder.add_profile(epoch, convert_profile(profile));
+  return encoder.finish_object();
+}
+
+Bytes encode_statistics(const Statistics& statistics) {
+  StatisticsEncoder encoder;
+  for (Epoch epoch = 0; epoch < statistics.epochs.size(); ++epoch) {
+    encoder.add_epoch(epoch, statistics.epochs[epoch]);
+    encoder.add_profile(epoch, statistics.profiles[epoch]);
   }
-  for (FlowId flow = 0; flow < statistics_.flows.size(); ++flow) {
-    encoder.add_flow(flow, statistics_.flows[flow]);
+  for (FlowId flow = 0; flow < statistics.flows.size(); ++flow) {
+    encoder.add_flow(flow, statistics.flows[flow]);
   }
-  for (std::size_t table = 0; table < statistics_.tables.size(); ++table) {
-    encoder.add_table(table, statistics_.tables[table]);
+  for (std::size_t table = 0; table < statistics.tables.size(); ++table) {
+    encoder.add_table(table, statistics.tables[table]);
+  }
+  for (std::size_t index = 0; index < statistics.delay_ends.size(); ++index) {
+    encoder.add_delay_ends(index, statistics.delay_ends[index]);
   }
   return encoder.finish_object();
 }
 
-void RunStatistics::merge_encoded(ByteView statistics_object) {
-  merge_encoded_statistics(statistics_object, statistics_);
+Statistics read_statistics_objects(const std::filesystem::path& directory,
+                                   const StatisticsShape& shape,
+                                   std::span<const ObjectInfo> objects) {
+  // Each thread needs the memory of a whole Statistics.
+  constexpr std::size_t kMaxThreadCount = 4;
+  std::vector<std::optional<Statistics>> parts(
+      std::clamp<std::size_t>(objects.size(), 1, kMaxThreadCount));
+  run_in_parallel(parts.size(), count_available_cores(), [&](std::size_t part, unsigned) {
+    Statistics& statistics = parts[part].emplace(shape);
+    for (std::size_t index = part * objects.size() / parts.size();
+         index < (part + 1) * objects.size() / parts.size(); ++index)
+      merge_encoded_statistics(read_object(directory, objects[index]), statistics);
+  });
+  Statistics total = std::move(parts.front().value());
+  for (const std::optional<Statistics>& part : std::span(parts).subspan(1))
+    total.append(part.value());
+  return total;
+}
+
+ObjectInfo merge_statistics_objects(const std::filesystem::path& directory,
+                                    const StatisticsMerge& merge) {
+  return write_object(
+      directory, merge.name,
+      encode_statistics(read_statistics_objects(directory, merge.shape, merge.objects)));
 }
 
 }  // namespace orbitwarp

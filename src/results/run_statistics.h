@@ -46,26 +46,30 @@ struct ExecutionProfile {
   double checkpoint_s = 0;
 };
 
-/// A mergeable share of a run's cumulative statistics. Each machine process keeps one.
-class RunStatistics {
- public:
-  explicit RunStatistics(const Scenario& scenario);
+/// The result of EpochRecorder::finish_epoch.
+struct WorkerEpoch {
+  explicit WorkerEpoch(ByteView bytes);
 
-  /// Adds the result of EpochRecorder::finish_epoch, and returns its digest.
-  std::uint64_t add_worker_epoch(ByteView worker_epoch);
-  /// Called on one machine only.
-  void add_topology(Epoch epoch, const TopologyCounts& counts);
-  void add_profile(Epoch epoch, const ExecutionProfile& profile);
-
-  const Statistics& get_statistics() const { return statistics_; }
-
-  /// The content of a statistics object.
-  Bytes encode() const;
-  void merge_encoded(ByteView statistics_object);
-
- private:
-  Statistics statistics_;
+  /// For merge_encoded_statistics.
+  ByteView statistics;
+  std::uint64_t digest = 0;
 };
+
+/// The statistics that a machine adds to those of its workers. Only one machine has a `topology`.
+Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profiles,
+                           const TopologyCounts& topology);
+
+/// The content of a statistics object.
+Bytes encode_statistics(const Statistics& statistics);
+
+/// The merge of `objects`, which are in `directory` and in the order of time.
+Statistics read_statistics_objects(const std::filesystem::path& directory,
+                                   const StatisticsShape& shape,
+                                   std::span<const ObjectInfo> objects);
+
+/// Writes that merge as one more object.
+ObjectInfo merge_statistics_objects(const std::filesystem::path& directory,
+                                    const StatisticsMerge& merge);
 
 /// Writes stats/ and run.json from the manifest and the objects of `run_directory`, which may hold
 /// any committed prefix of a run, including the empty one.

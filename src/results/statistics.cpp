@@ -9,6 +9,10 @@ void add_elements(auto& sums, const auto& terms) {
   std::ranges::transform(sums, terms, sums.begin(), std::plus());
 }
 
+void merge_elements(auto& totals, const auto& terms) {
+  for (std::size_t index = 0; index < totals.size(); ++index) totals[index].merge(terms[index]);
+}
+
 }  // namespace
 
 std::uint64_t FlowStatistics::count_delay_variations() const {
@@ -88,11 +92,32 @@ void EpochProfile::merge(const EpochProfile& other) {
   machine_lookahead_ns = std::min(machine_lookahead_ns, other.machine_lookahead_ns);
 }
 
-Statistics::Statistics(const Scenario& scenario)
-    : epochs(scenario.get_epoch_count()),
-      profiles(scenario.get_epoch_count()),
-      flows(scenario.flows.size()),
-      tables(scenario.traffic.size()) {}
+Statistics::Statistics(const StatisticsShape& shape)
+    : epochs(shape.epoch_count),
+      profiles(shape.epoch_count),
+      flows(shape.flow_count),
+      tables(shape.table_count) {}
+
+void Statistics::append_delay_ends(std::size_t index, const DelayEnds& later) {
+  delay_ends.resize(2 * flows.size());
+  DelayEnds& ends = delay_ends[index];
+  if (later.first_ns >= 0 && ends.last_ns >= 0) {
+    flows[index / 2].delay_variation_sum_ns += std::abs(later.first_ns - ends.last_ns);
+  } else if (later.first_ns >= 0) {
+    ends.first_ns = later.first_ns;
+  }
+  if (later.last_ns >= 0) ends.last_ns = later.last_ns;
+}
+
+void Statistics::append(const Statistics& later) {
+  merge_elements(epochs, later.epochs);
+  merge_elements(profiles, later.profiles);
+  merge_elements(flows, later.flows);
+  merge_elements(tables, later.tables);
+  for (std::size_t index = 0; index < later.delay_ends.size(); ++index)
+    append_delay_ends(index, later.delay_ends[index]);
+  has_tcp_counts &= later.has_tcp_counts;
+}
 
 EpochStatistics Statistics::sum_epochs(Epoch first_epoch, Epoch end_epoch) const {
   EpochStatistics sums;

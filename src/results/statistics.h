@@ -13,6 +13,7 @@
 
 #include "results/histogram.h"
 #include "results/records.h"
+#include "results/statistics_shape.h"
 
 namespace orbitwarp {
 
@@ -44,6 +45,14 @@ struct FlowStatistics {
   /// The number of terms in `delay_variation_sum_ns`.
   std::uint64_t count_delay_variations() const;
   void merge(const FlowStatistics& other);
+};
+
+/// The delays at the two ends of a sequence of deliveries whose neighbors in time were counted
+/// separately, as by another time range. Their difference is the jitter term that neither side has.
+/// Unlike all other statistics, these must be merged in the order of time. -1 stands for none.
+struct DelayEnds {
+  TimeNs first_ns = -1;
+  TimeNs last_ns = -1;
 };
 
 struct TableCounts {
@@ -123,7 +132,12 @@ struct EpochProfile {
 
 /// Each vector has its full size for the scenario.
 struct Statistics {
-  explicit Statistics(const Scenario& scenario);
+  explicit Statistics(const StatisticsShape& shape);
+  explicit Statistics(const Scenario& scenario) : Statistics(get_statistics_shape(scenario)) {}
+
+  /// `index` is that of `delay_ends`.
+  void append_delay_ends(std::size_t index, const DelayEnds& later);
+  void append(const Statistics& later);
 
   EpochStatistics sum_epochs(Epoch first_epoch, Epoch end_epoch) const;
 
@@ -131,6 +145,8 @@ struct Statistics {
   std::vector<EpochProfile> profiles;
   std::vector<FlowStatistics> flows;
   std::vector<TableStatistics> tables;
+  /// By `2 * flow + direction`. Empty until the first is appended.
+  std::vector<DelayEnds> delay_ends;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.
   bool has_tcp_counts = true;

@@ -11,7 +11,15 @@ namespace {
 constexpr std::uint32_t kMagic = 0x5453574f;  // "OWST"
 constexpr std::uint32_t kFormatVersion = 2;
 
-enum { kEpochs, kProfiles, kFlows, kTableCounts, kHistogramSummaries, kHistogramBuckets };
+enum {
+  kEpochs,
+  kProfiles,
+  kFlows,
+  kTableCounts,
+  kHistogramSummaries,
+  kHistogramBuckets,
+  kDelayEnds
+};
 enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
 
 /// The words of a row, by section. Later versions store these numbers.
@@ -25,12 +33,13 @@ constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
 
 constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<EpochProfile>,
                                     kWordCount<FlowStatistics>,  kWordCount<TableCounts>,
-                                    kWordCount<DurationSummary>, kWordCount<std::uint64_t>};
+                                    kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
+                                    kWordCount<DelayEnds>};
 
 /// Decodes the sections of an object in their stored order.
 class SectionReader {
  public:
-  explicit SectionReader(ByteView encoded) : reader_(encoded) {
+  explicit SectionReader(ByteReader& reader) : reader_(reader) {
     if (reader_.read_value<std::uint32_t>() != kMagic) throw Error("not a statistics object");
     version_ = reader_.read_value<std::uint32_t>();
     if (version_ < 1 || version_ > kFormatVersion) {
@@ -56,7 +65,7 @@ class SectionReader {
   }
 
  private:
-  ByteReader reader_;
+  ByteReader& reader_;
   std::uint32_t version_ = 0;
   std::size_t section_ = 0;
 };
@@ -172,6 +181,10 @@ void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& stat
   }
 }
 
+void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends) {
+  append_row(sections_[kDelayEnds], index, ends);
+}
+
 Bytes StatisticsEncoder::finish_object() {
   Bytes encoded;
   append_value(encoded, kMagic);
@@ -189,12 +202,20 @@ Bytes StatisticsEncoder::finish_object() {
 }
 
 void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
-  SectionReader reader(encoded);
-  if (reader.get_version() == 1) statistics.has_tcp_counts = false;
-  merge_section(reader, statistics.epochs);
-  merge_section(reader, statistics.profiles);
-  merge_section(reader, statistics.flows);
-  merge_table_sections(reader, statistics.tables);
+  ByteReader bytes(encoded);
+  do {
+    SectionReader reader(bytes);
+    if (reader.get_version() == 1) statistics.has_tcp_counts = false;
+    merge_section(reader, statistics.epochs);
+    merge_section(reader, statistics.profiles);
+    merge_section(reader, statistics.flows);
+    merge_table_sections(reader, statistics.tables);
+    if (reader.get_version() == 1) continue;
+    read_section<DelayEnds>(reader, 2 * statistics.flows.size(),
+                            [&](std::size_t index, const DelayEnds& ends) {
+                              statistics.append_delay_ends(index, ends);
+                            });
+  } while (!bytes.is_empty());
 }
 
 }  // namespace orbitwarp

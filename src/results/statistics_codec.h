@@ -18,6 +18,8 @@ class StatisticsEncoder {
   void add_flow(FlowId flow, const FlowStatistics& statistics);
   void add_table(std::size_t table, const TableStatistics& statistics);
 
+  void add_delay_ends(std::size_t index, const DelayEnds& ends);
+
   /// The encoder is empty afterwards.
   Bytes finish_object();
 
@@ -25,7 +27,8 @@ class StatisticsEncoder {
   std::vector<ColumnEncoder> sections_;
 };
 
-/// Throws Error if `encoded` is malformed, or has an index that `statistics` does not have.
+/// `encoded` is one or more results of finish_object, in the order of time. Throws Error if it is
+/// malformed, or has an index that `statistics` does not have.
 void merge_encoded_statistics(ByteView encoded, Statistics& statistics);
 
 }  // namespace orbitwarp

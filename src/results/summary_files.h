@@ -36,7 +36,8 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links);
 
 /// run.json. `profiles` has an element per committed epoch.
-Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profiles);
+Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
+                      std::uint64_t packet_events);
 
 std::string format_digest(std::uint64_t digest);
 

@@ -232,7 +232,8 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
   return json.dump(2) + '\n';
 }
 
-Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profiles) {
+Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
+                      std::uint64_t packet_events) {
   // Each epoch is formatted by itself, on one line: a tree of 100,000 epochs would take 200 MB.
   Bytes epochs;
   EpochProfile sums;
@@ -244,7 +245,14 @@ Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profile
     profile.machine_rounds += sums.machine_rounds;
     sums.merge(profile);
   }
+  // Replicas repeat whole epochs, so all kinds of events have the same ratio.
+  const double work_ratio = 1 + sums.halo_events / std::max<double>(sums.owner_events, 1) +
+                            info.discarded_packet_events / std::max<double>(packet_events, 1);
+  const ExecutionMode mode = std::max(
+      info.mode, sums.halo_events > 0 ? ExecutionMode::kReplicated : ExecutionMode::kPartitioned);
   Json json = {{"format_version", kRunJsonFormatVersion},
+               {"mode", get_mode_name(mode)},
+               {"work_ratio", work_ratio},
                {"processes", info.processes},
                {"machines", info.machines},
                {"wall_s", info.wall_s},

@@ -1,5 +1,7 @@
 #include "run/complete_segment.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 
 namespace orbitwarp {
@@ -21,28 +23,46 @@ void CompleteSegment::check_consistency(Epoch expected_first_epoch) const {
   }
 }
 
-Segment CompleteSegment::describe_output() const {
-  Segment segment{.first_epoch = shares.front().first_epoch, .end_epoch = get_end_epoch()};
-  for (const SegmentWritten& share : shares) {
-    segment.digest += share.digest;
-    segment.traces.push_back(share.trace);
-  }
-  return segment;
+std::vector<HeldObject> CompleteSegment::list_statistics() const {
+  if (!range_statistics.empty()) return range_statistics;
+  std::vector<HeldObject> objects;
+  objects.reserve(shares.size());
+  for (const SegmentShare& share : shares) objects.push_back({share.statistics, share.node_name});
+  return objects;
 }
 
-void CompleteSegment::assign_state_to(Manifest& manifest) const {
+std::vector<HeldObject> CompleteSegment::list_checkpoints() const {
+  std::vector<HeldObject> objects;
+  for (const SegmentShare& share : shares) {
+    if (share.checkpoint) objects.push_back({*share.checkpoint, share.node_name});
+  }
+  return objects;
+}
+
+std::vector<ObjectInfo> advance_manifest(Manifest& manifest,
+                                         std::span<const CompleteSegment> segments) {
+  std::vector<ObjectInfo> superseded = manifest.list_state_objects();
+  for (const CompleteSegment& segment : segments) {
+    Segment& output =
+        manifest.segments.emplace_back(segment.shares.front().first_epoch, segment.get_end_epoch());
+    for (const SegmentWritten& share : segment.shares) {
+      output.digest += share.digest;
+      output.traces.push_back(share.trace);
+      superseded.push_back(share.statistics);
+      if (share.checkpoint) superseded.push_back(*share.checkpoint);
+      manifest.execution.mode = std::max(manifest.execution.mode, share.mode);
+    }
+  }
+  const CompleteSegment& last = segments.back();
+  manifest.committed_ns = last.shares.front().end_ns;
+  manifest.execution.discarded_packet_events += last.discarded_packet_events;
   manifest.statistics.clear();
   manifest.checkpoints.clear();
-  for (const SegmentWritten& share : shares) {
-    manifest.statistics.push_back(share.statistics);
-    if (share.checkpoint) manifest.checkpoints.push_back(*share.checkpoint);
-  }
-}
-
-void CompleteSegment::append_to(Manifest& manifest) const {
-  manifest.segments.push_back(describe_output());
-  manifest.committed_ns = shares.front().end_ns;
-  assign_state_to(manifest);
+  for (const HeldObject& held : last.list_statistics()) manifest.statistics.push_back(held.object);
+  for (const HeldObject& held : last.list_checkpoints())
+    manifest.checkpoints.push_back(held.object);
+  for (const ObjectInfo& object : manifest.list_state_objects()) std::erase(superseded, object);
+  return superseded;
 }
 
 }  // namespace orbitwarp

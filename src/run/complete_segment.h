@@ -1,10 +1,17 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "machine/machine_protocol.h"
 
 namespace orbitwarp {
+
+struct HeldObject {
+  ObjectInfo object;
+  /// The node that wrote it.
+  std::string node_name;
+};
 
 struct SegmentShare : SegmentWritten {
   /// The node that holds the objects.
@@ -15,19 +22,24 @@ struct SegmentShare : SegmentWritten {
 struct CompleteSegment {
   /// By machine index.
   std::vector<SegmentShare> shares;
+  // Only in the last segment of a commit of time ranges.
+  /// The statistics from time 0, in the order of time. They replace those of `shares`.
+  std::vector<HeldObject> range_statistics{};
+  /// See RunInfo.
+  std::uint64_t discarded_packet_events = 0;
 
   Epoch get_end_epoch() const { return shares.front().end_epoch; }
 
   /// Throws Error unless the machines agree on the epochs and on the packets that they exchanged.
   void check_consistency(Epoch expected_first_epoch) const;
 
-  Segment describe_output() const;
-
-  /// Replaces the statistics and checkpoints of `manifest`.
-  void assign_state_to(Manifest& manifest) const;
-
-  /// Advances `manifest` to the end of the segment.
-  void append_to(Manifest& manifest) const;
+  /// The statistics and the checkpoints at its end.
+  std::vector<HeldObject> list_statistics() const;
+  std::vector<HeldObject> list_checkpoints() const;
 };
+
+/// Advances `manifest` to the end of `segments`, and returns the objects that this supersedes.
+std::vector<ObjectInfo> advance_manifest(Manifest& manifest,
+                                         std::span<const CompleteSegment> segments);
 
 }  // namespace orbitwarp

@@ -28,6 +28,9 @@ class Execution {
   /// Sets the workers and the progress of `status`. Sets its state and reason unless the workers
   /// are still starting.
   virtual void update_status(RunStatus& status) const = 0;
+
+  /// False once the generation has no more work for this machine of its job.
+  virtual bool uses_machine(const std::string& /*node_name*/) const { return true; }
 };
 
 }  // namespace orbitwarp

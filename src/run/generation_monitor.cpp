@@ -77,6 +77,7 @@ void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report)
 
 void GenerationMonitor::record_report(Machine& machine, const SegmentWritten& report) {
   machine.simulated_ns = std::max(machine.simulated_ns, report.end_ns);
+  machine.segment_packet_events += report.packet_events;
   if (report.end_epoch <= first_epoch_) return;
   machine.shares.push_back(report);
   if (std::ranges::any_of(machines_, [](const Machine& other) { return other.shares.empty(); })) {
@@ -129,12 +130,18 @@ std::optional<MachineFailed> GenerationMonitor::get_failure() const {
   return awaits_cause ? std::nullopt : failure_;
 }
 
+std::uint64_t GenerationMonitor::count_packet_events() const {
+  const std::lock_guard lock(mutex_);
+  return sample_progress().packet_events;
+}
+
 void GenerationMonitor::update_status(RunStatus& status) const {
   const std::lock_guard lock(mutex_);
   if (std::ranges::any_of(machines_,
                           [](const Machine& machine) { return machine.worker_pids.empty(); })) {
     return;
   }
+  status.mode = std::max(status.mode, machines_.front().heartbeat.mode);
   std::vector<std::string> halt_reasons;
   if (failure_) halt_reasons.push_back(failure_->message);
   for (const Machine& machine : machines_) {
@@ -180,7 +187,8 @@ GenerationMonitor::ProgressSample GenerationMonitor::sample_progress() const {
   ProgressSample sample{.time = SteadyClock::now(), .simulated_ns = kInfiniteTime};
   for (const Machine& machine : machines_) {
     sample.simulated_ns = std::min(sample.simulated_ns, machine.simulated_ns);
-    sample.packet_events += machine.heartbeat.packet_events;
+    sample.packet_events +=
+        std::max(machine.heartbeat.packet_events, machine.segment_packet_events);
   }
   return sample;
 }

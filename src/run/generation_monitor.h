@@ -42,6 +42,9 @@ class GenerationMonitor {
   /// are still starting.
   void update_status(RunStatus& status) const;
 
+  /// Executed so far, as far as the machines have reported them.
+  std::uint64_t count_packet_events() const;
+
  private:
   struct Machine {
     std::string name;
@@ -49,6 +52,8 @@ class GenerationMonitor {
     Heartbeat heartbeat;
     /// Its workers have passed this time. A heartbeat can lag behind a segment.
     TimeNs simulated_ns = 0;
+    /// In its segments.
+    std::uint64_t segment_packet_events = 0;
     std::deque<SegmentWritten> shares;
     SteadyClock::time_point last_report_time = SteadyClock::now();
     SteadyClock::time_point last_poll_time = SteadyClock::now();

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "base/available_memory.h"
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "base/parallel.h"
 #include "results/run_statistics.h"
-#include "run/generation_monitor.h"
-#include "run/machine_handle.h"
+#include "run/local_generation.h"
 #include "run/run_directory.h"
+#include "run/time_ranges/local_range_host.h"
+#include "run/time_ranges/range_execution.h"
 #include "scenario/model_changes.h"
 #include "storage/object_file.h"
 
@@ -17,19 +19,35 @@ namespace {
 
 constexpr Milliseconds kPollInterval = 100ms;
 
-MachineInfo choose_local_layout(const Scenario& scenario, const RunOptions& options) {
+struct LocalLayout {
+  MachineInfo machine;
+  /// With a resolved range count.
+  std::optional<TimeRangePlan> time_ranges;
+};
+
+LocalLayout choose_local_layout(const Scenario& scenario, const RunOptions& options) {
   validate_run(scenario, options);
   MachineInfo machine{.name = "localhost", .core_count = count_available_cores()};
+  const RunEstimate estimate = estimate_run(scenario);
+  std::optional<TimeRangePlan> time_ranges = resolve_time_ranges(scenario, options);
+  if (time_ranges) {
+    const std::uint32_t core_count =
+        std::min(machine.core_count, options.process_count.value_or(machine.core_count));
+    time_ranges->range_count =
+        choose_range_count(*time_ranges, 1, core_count,
+                           get_available_memory_bytes() / estimate.get_memory_bytes(core_count));
+    if (time_ranges->range_count == 1) time_ranges.reset();
+  }
+  const std::uint64_t useful_count = std::uint64_t{count_useful_processes(scenario, estimate)} *
+                                     (time_ranges ? time_ranges->range_count : 1);
   machine.process_count =
-      options.process_count
-          ? *options.process_count
-          : std::min(machine.core_count, count_useful_processes(scenario, estimate_run(scenario)));
+      options.process_count.value_or(std::min<std::uint64_t>(machine.core_count, useful_count));
   if (machine.process_count > kMaxProcessesPerMachine) {
     throw InputError("--processes {} exceeds the limit of {} on one machine", machine.process_count,
                      kMaxProcessesPerMachine);
   }
   machine.core_count = std::min(machine.core_count, machine.process_count);
-  return machine;
+  return {machine, time_ranges};
 }
 
 void check_resumable(const RunDirectory& directory, const Manifest& saved,
@@ -65,7 +83,7 @@ class LocalRun {
         action_file_(request.action_file),
         observer_(observer),
         end_epoch_(request.end_epoch.value_or(scenario_.get_epoch_count())),
-        machine_(choose_local_layout(loaded.scenario, request.options)),
+        layout_(choose_local_layout(loaded.scenario, request.options)),
         directory_(request.output_directory),
         manifest_(create_initial_manifest(loaded)) {
     if (const std::optional<Manifest> saved = directory_.find_manifest()) {
@@ -78,7 +96,7 @@ class LocalRun {
       manifest_ = *saved;
       if (!manifest_.is_finished()) ++manifest_.execution.restarts;
     } else {
-      manifest_.execution = {.processes = machine_.process_count, .machines = 1};
+      manifest_.execution = {.processes = layout_.machine.process_count, .machines = 1};
       write_manifest(directory_.get_path(), manifest_);
       crash_at_failpoint("run_after_first_manifest");
     }
@@ -112,7 +130,7 @@ class LocalRun {
   /// Returns nothing if the run finished or was stopped.
   std::optional<MachineFailed> execute_generation() {
     const MachineJob job{.generation = create_generation_name(manifest_.execution.restarts),
-                         .machines = {machine_},
+                         .machines = {layout_.machine},
                          .options = options_,
                          .input_directory = directory_.get_input_directory(),
                          .object_directory = directory_.get_object_directory(),
@@ -121,30 +139,31 @@ class LocalRun {
                          .end_epoch = end_epoch_,
                          .checkpoints = manifest_.checkpoints,
                          .statistics = manifest_.statistics};
-    MachineHandle machine(job);
-    GenerationMonitor monitor(job.machines, job.first_epoch);
+    TaskGroup tasks;
+    const std::unique_ptr<Execution> execution = start_execution(job, tasks);
     while (true) {
-      monitor.record_reports(0, machine.read_reports(kPollInterval));
-      const std::vector<CompleteSegment> segments = monitor.take_segments(0ms);
-      if (!segments.empty()) commit_segments(segments);
-      for (const CompleteSegment& segment : segments)
-        machine.acknowledge_segment(segment.get_end_epoch());
+      if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
+        commit_segments(segments);
+        execution->acknowledge_commit(manifest_.get_end_epoch());
+      }
 
       RunStatus status = get_status(RunState::kRunning);
-      monitor.update_status(status);
+      execution->update_status(status);
       is_stopped_ = !observer_(status);
       if (is_stopped_ || manifest_.get_end_epoch() == end_epoch_) return std::nullopt;
-      if (auto failure = monitor.get_failure()) return failure;
+      if (auto failure = execution->get_failure()) return failure;
     }
   }
 
+  std::unique_ptr<Execution> start_execution(const MachineJob& job, TaskGroup& tasks) const {
+    if (!layout_.time_ranges) return std::make_unique<LocalGeneration>(job);
+    return std::make_unique<RangeExecution>(
+        job, *layout_.time_ranges, std::make_unique<LocalRangeHost>(job.object_directory, tasks));
+  }
+
   void commit_segments(const std::vector<CompleteSegment>& segments) {
-    std::vector<ObjectInfo> superseded_objects;
-    for (const CompleteSegment& segment : segments) {
-      std::ranges::copy(manifest_.list_state_objects(), std::back_inserter(superseded_objects));
-      segment.append_to(manifest_);
-    }
-    manifest_.execution.processes = machine_.process_count;
+    const std::vector<ObjectInfo> superseded_objects = advance_manifest(manifest_, segments);
+    manifest_.execution.processes = layout_.machine.process_count;
     manifest_.execution.wall_s = previous_wall_s_ + get_elapsed_s(start_time_);
     crash_at_failpoint("run_before_commit");
     write_manifest(directory_.get_path(), manifest_);
@@ -170,7 +189,7 @@ class LocalRun {
   const std::filesystem::path action_file_;
   const StatusObserver& observer_;
   const Epoch end_epoch_;
-  const MachineInfo machine_;
+  const LocalLayout layout_;
   const RunDirectory directory_;
   Manifest manifest_;
   double previous_wall_s_ = 0;

@@ -11,6 +11,16 @@ namespace {
 /// Packet events per simulated second that justify one more process.
 constexpr double kEventRatePerProcess = 100'000;
 
+/// Shorter runs spend most of their time on the start and on the overlap of ranges.
+constexpr double kMinTimeRangeEvents = 5e8;
+constexpr std::uint32_t kMinTimeRangeSegments = 20;
+
+std::optional<std::string> find_single_range_reason(const Scenario& scenario,
+                                                    const RunOptions& options) {
+  if (options.process_count == 1) return "each range needs a process, and --processes is 1";
+  return find_time_range_obstacle(scenario);
+}
+
 }  // namespace
 
 void validate_run(const Scenario& scenario, const RunOptions& options) {
@@ -25,6 +35,28 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
         "{} processes exceed the scenario's {} satellites: each process owns at least one",
         process_count, scenario.get_satellite_count());
   }
+}
+
+std::optional<TimeRangePlan> resolve_time_ranges(const Scenario& scenario,
+                                                 const RunOptions& options) {
+  if (options.time_range_count == 1 || find_single_range_reason(scenario, options))
+    return std::nullopt;
+  return plan_time_ranges(scenario, options.time_range_count);
+}
+
+std::optional<std::string> advise_on_time_ranges(const Scenario& scenario,
+                                                 const RunOptions& options) {
+  const bool is_requested = options.time_range_count != 1;
+  if (!is_requested &&
+      (plan_time_ranges(scenario, kAutomaticRangeCount).count_segments() < kMinTimeRangeSegments ||
+       estimate_run(scenario).packet_events < kMinTimeRangeEvents)) {
+    return std::nullopt;
+  }
+  const std::optional<std::string> reason = find_single_range_reason(scenario, options);
+  if (is_requested && reason) return "using one time range: " + *reason;
+  if (is_requested || reason) return std::nullopt;
+  return "--time-ranges auto is likely to make this run faster on several machines or many cores, "
+         "with the same result";
 }
 
 std::uint32_t count_useful_processes(const Scenario& scenario, const RunEstimate& estimate) {

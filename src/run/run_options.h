@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "machine/machine_protocol.h"
+#include "run/time_ranges/range_plan.h"
 #include "scenario/estimate.h"
 
 namespace orbitwarp {
@@ -18,10 +19,24 @@ struct RunOptions {
   /// Absent: the count that finishes the run soonest. Only a cluster reads it.
   std::optional<std::uint32_t> machine_count;
   ExecutionOptions execution;
+  /// Above 1, or kAutomaticRangeCount, executes several stretches of time at once. That is the only
+  /// way in which more machines speed up light traffic (journal/time-ranges.md). It is off by
+  /// default because a later range starts before its state is proved, which conservative execution
+  /// forbids. Turn it on for a long run without TCP or link counters, if cores are idle.
+  std::uint32_t time_range_count = 1;
 };
 
 /// Checks the schemes of `scenario`, and `options` against it. Throws InputError.
 void validate_run(const Scenario& scenario, const RunOptions& options);
+
+/// Absent if the run has a single range.
+std::optional<TimeRangePlan> resolve_time_ranges(const Scenario& scenario,
+                                                 const RunOptions& options);
+
+/// Why the run gets a single range although it asked for more, or that it is likely to gain from
+/// them.
+std::optional<std::string> advise_on_time_ranges(const Scenario& scenario,
+                                                 const RunOptions& options);
 
 /// The number of worker processes, each on a core of its own, beyond which synchronization costs
 /// more than parallelism gains.

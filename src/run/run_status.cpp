@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessLocation, node, pid)
 ORBITWARP_DEFINE_JSON_FIELDS(RunTags, user, label, priority, seed, settings)
 ORBITWARP_DEFINE_JSON_FIELDS(RunStatus, id, name, state, reason, committed_ns, simulated_ns,
                              duration_ns, restarts, events_per_s, remaining_wall_s, workers,
-                             coordinator, age_s, cores, size_bytes, queue_position, suspensions,
-                             user, label, priority, seed, settings)
+                             coordinator, mode, age_s, cores, size_bytes, queue_position,
+                             suspensions, user, label, priority, seed, settings)
 
 }  // namespace orbitwarp

@@ -10,6 +10,7 @@
 
 #include "orbitwarp/types.h"
 #include "run/run_tags.h"
+#include "storage/manifest.h"
 
 namespace orbitwarp {
 
@@ -46,6 +47,7 @@ struct RunStatus {
   std::optional<double> remaining_wall_s;
   std::vector<ProcessLocation> workers;
   std::optional<ProcessLocation> coordinator;
+  ExecutionMode mode = ExecutionMode::kPartitioned;
 
   // Only a cluster sets the remaining members.
   /// These five are the run's RunTags.

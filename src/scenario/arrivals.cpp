@@ -47,6 +47,14 @@ void pass_limit(const Scenario& scenario, ArrivalState& state) {
   }
 }
 
+/// Applies the gap before packet `state.packet_count`. A periodic flow ignores `drawn_gap_ns`.
+inline void add_gap(const Scenario& scenario, ArrivalState& state, double drawn_gap_ns) {
+  state.next_ns += state.is_periodic != 0
+                       ? compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count)
+                       : truncate_time(drawn_gap_ns);
+  if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
+}
+
 /// `next_indices` are those of the following block, whose states are prefetched.
 void advance_block(const Scenario& scenario, std::span<ArrivalState> states,
                    std::span<const std::uint32_t> indices,
@@ -63,13 +71,8 @@ void advance_block(const Scenario& scenario, std::span<ArrivalState> states,
     block.gaps_ns[i] = state.mean_gap_ns;
   }
   poisson::draw_gaps(scenario.seed, block, indices.size());
-  for (std::size_t i = 0; i < indices.size(); ++i) {
-    ArrivalState& state = states[indices[i]];
-    state.next_ns += state.is_periodic != 0
-                         ? compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count)
-                         : truncate_time(block.gaps_ns[i]);
-    if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
-  }
+  for (std::size_t i = 0; i < indices.size(); ++i)
+    add_gap(scenario, states[indices[i]], block.gaps_ns[i]);
 }
 
 }  // namespace
@@ -99,6 +102,26 @@ ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
   state.next_ns = flow.start_ns + truncate_time(offset_ns);
   pass_limit(scenario, state);
   return state;
+}
+
+void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns) {
+  while (state.next_ns < time_ns) {
+    // The gaps of one flow are independent, so a block can hold consecutive ones.
+    poisson::GapBlock block;
+    const std::size_t count = std::min<double>(8 + (time_ns - state.next_ns) / state.mean_gap_ns,
+                                               poisson::GapBlock::kCapacity);
+#pragma omp simd
+    for (std::size_t i = 0; i < count; ++i) {
+      block.flows[i] = state.flow;
+      block.packet_indices[i] = state.packet_count + 1 + i;
+      block.gaps_ns[i] = state.mean_gap_ns;
+    }
+    if (state.is_periodic == 0) poisson::draw_gaps(scenario.seed, block, count);
+    for (std::size_t i = 0; i < count && state.next_ns < time_ns; ++i) {
+      ++state.packet_count;
+      add_gap(scenario, state, block.gaps_ns[i]);
+    }
+  }
 }
 
 void advance_arrivals(const Scenario& scenario, std::span<ArrivalState> states,

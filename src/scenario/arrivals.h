@@ -29,6 +29,10 @@ static_assert(sizeof(ArrivalState) == 48);
 
 ArrivalState start_arrivals(const Scenario& scenario, FlowId flow);
 
+/// Advances `state` to its first packet at or after `time_ns`, several times as fast as
+/// advance_arrivals would.
+void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns);
+
 /// Advances `states[index]` by one packet for each of the distinct `indices`.
 void advance_arrivals(const Scenario& scenario, std::span<ArrivalState> states,
                       std::span<const std::uint32_t> indices);

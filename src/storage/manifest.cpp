@@ -1,5 +1,7 @@
 #include "storage/manifest.h"
 
+#include <algorithm>
+#include <array>
 #include <climits>
 
 #include "base/errors.h"
@@ -10,6 +12,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr int kManifestFormatVersion = 1;
+constexpr std::array<std::string_view, 3> kModeNames = {"partitioned", "replicated", "time_ranges"};
 
 }  // namespace
 
@@ -46,7 +49,20 @@ void from_json(const nlohmann::json& json, ObjectInfo& object) {
   }
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, processes, machines, wall_s, restarts)
+std::string_view get_mode_name(ExecutionMode mode) {
+  return kModeNames.at(static_cast<std::size_t>(mode));
+}
+
+void to_json(nlohmann::json& json, const ExecutionMode& mode) { json = get_mode_name(mode); }
+
+void from_json(const nlohmann::json& json, ExecutionMode& mode) {
+  const auto* const name = std::ranges::find(kModeNames, json.get<std::string>());
+  if (name == kModeNames.end()) throw Error("unknown execution mode {}", json.dump());
+  mode = static_cast<ExecutionMode>(name - kModeNames.begin());
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunInfo, processes, machines, wall_s, restarts,
+                                                mode, discarded_packet_events)
 ORBITWARP_DEFINE_JSON_FIELDS(Segment, first_epoch, end_epoch, digest, traces)
 ORBITWARP_DEFINE_JSON_FIELDS(Manifest, model_version, committed_ns, duration_ns, inputs, segments,
                              statistics, checkpoints, execution)

@@ -44,12 +44,20 @@ struct Segment {
   bool operator==(const Segment&) const = default;
 };
 
+/// How a run uses its processes. A run that changes its mode counts as the greatest one.
+enum class ExecutionMode : std::uint8_t { kPartitioned, kReplicated, kTimeRanges };
+
+std::string_view get_mode_name(ExecutionMode mode);
+
 /// What the control plane knows about the execution of a run.
 struct RunInfo {
   std::uint32_t processes = 0;
   std::uint32_t machines = 0;
   double wall_s = 0;
   std::uint32_t restarts = 0;
+  ExecutionMode mode = ExecutionMode::kPartitioned;
+  /// Executed by time ranges outside the segments that were kept.
+  std::uint64_t discarded_packet_events = 0;
 
   bool operator==(const RunInfo&) const = default;
 };
@@ -85,6 +93,8 @@ bool is_plain_file_name(std::string_view name);
 void to_json(nlohmann::json& json, const ObjectInfo& object);
 /// Throws Error unless the name is a plain file name.
 void from_json(const nlohmann::json& json, ObjectInfo& object);
+void to_json(nlohmann::json& json, const ExecutionMode& mode);
+void from_json(const nlohmann::json& json, ExecutionMode& mode);
 void to_json(nlohmann::json& json, const Segment& segment);
 void from_json(const nlohmann::json& json, Segment& segment);
 void to_json(nlohmann::json& json, const Manifest& manifest);

@@ -14,6 +14,8 @@ enum class CheckpointChunkKind : std::uint8_t {
   kSnapshots,
   /// The state of the planner. One object of a checkpoint has one such chunk.
   kPlanner,
+  /// Only from a time range: the results of PartitionSimulator::detach_histories.
+  kHighestPackets,
 };
 
 /// `epoch` is the one that starts from the checkpoint.

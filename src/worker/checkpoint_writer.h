@@ -4,6 +4,7 @@
 
 #include "sync/machine_bus.h"
 #include "worker/checkpoint_format.h"
+#include "worker/state_comparison.h"
 
 namespace orbitwarp {
 
@@ -16,16 +17,30 @@ class CheckpointWriter {
     chunks_.back().append(record);
   }
 
-  /// `epoch` ends at the checkpoint.
-  void send_to_collector(const MachineBus& bus, Epoch epoch) {
+  /// Makes the next checkpoint one that have_equal_states can compare.
+  void set_highest_packets(std::vector<std::uint64_t> keys) { highest_keys_ = std::move(keys); }
+
+  /// `epoch` ends at the checkpoint. Returns this worker's share of the state digest, if it is
+  /// comparable.
+  std::uint64_t send_to_collector(const MachineBus& bus, Epoch epoch) {
+    const auto send_chunk = [&](CheckpointChunkKind kind, ByteView content) {
+      bus.send_to_collector(
+          {FrameKind::kCheckpointChunk, epoch, encode_checkpoint_chunk(kind, content)});
+    };
+    const auto highest_keys = std::exchange(highest_keys_, std::nullopt);
+    if (highest_keys)
+      send_chunk(CheckpointChunkKind::kHighestPackets, view_range_bytes(*highest_keys));
+    std::uint64_t digest = 0;
     for (const Bytes& chunk : std::exchange(chunks_, {})) {
-      bus.send_to_collector({FrameKind::kCheckpointChunk, epoch,
-                             encode_checkpoint_chunk(CheckpointChunkKind::kSnapshots, chunk)});
+      if (highest_keys) digest += hash_canonical_records(chunk);
+      send_chunk(CheckpointChunkKind::kSnapshots, chunk);
     }
+    return digest;
   }
 
  private:
   std::vector<Bytes> chunks_;
+  std::optional<std::vector<std::uint64_t>> highest_keys_;
 };
 
 }  // namespace orbitwarp

@@ -51,11 +51,18 @@ struct MachineJob {
   std::string credentials_directory;
   /// Only for an episode of orbitwarp.Environment: receives the policy's actions.
   std::string action_file;
+  /// Only for a time range: its segments end at the multiples of this epoch.
+  Epoch range_segment_epochs = 0;
+
+  /// A time range runs on one machine, and waits for no commit. The statistics of each of its
+  /// segments cover that segment alone, and its checkpoints can be compared.
+  bool is_time_range() const { return range_segment_epochs > 0; }
 
   /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
-  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary.
+  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary. A time range
+  /// gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
 

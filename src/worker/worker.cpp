@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include <map>
+#include <thread>
 
 #include "base/failpoint.h"
 #include "base/stopwatch.h"
@@ -88,6 +89,8 @@ class Worker final : private LogicalProcess {
   void run_epochs() {
     for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
       pause_at_failpoint("before_epoch_" + std::to_string(epoch_));
+      if (is_failpoint_active("slow_epochs"))
+        std::this_thread::sleep_for(std::chrono::milliseconds(60));
       using Role = ExecutionProfile::Role;
       profile_ = {.role = is_owner_ ? Role::kOwnerWorker : Role::kHaloWorker};
       const EpochContext& context = wait_for_context(epoch_);
@@ -131,7 +134,8 @@ class Worker final : private LogicalProcess {
                             context.placement.node_map.host_routers,
                             std::bind_front(&EventExchange::list_receivers, &exchange_),
                             events_per_second_});
-    if (epoch_ == 0) simulator_.start_nodes();
+    if (epoch_ == settings_.job.first_epoch && settings_.job.checkpoints.empty())
+      simulator_.start_nodes();
     begun_epoch_count_ = epoch_ + 1;
     if (const auto early = early_frames_.extract(epoch_)) {
       for_each_frame(early.mapped(), [this](const Frame& frame) { accept_frame(frame); });
@@ -183,6 +187,8 @@ class Worker final : private LogicalProcess {
   /// Sends each node's snapshot to all that run it next, and returns the number of packets in
   /// flight.
   std::uint64_t send_snapshots(const EpochContext& context) {
+    if (is_owner_ && context.is_checkpointed && settings_.job.is_time_range())
+      checkpoint_.set_highest_packets(simulator_.detach_histories());
     const NodeMap* next_map = wait_for_next_map(context);
     SnapshotWriter writer([&](NodeId node, ByteView record) {
       if (is_owner_ && context.is_checkpointed) checkpoint_.add_record(record);
@@ -194,11 +200,14 @@ class Worker final : private LogicalProcess {
   }
 
   void report_epoch(std::uint64_t packets_in_flight) {
-    checkpoint_.send_to_collector(bus_, epoch_);
+    const std::uint64_t state_digest = checkpoint_.send_to_collector(bus_, epoch_);
     charge_time(profile_.checkpoint_s);
     const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
     charge_time(profile_.output_s);
-    const EpochReport report{profile_, is_owner_ ? simulator_.take_transfer_balance() : 0};
+    const std::uint64_t packet_events = simulator_.get_packet_event_count();
+    const EpochReport report{profile_, is_owner_ ? simulator_.take_transfer_balance() : 0,
+                             state_digest,
+                             packet_events - std::exchange(reported_packet_events_, packet_events)};
     bus_.send_to_collector(
         {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
   }
@@ -262,6 +271,7 @@ class Worker final : private LogicalProcess {
 
   /// The rate of the previous epoch.
   double events_per_second_;
+  std::uint64_t reported_packet_events_ = 0;
   std::uint64_t event_frame_count_ = 0;
   std::uint64_t received_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;

@@ -9,6 +9,8 @@ namespace orbitwarp {
 struct EpochReport {
   ExecutionProfile profile;
   std::uint64_t transfer_balance = 0;
+  std::uint64_t state_digest = 0;
+  std::uint64_t packet_events = 0;
 };
 
 /// The body of a worker process: executes its share of each epoch of the job.

@@ -3,6 +3,10 @@
 import json
 from pathlib import Path
 
+from program import run_orbitwarp
+
+TABLES = "nodes links packets hops rtt tcp handovers positions series transfers".split()
+
 
 def read_files(directory):
     return {
@@ -14,6 +18,12 @@ def read_files(directory):
 
 def read_json(path):
     return json.loads(path.read_text())
+
+
+def read_results(run_directory):
+    """The files of stats/ and the exported tables, by name."""
+    results = {path.name: path.read_text() for path in (run_directory / "stats").iterdir()}
+    return results | {name: run_orbitwarp("export", run_directory, name).stdout for name in TABLES}
 
 
 def is_running(pid):

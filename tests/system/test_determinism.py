@@ -7,6 +7,7 @@ from itertools import pairwise, product
 from pathlib import Path
 
 import pytest
+from inspection import TABLES, read_results
 from loopback_cluster import FailpointCluster
 from plugin_projects import build_example_plugins
 from program import SCENARIOS, run_orbitwarp
@@ -14,7 +15,6 @@ from random_scenarios import write_random_scenario
 from reference_comparison import HALO_FAILPOINTS, run_on_cluster, run_with_failpoints
 
 SCENARIO = Path(__file__).with_name("all_options.toml")
-TABLES = "nodes links packets hops rtt tcp handovers positions series transfers".split()
 SCHEME_SETTINGS = {
     "feedback": ["routing.scheme=load_aware", "handover.scheme=least_loaded"],
     "storm": ["routing.scheme=queue_aware", "handover.scheme=random", "lasers.topology=random"],
@@ -26,14 +26,6 @@ SCHEME_SETTINGS = {
         "lasers.acquisition_s=0.5",
     ],
 }
-
-
-def read_results(run_directory):
-    results = {path.name: path.read_bytes() for path in (run_directory / "stats").iterdir()}
-    for table in TABLES:
-        results[table] = run_orbitwarp("export", run_directory, table).stdout
-        assert results[table].count("\n") > 1, f"the scenario has no rows in {table}"
-    return results
 
 
 class Baseline:
@@ -48,6 +40,8 @@ class Baseline:
         self.arguments = [scenario, *(f"--set={setting}" for setting in SCHEME_SETTINGS[schemes])]
         run_orbitwarp("run", *self.arguments, "--output", directory / "run", "--processes=1")
         self.results = read_results(directory / "run")
+        for table in TABLES:
+            assert self.results[table].count("\n") > 1, f"the scenario has no rows in {table}"
 
     def assert_identical(self, run_directory):
         differences = read_results(run_directory).items() ^ self.results.items()

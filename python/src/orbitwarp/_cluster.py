@@ -53,6 +53,7 @@ def submit(
     cluster: PathLike | None = None,
     settings: Settings | None = None,
     processes: int | None = None,
+    time_ranges: int | str | None = None,
     machines: int | None = None,
     sync: str | None = None,
     partition: str | None = None,
@@ -62,7 +63,12 @@ def submit(
 ) -> Submission:
     """Queues ``scenario``, and returns once the cluster has accepted it."""
     options = format_options(
-        cluster=cluster, processes=processes, machines=machines, sync=sync, partition=partition
+        cluster=cluster,
+        processes=processes,
+        time_ranges=time_ranges,
+        machines=machines,
+        sync=sync,
+        partition=partition,
     )
     options += format_options(user=user, label=label, priority=priority)
     run_id = call_program("submit", scenario, *options, *format_settings(settings)).strip()

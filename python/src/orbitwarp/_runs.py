@@ -89,6 +89,7 @@ def run(
     *,
     settings: Settings | None = None,
     processes: int | None = None,
+    time_ranges: int | str | None = None,
     sync: str | None = None,
     partition: str | None = None,
     resume: bool = False,
@@ -96,7 +97,12 @@ def run(
 ) -> Run:
     """Simulates ``scenario`` on this machine. ``settings`` maps dotted keys to new values."""
     options = format_options(
-        output=output, processes=processes, sync=sync, partition=partition, resume=resume
+        output=output,
+        processes=processes,
+        time_ranges=time_ranges,
+        sync=sync,
+        partition=partition,
+        resume=resume,
     )
     call_program("run", scenario, *options, *format_settings(settings), quiet=quiet)
     return Run(output)

@@ -46,6 +46,7 @@ def sweep(
     settings: Settings | None = None,
     cluster: PathLike | None = None,
     processes: int | None = None,
+    time_ranges: int | str | None = None,
     jobs: int | None = None,
     user: str | None = None,
     label: str | None = None,
@@ -61,7 +62,12 @@ def sweep(
         for key, values in (vary or {}).items()
     ]
     options = format_options(
-        output=output, seeds=seeds, cluster=cluster, processes=processes, jobs=jobs
+        output=output,
+        seeds=seeds,
+        cluster=cluster,
+        processes=processes,
+        time_ranges=time_ranges,
+        jobs=jobs,
     )
     options += format_options(user=user, label=label, priority=priority)
     call_program("sweep", scenario, *axes, *options, *format_settings(settings), quiet=quiet)

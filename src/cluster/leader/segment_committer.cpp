@@ -48,11 +48,7 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
   crash_at_failpoint("commit_before_copies");
   copy_objects(segments);
   Manifest manifest = manifest_;
-  std::vector<ObjectInfo> superseded;
-  for (const CompleteSegment& segment : segments) {
-    std::ranges::copy(manifest.list_state_objects(), std::back_inserter(superseded));
-    segment.append_to(manifest);
-  }
+  std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
   manifest.execution.wall_s = earlier_wall_s_ + get_elapsed_s(start_time_);
 
   const Epoch end_epoch = manifest.get_end_epoch();

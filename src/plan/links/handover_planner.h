@@ -16,6 +16,7 @@ class HandoverPlanner {
  public:
   HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry, NodeKind kind);
 
+  bool has_scheme_state() const { return !instance_.save_state().empty(); }
   bool needs_counters() const {
     return sites_.get_size() > 0 && instance_.description.needs_link_counters;
   }

@@ -26,6 +26,8 @@ void LaserPlanner::choose_links(MeasuredLinks measured_links) {
     if (previous_index != kNoLink) acquired_ns[index] = acquired_ns_[previous_index];
   };
   match_links(chosen_links_, links, keep_acquisition, [](NodePair) {});
+  // Planners that started at different times must reach equal states.
+  for (TimeNs& time_ns : acquired_ns) time_ns = time_ns <= start_ns ? 0 : time_ns;
   chosen_links_ = std::move(links);
   acquired_ns_ = std::move(acquired_ns);
 }

@@ -13,6 +13,7 @@ class LaserPlanner {
  public:
   LaserPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry);
 
+  bool has_scheme_state() const { return !instance_.save_state().empty(); }
   bool needs_counters() const { return instance_.description.needs_link_counters; }
 
   /// Chooses links for the current epoch of the geometry, which follows that of the last call.

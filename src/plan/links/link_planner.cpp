@@ -17,18 +17,20 @@ LinkPlanner::LinkPlanner(const Scenario& scenario, const Ephemeris& ephemeris,
       terminals_(geometry_, registry, NodeKind::kTerminal) {}
 
 LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
-  const MeasuredLinks measured_links = attach_counters(counters);
-  geometry_.set_epoch(next_epoch_++);
-  lasers_.choose_links(measured_links);
-  gateways_.assign_satellites(measured_links);
-  terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
-
-  std::vector<NodePair> links = collect_links();
+  std::vector<NodePair> links = choose_next_links(attach_counters(counters));
   const LinkPlan plan =
       build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, arena);
   if (needs_counters()) measured_links_ = std::move(previous_links_);
   previous_links_ = std::move(links);
   return plan;
+}
+
+std::vector<NodePair> LinkPlanner::choose_next_links(MeasuredLinks measured_links) {
+  geometry_.set_epoch(next_epoch_++);
+  lasers_.choose_links(measured_links);
+  gateways_.assign_satellites(measured_links);
+  terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
+  return collect_links();
 }
 
 MeasuredLinks LinkPlanner::attach_counters(std::span<const LinkCounters> counters) const {

@@ -26,12 +26,21 @@ class LinkPlanner {
   /// See Planner::plan_next_epoch. `counters` are ignored unless needs_counters().
   LinkPlan plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters);
 
+  // See Planner::estimate_state.
+  bool has_scheme_state() const {
+    return lasers_.has_scheme_state() || gateways_.has_scheme_state() ||
+           terminals_.has_scheme_state();
+  }
+  void set_next_epoch(Epoch epoch) { next_epoch_ = epoch; }
+  void skip_epoch() { previous_links_ = choose_next_links({}); }
+
   /// All that later links depend on.
   Bytes save_state() const;
   void restore_state(ByteView state);
 
  private:
   MeasuredLinks attach_counters(std::span<const LinkCounters> counters) const;
+  std::vector<NodePair> choose_next_links(MeasuredLinks measured_links);
   /// The links that the schemes chose, in ascending order.
   std::vector<NodePair> collect_links() const;
 

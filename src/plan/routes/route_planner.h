@@ -17,6 +17,7 @@ class RoutePlanner {
   RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris, const SchemeRegistry& registry,
                unsigned thread_count);
 
+  bool has_scheme_state() const { return !instance_.save_state().empty(); }
   bool needs_counters() const { return instance_.description.needs_link_counters; }
 
   /// Null if the routing scheme has no per-packet half.

@@ -160,6 +160,10 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_versio
     variants[index].warnings = loaded.warnings;
     if (const auto warning = describe_missing_warmup(get_scenario_traits(loaded.scenario)))
       variants[index].warnings.push_back(*warning);
+    if (request.run_options.time_range_count != 1) {
+      if (const auto advice = advise_on_time_ranges(loaded.scenario, request.run_options))
+        variants[index].warnings.push_back(*advice);
+    }
     variants[index].handover_choices = list_handover_choices(loaded);
   });
   std::vector<HandoverChoice> handover_choices;

@@ -13,7 +13,8 @@ namespace {
 /// Independent runs never wait for each other, so by default each core executes a run of its own,
 /// as far as the memory allows.
 unsigned choose_job_count(const RunOptions& options, std::span<const SweepRun> runs) {
-  std::uint64_t job_count = count_available_cores() / options.process_count.value_or(1);
+  std::uint64_t job_count = count_available_cores() /
+                            options.process_count.value_or(std::max(options.time_range_count, 1U));
   const std::uint64_t available_bytes = get_available_memory_bytes();
   for (const SweepRun& run : runs)
     job_count = std::min(job_count, available_bytes / run.memory_bytes);

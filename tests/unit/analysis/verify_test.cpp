@@ -73,16 +73,18 @@ class VerifyTest : public testing::Test {
 
   void write_run() {
     Bytes trace = encode_catalog_block(loaded_.scenario) + encode_link_block(0, links_);
-    RunStatistics statistics(loaded_.scenario);
-    const std::uint64_t digest = statistics.add_worker_epoch(record_epoch(trace));
-    statistics.add_topology(0, {.links = 2, .links_added = 2, .nodes_changed = 3});
+    const Bytes worker_epoch = record_epoch(trace);
+    const std::uint64_t digest = WorkerEpoch(worker_epoch).digest;
+    const Bytes statistics =
+        Bytes(WorkerEpoch(worker_epoch).statistics) +
+        encode_machine_epoch(0, {}, {.links = 2, .links_added = 2, .nodes_changed = 3});
     Manifest manifest{
         .model_version = kModelVersion, .committed_ns = kSecond, .duration_ns = kSecond};
     for (const auto& [name, content] : loaded_.bundle) {
       manifest.inputs.push_back(write_object(kInputDirectoryName, name, content));
     }
     manifest.segments = {{0, 1, digest, {write_object(kObjectDirectoryName, "trace", trace)}}};
-    manifest.statistics = {write_object(kObjectDirectoryName, "statistics", statistics.encode())};
+    manifest.statistics = {write_object(kObjectDirectoryName, "statistics", statistics)};
     write_manifest(path_, manifest);
     write_run_summary(path_, {});
   }

@@ -22,7 +22,9 @@ TEST_F(GenerationMonitorTest, SegmentNeedsTheShareOfEveryMachine) {
       1, {SegmentWritten{.end_epoch = 2, .digest = 4, .transfer_balance = UINT64_MAX}});
   const std::vector<CompleteSegment> segments = monitor_.take_segments(0ms);
   ASSERT_EQ(segments.size(), 1U);
-  EXPECT_EQ(segments[0].describe_output().digest, 7U);
+  Manifest manifest;
+  advance_manifest(manifest, segments);
+  EXPECT_EQ(manifest.segments.front().digest, 7U);
 }
 
 class InconsistentShareTest : public GenerationMonitorTest,

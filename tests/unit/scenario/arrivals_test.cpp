@@ -97,6 +97,12 @@ TEST_F(ArrivalsTest, BatchesHaveTheMeanRateAndArePrefixesOfLongerRuns) {
       ASSERT_TRUE(std::ranges::is_sorted(expected));
       std::erase_if(expected, [&](TimeNs time_ns) { return time_ns >= scenario.duration_ns; });
       ASSERT_EQ(times[flow], expected) << process;
+      if (expected.empty()) continue;
+      ArrivalState skipped = start_arrivals(scenario, flow);
+      skip_arrivals(scenario, skipped, expected.back());
+      ASSERT_EQ(skipped.packet_count, expected.size() - 1) << process;
+      skip_arrivals(scenario, skipped, scenario.duration_ns);
+      ASSERT_EQ(view_bytes(skipped), view_bytes(states[flow])) << process;
     }
   }
 }

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "run/execution.h"
+#include "run/generation_monitor.h"
+#include "run/machine_handle.h"
+
+namespace orbitwarp {
+
+/// A generation of one machine process on this machine.
+class LocalGeneration final : public Execution {
+ public:
+  explicit LocalGeneration(const MachineJob& job)
+      : machine_(job), monitor_(job.machines, job.first_epoch) {}
+
+  std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
+    monitor_.record_reports(0, machine_.read_reports(timeout));
+    return monitor_.take_segments(0ms);
+  }
+  void acknowledge_commit(Epoch end_epoch) override { machine_.acknowledge_segment(end_epoch); }
+  std::optional<MachineFailed> get_failure() const override { return monitor_.get_failure(); }
+  void update_status(RunStatus& status) const override { monitor_.update_status(status); }
+
+ private:
+  MachineHandle machine_;
+  GenerationMonitor monitor_;
+};
+
+}  // namespace orbitwarp

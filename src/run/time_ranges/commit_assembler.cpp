@@ -1,0 +1,147 @@
+#include "run/time_ranges/commit_assembler.h"
+
+#include <fmt/format.h>
+
+#include "run/timing.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The first segments after a start from an empty network rarely count.
+constexpr std::size_t kUncopiedSegmentCount = 4;
+
+}  // namespace
+
+CommitAssembler::CommitAssembler(RangeGraph& graph, RangeTasks& tasks, const MachineJob& job,
+                                 const StatisticsShape& shape,
+                                 std::function<void(RangeId, const MachineFailed&)> on_failure)
+    : graph_(graph),
+      tasks_(tasks),
+      job_(job),
+      shape_(shape),
+      on_failure_(std::move(on_failure)),
+      checkpoints_(job.checkpoints) {
+  for (const ObjectInfo& object : job.statistics) statistics_.push_back({object});
+}
+
+void CommitAssembler::prepare_output() {
+  // By range: the epoch at which a predecessor joins it.
+  std::multimap<RangeId, Epoch> entries;
+  for (RangeId id = 0; id < graph_.size(); ++id) {
+    if (const std::optional<RangeJoin>& join = graph_[id].join;
+        join && join->epoch >= graph_[RangeGraph::kRoot].end_epoch)
+      entries.emplace(join->successor, join->epoch);
+  }
+  for (const auto& [id, first_epoch] : entries) {
+    const TimeRange& range = graph_[id];
+    const RangeSlice slice{id, first_epoch, range.join ? range.join->epoch : range.end_epoch};
+    if (slice.end_epoch <= slice.first_epoch) continue;
+    copy_traces(slice);
+    if (range.join || range.end_epoch == job_.end_epoch) merge_statistics(slice);
+  }
+  for (RangeId id = 0; id < graph_.size(); ++id) {
+    const TimeRange& range = graph_[id];
+    if (entries.contains(id) || range.segments.size() <= kUncopiedSegmentCount) continue;
+    copy_traces({id, std::next(range.segments.begin(), kUncopiedSegmentCount)->second.first_epoch,
+                 range.end_epoch});
+  }
+}
+
+std::vector<CompleteSegment> CommitAssembler::take_commit() {
+  std::vector<RangeSlice> slices = graph_.list_proved_slices();
+  if (slices.empty()) return {};
+  const Epoch proved_epoch = slices.back().end_epoch;
+  const bool is_due =
+      !last_commit_time_ || get_elapsed_s(*last_commit_time_) >= job_.options.checkpoint_interval_s;
+  if (!is_due && proved_epoch < job_.end_epoch) return {};
+  // Later segments must not postpone a commit in preparation, unless they end the run.
+  const Epoch end_epoch = proved_epoch == job_.end_epoch
+                              ? proved_epoch
+                              : std::min(commit_epoch_.value_or(proved_epoch), proved_epoch);
+  commit_epoch_ = end_epoch;
+  std::erase_if(slices, [&](const RangeSlice& slice) { return slice.first_epoch >= end_epoch; });
+  slices.back().end_epoch = end_epoch;
+  bool is_prepared = true;
+  for (const RangeSlice& slice : slices) {
+    is_prepared &= copy_traces(slice);
+    is_prepared &= merge_statistics(slice);
+  }
+  if (!is_prepared) return {};
+
+  std::vector<CompleteSegment> segments;
+  for (const RangeSlice& slice : slices) {
+    const std::string& node_name = graph_[slice.range].node_name;
+    for (const SegmentWritten& segment : list_segments(slice)) {
+      segments.push_back({.shares = {{segment, node_name}}});
+      packet_event_count_ += segment.packet_events;
+    }
+    const MergedStatistics& merged = merges_.at(slice);
+    if (merged.extends_last) statistics_.pop_back();
+    statistics_.push_back({merged.object.value(), node_name});
+  }
+  segments.back().range_statistics = statistics_;
+  if (const std::optional<ObjectInfo>& checkpoint = segments.back().shares.front().checkpoint)
+    checkpoints_ = {*checkpoint};
+  last_range_ = slices.back().range;
+  graph_.advance_root(slices.back());
+  std::erase_if(merges_, [&](const auto& entry) { return entry.first.first_epoch < end_epoch; });
+  commit_epoch_.reset();
+  last_commit_time_ = SteadyClock::now();
+  return segments;
+}
+
+std::vector<SegmentWritten> CommitAssembler::list_segments(const RangeSlice& slice) const {
+  const std::map<Epoch, SegmentWritten>& all_segments = graph_[slice.range].segments;
+  std::vector<SegmentWritten> segments;
+  for (auto entry = all_segments.upper_bound(slice.first_epoch);
+       entry != all_segments.upper_bound(slice.end_epoch); ++entry)
+    segments.push_back(entry->second);
+  return segments;
+}
+
+bool CommitAssembler::copy_traces(const RangeSlice& slice) {
+  std::vector<ObjectInfo> traces;
+  bool is_complete = true;
+  for (const SegmentWritten& segment : list_segments(slice)) {
+    const auto [entry, is_new] = copies_.try_emplace(segment.trace.name, false);
+    if (is_new) traces.push_back(segment.trace);
+    is_complete &= entry->second;
+  }
+  if (traces.empty()) return is_complete;
+  // The commit itself makes sure of the second copy, so a failure here costs only time.
+  const auto mark_ended = [this, traces](const auto&) {
+    for (const ObjectInfo& trace : traces) copies_[trace.name] = true;
+  };
+  tasks_.start_operation(
+      [node_name = graph_[slice.range].node_name, traces](RangeHost& host) {
+        host.copy_objects(node_name, traces);
+        return true;
+      },
+      mark_ended, mark_ended);
+  return false;
+}
+
+bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
+  const auto [entry, is_new] = merges_.try_emplace(slice);
+  if (!is_new) return entry->second.object.has_value();
+  StatisticsMerge merge{.shape = shape_,
+                        .name = fmt::format("{:08}-{}-{}-{}.statistics", slice.first_epoch,
+                                            job_.generation, slice.range, slice.end_epoch)};
+  entry->second.extends_last =
+      slice.range == last_range_ && slice.first_epoch == graph_[RangeGraph::kRoot].end_epoch;
+  if (entry->second.extends_last) merge.objects.push_back(statistics_.back().object);
+  for (const SegmentWritten& segment : list_segments(slice))
+    merge.objects.push_back(segment.statistics);
+  tasks_.start_operation([node_name = graph_[slice.range].node_name, merge](
+                             RangeHost& host) { return host.merge_statistics(node_name, merge); },
+                         [this, slice](const ObjectInfo& object) {
+                           if (merges_.contains(slice)) merges_[slice].object = object;
+                         },
+                         [this, slice](const MachineFailed& failure) {
+                           // A commit removes the inputs of the merges that it makes obsolete.
+                           if (merges_.contains(slice)) on_failure_(slice.range, failure);
+                         });
+  return false;
+}
+
+}  // namespace orbitwarp

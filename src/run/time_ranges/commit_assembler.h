@@ -1,0 +1,63 @@
+#pragma once
+
+#include "run/time_ranges/range_graph.h"
+#include "run/time_ranges/range_tasks.h"
+
+namespace orbitwarp {
+
+/// Turns the proved output of time ranges into the segments of commits.
+///
+/// A range writes the statistics of each segment separately, since it cannot know which of its
+/// segments will count. Once that is known, its machine merges them into one object.
+class CommitAssembler {
+ public:
+  /// `job` describes the generation. `on_failure` learns of a range whose output is unreadable.
+  CommitAssembler(RangeGraph& graph, RangeTasks& tasks, const MachineJob& job,
+                  const StatisticsShape& shape,
+                  std::function<void(RangeId, const MachineFailed&)> on_failure);
+
+  /// Starts the copies and merges that a commit will probably need.
+  void prepare_output();
+
+  /// Returns the segments of the next commit once it is due and prepared, and advances the root.
+  std::vector<CompleteSegment> take_commit();
+
+  /// The state at the root.
+  const std::vector<ObjectInfo>& get_checkpoints() const { return checkpoints_; }
+  /// In all segments that take_commit has returned.
+  std::uint64_t get_packet_event_count() const { return packet_event_count_; }
+
+ private:
+  std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
+  /// Each returns true if its work is complete.
+  bool copy_traces(const RangeSlice& slice);
+  bool merge_statistics(const RangeSlice& slice);
+
+  struct MergedStatistics {
+    /// True if it includes, and so replaces, the last of `statistics_`.
+    bool extends_last = false;
+    /// Absent until the merge completes.
+    std::optional<ObjectInfo> object;
+  };
+
+  RangeGraph& graph_;
+  RangeTasks& tasks_;
+  const MachineJob& job_;
+  const StatisticsShape shape_;
+  const std::function<void(RangeId, const MachineFailed&)> on_failure_;
+
+  /// By the name of a trace: whether its copy has ended.
+  std::map<std::string, bool> copies_;
+  std::map<RangeSlice, MergedStatistics> merges_;
+  /// The end of the commit in preparation.
+  std::optional<Epoch> commit_epoch_;
+  std::optional<SteadyClock::time_point> last_commit_time_;
+
+  std::vector<ObjectInfo> checkpoints_;
+  std::vector<HeldObject> statistics_;
+  /// The range that produced the last of `statistics_`.
+  RangeId last_range_ = RangeGraph::kRoot;
+  std::uint64_t packet_event_count_ = 0;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,227 @@
+#include "run/time_ranges/range_execution.h"
+
+#include <fmt/format.h>
+
+namespace orbitwarp {
+namespace {
+
+using FailureKind = MachineFailed::Kind;
+
+constexpr Milliseconds kPollInterval = 100ms;
+/// After this many failures of ranges without a commit, the generation fails, and RestartPolicy
+/// counts that.
+constexpr unsigned kMaxFailureCount = 4;
+
+}  // namespace
+
+RangeExecution::RangeExecution(MachineJob job, const TimeRangePlan& plan,
+                               std::unique_ptr<RangeHost> host)
+    : job_(std::move(job)),
+      segment_epochs_(plan.segment_epochs),
+      tasks_(std::move(host)),
+      graph_(job_.first_epoch),
+      scheduler_(graph_, plan, job_.machines, job_.end_epoch),
+      assembler_(graph_, tasks_, job_, plan.statistics_shape,
+                 [this](RangeId range, const MachineFailed& failure) {
+                   handle_failure(range, failure);
+                   discard_range(range);
+                 }),
+      thread_([this](const std::stop_token& stop_token) {
+        do {
+          const std::scoped_lock lock(mutex_);
+          try {
+            if (!failure_) update_ranges();
+          } catch (const std::exception& error) {
+            failure_ = {FailureKind::kCrash, error.what()};
+          }
+          if (failure_ || !segments_.empty()) changed_.notify_all();
+        } while (tasks_.get_wakeup()->wait_for(stop_token, kPollInterval));
+      }) {}
+
+void RangeExecution::update_ranges() {
+  tasks_.run_completions();
+  for (auto& [range, process] : processes_) poll_process(range, process);
+  discard_lost_machines();
+  if (failure_) return;
+  start_comparisons();
+  for (const RangeScheduler::RangeStart& start : scheduler_.update_ranges()) start_process(start);
+  std::erase_if(processes_, [&](const auto& entry) { return !scheduler_.is_running(entry.first); });
+  if (!awaits_acknowledgement_) release_commit();
+  assembler_.prepare_output();
+}
+
+void RangeExecution::poll_process(RangeId range, RangeProcess& process) {
+  if (!scheduler_.is_running(range)) return;
+  const std::vector<CompleteSegment> segments = process.monitor->take_segments(0ms);
+  for (const CompleteSegment& segment : segments) graph_.add_segment(range, segment.shares.front());
+  if (!segments.empty()) {
+    if (const auto last_time = std::exchange(process.last_segment_time, SteadyClock::now()))
+      scheduler_.record_segment_time(range, get_elapsed_s(*last_time) / segments.size());
+  }
+  executed_event_counts_[range] = process.monitor->count_packet_events();
+
+  RunStatus status;
+  process.monitor->update_status(status);
+  if (const std::optional<MachineFailed> failure = process.monitor->get_failure()) {
+    handle_failure(range, *failure);
+  } else if (status.state == RunState::kHalted && scheduler_.count_executors() > 1) {
+    handle_failure(range, {FailureKind::kPeerLost, status.reason});
+  }
+}
+
+void RangeExecution::handle_failure(RangeId range, const MachineFailed& failure) {
+  if (graph_[range].is_lost) return;
+  if (failure.kind == FailureKind::kPeerLost) {
+    scheduler_.remove_executor(range);
+    discard_range(range);
+    if (scheduler_.count_executors() == 0) failure_ = failure;
+  } else if (failure.kind == FailureKind::kCrash && ++failure_count_ < kMaxFailureCount) {
+    scheduler_.free_executor(range);
+  } else if (failure.kind != FailureKind::kDiskFull &&
+             graph_.find_head(range) != graph_.find_front()) {
+    // Its state is not proved, so the true run may never meet this error.
+    discard_range(range);
+    scheduler_.abandon_later_ranges();
+  } else {
+    failure_ = failure;
+  }
+}
+
+void RangeExecution::discard_range(RangeId range) {
+  graph_.remove_range(range);
+  scheduler_.free_executor(range);
+  for (const auto& [successor, process] : processes_) {
+    // It may still wait for the checkpoint.
+    if (process.predecessor == range && graph_[successor].segments.empty())
+      discard_range(successor);
+  }
+}
+
+void RangeExecution::discard_lost_machines() {
+  for (const MachineInfo& machine : job_.machines) {
+    if (tasks_.get_host().is_machine_up(machine.name)) continue;
+    scheduler_.remove_machine(machine.name);
+    for (RangeId range = 0; range < graph_.size(); ++range) {
+      if (graph_[range].node_name == machine.name) discard_range(range);
+    }
+    if (scheduler_.count_executors() == 0 && !failure_)
+      failure_ = {FailureKind::kPeerLost, fmt::format("{} is down", machine.name)};
+  }
+}
+
+void RangeExecution::start_comparisons() {
+  for (const RangeGraph::Chain& chain : graph_.list_leading_chains()) {
+    const RangeId range = chain.head;
+    if (compared_ranges_.contains(range)) continue;
+    const std::optional<RangeJoin> candidate = graph_.take_join_candidate(range);
+    if (!candidate) continue;
+    const RangeJoin join = *candidate;
+    compared_ranges_.insert(range);
+    const auto finish_comparison = [this, range, join](bool is_equal) {
+      compared_ranges_.erase(range);
+      if (!is_equal) return;
+      scheduler_.record_join();
+      graph_.add_join(range, join);
+    };
+    tasks_.start_operation(
+        [join, first = get_checkpoint(range, join.epoch),
+         second = get_checkpoint(join.successor, join.epoch)](RangeHost& host) {
+          return host.compare_checkpoints(join.epoch, first, second);
+        },
+        finish_comparison, [finish_comparison](const MachineFailed&) { finish_comparison(false); });
+  }
+}
+
+void RangeExecution::start_process(const RangeScheduler::RangeStart& start) {
+  const RangeId range = start.range;
+  MachineJob job = job_;
+  job.generation += fmt::format("-r{}", range);
+  job.machines = {start.machine};
+  job.first_epoch = graph_[range].first_epoch;
+  job.range_segment_epochs = segment_epochs_;
+  job.statistics.clear();
+  job.checkpoints.clear();
+  if (start.predecessor == RangeGraph::kRoot) {
+    job.checkpoints = assembler_.get_checkpoints();
+  } else if (start.predecessor) {
+    job.checkpoints = {get_checkpoint(*start.predecessor, job.first_epoch).object};
+  }
+  RangeProcess& process = processes_[range];
+  process.monitor = std::make_shared<GenerationMonitor>(job.machines, job.first_epoch);
+  process.predecessor = start.predecessor;
+  const auto handle_reports = [monitor = process.monitor, wakeup = tasks_.get_wakeup()](
+                                  const std::vector<MachineReport>& reports) {
+    monitor->record_reports(0, reports);
+    for (const MachineReport& report : reports) {
+      if (!std::holds_alternative<Heartbeat>(report)) wakeup->notify();
+    }
+  };
+  tasks_.start_operation(
+      [job, handle_reports, stop_token = process.stop_source.get_token()](RangeHost& host) {
+        host.execute_job(job, handle_reports, stop_token);
+        return true;
+      },
+      [](bool) {},
+      [this, range](const MachineFailed& failure) {
+        if (scheduler_.is_running(range)) handle_failure(range, failure);
+      });
+}
+
+HeldObject RangeExecution::get_checkpoint(RangeId range, Epoch epoch) const {
+  return {graph_[range].segments.at(epoch).checkpoint.value(), graph_[range].node_name};
+}
+
+void RangeExecution::release_commit() {
+  segments_ = assembler_.take_commit();
+  if (segments_.empty()) return;
+  awaits_acknowledgement_ = true;
+  failure_count_ = 0;
+  CompleteSegment& last = segments_.back();
+  released_ns_ = last.shares.front().end_ns;
+  if (last.get_end_epoch() < job_.end_epoch) return;
+  for (const auto& [range, event_count] : executed_event_counts_)
+    last.discarded_packet_events += event_count;
+  last.discarded_packet_events -= assembler_.get_packet_event_count();
+}
+
+std::vector<CompleteSegment> RangeExecution::take_segments(Milliseconds timeout) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, timeout, [&] { return failure_ || !segments_.empty(); });
+  return std::exchange(segments_, {});
+}
+
+void RangeExecution::acknowledge_commit(Epoch /*end_epoch*/) {
+  const std::scoped_lock lock(mutex_);
+  awaits_acknowledgement_ = false;
+  tasks_.get_wakeup()->notify();
+}
+
+std::optional<MachineFailed> RangeExecution::get_failure() const {
+  const std::scoped_lock lock(mutex_);
+  return failure_;
+}
+
+bool RangeExecution::uses_machine(const std::string& node_name) const {
+  const std::scoped_lock lock(mutex_);
+  return scheduler_.list_used_machines().contains(node_name);
+}
+
+void RangeExecution::update_status(RunStatus& status) const {
+  const std::scoped_lock lock(mutex_);
+  status.simulated_ns = std::max(status.simulated_ns, released_ns_);
+  std::string halt_reason;
+  for (const auto& [range, process] : processes_) {
+    RunStatus range_status;
+    process.monitor->update_status(range_status);
+    std::ranges::copy(range_status.workers, std::back_inserter(status.workers));
+    status.events_per_s += range_status.events_per_s;
+    if (range != graph_.find_front()) continue;
+    status.simulated_ns = std::max(status.simulated_ns, range_status.simulated_ns);
+    halt_reason = range_status.reason;
+  }
+  if (status.workers.empty() && released_ns_ == 0) return;
+  status.state = halt_reason.empty() ? RunState::kRunning : RunState::kHalted;
+  status.reason = halt_reason;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "run/execution.h"
+#include "run/generation_monitor.h"
+#include "run/time_ranges/commit_assembler.h"
+#include "run/time_ranges/range_scheduler.h"
+
+namespace orbitwarp {
+
+/// A generation that executes several time ranges at once, each in a machine process of its own.
+///
+/// It releases only the segments that an unbroken chain of joins connects to the committed state,
+/// and reports the progress of that chain alone. See docs/time-ranges.md.
+class RangeExecution final : public Execution {
+ public:
+  /// `job` lists all machines and the committed state. `plan` has a resolved range count.
+  RangeExecution(MachineJob job, const TimeRangePlan& plan, std::unique_ptr<RangeHost> host);
+
+  std::vector<CompleteSegment> take_segments(Milliseconds timeout) override;
+  void acknowledge_commit(Epoch end_epoch) override;
+  std::optional<MachineFailed> get_failure() const override;
+  void update_status(RunStatus& status) const override;
+  bool uses_machine(const std::string& node_name) const override;
+
+ private:
+  /// Destruction stops the process.
+  struct RangeProcess {
+    ~RangeProcess() { stop_source.request_stop(); }
+
+    std::stop_source stop_source;
+    std::shared_ptr<GenerationMonitor> monitor;
+    std::optional<RangeId> predecessor;
+    std::optional<SteadyClock::time_point> last_segment_time;
+  };
+
+  void update_ranges();
+  void poll_process(RangeId range, RangeProcess& process);
+  void handle_failure(RangeId range, const MachineFailed& failure);
+  void discard_range(RangeId range);
+  void discard_lost_machines();
+  void start_comparisons();
+  void start_process(const RangeScheduler::RangeStart& start);
+  HeldObject get_checkpoint(RangeId range, Epoch epoch) const;
+  void release_commit();
+
+  const MachineJob job_;
+  const Epoch segment_epochs_;
+
+  mutable std::mutex mutex_;
+  ConditionVariable changed_;
+  RangeTasks tasks_;
+  RangeGraph graph_;
+  RangeScheduler scheduler_;
+  CommitAssembler assembler_;
+  std::map<RangeId, RangeProcess> processes_;
+  /// The ranges for which a comparison is in progress.
+  std::set<RangeId> compared_ranges_;
+
+  /// The released commit, until it is taken.
+  std::vector<CompleteSegment> segments_;
+  bool awaits_acknowledgement_ = false;
+  std::optional<MachineFailed> failure_;
+  unsigned failure_count_ = 0;
+  /// The end of the released segments.
+  TimeNs released_ns_ = 0;
+  /// By range.
+  std::map<RangeId, std::uint64_t> executed_event_counts_;
+
+  Thread thread_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,103 @@
+#include "run/time_ranges/range_graph.h"
+
+#include <algorithm>
+
+namespace orbitwarp {
+
+RangeId RangeGraph::add_range(Epoch first_epoch, const std::string& node_name) {
+  ranges_.push_back({first_epoch, first_epoch, node_name});
+  return ranges_.size() - 1;
+}
+
+void RangeGraph::add_segment(RangeId range, const SegmentWritten& segment) {
+  ranges_[range].segments[segment.end_epoch] = segment;
+  ranges_[range].end_epoch = segment.end_epoch;
+}
+
+void RangeGraph::add_join(RangeId range, const RangeJoin& join) {
+  if (ranges_[range].is_lost || ranges_[join.successor].is_lost || ranges_[range].join) return;
+  if (find_head(join.successor) != range) ranges_[range].join = join;
+}
+
+void RangeGraph::remove_range(RangeId range) {
+  ranges_[range] = {.is_lost = true};
+  for (TimeRange& other : ranges_) {
+    if (other.join && other.join->successor == range) other.join.reset();
+  }
+}
+
+void RangeGraph::advance_root(const RangeSlice& slice) {
+  ranges_[kRoot].end_epoch = slice.end_epoch;
+  ranges_[kRoot].join = RangeJoin{slice.range, slice.end_epoch};
+  for (TimeRange& range : ranges_)
+    range.segments.erase(range.segments.begin(), range.segments.lower_bound(slice.end_epoch));
+}
+
+RangeId RangeGraph::find_head(RangeId range) const {
+  while (const std::optional<RangeJoin>& join = ranges_[range].join) range = join->successor;
+  return range;
+}
+
+std::map<RangeId, Epoch> RangeGraph::find_chain_starts() const {
+  std::map<RangeId, Epoch> starts;
+  for (RangeId range = 0; range < size(); ++range) {
+    if (ranges_[range].is_lost) continue;
+    Epoch& start = starts.try_emplace(find_head(range), ranges_[range].first_epoch).first->second;
+    start = std::min(start, ranges_[range].first_epoch);
+  }
+  return starts;
+}
+
+std::vector<RangeGraph::Chain> RangeGraph::list_leading_chains() const {
+  std::vector<Chain> chains;
+  for (const auto& [head, first_epoch] : find_chain_starts()) chains.push_back({first_epoch, head});
+  const RangeId front = find_front();
+  std::ranges::sort(chains, {}, [&](const Chain& chain) {
+    return std::tuple(chain.head != front, chain.first_epoch, chain.head);
+  });
+  std::vector<Chain> leading_chains;
+  Epoch reached_epoch = ranges_[kRoot].end_epoch;
+  for (const Chain& chain : chains) {
+    const Epoch end_epoch = ranges_[chain.head].end_epoch;
+    if (chain.head == front || end_epoch >= reached_epoch) leading_chains.push_back(chain);
+    reached_epoch = std::max(reached_epoch, end_epoch);
+  }
+  return leading_chains;
+}
+
+std::optional<RangeJoin> RangeGraph::take_join_candidate(RangeId range) {
+  TimeRange& head = ranges_[range];
+  for (RangeId successor = 0; successor < size(); ++successor) {
+    // Equal states stay equal, so the latest common boundary decides.
+    const TimeRange& other = ranges_[successor];
+    const RangeJoin join{successor, std::min(head.end_epoch, other.end_epoch)};
+    const auto own_segment = head.segments.find(join.epoch);
+    const auto other_segment = other.segments.find(join.epoch);
+    if (own_segment == head.segments.end() || other_segment == other.segments.end() ||
+        !own_segment->second.checkpoint ||
+        own_segment->second.state_digest != other_segment->second.state_digest) {
+      continue;
+    }
+    const std::vector<Chain> chains = list_leading_chains();
+    const auto own_chain = std::ranges::find(chains, range, &Chain::head);
+    const auto chain = std::ranges::find(chains, find_head(successor), &Chain::head);
+    if (chain > own_chain && chain != chains.end() && head.attempted_joins.insert(join).second)
+      return join;
+  }
+  return std::nullopt;
+}
+
+std::vector<RangeSlice> RangeGraph::list_proved_slices() const {
+  std::vector<RangeSlice> slices;
+  Epoch epoch = ranges_[kRoot].end_epoch;
+  for (std::optional<RangeJoin> join = ranges_[kRoot].join; join;
+       join = ranges_[join->successor].join) {
+    const TimeRange& range = ranges_[join->successor];
+    const Epoch end_epoch = range.join ? range.join->epoch : range.end_epoch;
+    if (end_epoch > epoch)
+      slices.push_back({join->successor, std::exchange(epoch, end_epoch), end_epoch});
+  }
+  return slices;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "machine/machine_protocol.h"
+
+namespace orbitwarp {
+
+using RangeId = std::size_t;
+
+/// From `epoch` on, `successor` executes exactly what the joining range would.
+struct RangeJoin {
+  RangeId successor = 0;
+  Epoch epoch = 0;
+
+  auto operator<=>(const RangeJoin&) const = default;
+};
+
+/// The output of one machine process.
+struct TimeRange {
+  Epoch first_epoch = 0;
+  /// The end of its last segment.
+  Epoch end_epoch = 0;
+  std::string node_name;
+  /// By end epoch.
+  std::map<Epoch, SegmentWritten> segments;
+  /// Proved by comparing the states, or because the successor started from this range's checkpoint.
+  std::optional<RangeJoin> join;
+  /// The joins whose comparison has started.
+  std::set<RangeJoin> attempted_joins;
+  bool is_lost = false;
+};
+
+/// The epochs [first_epoch, end_epoch) of a range.
+struct RangeSlice {
+  RangeId range = 0;
+  Epoch first_epoch = 0;
+  Epoch end_epoch = 0;
+
+  auto operator<=>(const RangeSlice&) const = default;
+};
+
+/// The ranges of a generation and their joins.
+///
+/// Joins link ranges into *chains*, and the last range of a chain is its *head*. Only the chain
+/// from the committed state, whose head is the *front*, is known to be the true run.
+class RangeGraph {
+ public:
+  /// Stands for the committed state. It has no segments.
+  static constexpr RangeId kRoot = 0;
+
+  explicit RangeGraph(Epoch committed_epoch) { add_range(committed_epoch, ""); }
+
+  std::size_t size() const { return ranges_.size(); }
+  const TimeRange& operator[](RangeId range) const { return ranges_[range]; }
+
+  RangeId add_range(Epoch first_epoch, const std::string& node_name);
+  void add_segment(RangeId range, const SegmentWritten& segment);
+  /// Ignores a join that would no longer extend the chain of `range`.
+  void add_join(RangeId range, const RangeJoin& join);
+  /// Forgets the output of `range`, and the joins from and to it.
+  void remove_range(RangeId range);
+  /// The end of `slice`, which was the last of list_proved_slices(), becomes the committed state.
+  void advance_root(const RangeSlice& slice);
+
+  RangeId find_head(RangeId range) const;
+  RangeId find_front() const { return find_head(kRoot); }
+
+  struct Chain {
+    /// The earliest start of a range that leads to `head`.
+    Epoch first_epoch;
+    RangeId head;
+  };
+  /// The chains that no chain with an earlier start has overtaken, in the order of time. The first
+  /// is that of the front.
+  std::vector<Chain> list_leading_chains() const;
+
+  /// Returns a join of head `range` to a later chain at which the state digests agree, unless it
+  /// was returned before.
+  std::optional<RangeJoin> take_join_candidate(RangeId range);
+
+  /// The uncommitted output of the true run, in the order of time.
+  std::vector<RangeSlice> list_proved_slices() const;
+
+ private:
+  /// By range: the earliest start of a range that leads to it, if it is a head.
+  std::map<RangeId, Epoch> find_chain_starts() const;
+
+  std::deque<TimeRange> ranges_;
+};
+
+}  // namespace orbitwarp

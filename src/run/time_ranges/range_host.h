@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "machine/machine_protocol.h"
+#include "results/statistics_shape.h"
+#include "run/complete_segment.h"
+
+namespace orbitwarp {
+
+/// The machines that execute time ranges and hold their objects: this one, or nodes of a cluster.
+/// Thread-safe. The operations may block, and throw if a machine fails.
+class RangeHost {
+ public:
+  using ReportHandler = std::function<void(const std::vector<MachineReport>&)>;
+
+  virtual ~RangeHost() = default;
+
+  /// Runs `job` on its only machine until a stop is requested. Calls `handle_reports` as
+  /// GenerationMonitor::record_reports requires.
+  virtual void execute_job(MachineJob job, const ReportHandler& handle_reports,
+                           const std::stop_token& stop_token) = 0;
+
+  /// have_equal_states for two checkpoints from which `epoch` starts.
+  virtual bool compare_checkpoints(Epoch epoch, const HeldObject& first,
+                                   const HeldObject& second) = 0;
+
+  /// merge_statistics_objects on the node that holds the objects.
+  virtual ObjectInfo merge_statistics(const std::string& node_name,
+                                      const StatisticsMerge& merge) = 0;
+
+  /// Gives the objects their second copy ahead of the commit.
+  virtual void copy_objects(const std::string& node_name,
+                            const std::vector<ObjectInfo>& objects) = 0;
+
+  // These do not block.
+  /// Runs `task` on a thread that may outlast the RangeExecution.
+  virtual void start_task(std::function<void()> task) = 0;
+  virtual bool is_machine_up(const std::string& node_name) const = 0;
+  /// The meaning of an exception of an operation.
+  virtual MachineFailed classify_failure(const std::exception& error) const = 0;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,147 @@
+// Drives RangeGraph and RangeScheduler with simulated machines.
+#include "run/time_ranges/range_scheduler.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <random>
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::uint64_t kTrueDigest = 0;
+
+/// A range has the true state once it has run for its convergence length.
+struct Simulation {
+  Simulation(Epoch epoch_count, std::size_t machine_count, std::uint32_t range_count)
+      : epoch_count(epoch_count),
+        scheduler(graph, {.range_count = range_count}, list_machines(machine_count), epoch_count) {}
+
+  static std::vector<MachineInfo> list_machines(std::size_t machine_count) {
+    std::vector<MachineInfo> machines(machine_count, {.process_count = 4, .core_count = 4});
+    for (std::size_t index = 0; index < machine_count; ++index)
+      machines[index].name = std::to_string(index);
+    return machines;
+  }
+
+  bool is_finished() const { return graph[RangeGraph::kRoot].end_epoch == epoch_count; }
+
+  void advance_tick() {
+    ++tick_count;
+    for (const RangeScheduler::RangeStart& start : scheduler.update_ranges()) {
+      true_epochs[start.range] = start.predecessor
+                                     ? true_epochs[*start.predecessor]
+                                     : graph[start.range].first_epoch + draw_convergence_length();
+      process_counts[start.range] = start.machine.process_count;
+    }
+    for (RangeId range = 0; range < graph.size(); ++range) {
+      if (!scheduler.is_running(range) || !completes_segment(graph[range].node_name)) continue;
+      if (const unsigned last_tick = std::exchange(segment_ticks[range], tick_count); last_tick > 0)
+        scheduler.record_segment_time(range, tick_count - last_tick);
+      const Epoch epoch = graph[range].end_epoch + 1;
+      graph.add_segment(
+          range, {.first_epoch = epoch - 1,
+                  .end_epoch = epoch,
+                  .checkpoint = epoch < epoch_count ? std::optional(ObjectInfo()) : std::nullopt,
+                  .state_digest = epoch >= true_epochs[range] ? kTrueDigest : true_epochs[range]});
+    }
+    for (const RangeGraph::Chain& chain : graph.list_leading_chains()) {
+      if (const std::optional<RangeJoin> join = graph.take_join_candidate(chain.head)) {
+        scheduler.record_join();
+        graph.add_join(chain.head, *join);
+      }
+    }
+  }
+
+  /// Returns false if it would commit an epoch twice, skip one, or take one from a false state.
+  bool commit_slices() {
+    const std::vector<RangeSlice> slices = graph.list_proved_slices();
+    Epoch epoch = graph[RangeGraph::kRoot].end_epoch;
+    for (const RangeSlice& slice : slices) {
+      if (slice.first_epoch != epoch || epoch < true_epochs[slice.range]) return false;
+      while (epoch < slice.end_epoch) {
+        if (!graph[slice.range].segments.contains(++epoch)) return false;
+      }
+    }
+    if (!slices.empty()) graph.advance_root(slices.back());
+    return true;
+  }
+
+  void run_to_end() {
+    while (!is_finished()) {
+      advance_tick();
+      ASSERT_TRUE(commit_slices());
+      ASSERT_LT(tick_count, 10 * epoch_count);
+    }
+  }
+
+  Epoch epoch_count;
+  RangeGraph graph{0};
+  RangeScheduler scheduler;
+  std::function<Epoch()> draw_convergence_length = [] { return 4; };
+  std::function<bool(const std::string&)> completes_segment = [](const auto&) { return true; };
+  std::map<RangeId, Epoch> true_epochs;
+  std::map<RangeId, std::uint32_t> process_counts;
+  std::map<RangeId, unsigned> segment_ticks;
+  unsigned tick_count = 0;
+};
+
+TEST(RangeScheduler, DividesTheEpochsEvenly) {
+  Simulation simulation(84, 8, 8);
+  simulation.run_to_end();
+  EXPECT_EQ(simulation.tick_count, 10 + 4);
+}
+
+TEST(RangeScheduler, LetsIdleMachinesTakeOverFromASlowOne) {
+  Simulation simulation(804, 8, 8);
+  simulation.completes_segment = [&](const std::string& machine) {
+    return machine != "3" || simulation.tick_count % 4 == 0;
+  };
+  simulation.run_to_end();
+  // Alone, the slow machine would need 416 ticks.
+  EXPECT_LT(simulation.tick_count, 130);
+}
+
+TEST(RangeScheduler, ReleasesMachinesIfRangesNeverJoin) {
+  Simulation simulation(80, 8, 8);
+  simulation.draw_convergence_length = [] { return 1000; };
+  while (simulation.tick_count < 40) simulation.advance_tick();
+  EXPECT_EQ(simulation.scheduler.list_used_machines(), std::set<std::string>{"0"});
+  simulation.run_to_end();
+  EXPECT_EQ(simulation.tick_count, 80);
+}
+
+TEST(RangeScheduler, GivesTheFrontItsWholeMachineAfterAFailedTrial) {
+  Simulation simulation(80, 1, 4);
+  simulation.draw_convergence_length = [] { return 1000; };
+  while (simulation.tick_count < 12) simulation.advance_tick();
+  EXPECT_EQ(simulation.process_counts[simulation.graph.find_front()], 4);
+  EXPECT_EQ(simulation.process_counts.size(), 3);
+}
+
+RC_GTEST_PROP(RangeScheduler, CommitsOnlyTrueSegmentsUnderFaults, (std::uint32_t seed)) {
+  std::mt19937 random(seed);
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    const Epoch epoch_count = 2 + random() % 90;
+    const std::size_t machine_count = 1 + random() % 8;
+    Simulation simulation(epoch_count, machine_count, 2 + random() % 12);
+    simulation.draw_convergence_length = [&] {
+      return 1 + random() % (random() % 5 == 0 ? 60 : 6);
+    };
+    simulation.completes_segment = [&](const std::string&) { return random() % 3 != 0; };
+    while (!simulation.is_finished()) {
+      simulation.advance_tick();
+      const RangeId range = 1 + random() % (simulation.graph.size() - 1);
+      const unsigned fault = random() % 20;
+      if (fault == 0 && simulation.scheduler.count_executors() > 1)
+        simulation.scheduler.remove_executor(range);
+      if (fault <= 1) simulation.graph.remove_range(range);
+      if (fault <= 2) simulation.scheduler.free_executor(range);
+      if (random() % 3 == 0) RC_ASSERT(simulation.commit_slices());
+      RC_ASSERT(simulation.tick_count < 50 + 5 * epoch_count);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp
