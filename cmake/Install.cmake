@@ -7,11 +7,14 @@ target_link_options(orbitwarp PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS orbitwarp DESTINATION bin)
 
 # A private copy pins the tested version, and avoids the service that Debian's package starts.
-install(PROGRAMS /usr/bin/etcd /usr/bin/etcdctl DESTINATION libexec/orbitwarp)
+set(ORBITWARP_ETCD_DIRECTORY /usr/bin CACHE PATH "The directory of the etcd to install")
+install(PROGRAMS ${ORBITWARP_ETCD_DIRECTORY}/etcd ${ORBITWARP_ETCD_DIRECTORY}/etcdctl
+        DESTINATION libexec/orbitwarp)
 
 install(FILES packaging/orbitwarp-node@.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME orbitwarp.conf)
 install(DIRECTORY scenarios DESTINATION share/orbitwarp)
+install(DIRECTORY examples/slurm DESTINATION share/orbitwarp/examples)
 install(DIRECTORY docs/ DESTINATION share/doc/orbitwarp)
 install(FILES LICENSE DESTINATION share/doc/orbitwarp RENAME copyright)
 install(FILES data/README.md DESTINATION share/doc/orbitwarp/third-party RENAME cities.md)

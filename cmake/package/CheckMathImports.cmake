@@ -3,9 +3,9 @@
 
 cmake_minimum_required(VERSION 3.20)
 
-execute_process(COMMAND nm --undefined-only --just-symbols "${BINARY}" OUTPUT_VARIABLE imports
+execute_process(COMMAND nm --undefined-only --portability "${BINARY}" OUTPUT_VARIABLE imports
                 COMMAND_ERROR_IS_FATAL ANY)
-string(REGEX REPLACE "(@[^\n]*)?\n" ";" imports "${imports}")
+string(REGEX REPLACE "[@ ][^\n]*\n" ";" imports "${imports}")
 set(functions "a?(sin|cos|tan)h?|sincos|atan2|exp(2|10|m1)?|log(2|10|1p)?|pow|cbrt|hypot|erfc?")
 list(FILTER imports INCLUDE REGEX "^(c?(${functions})|[lt]gamma|[jy][01n])[fl]?$")
 if(imports)

@@ -1,11 +1,15 @@
 #include "base/child_process.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <thread>
@@ -18,9 +22,28 @@ namespace {
 constexpr int kExecFailedStatus = 127;
 constexpr std::chrono::milliseconds kPollInterval{1};
 
+/// Async-signal-safe. Covers all descriptors but the standard streams. close_range would need Linux
+/// 5.11 and glibc 2.34.
+bool set_close_on_exec() {
+  const int directory = open("/proc/self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  alignas(dirent64) std::array<char, 4096 + sizeof(dirent64)> buffer;
+  long size_bytes = 0;
+  while ((size_bytes = syscall(SYS_getdents64, directory, buffer.data(),
+                               buffer.size() - sizeof(dirent64))) > 0) {
+    for (long offset = 0; offset < size_bytes;) {
+      const auto* const entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
+      offset += entry->d_reclen;
+      int descriptor = 0;
+      std::from_chars(entry->d_name, &buffer[offset], descriptor);
+      if (descriptor > STDERR_FILENO && fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0) return false;
+    }
+  }
+  return size_bytes == 0;
+}
+
 /// Async-signal-safe. Overwrites the values of `descriptors`.
 bool install_descriptors(std::map<int, int>& descriptors) {
-  if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) return false;
+  if (!set_close_on_exec()) return false;
   // A source may equal another entry's target, so all sources first move above all targets.
   for (auto& [target, source] : descriptors) {
     source = fcntl(source, F_DUPFD_CLOEXEC, descriptors.rbegin()->first + 1);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -99,7 +100,8 @@ void sync_directory_tree(const std::filesystem::path& directory) {
 }
 
 void write_file_durably(const std::filesystem::path& path, ByteView content, mode_t mode) {
-  const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), gettid());
+  const std::filesystem::path temporary_path =
+      fmt::format("{}.{}.tmp", path.string(), syscall(SYS_gettid));
   try {
     const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
     write_all(file.get(), content, path.string());

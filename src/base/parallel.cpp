@@ -2,11 +2,13 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/cgroup_limits.h"
 #include "base/errors.h"
 
 namespace orbitwarp {
@@ -14,7 +16,11 @@ namespace orbitwarp {
 unsigned count_available_cores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) throw_system_error("sched_getaffinity");
-  return CPU_COUNT(&cores);
+  // A thread that is later restricted to some of the cores gets that share of the quota.
+  static const unsigned initial_count = CPU_COUNT(&cores);
+  static const unsigned quota_count =
+      std::min<double>(initial_count, read_cgroup_limits().core_count);
+  return std::max(CPU_COUNT(&cores) * quota_count / initial_count, 1U);
 }
 
 void run_in_parallel(std::size_t task_count, unsigned thread_count,

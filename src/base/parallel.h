@@ -6,7 +6,7 @@
 
 namespace orbitwarp {
 
-/// The number of cores in the affinity mask of the calling thread.
+/// The number of cores in the affinity mask of the calling thread, reduced to the cgroup's quota.
 unsigned count_available_cores();
 
 /// Calls `task(index, thread_index)` for every index in [0, task_count), on at most `thread_count`

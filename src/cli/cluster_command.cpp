@@ -7,6 +7,7 @@
 #include "cluster/client/leader_connection.h"
 #include "cluster/local_cluster.h"
 #include "cluster/node/node_daemon.h"
+#include "metadata/credentials.h"
 
 namespace orbitwarp {
 namespace {
@@ -162,6 +163,16 @@ void add_maintenance_commands(CLI::App& cluster, const Arguments& arguments) {
   add_node_command("recover",
                    "Restore etcd, through a live node, after two members are lost for good",
                    [=] { force_recovery(*arguments); });
+
+  CLI::App& replace = *cluster.add_subcommand(
+      "replace-credentials", "Write new credentials beside the cluster file; stop all nodes first");
+  add_cluster_option(replace, arguments->cluster_file)->required();
+  replace.callback([=] {
+    const auto directory = read_cluster_file(arguments->cluster_file).get_credentials_directory();
+    replace_credentials(directory);
+    fmt::print(stderr, "copy {} to all nodes and clients, and start the nodes\n",
+               directory.string());
+  });
 
   CLI::App& status = *cluster.add_subcommand("status", "Show the nodes");
   add_cluster_option(status, arguments->cluster_file)->required();

@@ -1,5 +1,6 @@
 #include "cluster/object_download.h"
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "storage/object_file.h"
@@ -54,7 +55,8 @@ void download_file(RpcClientPool& clients, const std::string& run_id, const Loca
     return sync_path(directory);
   }
   try_sources(clients, run_id, located, [&](const ChunkReader& read_chunks) {
-    ObjectWriter writer(directory, fmt::format("{}.{}.tmp", located.object.name, gettid()));
+    ObjectWriter writer(directory,
+                        fmt::format("{}.{}.tmp", located.object.name, syscall(SYS_gettid)));
     read_chunks([&](ByteView chunk) { writer.append(chunk); });
     writer.finish_as(located.object);
   });

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/arena.h"
 #include "base/errors.h"
 #include "engine/bucket_sort.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr std::size_t kMaxPendingEvents = std::size_t{1} << 28;
 constexpr std::size_t kPoolGrowthEvents = 64;
 constexpr double kTargetEventsPerBucket = 250;
 constexpr int kMinBucketBits = 13;
@@ -21,11 +21,9 @@ bool is_after(const Event* left, const Event* right) { return is_before(*right, 
 }  // namespace
 
 CalendarQueue::CalendarQueue()
-    : pool_arena_(kMaxPendingEvents * sizeof(Event)),
-      pool_(pool_arena_.allocate<Event>(0).data()),
-      sorted_(1, kSentinel) {
+    : pool_(static_cast<Event*>(pool_mapping_.append_bytes(sizeof(Event)))), sorted_(1, kSentinel) {
   // A source route makes the stages of the pipeline cheap.
-  pool_arena_.construct<Event>(1, Event{.is_source_routed = true});
+  std::construct_at(pool_, Event{.is_source_routed = true});
   reset(0, 0);
 }
 
@@ -40,7 +38,9 @@ void CalendarQueue::reset(TimeNs start_ns, double events_per_second) {
 }
 
 void CalendarQueue::grow_pool() {
-  for (const Event& event : pool_arena_.allocate<Event>(kPoolGrowthEvents)) release(event);
+  const void* const events = pool_mapping_.append_bytes(kPoolGrowthEvents * sizeof(Event));
+  for (const Event& event : std::span(static_cast<const Event*>(events), kPoolGrowthEvents))
+    release(event);
 }
 
 void CalendarQueue::schedule_outside_ring(const Event& event) {

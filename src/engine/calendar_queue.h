@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "base/arena.h"
+#include "base/growing_mapping.h"
 #include "base/prefetch.h"
 #include "engine/event.h"
 
@@ -108,7 +108,7 @@ class CalendarQueue {
   }
   [[noreturn]] void throw_causality_violation(const Event& event) const;
 
-  Arena pool_arena_;
+  GrowingMapping pool_mapping_;
   Event* pool_;
   std::vector<std::uint32_t> free_slots_;
 

@@ -104,6 +104,11 @@ void generate_credentials(const fs::path& credentials_directory) {
   write_credentials(credentials_directory, certificate.get(), key.get());
 }
 
+void replace_credentials(const fs::path& credentials_directory) {
+  fs::remove(credentials_directory / kPrivateKeyFileName);
+  generate_credentials(credentials_directory);
+}
+
 void issue_host_certificate(const fs::path& credentials_directory, const std::string& host,
                             const fs::path& output_directory) {
   const auto issuer =

@@ -14,6 +14,9 @@ namespace orbitwarp {
 /// configure_tls_context. Throws InputError if it already holds credentials.
 void generate_credentials(const std::filesystem::path& credentials_directory);
 
+/// Replaces the authority in `credentials_directory`. It may be repeated after an interruption.
+void replace_credentials(const std::filesystem::path& credentials_directory);
+
 /// Writes a new key and a certificate for `host` (a DNS name or an IP address), signed by the
 /// cluster's authority, to `output_directory`. etcd needs one because it verifies host names.
 void issue_host_certificate(const std::filesystem::path& credentials_directory,

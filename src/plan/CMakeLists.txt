@@ -1,1 +1,1 @@
-orbitwarp_add_module(plan orbitwarp_orbit nanoflann::nanoflann)
+orbitwarp_add_module(plan orbitwarp_orbit nanoflann::nanoflann ${CMAKE_DL_LIBS})

@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "base/parallel.h"
+#include "plan/plan_capacity.h"
 #include "plan/planner.h"
 #include "plan/routes/route_walk.h"
 
@@ -12,8 +13,6 @@ namespace orbitwarp {
 namespace {
 
 constexpr int kSampleCount = 512;
-/// Address space only: the sample has few route targets.
-constexpr std::size_t kArenaCapacityBytes = std::size_t{16} << 30;
 
 /// The flows of evenly spaced packets. A busy flow appears several times.
 std::vector<Flow> sample_flows(const Scenario& scenario) {
@@ -47,7 +46,7 @@ RouteProfile measure_route_profile(const Scenario& scenario) {
   Scenario sampled = scenario;
   sampled.flows = sample_flows(scenario);
   const Ephemeris ephemeris(sampled);
-  Arena arena(kArenaCapacityBytes);
+  Arena arena(get_plan_capacity_bytes(scenario));
   const EpochPlan plan =
       Planner(sampled, ephemeris, count_available_cores()).plan_next_epoch(arena, {});
 

@@ -6,6 +6,7 @@
 #include "base/arena.h"
 #include "placement/placement.h"
 #include "plan/epoch_plan.h"
+#include "plan/plan_capacity.h"
 
 namespace orbitwarp {
 
@@ -31,14 +32,8 @@ class EpochSlots {
         header_arena_(kHugePageBytes, Arena::Sharing::kSharedWithChildren),
         published_count_(header_arena_.construct<std::atomic<Epoch>>(1).front()),
         contexts_(header_arena_.construct<EpochContext>(keeps_previous_plan_ ? 3 : 2)) {
-    // Address space for a route and a distance per pair of routers, and for all links.
-    const std::size_t router_count = scenario.get_router_count();
-    const std::size_t link_count =
-        2 * scenario.get_node_count() + scenario.gateways.sites.size() * scenario.gateways.antennas;
-    const std::size_t capacity_bytes =
-        (1 << 28) + 12 * router_count * router_count + 1024 * link_count;
     while (arenas_.size() < contexts_.size()) {
-      arenas_.emplace_back(capacity_bytes, Arena::Sharing::kSharedWithChildren);
+      arenas_.emplace_back(get_plan_capacity_bytes(scenario), Arena::Sharing::kSharedWithChildren);
     }
   }
 

@@ -1,0 +1,38 @@
+#!/bin/bash
+# Usage: sbatch sweep.sbatch SCENARIO --output DIRECTORY [other options of `orbitwarp sweep`]
+# Starts an OrbitWarp cluster on the allocated machines, runs a sweep on it, and fetches each run
+# into DIRECTORY. The working directory and `orbitwarp` must be on a shared file system.
+#SBATCH --job-name=orbitwarp
+#SBATCH --nodes=3
+#SBATCH --ntasks-per-node=1
+#SBATCH --cpus-per-task=8
+#SBATCH --mem=16G
+#SBATCH --time=1:00:00
+set -euo pipefail
+
+# Each node keeps its data on its own disk, since etcd needs fast syncs.
+run_node() {
+  data_directory=$(mktemp -d)
+  orbitwarp node --name "$SLURMD_NODENAME" --data "$data_directory" --cores "$SLURM_CPUS_PER_TASK" &
+  trap 'kill $!; wait; rm -rf "$data_directory"' EXIT
+  trap 'exit 0' TERM
+  wait $!
+}
+
+stop_cluster() {
+  scancel --signal=TERM "$SLURM_JOB_ID.0" || true
+  wait
+  rm -rf "$cluster_directory"
+}
+
+cluster_directory=$(mktemp -d "$PWD/orbitwarp-cluster.XXXXXX")
+trap stop_cluster EXIT
+# Jobs that share a machine need different ports.
+port=$((10000 + SLURM_JOB_ID % 200 * 100))
+hosts=$(scontrol show hostnames | paste -sd ,)
+ORBITWARP_CLUSTER=$(orbitwarp cluster init --hosts "$hosts" --port "$port" --output "$cluster_directory")
+export ORBITWARP_CLUSTER
+
+srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 \
+  --output=orbitwarp-%j-%N.log bash -c "$(declare -f run_node); run_node" &
+orbitwarp sweep "$@"
