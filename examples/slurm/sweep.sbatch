@@ -34,5 +34,5 @@ ORBITWARP_CLUSTER=$(orbitwarp cluster init --hosts "$hosts" --port "$port" --out
 export ORBITWARP_CLUSTER
 
 srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 \
-  --output=orbitwarp-%j-%N.log bash -c "$(declare -f run_node); run_node" &
+  --output=orbitwarp-nodes-%j.log bash -c "$(declare -f run_node); run_node" &
 orbitwarp sweep "$@"

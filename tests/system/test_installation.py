@@ -1,5 +1,6 @@
 """The installed product works outside the checkout."""
 
+import gzip
 import json
 import os
 import shutil
@@ -12,7 +13,7 @@ from program import REPOSITORY
 pytestmark = pytest.mark.release_only
 
 UNSHARE = "unshare --map-root-user --mount --net --pid --kill-child --mount-proc".split()
-BASE_LIBRARIES = ["libc.so.6", "libm.so.6", "libgcc_s.so.1", "libstdc++.so.6"]
+BASE_LIBRARIES = ["libc.so.6", "libm.so.6"]
 
 
 def run_command(*arguments, **options):
@@ -70,6 +71,10 @@ def test_debian_package_works(package_directory, tmp_path):
     run_command(*UNSHARE, *install, env=os.environ | {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"})
     use_installed_copy(root / "usr", tmp_path)
     assert (root / "usr/lib/systemd/system/orbitwarp-node@.service").exists()
+    changelog = gzip.decompress((root / "usr/share/doc/orbitwarp/changelog.gz").read_bytes())
+    assert changelog == (REPOSITORY / "CHANGELOG.md").read_bytes()
+    manual_page = gzip.decompress((root / "usr/share/man/man1/orbitwarp.1.gz").read_bytes())
+    assert b".SS orbitwarp cluster init" in manual_page and rb"\-\-priority" in manual_page
 
 
 def test_clone_of_a_git_url_works(tmp_path):
