@@ -1,11 +1,12 @@
 // A handover scheme that assigns all sites at once in begin_epoch.
 //
 // With handover.max_terminals_per_satellite, sites that choose one after another can fill every
-// candidate of a later site. This scheme then moves earlier sites to other satellites along an
-// augmenting path, and so serves the greatest possible number of sites.
+// candidate of a later site. This scheme then moves earlier sites to other satellites along
+// augmenting paths (Dinic's algorithm), and so serves the greatest possible number of sites.
 #include <orbitwarp/handover.h>
 
-#include <queue>
+#include <numeric>
+#include <optional>
 
 using namespace orbitwarp;
 
@@ -18,11 +19,15 @@ class MaximumMatching : public HandoverScheme {
 
   void begin_epoch(const HandoverContext& context) override {
     satellites_.assign(context.get_satellite_count(), {});
-    const NodeId end_site = context.get_first_site() + context.get_site_count();
-    assigned_satellites_.assign(end_site, kNoNode);
     for (const NodePair& link : context.get_gateway_links())
       satellites_[link.node_a].has_gateway = true;
-    for (NodeId site = context.get_first_site(); site < end_site; ++site) add_site(context, site);
+    std::vector<NodeId> unserved_sites(context.get_site_count());
+    std::iota(unserved_sites.begin(), unserved_sites.end(), context.get_first_site());
+    assigned_satellites_.assign(unserved_sites.back() + 1, kNoNode);
+    while (std::erase_if(unserved_sites,
+                         [&](NodeId site) { return try_assign_site(context, site, 0); }) > 0) {
+      compute_levels(context, unserved_sites);
+    }
   }
 
   void choose_satellites(const HandoverContext& /*context*/,
@@ -35,31 +40,51 @@ class MaximumMatching : public HandoverScheme {
   struct Satellite {
     std::vector<NodeId> sites;
     bool has_gateway = false;
-    /// The site from which a search reached this full satellite. A failed search leaves it set,
-    /// because no later search can find a path through the satellite either.
-    NodeId predecessor = kNoNode;
+    /// The least number of sites that must move before an unserved site has a path to it.
+    std::optional<int> level;
+    /// How many of `sites` were asked to move since the levels were computed.
+    std::size_t visited_count = 0;
   };
 
-  /// A breadth-first search for a site that has a candidate which is not full.
-  void add_site(const HandoverContext& context, NodeId new_site) {
-    std::vector<NodeId> visited_satellites;
-    for (std::queue<NodeId> sites({new_site}); !sites.empty(); sites.pop()) {
-      const SiteCandidates candidates = context.get_site_candidates(sites.front());
-      const NodeId free_satellite =
-          find_free_satellite(candidates, context.get_max_sites_per_satellite());
-      if (free_satellite != kNoNode) {
-        augment_matching(sites.front(), free_satellite);
-        for (const NodeId satellite : visited_satellites)
-          satellites_[satellite].predecessor = kNoNode;
-        return;
-      }
-      for (const NodeId satellite : candidates.get_candidates()) {
-        if (satellites_[satellite].predecessor != kNoNode) continue;
-        satellites_[satellite].predecessor = sites.front();
-        visited_satellites.push_back(satellite);
-        for (const NodeId site : satellites_[satellite].sites) sites.push(site);
+  /// A breadth-first search from all `sites` at once.
+  void compute_levels(const HandoverContext& context, std::vector<NodeId> sites) {
+    for (Satellite& satellite : satellites_) {
+      satellite.level.reset();
+      satellite.visited_count = 0;
+    }
+    for (int level = 0; !sites.empty(); ++level) {
+      for (const NodeId site : std::exchange(sites, {})) {
+        for (const NodeId id : context.get_site_candidates(site).get_candidates()) {
+          Satellite& satellite = satellites_[id];
+          if (satellite.level) continue;
+          satellite.level = level;
+          sites.insert(sites.end(), satellite.sites.begin(), satellite.sites.end());
+        }
       }
     }
+  }
+
+  /// Gives `site` a free satellite, or else one of `level` from which another site can move.
+  bool try_assign_site(const HandoverContext& context, NodeId site, int level) {
+    const SiteCandidates candidates = context.get_site_candidates(site);
+    const NodeId free_satellite =
+        find_free_satellite(candidates, context.get_max_sites_per_satellite());
+    if (free_satellite != kNoNode) {
+      satellites_[free_satellite].sites.push_back(site);
+      assigned_satellites_[site] = free_satellite;
+      return true;
+    }
+    for (const NodeId id : candidates.get_candidates()) {
+      Satellite& satellite = satellites_[id];
+      while (satellite.level == level && satellite.visited_count < satellite.sites.size()) {
+        NodeId& occupant = satellite.sites[satellite.visited_count++];
+        if (!try_assign_site(context, occupant, level + 1)) continue;
+        occupant = site;
+        assigned_satellites_[site] = id;
+        return true;
+      }
+    }
+    return false;
   }
 
   /// Prefers a satellite with a link to a gateway, and then a high one.
@@ -75,17 +100,6 @@ class MaximumMatching : public HandoverScheme {
         best_satellite = satellite;
     }
     return best_satellite;
-  }
-
-  /// Moves `site` to `satellite`, and each predecessor on the path to the satellite that it frees.
-  void augment_matching(NodeId site, NodeId satellite) {
-    while (true) {
-      satellites_[satellite].sites.push_back(site);
-      satellite = std::exchange(assigned_satellites_[site], satellite);
-      if (satellite == kNoNode) return;
-      std::erase(satellites_[satellite].sites, site);
-      site = satellites_[satellite].predecessor;
-    }
   }
 
   // Both are rebuilt in every epoch, so neither belongs in declare_state.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <numeric>
 #include <tuple>
@@ -22,14 +23,14 @@ SiteRange get_site_range(const Scenario& scenario, NodeKind kind) {
   return {scenario.get_router_count(), scenario.get_node_count()};
 }
 
-/// If the primary link is new, gives the second antenna to the first old link that may continue.
-void retain_old_link(const SiteCandidates& site, std::vector<NodeId>& selected) {
-  if (selected.empty() || site.is_previous_satellite(selected.front())) return;
-  for (const NodeId satellite : site.get_previous_satellites()) {
-    if (!site.is_candidate(satellite)) continue;
-    selected = {selected.front(), satellite};
-    return;
+/// The first previous satellite that is a candidate, if the primary link is new. Otherwise kNoNode.
+NodeId find_old_satellite(const SiteSelection& selection) {
+  const std::span<const NodeId> selected = selection.get_selected_satellites();
+  if (selected.empty() || selection.is_previous_satellite(selected.front())) return kNoNode;
+  for (const NodeId satellite : selection.get_previous_satellites()) {
+    if (selection.is_candidate(satellite)) return satellite;
   }
+  return kNoNode;
 }
 
 }  // namespace
@@ -64,6 +65,8 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
   if (batches_.empty()) return;
   std::swap(assignment_, previous_assignment_);
   assignment_.clear();
+  if (kind_ == NodeKind::kTerminal && geometry_.get_scenario().handover.make_before_break)
+    old_satellites_.assign(sites_.get_size(), kNoNode);
   load_available_satellites(geometry_, available_satellites_);
   if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
   for (SiteClusterIndex& batch : batches_)
@@ -93,6 +96,22 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
       }
     }
   });
+  retain_old_links();
+}
+
+void HandoverPlanner::retain_old_links() {
+  for (NodeId index = 0; index < old_satellites_.size(); ++index) {
+    const NodeId satellite = old_satellites_[index];
+    if (satellite == kNoNode) continue;
+    const NodeId site = sites_.first_site + index;
+    const std::span<const NodeId> selected = assignment_.get_satellites(site);
+    if (max_sites_per_satellite_) {
+      if (site_counts_[satellite] >= *max_sites_per_satellite_) continue;
+      ++site_counts_[satellite];
+      if (selected.size() > 1) --site_counts_[selected[1]];
+    }
+    assignment_.set_satellites(site, std::array{selected.front(), satellite});
+  }
 }
 
 template <typename Task>
@@ -219,8 +238,8 @@ void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId sit
     static_cast<SequentialHandoverScheme&>(*instance_.scheme).choose_satellites(context, selection);
   }
   validate_selection(selection);
-  if (kind_ == NodeKind::kTerminal && geometry_.get_scenario().handover.make_before_break)
-    retain_old_link(selection, selected);
+  if (!old_satellites_.empty())
+    old_satellites_[site - sites_.first_site] = find_old_satellite(selection);
   assignment_.set_satellites(site, selected);
 }
 

@@ -48,6 +48,9 @@ class HandoverPlanner {
   /// Runs the scheme for one site, records its choice, and leaves it in `selected`.
   void choose_for_site(const HandoverContext& context, NodeId site, const SiteTrack& track,
                        const Candidates& candidates, std::vector<NodeId>& selected);
+  /// Gives second antennas to old_satellites_. It follows all choices, so that it cannot fill a
+  /// satellite on which a scheme's assignment relies.
+  void retain_old_links();
   void validate_selection(const SiteSelection& selection) const;
   std::string_view describe_non_candidate(NodeId node) const;
 
@@ -68,6 +71,8 @@ class HandoverPlanner {
   std::vector<SiteClusterIndex> batches_;
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
+  /// By site index: the satellite that make-before-break should keep, or kNoNode. Empty without it.
+  std::vector<NodeId> old_satellites_;
   SatelliteBlocks available_satellites_;
   /// Of the batch that is choosing in id order.
   CandidateLists candidate_lists_;

@@ -25,7 +25,7 @@ class SiteAssignment {
   /// kNoNode if `site` has none.
   NodeId get_first_satellite(NodeId site) const { return slots_[get_first_slot(site)]; }
 
-  /// `site` has no satellites yet.
+  /// `satellites` are at least as many as `site` has so far.
   void set_satellites(NodeId site, std::span<const NodeId> satellites) {
     std::ranges::copy(satellites, slots_.begin() + get_first_slot(site));
   }
