@@ -29,6 +29,14 @@ foreach(module IN LISTS ORBITWARP_MODULES)
   add_dependencies(test_programs test_${module})
 endforeach()
 
+# The leader in virtual time: virtual_time.cpp keeps src/run/concurrency.cpp unlinked.
+file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
+add_executable(test_simulation EXCLUDE_FROM_ALL ${sources})
+target_include_directories(test_simulation PRIVATE .)
+target_link_libraries(test_simulation PRIVATE orbitwarp_cluster GTest::gmock_main)
+add_test(NAME simulation COMMAND test_simulation)
+add_dependencies(test_programs test_simulation)
+
 add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_network.cpp
                                                     reference/reference_simulator.cpp)
 target_link_libraries(reference_simulator PRIVATE orbitwarp_schemes orbitwarp_tcp)

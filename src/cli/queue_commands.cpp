@@ -26,6 +26,7 @@ struct QueueArguments {
   RunArguments run;
   bool waits = false;
   bool prints_json = false;
+  bool lists_all = false;
 };
 
 void submit_run(ClusterClient& client, const QueueArguments& arguments) {
@@ -61,7 +62,12 @@ std::vector<RunStatus> select_runs(ClusterClient& client, const QueueArguments& 
 }
 
 void print_statuses(ClusterClient& client, const QueueArguments& arguments) {
-  const std::vector<RunStatus> statuses = select_runs(client, arguments);
+  const bool lists_recent = arguments.run_ids.empty() && !arguments.lists_all;
+  const std::vector<RunStatus> statuses =
+      lists_recent ? client.list_recent_runs(arguments.filter) : select_runs(client, arguments);
+  if (lists_recent && statuses.size() >= kRecentRunCount)
+    fmt::print(stderr, "ended runs before the last {} are omitted; --all lists them\n",
+               kRecentRunCount);
   if (!arguments.prints_json) return fmt::print("{}", format_status_table(statuses, kDurability));
   const bool is_single_run = arguments.run_ids.size() == 1 && arguments.filter.is_empty();
   fmt::print("{}\n", is_single_run ? encode_json(statuses.front()) : encode_json(statuses));
@@ -130,9 +136,10 @@ void add_queue_commands(CLI::App& app) {
   submit->add_option("--key", arguments->idempotency_key,
                      "Submissions with the same key create one run");
 
-  CLI::App* status =
-      add_command("status", "Show the given runs, or all runs", "RUN --json", print_statuses);
+  CLI::App* status = add_command("status", "Show the given runs, or the recent and unfinished ones",
+                                 "RUN --json", print_statuses);
   status->add_flag("--json", arguments->prints_json, "Print JSON");
+  status->add_flag("--all", arguments->lists_all, "List the whole history");
   CLI::App* fetch = add_command("fetch", "Download all that is saved of a run",
                                 "RUN --output results", fetch_run);
   fetch->add_option("--output", arguments->output_directory, "Directory for the results")

@@ -1,2 +1,2 @@
 orbitwarp_add_module(cluster orbitwarp_metadata orbitwarp_run)
-target_link_libraries(orbitwarp_cluster PRIVATE tomlplusplus::tomlplusplus)
+target_link_libraries(orbitwarp_cluster PRIVATE SQLite::SQLite3 tomlplusplus::tomlplusplus)

@@ -1,6 +1,8 @@
 // The requests of clients. Any node accepts them, and forwards them to the leader.
 #pragma once
 
+#include <array>
+
 #include "cluster/node_requests.h"
 #include "cluster/run_filter.h"
 
@@ -26,12 +28,20 @@ inline constexpr Milliseconds kMaxStatusWait = 500ms;
 struct RunStatusRequest {
   static constexpr const char* kMethod = "run_status";
   using Response = std::vector<RunStatus>;
-  /// Absent: all runs that match `filter`.
+  /// Absent: the runs that the remaining members select, in the order of submission.
   std::optional<std::string> run_id;
   /// Delays the response until the run has ended, at most by kMaxStatusWait.
   bool waits_for_end = false;
   RunFilter filter;
-  ORBITWARP_JSON_MEMBERS(RunStatusRequest, run_id, waits_for_end, filter)
+  /// If not empty: those of these runs that exist. Otherwise the last `max_count` runs that match
+  /// `filter` and precede `end_run_id`.
+  std::vector<std::string> run_ids;
+  std::uint32_t max_count = kRecentRunCount;
+  std::optional<std::string> end_run_id;
+  /// Adds the earlier runs that match and have not ended.
+  bool includes_unfinished = true;
+  ORBITWARP_JSON_MEMBERS(RunStatusRequest, run_id, waits_for_end, filter, run_ids, max_count,
+                         end_run_id, includes_unfinished)
 
   Milliseconds get_max_wait() const { return waits_for_end ? kMaxStatusWait : 0ms; }
 };
@@ -90,5 +100,10 @@ struct SetMembershipRequest {
   Membership membership = Membership::kActive;
   ORBITWARP_JSON_MEMBERS(SetMembershipRequest, name, membership)
 };
+
+inline constexpr std::array<std::string_view, 7> kLeaderMethods = {
+    SubmitRunRequest::kMethod,    RunStatusRequest::kMethod,   LocateOutputRequest::kMethod,
+    CancelRunRequest::kMethod,    CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
+    SetMembershipRequest::kMethod};
 
 }  // namespace orbitwarp

@@ -8,7 +8,7 @@
 
 namespace orbitwarp {
 
-/// Followed by the run id. The value is a RunRecord.
+/// Followed by the run id. The value is a RunRecord, until that moves to the history.
 inline const std::string kRunKeyPrefix = "runs/";
 /// Followed by the node's name. The value is a NodeRecord.
 inline const std::string kNodeKeyPrefix = "nodes/";
@@ -17,6 +17,10 @@ inline const std::string kLeaderKey = "leader";
 /// Exists, under the same lease, once the leader has checked the records against the commit
 /// markers.
 inline const std::string kLeaderReadyKey = "leader-ready";
+/// Written by a node that cannot reach the leader, and deleted by the leader.
+inline const std::string kLeaderChallengeKey = "leader-challenge";
+/// The value is a RunHistory::State.
+inline const std::string kHistoryKey = "history";
 
 struct NodeRecord {
   std::string name;

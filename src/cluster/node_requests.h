@@ -25,7 +25,7 @@ struct NodeReport {
   std::uint64_t memory_bytes = 0;
   std::uint64_t disk_total_bytes = 0;
   std::uint64_t disk_free_bytes = 0;
-  /// Changes when the daemon restarts or discards a corrupt object.
+  /// Changes when the daemon restarts or discards a corrupt object or history.
   std::uint64_t store_version = 0;
   ORBITWARP_JSON_MEMBERS(NodeReport, pid, etcd_pid, metadata_status, data_directory, slots, cores,
                          memory_bytes, disk_total_bytes, disk_free_bytes, store_version)
@@ -39,12 +39,19 @@ struct DescribeNodeRequest {
   ORBITWARP_JSON_MEMBERS(DescribeNodeRequest, name)
 };
 
-/// Carries MemberOptions::call_peer.
-struct MetadataPeerRequest {
+/// The response is whether the called node reaches another one.
+struct ProbeNodeRequest {
+  static constexpr const char* kMethod = "probe_node";
+  using Response = bool;
+  std::string name;
+  Endpoint endpoint;
+  ORBITWARP_JSON_MEMBERS(ProbeNodeRequest, name, endpoint)
+};
+
+/// Carries MemberOptions::call_peer. Its argument is the attachment, and its result is one message
+/// before the response.
+struct MetadataPeerRequest : EmptyMessage {
   static constexpr const char* kMethod = "metadata_peer";
-  using Response = std::vector<std::uint8_t>;
-  std::vector<std::uint8_t> content;
-  ORBITWARP_JSON_MEMBERS(MetadataPeerRequest, content)
 };
 
 struct ForceRecoveryRequest : EmptyMessage {
@@ -123,9 +130,13 @@ struct StoreMarkerRequest {
   ORBITWARP_JSON_MEMBERS(StoreMarkerRequest, record)
 };
 
-struct ListMarkersRequest : EmptyMessage {
+/// Returns the markers that follow `previous_id`, in the order of their ids.
+struct ListMarkersRequest {
   static constexpr const char* kMethod = "list_markers";
+  static constexpr std::size_t kMaxCount = 1000;
   using Response = std::vector<RunRecord>;
+  std::string previous_id;
+  ORBITWARP_JSON_MEMBERS(ListMarkersRequest, previous_id)
 };
 
 struct ReadLogRequest {

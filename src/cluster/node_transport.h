@@ -16,6 +16,15 @@ class NodeTransport {
         .template get<typename Request::Response>();
   }
 
+  bool is_node_reachable(const std::string& name, const Endpoint& node) {
+    try {
+      call_method(node, DescribeNodeRequest{name}, kHeartbeatTimeout);
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
   /// `timeout` limits each period without progress.
   virtual nlohmann::json call_envelope(const Endpoint& node, const RequestEnvelope& request,
                                        Milliseconds timeout) = 0;

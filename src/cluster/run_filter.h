@@ -7,6 +7,9 @@
 
 namespace orbitwarp {
 
+/// `status` shows this many of the latest runs, and all earlier ones that have not ended.
+inline constexpr std::uint32_t kRecentRunCount = 100;
+
 /// Selects the runs that meet all conditions. An empty member is no condition.
 struct RunFilter {
   std::string user;
@@ -16,9 +19,13 @@ struct RunFilter {
 
   bool is_empty() const { return user.empty() && label.empty() && states.empty(); }
 
+  bool matches_state(RunState state) const {
+    return states.empty() || std::ranges::count(states, state) > 0;
+  }
+
   bool matches_status(const RunStatus& status) const {
     return (user.empty() || user == status.user) && (label.empty() || label == status.label) &&
-           (states.empty() || std::ranges::count(states, status.state) > 0);
+           matches_state(status.state);
   }
 
   ORBITWARP_JSON_MEMBERS(RunFilter, user, label, states)

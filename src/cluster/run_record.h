@@ -1,4 +1,5 @@
-// What the cluster stores about a run: in etcd, and as a commit marker on two nodes.
+// What the cluster stores about a run: in etcd and as a commit marker on two nodes, and after its
+// end in the history.
 #pragma once
 
 #include <ctime>
@@ -78,6 +79,11 @@ struct RunRecord {
            std::tie(other.is_deleted, other.committed_ns, other.sequence);
   }
 
+  /// Whether a stored `marker` adds nothing to this record.
+  bool supersedes(const RunRecord& marker) const {
+    return sequence >= marker.sequence && !marker.is_newer_than(*this);
+  }
+
   /// Also fences the current generation, which makes its uncommitted objects garbage.
   void end_run(RunState state, std::string reason = "") {
     end_state = state;
@@ -118,6 +124,10 @@ struct RunRecord {
                          committed_digest, manifest, needs_recomputation, end_state, failure_reason,
                          is_deleted, tags, submission_time_s, suspensions, is_suspended, size_bytes)
 };
+
+[[noreturn]] inline void throw_unknown_run(const std::string& id) {
+  throw InputError("there is no run \"{}\"", id);
+}
 
 /// Migrates a record of an earlier format version.
 RunRecord decode_run_record(std::string_view text);

@@ -116,6 +116,7 @@ class MachineProcess {
     if (relay_ && !is_job_complete_) {
       heartbeat.unresponsive_machines =
           relay_->get_mesh().find_unresponsive_peers(kPeerHeartbeatTimeout);
+      heartbeat.is_connected = relay_->get_mesh().is_connected();
     }
     return heartbeat;
   }

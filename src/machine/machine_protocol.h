@@ -42,6 +42,8 @@ struct Heartbeat {
   /// Indices of the peers from which nothing has arrived for 1.5 seconds.
   std::vector<std::uint32_t> unresponsive_machines;
   ExecutionMode mode = ExecutionMode::kPartitioned;
+  /// False until every peer has answered this machine.
+  bool is_connected = true;
 };
 
 /// This machine's share of a segment is durable on its disk. All machines report the same sequence

@@ -66,7 +66,9 @@ EtcdReply parse_reply(const httplib::Result& response) {
   if (!body.is_object()) return {Status::kUnknown, fmt::format("HTTP {}", response->status)};
   // A streaming method nests its answer in "result", and may report an error with HTTP 200.
   if (body.contains("result")) return {Status::kOk, "", std::move(body["result"])};
-  if (body.contains("header")) return {Status::kOk, "", std::move(body)};
+  // The answer to a transfer of the leadership has no header.
+  if (body.contains("header") || (body.empty() && response->status == 200))
+    return {Status::kOk, "", std::move(body)};
   const std::string message = body.value("message", response->body);
   return {classify_etcd_error(body.value("code", 0), message), message};
 }

@@ -9,16 +9,15 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::chrono::seconds kProbeTimeout{1};
 constexpr std::chrono::seconds kChangeTimeout{3};
 
 }  // namespace
 
 bool EtcdMembership::has_quorum() { return read_member_set().has_value(); }
 
-std::optional<MemberSet> EtcdMembership::read_member_set() {
-  const EtcdReply reply = gateway_.post_request(
-      contact_, "kv/range", {{"key", encode_base64(kMemberSetKey)}}, kProbeTimeout);
+std::optional<MemberSet> EtcdMembership::read_member_set(std::chrono::seconds timeout) {
+  const EtcdReply reply =
+      gateway_.post_request(contact_, "kv/range", {{"key", encode_base64(kMemberSetKey)}}, timeout);
   if (!reply.is_ok()) return std::nullopt;
   if (!reply.body.contains("kvs")) return MemberSet{};
   return decode_member_set(get_bytes_field(reply.body["kvs"].front(), "value"));

@@ -1,6 +1,7 @@
 // Reads and changes the Raft configuration through one etcd member.
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json_fwd.hpp>
 
 #include "metadata/member_state.h"
@@ -8,6 +9,8 @@
 namespace orbitwarp {
 
 class EtcdGateway;
+
+inline constexpr std::chrono::seconds kProbeTimeout{1};
 
 struct RaftMember {
   std::string id;
@@ -27,7 +30,7 @@ class EtcdMembership {
 
   /// Reads kMemberSetKey in the same way. Returns version 0 if the key is absent, and nothing
   /// without a quorum.
-  std::optional<MemberSet> read_member_set();
+  std::optional<MemberSet> read_member_set(std::chrono::seconds timeout = kProbeTimeout);
 
   std::vector<RaftMember> list_members();
   void remove_member(const std::string& id);

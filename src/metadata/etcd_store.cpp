@@ -18,6 +18,10 @@ constexpr auto kCallTimeout = 5s;
 constexpr auto kFirstAttemptTimeout = 400ms;
 constexpr auto kMaxAttemptTimeout = 1600ms;
 constexpr auto kRetryInterval = 50ms;
+/// A member that takes longer probably has a slow disk.
+constexpr auto kSlowAnswerTime = 100ms;
+/// About a megabyte of run records, which a member sends well within kFirstAttemptTimeout.
+constexpr int kRangePageKeys = 1000;
 
 bool is_answer(const EtcdReply& reply) {
   return reply.is_ok() || reply.status == Status::kNotFound;
@@ -90,15 +94,21 @@ std::string get_cluster_id(const json& body) { return body.at("header").value("c
 }  // namespace
 
 std::optional<MetadataEntry> EtcdStore::get_entry(const std::string& key) {
-  MetadataRange range = read_range(encode_key(key));
-  if (range.entries.empty()) return std::nullopt;
-  return std::move(range.entries.front());
+  std::vector<MetadataEntry> entries;
+  read_range(encode_key(key), entries);
+  if (entries.empty()) return std::nullopt;
+  return std::move(entries.front());
 }
 
-MetadataRange EtcdStore::get_range(const std::string& prefix, Revision after_revision) {
+std::vector<MetadataEntry> EtcdStore::get_range(const std::string& prefix) {
   json request = encode_prefix_range(prefix);
-  request["min_mod_revision"] = std::to_string(after_revision + 1);
-  return read_range(request);
+  request["limit"] = kRangePageKeys;
+  for (std::vector<MetadataEntry> entries;;) {
+    const json body = read_range(request, entries);
+    if (!body.value("more", false)) return entries;
+    request.emplace("revision", std::to_string(get_revision(body)));
+    request["key"] = encode_base64(entries.back().key + '\0');
+  }
 }
 
 TransactionResult EtcdStore::commit_transaction(const Transaction& transaction) {
@@ -143,12 +153,13 @@ EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, c
       timeout = std::min(2 * timeout, kMaxAttemptTimeout);
     }
     const std::size_t index = (first_index + attempt) % members.size();
+    const Clock::time_point start_time = Clock::now();
     result.reply = gateway_.post_request(members[index], method, request, timeout);
     if (result.reply.status == Status::kRejected) {
       throw Error("etcd refused {}: {}", method, result.reply.error_message);
     }
     if (is_answer(result.reply)) {
-      preferred_index_ = index;
+      preferred_index_ = index + (Clock::now() - start_time > kSlowAnswerTime ? 1 : 0);
       break;
     }
     if (result.reply.status == Status::kUnknown) {
@@ -170,22 +181,21 @@ json EtcdStore::call_idempotent(const std::string& method, const json& request) 
   return std::move(reply.body);
 }
 
-MetadataRange EtcdStore::read_range(const json& request) {
+json EtcdStore::read_range(const json& request, std::vector<MetadataEntry>& entries) {
   std::unique_lock lock(mutex_);
   std::map<std::string, Revision> earlier_revisions = highest_revisions_;
   lock.unlock();
 
   json body = call_idempotent("kv/range", request);
-  MetadataRange range{.key_count = get_integer_field(body, "count"),
-                      .revision = get_revision(body)};
-  if (const Revision earlier = earlier_revisions[get_cluster_id(body)]; range.revision < earlier) {
-    throw Error("etcd lost writes: its revision fell from {} to {}", earlier, range.revision);
+  const Revision revision = get_revision(body);
+  if (const Revision earlier = earlier_revisions[get_cluster_id(body)]; revision < earlier) {
+    throw Error("etcd lost writes: its revision fell from {} to {}", earlier, revision);
   }
   for (const json& entry : body["kvs"]) {
-    range.entries.push_back({get_bytes_field(entry, "key"), get_bytes_field(entry, "value"),
-                             get_integer_field(entry, "mod_revision")});
+    entries.push_back({get_bytes_field(entry, "key"), get_bytes_field(entry, "value"),
+                       get_integer_field(entry, "mod_revision")});
   }
-  return range;
+  return body;
 }
 
 }  // namespace orbitwarp

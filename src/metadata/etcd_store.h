@@ -19,7 +19,7 @@ class EtcdStore final : public MetadataStore {
       : gateway_(gateway), get_members_(std::move(get_members)) {}
 
   std::optional<MetadataEntry> get_entry(const std::string& key) override;
-  MetadataRange get_range(const std::string& prefix, Revision after_revision) override;
+  std::vector<MetadataEntry> get_range(const std::string& prefix) override;
   TransactionResult commit_transaction(const Transaction& transaction) override;
   LeaseId grant_lease(std::chrono::seconds time_to_live) override;
   bool renew_lease(LeaseId lease) override;
@@ -40,11 +40,12 @@ class EtcdStore final : public MetadataStore {
   /// Returns the body of the answer, or throws MetadataUnavailableError.
   nlohmann::json call_idempotent(const std::string& method, const nlohmann::json& request);
 
-  MetadataRange read_range(const nlohmann::json& request);
+  /// Appends the entries of the answer to `entries`, and returns its body.
+  nlohmann::json read_range(const nlohmann::json& request, std::vector<MetadataEntry>& entries);
 
   EtcdGateway& gateway_;
   const MemberProvider get_members_;
-  /// The index of the member that answered last.
+  /// The index of the member that answered last, or of the next one if that answer was slow.
   std::atomic<std::size_t> preferred_index_ = 0;
 
   std::mutex mutex_;

@@ -17,6 +17,9 @@ constexpr auto kRetryInterval = 1s;
 // These limits count attempts rather than time, so that a pause of this node does not use them up.
 constexpr int kMaxPromotionAttempts = 600;
 constexpr int kMaxProbeFailures = 20;
+/// Voters that are short of CPU time regain their quorum by themselves, long before a restore on
+/// the same machines would end.
+constexpr int kMaxVoterProbeFailures = 120;
 
 std::vector<std::uint64_t> list_sessions(const MemberStates& states) {
   std::vector<std::uint64_t> sessions;
@@ -57,14 +60,15 @@ bool contains_peer_url(const std::vector<MemberAddress>& members, const std::str
 
 }  // namespace
 
-MemberSupervisor::MemberSupervisor(const MemberAddress& self, EtcdInstance& etcd,
+MemberSupervisor::MemberSupervisor(const MemberOptions& options, EtcdInstance& etcd,
                                    MemberExchange& exchange, EtcdGateway& gateway,
                                    MetadataStore& store)
-    : self_(self),
+    : self_(options.self),
       etcd_(etcd),
       exchange_(exchange),
       gateway_(gateway),
       store_(store),
+      maintenance_(gateway, options),
       thread_([this](const std::stop_token& stop_token) {
         stop_token_ = stop_token;
         run_sessions();
@@ -251,11 +255,22 @@ void MemberSupervisor::supervise_voter() {
   exchange_.update_state([](MemberState& state) { state.has_export_failed = false; });
   exchange_.end_forced_recovery();
   int failure_count = 0;
+  // etcd serves clients only once it has applied a proposal of its own. If that proposal reaches a
+  // new member within a snapshot, the member votes but repeats it only after 7 s.
+  bool has_served = false;
   do {
     if (etcd_.get_pid() == 0) throw Error("etcd exited; see {}", etcd_.get_log_path().string());
     etcd_.limit_log_size();
-    const std::optional<MemberSet> member_set = EtcdMembership(gateway_, self_).read_member_set();
-    report_status(member_set ? "voter" : "voter without a quorum");
+    const auto start_time = std::chrono::steady_clock::now();
+    // A probe that times out closes its connection, so the next one needs a handshake too.
+    const std::optional<MemberSet> member_set =
+        EtcdMembership(gateway_, self_)
+            .read_member_set((failure_count > 0 ? 4 : 1) * kProbeTimeout);
+    const auto read_duration = std::chrono::steady_clock::now() - start_time;
+    has_served |= member_set.has_value();
+    report_status(member_set   ? "voter"
+                  : has_served ? "voter without a quorum"
+                               : "starting as a voter");
     try {
       if (member_set) {
         failure_count = 0;
@@ -265,6 +280,7 @@ void MemberSupervisor::supervise_voter() {
       } else if (should_stop_voter(failure_count)) {
         return;
       }
+      if (has_served) maintenance_.maintain_member(read_duration);
     } catch (const std::exception& error) {
       spdlog::warn("metadata: {}", error.what());
     }
@@ -284,7 +300,7 @@ bool MemberSupervisor::should_stop_voter(int& failure_count) {
   }
   // No etcd is ever restarted, so a quorum cannot return once a majority has stopped.
   return 2 * count_voters(states) <= own_state.member_set.members.size() ||
-         ++failure_count >= kMaxProbeFailures;
+         ++failure_count >= kMaxVoterProbeFailures;
 }
 
 void MemberSupervisor::finish_member_change() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "metadata/etcd_instance.h"
+#include "metadata/etcd_maintenance.h"
 #include "metadata/etcd_membership.h"
 #include "metadata/member_exchange.h"
 #include "metadata/metadata_service.h"
@@ -17,7 +18,7 @@ namespace orbitwarp {
 class MemberSupervisor {
  public:
   /// Starts a thread, which becomes the only user of `etcd`.
-  MemberSupervisor(const MemberAddress& self, EtcdInstance& etcd, MemberExchange& exchange,
+  MemberSupervisor(const MemberOptions& options, EtcdInstance& etcd, MemberExchange& exchange,
                    EtcdGateway& gateway, MetadataStore& store);
 
   /// Thread-safe.
@@ -54,6 +55,7 @@ class MemberSupervisor {
   MemberExchange& exchange_;
   EtcdGateway& gateway_;
   MetadataStore& store_;
+  EtcdMaintenance maintenance_;
 
   mutable std::mutex mutex_;
   std::string description_ = "starting";

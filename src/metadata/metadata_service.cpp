@@ -31,7 +31,7 @@ struct MetadataService::Implementation {
   MemberExchange exchange{options, etcd.get_snapshot_path()};
   EtcdGateway gateway{options.credentials_directory};
   EtcdStore store{gateway, [this] { return list_endpoints(); }};
-  MemberSupervisor supervisor{options.self, etcd, exchange, gateway, store};
+  MemberSupervisor supervisor{options, etcd, exchange, gateway, store};
 
   /// This node comes first if it is a member, which saves a network round trip.
   std::vector<MemberAddress> list_endpoints() const {

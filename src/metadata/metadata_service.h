@@ -28,26 +28,36 @@ struct MetadataStatus {
   std::string description;
 };
 
-/// Every node daemon has one, member or not. Thread-safe.
-class MetadataService {
+/// What the leader needs of the service.
+class MetadataCluster {
  public:
-  /// Returns at once and works in a background thread. etcd dies with the calling process.
-  explicit MetadataService(MemberOptions options);
-  ~MetadataService();
+  virtual ~MetadataCluster() = default;
 
   /// Follows changes of the members. Unavailable until a quorum exists.
-  MetadataStore& get_store();
+  virtual MetadataStore& get_store() = 0;
 
-  /// Answers another node's PeerCaller, without blocking on the network. The daemon must serve this
-  /// from its start, while the store is still unavailable.
-  Bytes handle_peer_request(ByteView request);
-
-  MetadataStatus get_status() const;
+  virtual MetadataStatus get_status() const = 0;
 
   /// Records that these one or three nodes are to be the members; they take over in the background.
   /// Needs a quorum. Idempotent. A replaced node that is alive should keep running until its
   /// `is_voter` is false.
-  void set_members(const std::vector<MemberAddress>& members);
+  virtual void set_members(const std::vector<MemberAddress>& members) = 0;
+};
+
+/// Every node daemon has one, member or not. Thread-safe.
+class MetadataService final : public MetadataCluster {
+ public:
+  /// Returns at once and works in a background thread. etcd dies with the calling process.
+  explicit MetadataService(MemberOptions options);
+  ~MetadataService() override;
+
+  MetadataStore& get_store() override;
+  MetadataStatus get_status() const override;
+  void set_members(const std::vector<MemberAddress>& members) override;
+
+  /// Answers another node's PeerCaller, without blocking on the network. The daemon must serve this
+  /// from its start, while the store is still unavailable.
+  Bytes handle_peer_request(ByteView request);
 
   /// The operator's command for a quorum that is lost for good: restores from the newest of the
   /// members that answer, without waiting for the others. Writes that only those held are lost, and

@@ -36,15 +36,6 @@ struct MetadataEntry {
   Revision revision = kAbsentRevision;
 };
 
-struct MetadataRange {
-  /// Ordered by key.
-  std::vector<MetadataEntry> entries;
-  /// All keys with the prefix, including those that `after_revision` excluded.
-  std::int64_t key_count = 0;
-  /// The revision of the store at the time of the read.
-  Revision revision = 0;
-};
-
 /// Applies all puts and deletions atomically if all conditions hold. A key is written at most once.
 struct Transaction {
   struct Condition {
@@ -87,9 +78,8 @@ class MetadataStore {
 
   virtual std::optional<MetadataEntry> get_entry(const std::string& key) = 0;
 
-  /// Reads, at one revision, the entries with `prefix` that were last written after
-  /// `after_revision`.
-  virtual MetadataRange get_range(const std::string& prefix, Revision after_revision = 0) = 0;
+  /// Reads the entries with `prefix` at one revision, ordered by key.
+  virtual std::vector<MetadataEntry> get_range(const std::string& prefix) = 0;
 
   /// MetadataUnavailableError means that nothing was or will be written. Throws Error if the
   /// store refuses the transaction, as it may past a limit.

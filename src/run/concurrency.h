@@ -14,6 +14,7 @@
 #include <memory>
 #include <mutex>
 #include <stop_token>
+#include <utility>
 #include <vector>
 
 namespace orbitwarp {
@@ -91,6 +92,14 @@ inline bool sleep_unless_stopped(const std::stop_token& stop_token, Milliseconds
 /// Runs each task on a thread of its own, and joins them when it is destroyed. Thread-safe.
 class TaskGroup {
  public:
+  ~TaskGroup() {
+    // A task may start another.
+    for (std::unique_lock lock(mutex_); !tasks_.empty(); lock.lock()) {
+      const std::list<Task> tasks = std::exchange(tasks_, {});
+      lock.unlock();
+    }
+  }
+
   /// `body` must not throw.
   void start_task(std::function<void()> body) {
     const std::scoped_lock lock(mutex_);

@@ -64,6 +64,7 @@ void GenerationMonitor::record_reports(std::size_t machine_index,
 
 void GenerationMonitor::record_report(Machine& machine, const WorkersStarted& report) {
   machine.worker_pids = report.worker_pids;
+  machine.heartbeat.is_connected = machines_.size() == 1;
 }
 
 void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report) {
@@ -150,12 +151,13 @@ void GenerationMonitor::update_status(RunStatus& status) const {
       halt_reasons.push_back(fmt::format("{}: {}", machine.name, *timeout_reason));
     }
   }
+  const auto is_connected = [](const Machine& machine) { return machine.heartbeat.is_connected; };
+  const ProgressSample latest = sample_progress();
+  status.simulated_ns = std::max(status.committed_ns, latest.simulated_ns);
+  if (halt_reasons.empty() && !std::ranges::all_of(machines_, is_connected)) return;
   status.state = halt_reasons.empty() ? RunState::kRunning : RunState::kHalted;
   halt_reasons.resize(std::min(halt_reasons.size(), kMaxHaltReasons));
   status.reason = fmt::to_string(fmt::join(halt_reasons, "; "));
-
-  const ProgressSample latest = sample_progress();
-  status.simulated_ns = std::max(status.committed_ns, latest.simulated_ns);
   if (!halt_reasons.empty() || samples_.empty()) return;
   const ProgressSample& oldest = samples_.front();
   const double elapsed_s = get_elapsed_s(oldest.time);

@@ -206,6 +206,12 @@ void PeerMesh::receive(const std::function<void(const Frame&)>& visit) {
   for (Peer& peer : implementation_->peers) for_each_frame(std::exchange(peer.received, {}), visit);
 }
 
+bool PeerMesh::is_connected() const {
+  // This machine's own entry is the only one without a pong.
+  return std::ranges::count_if(implementation_->peers,
+                               [](const Peer& peer) { return peer.pong_count == 0; }) == 1;
+}
+
 std::vector<std::uint32_t> PeerMesh::find_unresponsive_peers(
     std::chrono::milliseconds timeout) const {
   const Implementation& mesh = *implementation_;

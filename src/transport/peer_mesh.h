@@ -54,6 +54,9 @@ class PeerMesh {
   /// send and poll.
   void receive(const std::function<void(const Frame&)>& visit);
 
+  /// Whether every peer has answered a ping.
+  bool is_connected() const;
+
   /// The peers from which nothing has arrived for `timeout`.
   std::vector<std::uint32_t> find_unresponsive_peers(std::chrono::milliseconds timeout) const;
 

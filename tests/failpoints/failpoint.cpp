@@ -1,6 +1,9 @@
 // Replaces src/base/failpoint.cpp in the test program `orbitwarp_failpoints`.
 #include "base/failpoint.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -26,7 +29,20 @@ void crash_at_failpoint(std::string_view name) {
 }
 
 void pause_at_failpoint(std::string_view name) {
+  if (name.starts_with("before_epoch_") && is_failpoint_active("slow_epoch")) usleep(100'000);
   while (is_failpoint_active(name)) usleep(10'000);
 }
 
 }  // namespace orbitwarp
+
+/// While the failpoint "slow_disk" is active, the syncs of all its processes take turns, and each
+/// lasts as long as three operations of a disk with 10 IOPS.
+extern "C" int fsync(int descriptor) {
+  const int lock = open(orbitwarp::get_failpoint_path("slow_disk").c_str(), O_RDONLY | O_CLOEXEC);
+  if (lock >= 0) {
+    flock(lock, LOCK_EX);
+    usleep(300'000);
+    close(lock);
+  }
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}

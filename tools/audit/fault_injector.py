@@ -198,8 +198,25 @@ class FaultInjector:
         kind = f"partition {role}'s node ({direction})"
         with self._record_fault(kind, separated, affects_both_copies=node_count > 1):
             time.sleep(LONG_FAULT_S)
-        for node in self.nodes:
-            node.drop_packets_from([])
+        self.cluster.cut_links([], [])
+
+    def cut_link(self) -> None:
+        """Between two machines of a run that both reach the leader, until the run has finished."""
+
+        def select_run_and_followers() -> tuple[str, list[Node]] | None:
+            run = self._select_run()
+            names = {worker["node"] for worker in run["workers"]} - {run["coordinator"]["node"]}
+            nodes = [self.cluster.nodes[name] for name in sorted(names)[:2]]
+            return (run["id"], nodes) if len(nodes) == 2 else None
+
+        def has_finished() -> bool:
+            return bool(self.cluster.query_json("status", run_id)["state"] == "finished")
+
+        run_id, nodes = wait_until("a run has two followers", select_run_and_followers)
+        self.cluster.cut_links(nodes[:1], nodes[1:])
+        with self._record_fault("cut link", nodes):
+            wait_until("the run has finished elsewhere", has_finished)
+        self.cluster.cut_links([], [])
 
     def fill_disk(self) -> None:
         node = self._select_node("worker")

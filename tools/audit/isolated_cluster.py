@@ -102,7 +102,13 @@ class Node:
 class IsolatedCluster:
     """Clients in the caller's network namespace reach every node, even during a partition."""
 
-    def __init__(self, program: Path, directory: Path) -> None:
+    def __init__(
+        self,
+        program: Path,
+        directory: Path,
+        node_count: int = CLUSTER_SIZE,
+        node_options: Iterable[str] = (),
+    ) -> None:
         self.program = program
         self.directory = directory
         self.cluster_file = directory / "configuration/cluster.toml"
@@ -110,7 +116,7 @@ class IsolatedCluster:
         run_tool("ip link set lo up")
         run_tool("ip link add switch up type bridge")
         run_tool(f"ip address add {SUBNET}.254/24 dev switch")
-        hosts = ",".join(f"{SUBNET}.{index + 1}" for index in range(CLUSTER_SIZE))
+        hosts = ",".join(f"{SUBNET}.{index + 1}" for index in range(node_count))
         subprocess.run(
             [program, "cluster", "init", "--hosts", hosts, "--output", self.cluster_file.parent],
             check=True,
@@ -119,10 +125,16 @@ class IsolatedCluster:
         command = [
             str(program), "node", f"--cluster={self.cluster_file}", f"--slots={SLOTS_PER_NODE}"
         ]
+        command += node_options
         self.nodes = {
             entry["name"]: Node(entry["name"], entry["host"], directory, command)
             for entry in tomllib.loads(self.cluster_file.read_text())["nodes"]
         }
+
+    def cut_links(self, first: list[Node], second: list[Node]) -> None:
+        """Drops all packets between the two sets, and restores all other links."""
+        for node in self.nodes.values():
+            node.drop_packets_from(second if node in first else first if node in second else [])
 
     def query_json(self, *arguments: str) -> Any:
         """Returns None if the command fails."""

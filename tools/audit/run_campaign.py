@@ -60,6 +60,7 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
             for direction in ("in", "out", "both")
         ),
     ],
+    "cut-link": [FaultInjector.cut_link],
     "disks": [
         FaultInjector.fill_disk,
         FaultInjector.flip_bits,

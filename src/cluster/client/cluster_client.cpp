@@ -14,6 +14,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr unsigned kParallelDownloads = 8;
+constexpr std::uint32_t kRunsPerPage = 1000;
 /// The tags are in the run's record, which every commit rewrites.
 constexpr std::size_t kMaxSettingBytes = 200;
 
@@ -71,7 +72,26 @@ RunStatus ClusterClient::get_run_status(const std::string& run_id) {
 }
 
 std::vector<RunStatus> ClusterClient::list_runs(const RunFilter& filter) {
+  std::vector<RunStatus> statuses;
+  RunStatusRequest request{
+      .filter = filter, .max_count = kRunsPerPage, .includes_unfinished = false};
+  for (bool has_more = true; has_more;) {
+    std::vector<RunStatus> page = leader_->query_statuses(request);
+    has_more = page.size() == request.max_count;
+    if (has_more) request.end_run_id = page.front().id;
+    std::move(page.rbegin(), page.rend(), std::back_inserter(statuses));
+  }
+  std::ranges::reverse(statuses);
+  return statuses;
+}
+
+std::vector<RunStatus> ClusterClient::list_recent_runs(const RunFilter& filter) {
   return leader_->query_statuses({.filter = filter});
+}
+
+std::vector<RunStatus> ClusterClient::find_runs(const std::vector<std::string>& run_ids) {
+  if (run_ids.empty()) return {};
+  return leader_->query_statuses({.run_ids = run_ids});
 }
 
 RunStatus ClusterClient::wait_for_run(const std::string& run_id, const StatusObserver& observer) {

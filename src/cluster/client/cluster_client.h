@@ -29,8 +29,14 @@ class ClusterClient {
 
   RunStatus get_run_status(const std::string& run_id);
 
-  /// The runs that match `filter`, in the order of submission.
-  std::vector<RunStatus> list_runs(const RunFilter& filter = {});
+  // These three return the runs in the order of submission.
+
+  /// All runs that match `filter`, which may take many requests.
+  std::vector<RunStatus> list_runs(const RunFilter& filter);
+  /// The last kRecentRunCount runs that match `filter`, and the earlier ones that have not ended.
+  std::vector<RunStatus> list_recent_runs(const RunFilter& filter);
+  /// Those of `run_ids` that exist.
+  std::vector<RunStatus> find_runs(const std::vector<std::string>& run_ids);
 
   /// Returns when the run has ended or `observer` returns false. Outlasts outages of the cluster.
   RunStatus wait_for_run(const std::string& run_id, const StatusObserver& observer);

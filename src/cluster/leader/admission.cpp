@@ -48,7 +48,9 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
   for (const auto& [name, node_free] : candidates) {
     const Resources needed =
         get_machine_demand(demand, machine_count, layout.size(), capacities.at(name));
-    const std::string node_shortage = describe_shortage(needed, node_free);
+    const std::string node_shortage = machine_count > 1 && capacities.at(name).has_cut_link
+                                          ? "cannot reach another node"
+                                          : describe_shortage(needed, node_free);
     if (!node_shortage.empty()) {
       shortage = fmt::format("{} {}", name, node_shortage);
       continue;
@@ -99,7 +101,12 @@ Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count
     core_count =
         std::max<std::int64_t>(process_count, demand.useful_process_count) + spare_core_count;
   }
-  core_count = std::min(core_count, capacity.cores);
+  return get_machine_resources(demand, machine_count, process_count,
+                               std::min(core_count, capacity.cores));
+}
+
+Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_count,
+                                std::int64_t process_count, std::int64_t core_count) {
   // A node holds its own output, and as much again for its partner.
   return {.slots = process_count,
           .cores = core_count,
@@ -125,8 +132,10 @@ Admission choose_layout(const RunDemand& demand, const NodeResources& capacities
 RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities) {
   if (capacities.empty() || !choose_layout(demand, capacities, capacities).layout.empty())
     return demand;
-  const std::uint32_t machine_count =
-      std::min<std::size_t>(demand.machine_count.value_or(kMaxMachinesPerRun), capacities.size());
+  const std::uint32_t connected_count =
+      std::ranges::count_if(capacities, [](const auto& node) { return !node.second.has_cut_link; });
+  const std::uint32_t machine_count = std::clamp<std::uint32_t>(
+      connected_count, 1, demand.machine_count.value_or(kMaxMachinesPerRun));
   if (demand.machine_count) demand.machine_count = machine_count;
   for (const auto& [name, capacity] : capacities) {
     if (demand.process_count > machine_count * capacity.slots)

@@ -17,6 +17,8 @@ struct Resources {
   bool runs_etcd = false;
   /// Of a run: the cores that it could use. Of a node: the sum over its runs.
   std::int64_t requested_cores = 0;
+  /// Of a node. It cannot reach some other node, and so takes no part in runs on several machines.
+  bool has_cut_link = false;
 };
 
 inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::cores,
@@ -37,6 +39,10 @@ struct Admission {
   NodeResources layout;
   std::string reason;
 };
+
+/// What one of a run's `machine_count` machines holds with these processes and cores.
+Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_count,
+                                std::int64_t process_count, std::int64_t core_count);
 
 /// What the machine with `index` of a run's `machine_count` needs on a node with `capacity`.
 Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,

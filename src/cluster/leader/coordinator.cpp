@@ -25,10 +25,11 @@ MachineFailed classify_failure(const std::exception& error) {
 }  // namespace
 
 Coordinator::Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
-                         std::function<void()> on_end)
+                         std::function<void()> on_end, std::optional<MachineJob> adopted_job)
     : leader_(leader),
       run_id_(std::move(run_id)),
       layout_(std::move(layout)),
+      adopted_job_(std::move(adopted_job)),
       thread_([this, on_end = std::move(on_end)](const std::stop_token& stop_token) {
         run_generation(stop_token);
         has_ended_ = true;
@@ -43,11 +44,25 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     // The scheduler decides from the record whether another generation follows.
   } catch (const std::exception& error) {
     failure_ = classify_failure(error);
+    is_blocked_ = dynamic_cast<const MissingObjectError*>(&error) != nullptr;
   }
+  if (failure_) reclassify_failure();
   std::unique_lock lock(status_mutex_);
   const std::unique_ptr<Execution> execution = std::move(execution_);
   commit_error_ = failure_ ? failure_->message : "";
   lock.unlock();
+}
+
+void Coordinator::reclassify_failure() {
+  FailureKind& kind = failure_->kind;
+  is_blocked_ |= kind == FailureKind::kDiskFull;
+  // A loss that no fault of a node or a link explains may repeat forever, so it counts as a crash.
+  if (kind == FailureKind::kPeerLost && execution_ &&
+      leader_.nodes.get_change_count() == initial_change_count_ &&
+      !leader_.links.describe_cut_link(job_.machines))
+    kind = FailureKind::kCrash;
+  // If etcd has lost writes, the segments of an adopted generation may not fit the record.
+  if (kind == FailureKind::kFatal && adopted_job_) kind = FailureKind::kCrash;
 }
 
 void Coordinator::start_generation() {
@@ -60,23 +75,26 @@ void Coordinator::start_generation() {
   objects.push_back(previous.input_bundle);
   locations.require_objects(objects);
 
-  record_ = leader_.runs.update_record(run_id_, [&](RunRecord& record) {
+  const auto advance_generation = [&](RunRecord& record) {
     if (!record.needs_execution() || record.sequence != previous.sequence)
       throw FencedError("the record of run {} has changed", run_id_);
     if (!record.is_queued()) ++record.restarts;
     ++record.generation;
     record.is_suspended = false;
-  });
-  const MachineJob job = create_job(manifest);
-  end_epoch_ = job.end_epoch;
+  };
+  record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
+  const MachineJob& job = job_ = adopted_job_ ? *adopted_job_ : create_job(manifest);
+  // A generation that was fenced during its adoption must stay fenced.
+  record_.generation = find_generation_counter(job.generation).value();
   manifest.execution.restarts = record_.restarts;
   manifest.execution.machines = job.machines.size();
   manifest.execution.processes = 0;
   for (const MachineInfo& machine : job.machines)
     manifest.execution.processes += machine.process_count;
-  leader_.store.append_log(
-      run_id_, fmt::format("generation {} starts at epoch {} with {} processes on {} machines: {}",
-                           record_.generation, job.first_epoch, manifest.execution.processes,
+  leader_.append_log(
+      run_id_, fmt::format("generation {} {} at epoch {} with {} processes on {} machines: {}",
+                           record_.generation, adopted_job_ ? "is adopted" : "starts",
+                           manifest.get_end_epoch(), manifest.execution.processes,
                            job.machines.size(), fmt::join(std::views::keys(layout_), ", ")));
 
   const bool is_complete = locations.has_objects(manifest.list_objects());
@@ -106,14 +124,14 @@ MachineJob Coordinator::create_job(const Manifest& manifest) const {
 
 std::unique_ptr<Execution> Coordinator::start_execution(
     const MachineJob& job, const std::vector<LocatedObject>& objects) const {
-  auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, run_id_, job);
-  generation->prepare_machines(record_.input_bundle, objects);
-  generation->start_machines(job.first_epoch);
+  auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
+  if (!adopted_job_) generation->prepare_machines(record_.input_bundle, objects);
+  generation->start_machines(committer_->get_end_epoch());
   return generation;
 }
 
 bool Coordinator::is_fenced() const {
-  return leader_.runs.get_generation(run_id_) != record_.generation;
+  return !leader_.runs.is_current_generation(run_id_, record_.generation);
 }
 
 void Coordinator::record_suspension() {
@@ -134,7 +152,7 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
     try {
       if (!segments.empty()) {
         committer_->commit_segments(segments);
-        if (committer_->get_end_epoch() == end_epoch_) return;
+        if (committer_->get_end_epoch() == job_.end_epoch) return;
         if (is_suspending_) return record_suspension();
         execution_->acknowledge_commit(committer_->get_end_epoch());
       }

@@ -12,14 +12,17 @@ namespace orbitwarp {
 /// segments to a SegmentCommitter.
 class Coordinator {
  public:
-  /// `on_end` is called on the coordinator's thread.
+  /// `on_end` is called on the coordinator's thread. With `adopted_job`, it continues the
+  /// generation that an earlier leader started.
   Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
-              std::function<void()> on_end);
+              std::function<void()> on_end, std::optional<MachineJob> adopted_job = {});
 
   const NodeResources& get_layout() const { return layout_; }
   bool has_ended() const { return has_ended_; }
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
+  /// After has_ended(): the next generation will fail too, until space or a lost copy is back.
+  bool is_blocked() const { return is_blocked_; }
 
   /// Ends the generation after its next commit, without a failure.
   void request_suspension() { is_suspending_ = true; }
@@ -31,6 +34,7 @@ class Coordinator {
  private:
   void run_generation(const std::stop_token& stop_token);
   void start_generation();
+  void reclassify_failure();
   /// The job that continues `manifest` on the layout.
   MachineJob create_job(const Manifest& manifest) const;
   /// `objects` are those that the machines of `job` need.
@@ -43,11 +47,12 @@ class Coordinator {
   const LeaderContext& leader_;
   const std::string run_id_;
   const NodeResources layout_;
+  const std::optional<MachineJob> adopted_job_;
   const std::uint64_t initial_change_count_ = leader_.nodes.get_change_count();
 
   /// The record at the start of the generation.
   RunRecord record_;
-  Epoch end_epoch_ = 0;
+  MachineJob job_;
   std::optional<SegmentCommitter> committer_;
 
   mutable std::mutex status_mutex_;
@@ -55,6 +60,7 @@ class Coordinator {
   std::string commit_error_;
 
   std::optional<MachineFailed> failure_;
+  bool is_blocked_ = false;
   std::atomic<bool> is_suspending_ = false;
   std::atomic<bool> has_ended_ = false;
   Thread thread_;

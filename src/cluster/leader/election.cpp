@@ -2,14 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/leader.h"
+
 namespace orbitwarp {
 namespace {
 
 constexpr std::chrono::seconds kLeaseTime = 7s;
-constexpr Milliseconds kCampaignInterval = 250ms;
-/// While there is a leader. Each read costs the etcd members milliseconds of CPU time, which delays
-/// their workers.
-constexpr Milliseconds kTermPollInterval = 1s;
+/// Each read costs the etcd members milliseconds of CPU time, which delays their workers.
+constexpr Milliseconds kPollInterval = 500ms;
+/// A leader that reaches etcd deletes a challenge within kPollInterval.
+constexpr Milliseconds kChallengeTimeout = 3 * kPollInterval;
 /// Short enough that a paused leader shows as a halt within 3 seconds.
 constexpr Milliseconds kStatusTimeout = 1s;
 
@@ -19,10 +21,13 @@ constexpr Milliseconds kStatusTimeout = 1s;
 
 }  // namespace
 
+Election::Election(LeaderHost host)
+    : host_(std::move(host)),
+      thread_("election", kPollInterval / 2, std::bind_front(&Election::campaign, this)) {}
+
 bool Election::register_node() {
-  MetadataStore& store = host_.metadata.get_store();
   const std::string key = kNodeKeyPrefix + host_.self.name;
-  const MetadataEntry entry = store.get_entry(key).value_or(MetadataEntry{key, own_record_});
+  const MetadataEntry entry = store_.get_entry(key).value_or(MetadataEntry{key, own_record_});
   NodeRecord record = nlohmann::json::parse(entry.value);
   record.endpoint = get_endpoint(host_.self);
   if (record.membership == Membership::kRemoved) {
@@ -31,70 +36,106 @@ bool Election::register_node() {
   }
   const Transaction registration{.conditions = {{key, entry.revision}},
                                  .puts = {{key, encode_json(record)}}};
-  return store.commit_transaction(registration).outcome == TransactionOutcome::kCommitted;
+  return store_.commit_transaction(registration).outcome == TransactionOutcome::kCommitted;
 }
 
-void Election::campaign() {
-  for (bool is_registered = false;;
-       std::this_thread::sleep_for(known_leader_.load() ? kTermPollInterval : kCampaignInterval)) {
-    try {
-      is_registered = is_registered || register_node();
-      const std::optional<MetadataEntry> leader = host_.metadata.get_store().get_entry(kLeaderKey);
-      known_leader_ = leader ? std::make_shared<const NodeRecord>(
-                                   nlohmann::json::parse(leader->value).get<NodeRecord>())
-                             : nullptr;
-      if (!leader && host_.metadata.get_status().is_voter) serve_term(kAbsentRevision);
-      // The key of an earlier term of this node need not expire first.
-      if (leader && leader->value == own_record_) serve_term(leader->revision);
-    } catch (const MetadataUnavailableError&) {
-      // The metadata service logs why.
-    } catch (const std::exception& error) {
-      spdlog::warn("election: {}", error.what());
-    }
+void Election::campaign(const std::stop_token& stop_token) {
+  is_registered_ = is_registered_ || register_node();
+  const bool is_voter = host_.metadata.get_status().is_voter;
+  // The probe is first, so that it overlaps etcd's own election if that node also led etcd.
+  const std::shared_ptr<const NodeRecord> probed = known_leader_;
+  const std::string unreachable_node =
+      is_voter && probed && !transport_->is_node_reachable(probed->name, probed->endpoint)
+          ? probed->name
+          : "";
+  const std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
+  if (!entry) {
+    known_leader_.store(nullptr);
+    if (is_voter) serve_term(stop_token, {{kLeaderKey, kAbsentRevision}}, unreachable_node);
+    return;
+  }
+  const NodeRecord leader = nlohmann::json::parse(entry->value);
+  known_leader_ = std::make_shared<const NodeRecord>(leader);
+  if (entry->value == own_record_) {
+    // The key of an earlier term of this node need not expire first.
+    serve_term(stop_token, {{kLeaderKey, entry->revision}});
+  } else if (leader.name == unreachable_node) {
+    challenge_leader(stop_token, leader.name, entry->revision);
+  } else {
+    sleep_unless_stopped(stop_token, (is_voter ? 1 : 3) * kPollInterval / 2);
   }
 }
 
-void Election::serve_term(Revision expected_revision) {
-  MetadataStore& store = host_.metadata.get_store();
-  const LeaseId lease = store.grant_lease(kLeaseTime);
+void Election::challenge_leader(const std::stop_token& stop_token, const std::string& leader_name,
+                                Revision leader_revision) {
+  // If this fails, another node's challenge serves as well.
+  std::ignore = store_.commit_transaction(
+      {.conditions = {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, kAbsentRevision}},
+       .puts = {{kLeaderChallengeKey, own_record_}}});
+  const std::optional<MetadataEntry> challenge = store_.get_entry(kLeaderChallengeKey);
+  if (challenge && sleep_unless_stopped(stop_token, kChallengeTimeout)) {
+    serve_term(stop_token,
+               {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, challenge->revision}},
+               leader_name);
+  }
+}
+
+void Election::serve_term(const std::stop_token& stop_token,
+                          std::vector<Transaction::Condition> conditions,
+                          const std::string& unreachable_node) {
+  const LeaseId lease = store_.grant_lease(kLeaseTime);
   const TransactionResult election =
-      store.commit_transaction({.conditions = {{kLeaderKey, expected_revision}},
-                                .puts = {{kLeaderKey, own_record_, lease}},
-                                .deleted_keys = {kLeaderReadyKey}});
+      store_.commit_transaction({.conditions = std::move(conditions),
+                                 .puts = {{kLeaderKey, own_record_, lease}},
+                                 .deleted_keys = {kLeaderReadyKey, kLeaderChallengeKey}});
   if (election.outcome == TransactionOutcome::kCommitted) {
     spdlog::info("this node is the leader");
-    holds_lease_ = true;
-    const std::jthread lease_keeper(std::bind_front(&Election::keep_lease, this), lease);
-    const auto leader = std::make_shared<Leader>(host_, election.revision);
-    leader_ = leader;
-    const Transaction announcement{.puts = {{kLeaderReadyKey, own_record_, lease}}};
-    for (bool is_announced = false; holds_lease_ && !leader->has_lost_leadership();
-         std::this_thread::sleep_for(kTermPollInterval)) {
-      try {
-        is_announced = is_announced || store.commit_transaction(announcement).outcome ==
-                                           TransactionOutcome::kCommitted;
-        leader->refresh_nodes();
-        leader->add_metadata_members();
-      } catch (const std::exception& error) {
-        spdlog::warn("leader: {}", error.what());
-      }
-    }
+    known_leader_.store(nullptr);
+    host_leader(stop_token, lease, election.revision, unreachable_node);
     spdlog::warn("this node is no longer the leader");
-    leader_.store(nullptr);
-    leader->stop();
   }
-  store.revoke_lease(lease);
+  store_.revoke_lease(lease);
 }
 
-/// The lease only limits how long a dead leader blocks the others. Safety rests on revisions.
-void Election::keep_lease(const std::stop_token& stop_token, LeaseId lease) {
-  SteadyClock::time_point renewal_time = SteadyClock::now();
-  while (holds_lease_ && sleep_unless_stopped(stop_token, 1s)) {
+void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
+                           const std::string& unreachable_node) {
+  holds_term_ = true;
+  const std::stop_callback on_stop(stop_token, [this] { holds_term_ = false; });
+  const Thread defender([&](const std::stop_token& token) { defend_term(token, lease, revision); });
+  const auto leader = std::make_shared<Leader>(host_, revision, unreachable_node);
+  leader_ = leader;
+  const Transaction announcement{.conditions = {{kLeaderKey, revision}},
+                                 .puts = {{kLeaderReadyKey, own_record_, lease}}};
+  for (bool is_announced = false; holds_term_ && !leader->has_lost_leadership();
+       sleep_unless_stopped(stop_token, 2 * kPollInterval)) {
     try {
-      holds_lease_ = host_.metadata.get_store().renew_lease(lease);
+      is_announced = is_announced || store_.commit_transaction(announcement).outcome ==
+                                         TransactionOutcome::kCommitted;
+      leader->refresh_nodes();
+      leader->add_metadata_members();
+    } catch (const std::exception& error) {
+      spdlog::warn("leader: {}", error.what());
+    }
+  }
+  leader_.store(nullptr);
+  leader->stop();
+}
+
+void Election::defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision) {
+  SteadyClock::time_point renewal_time = SteadyClock::now();
+  while (holds_term_ && sleep_unless_stopped(stop_token, kPollInterval)) {
+    try {
+      if (!store_.renew_lease(lease)) holds_term_ = false;
       renewal_time = SteadyClock::now();
+      // kLeaderKey is a prefix of kLeaderChallengeKey.
+      for (const MetadataEntry& entry : store_.get_range(kLeaderKey)) {
+        if (entry.key == kLeaderKey && entry.revision != revision) holds_term_ = false;
+        if (entry.key != kLeaderChallengeKey) continue;
+        std::ignore = store_.commit_transaction(
+            {.conditions = {{kLeaderKey, revision}}, .deleted_keys = {kLeaderChallengeKey}});
+      }
     } catch (const std::exception&) {
-      holds_lease_ = !has_elapsed(renewal_time, kLossTimeout);
+      if (has_elapsed(renewal_time, kLossTimeout)) holds_term_ = false;
     }
   }
 }
@@ -106,10 +147,9 @@ nlohmann::json Election::route_request(const RequestEnvelope& request) {
   RunStatusRequest status_request;
   if (request.method == RunStatusRequest::kMethod) request.body.get_to(status_request);
   try {
-    return clients_.get_client(leader->endpoint)
-        .call_envelope({request.method, request.body, request.attachment, /*is_forwarded=*/true},
-                       status_request.run_id ? kStatusTimeout + status_request.get_max_wait()
-                                             : kRequestTimeout);
+    return transport_->call_envelope(
+        leader->endpoint, {request.method, request.body, request.attachment, /*is_forwarded=*/true},
+        status_request.run_id ? kStatusTimeout + status_request.get_max_wait() : kRequestTimeout);
   } catch (const UnavailableError&) {
     if (!status_request.run_id) throw;
     return std::vector{get_status_without_leader(*status_request.run_id, *leader)};
@@ -117,13 +157,12 @@ nlohmann::json Election::route_request(const RequestEnvelope& request) {
 }
 
 RunStatus Election::get_status_without_leader(const std::string& run_id, const NodeRecord& leader) {
-  MetadataStore& store = host_.metadata.get_store();
-  const std::optional<MetadataEntry> ready = store.get_entry(kLeaderReadyKey);
+  const std::optional<MetadataEntry> ready = store_.get_entry(kLeaderReadyKey);
   if (!ready || ready->value != encode_json(leader)) throw_without_leader();
-  const std::optional<MetadataEntry> stored = store.get_entry(kRunKeyPrefix + run_id);
+  const std::optional<MetadataEntry> stored = store_.get_entry(kRunKeyPrefix + run_id);
   if (!stored) throw_without_leader();
   const RunRecord record = decode_run_record(stored->value);
-  if (record.is_deleted) throw InputError("there is no run \"{}\"", record.id);
+  if (record.is_deleted) throw_unknown_run(record.id);
   // The leader may have stopped before the markers, without which the time must not be reported.
   std::vector<NodeState> targets;
   for (const MemberAddress& node : host_.cluster.nodes) {
@@ -135,7 +174,7 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
   for (auto node = targets.begin(); marker_count < kCopyCount; ++node) {
     if (node == targets.end()) throw_without_leader();
     try {
-      clients_.get_client(node->endpoint).call_method(StoreMarkerRequest{record}, kStatusTimeout);
+      transport_->call_method(node->endpoint, StoreMarkerRequest{record}, kStatusTimeout);
       ++marker_count;
     } catch (const Error&) {
       // The next node is tried.

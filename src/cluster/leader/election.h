@@ -2,17 +2,22 @@
 
 #include <memory>
 
-#include "cluster/leader/leader.h"
+#include "cluster/leader/leader_host.h"
+#include "cluster/leader/periodic_thread.h"
 
 namespace orbitwarp {
 
-/// One node's part in choosing the leader, and its route to whichever node leads. Thread-safe.
+class Leader;
+
+/// One node's part in choosing the leader, and its route to whichever node leads. It registers the
+/// node, and then leads whenever no other node does. Thread-safe.
+///
+/// A term ends with its lease, or sooner if another node cannot reach the leader and the leader
+/// does not delete that node's *challenge* from etcd. Neither affects safety, which rests on
+/// revisions.
 class Election {
  public:
-  Election(LeaderHost host, RpcClientPool& clients) : host_(std::move(host)), clients_(clients) {}
-
-  /// Registers the node, and then leads whenever no other node does.
-  [[noreturn]] void campaign();
+  explicit Election(LeaderHost host);
 
   /// Answers a request of leader_requests.h, here or through the leader.
   nlohmann::json route_request(const RequestEnvelope& request);
@@ -20,20 +25,29 @@ class Election {
  private:
   /// Records this node and its current address. Returns false if that has to be repeated.
   bool register_node();
-  /// Leads until the lease ends, if kLeaderKey still has `expected_revision`.
-  void serve_term(Revision expected_revision);
-  void keep_lease(const std::stop_token& stop_token, LeaseId lease);
+  void campaign(const std::stop_token& stop_token);
+  void challenge_leader(const std::stop_token& stop_token, const std::string& leader_name,
+                        Revision leader_revision);
+  /// Leads until the term ends, if `conditions` hold. It does not wait for `unreachable_node`.
+  void serve_term(const std::stop_token& stop_token, std::vector<Transaction::Condition> conditions,
+                  const std::string& unreachable_node = "");
+  void host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
+                   const std::string& unreachable_node);
+  void defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision);
   RunStatus get_status_without_leader(const std::string& run_id, const NodeRecord& leader);
 
   const LeaderHost host_;
+  MetadataStore& store_ = host_.metadata.get_store();
   /// The value of kLeaderKey while this node leads.
   const Bytes own_record_ = encode_json(NodeRecord{host_.self.name, get_endpoint(host_.self)});
-  RpcClientPool& clients_;
+  const std::unique_ptr<NodeTransport> transport_ = host_.create_transport();
+  bool is_registered_ = false;
   std::atomic<std::shared_ptr<Leader>> leader_;
   /// The last value of kLeaderKey. It may be outdated, since a leader confirms its term before it
   /// answers.
   std::atomic<std::shared_ptr<const NodeRecord>> known_leader_;
-  std::atomic<bool> holds_lease_ = false;
+  std::atomic<bool> holds_term_ = false;
+  PeriodicThread thread_;
 };
 
 }  // namespace orbitwarp

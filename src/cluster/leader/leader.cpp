@@ -4,51 +4,63 @@
 #include "base/hash.h"
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
+#include "cluster/leader/marker_adoption.h"
 #include "metadata/member_state.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
 
-Leader::Leader(const LeaderHost& host, Revision revision)
+Leader::Leader(const LeaderHost& host, Revision revision, const std::string& unreachable_node)
     : host_(host),
-      nodes_(std::make_unique<TlsNodeTransport>(host.tls_context)),
-      runs_(host.metadata.get_store(), revision, nodes_, host.self.name, stop_source_.get_token()),
-      context_{host.self.name, host.store, nodes_, runs_},
-      scheduler_(recover_state()),
-      replicator_(context_) {}
+      nodes_(host.create_transport()),
+      store_(host.metadata.get_store(), revision, nodes_, host.self.name),
+      links_(nodes_),
+      history_(store_, nodes_),
+      runs_(store_, nodes_, history_),
+      context_{host.self.name, host.append_log, nodes_, links_, history_, runs_},
+      scheduler_(recover_state(unreachable_node)),
+      replicator_(context_),
+      history_thread_("history", 2s, std::bind_front(&Leader::maintain_history, this)) {}
 
-const LeaderContext& Leader::recover_state() {
+const LeaderContext& Leader::recover_state(const std::string& unreachable_node) {
   for (const MemberAddress& node : host_.cluster.nodes)
     nodes_.register_node({node.name, get_endpoint(node)});
-  refresh_nodes();
-  nodes_.wait_for_first_contact("");
-  while (!runs_.adopt_markers()) {
-    sleep_unless_stopped({}, 100ms);
+  for (;; sleep_unless_stopped({}, 100ms)) {
+    store_.confirm_leadership();
     refresh_nodes();
+    nodes_.wait_for_first_contact(unreachable_node);
+    try {
+      history_.survey_nodes();
+      adopt_markers(context_);
+      break;
+    } catch (const UnavailableError&) {
+      // The node directory logs which nodes are missing.
+    }
   }
-  for (const RunRecord& record : runs_.list_records())
-    next_submission_index_ = record.submission_index + 1;
+  next_submission_index_ = history_.get_next_submission_index();
+  for (const RunRecord& record : runs_.list_resident_records())
+    next_submission_index_ = std::max(next_submission_index_.load(), record.submission_index + 1);
   return context_;
 }
 
-void Leader::stop() {
-  stop_source_.request_stop();
-  nodes_.get_transport().shut_down();
+void Leader::maintain_history(const std::stop_token& stop_token) {
+  for (bool has_progressed = true; has_progressed && !stop_token.stop_requested();)
+    has_progressed = history_.update_lagging_nodes() || runs_.archive_ended_runs();
 }
 
 bool Leader::has_lost_leadership() const {
-  return runs_.has_lost_leadership() ||
+  return store_.has_lost_leadership() ||
          nodes_.get_node(host_.self.name).membership == Membership::kRemoved;
 }
 
 void Leader::refresh_nodes() {
-  for (const MetadataEntry& entry : host_.metadata.get_store().get_range(kNodeKeyPrefix).entries) {
+  for (const MetadataEntry& entry : store_.get_store().get_range(kNodeKeyPrefix)) {
     nodes_.register_node(nlohmann::json::parse(entry.value));
   }
 }
 
 nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
-  runs_.confirm_leadership();
+  store_.confirm_leadership();
   const std::string& method = request.method;
   if (method == SubmitRunRequest::kMethod) return submit_run(request.body, request.attachment);
   if (method == RunStatusRequest::kMethod) return list_statuses(request.body);
@@ -74,27 +86,30 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   decode_input_bundle(input_bundle);
   scheduler_.check_demand(request.demand);
   const std::uint32_t limit = host_.cluster.max_unfinished_runs;
-  if (std::ranges::count_if(runs_.list_records(), &RunRecord::needs_execution) >= limit) {
+  if (std::ranges::count_if(runs_.list_resident_records(), &RunRecord::needs_execution) >= limit) {
     throw Error("the queue is full: it holds the limit of {} unfinished runs", limit);
   }
 
-  const ObjectInfo manifest = upload_object(nodes_, host_.self.name, id, "initial.manifest",
-                                            encode_manifest_object(request.manifest));
-  const RunRecord submitted{
-      .model_version = kModelVersion,
-      .id = id,
-      .name = request.name,
-      .tags = request.tags,
-      .submission_time_s = std::time(nullptr),
-      .submission_index = next_submission_index_++,
-      .demand = request.demand,
-      .options = request.options,
-      .duration_ns = request.manifest.duration_ns,
-      .epoch_count = request.epoch_count,
-      .input_bundle = upload_object(nodes_, host_.self.name, id, "input.bundle", input_bundle),
-      .initial_manifest = manifest,
-      .manifest = manifest,
-      .size_bytes = 0};
+  std::array<ObjectInfo, 2> inputs = {{{"input.bundle"}, {"initial.manifest"}}};
+  const Bytes manifest_content = encode_manifest_object(request.manifest);
+  run_concurrently(inputs.size(), [&](std::size_t index) {
+    inputs[index] = upload_object(nodes_, host_.self.name, id, inputs[index].name,
+                                  index == 0 ? input_bundle : ByteView(manifest_content));
+  });
+  const RunRecord submitted{.model_version = kModelVersion,
+                            .id = id,
+                            .name = request.name,
+                            .tags = request.tags,
+                            .submission_time_s = std::time(nullptr),
+                            .submission_index = next_submission_index_++,
+                            .demand = request.demand,
+                            .options = request.options,
+                            .duration_ns = request.manifest.duration_ns,
+                            .epoch_count = request.epoch_count,
+                            .input_bundle = inputs[0],
+                            .initial_manifest = inputs[1],
+                            .manifest = inputs[1],
+                            .size_bytes = 0};
   crash_at_failpoint("submit_after_copies");
   runs_.update_record(id, [&](RunRecord& record) {
     if (record.sequence == 0) record = submitted;
@@ -109,31 +124,54 @@ std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) co
     runs_.wait_for_end(*request.run_id, request.get_max_wait());
     return {scheduler_.get_status(runs_.get_record(*request.run_id))};
   }
+  if (request.run_ids.empty()) return list_status_page(request);
   std::vector<RunStatus> statuses;
-  for (const RunRecord& listed : runs_.list_records()) {
-    const RunRecord record = *runs_.find_reported_record(listed.id);
-    if (record.is_deleted) continue;
-    RunStatus status = scheduler_.get_status(record);
+  for (const RunRecord& record : runs_.find_reported_records(request.run_ids))
+    statuses.push_back(scheduler_.get_status(record));
+  return statuses;
+}
+
+std::vector<RunStatus> Leader::list_status_page(const RunStatusRequest& request) const {
+  RunPageQuery query{request.filter, request.max_count};
+  if (request.end_run_id) {
+    const std::optional<RunRecord> end_record = runs_.find_record(*request.end_run_id);
+    if (!end_record) throw_unknown_run(*request.end_run_id);
+    query.end_position = get_run_position(*end_record);
+  }
+  const std::vector<RunRecord> records = runs_.list_page_candidates(query);
+  std::vector<RunStatus> statuses;
+  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+    if (statuses.size() >= request.max_count &&
+        !(request.includes_unfinished && record->needs_execution()))
+      continue;
+    RunStatus status = scheduler_.get_status(*record);
     if (request.filter.matches_status(status)) statuses.push_back(std::move(status));
   }
+  std::ranges::reverse(statuses);
   return statuses;
 }
 
 SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
   const RunRecord record = runs_.get_record(request.run_id);
-  ObjectLocations locations(nodes_, record.id);
-  Manifest manifest = locations.download_manifest(record.manifest);
-  manifest.checkpoints.clear();
-  locations.require_objects({record.input_bundle});
-  locations.search_objects(manifest.list_objects());
-  return {manifest, locations.locate_object(record.input_bundle),
-          locations.locate_objects(manifest.list_objects())};
+  try {
+    ObjectLocations locations(nodes_, record.id);
+    Manifest manifest = locations.download_manifest(record.manifest);
+    manifest.checkpoints.clear();
+    locations.require_objects({record.input_bundle});
+    locations.require_objects(manifest.list_objects());
+    return {manifest, locations.locate_object(record.input_bundle),
+            locations.locate_objects(manifest.list_objects())};
+  } catch (const MissingObjectError&) {
+    replicator_.request_check(record.id);
+    throw;
+  }
 }
 
 RunStatus Leader::cancel_run(const CancelRunRequest& request) {
-  // A deletion that is repeated after a lost response must succeed again.
-  if (!request.deletes_data || !runs_.find_record(request.run_id)) runs_.get_record(request.run_id);
   return scheduler_.get_status(runs_.update_record(request.run_id, [&](RunRecord& record) {
+    // A deletion that is repeated after a lost response must succeed again.
+    if (record.sequence == 0 || (record.is_deleted && !request.deletes_data))
+      throw_unknown_run(request.run_id);
     if (!record.end_state) {
       record.end_state = RunState::kCancelled;
     }

@@ -1,31 +1,21 @@
 #pragma once
 
-#include "cluster/cluster_file.h"
+#include "cluster/leader/leader_host.h"
 #include "cluster/leader/replicator.h"
 #include "cluster/leader/scheduler.h"
-#include "metadata/metadata_service.h"
 
 namespace orbitwarp {
-
-/// What a node daemon offers to the leader that it may host.
-struct LeaderHost {
-  const ClusterFile& cluster;
-  MemberAddress self;
-  TlsContext tls_context;
-  const NodeStore& store;
-  MetadataService& metadata;
-};
 
 /// The control plane during one node's term as the leader: the queue, the coordinators of all runs
 /// and the repair of copies. Thread-safe.
 class Leader {
  public:
-  /// `revision` is that of kLeaderKey.
-  Leader(const LeaderHost& host, Revision revision);
+  /// `revision` is that of kLeaderKey. It does not wait for an answer of `unreachable_node`.
+  Leader(const LeaderHost& host, Revision revision, const std::string& unreachable_node);
   ~Leader() { stop(); }
 
   /// Makes all blocked and later operations fail.
-  void stop();
+  void stop() { store_.end_leadership(); }
   /// Also true once this node has been removed.
   bool has_lost_leadership() const;
   /// Reads the nodes that have registered or changed their membership.
@@ -38,9 +28,11 @@ class Leader {
 
  private:
   /// Contacts every node, restores the records from their markers, and returns `context_`.
-  const LeaderContext& recover_state();
+  const LeaderContext& recover_state(const std::string& unreachable_node);
+  void maintain_history(const std::stop_token& stop_token);
   std::string submit_run(const SubmitRunRequest& request, ByteView input_bundle);
   std::vector<RunStatus> list_statuses(const RunStatusRequest& request) const;
+  std::vector<RunStatus> list_status_page(const RunStatusRequest& request) const;
   SavedOutput locate_output(const LocateOutputRequest& request);
   RunStatus cancel_run(const CancelRunRequest& request);
   CollectLogsRequest::Response collect_logs(const CollectLogsRequest& request);
@@ -51,13 +43,16 @@ class Leader {
   std::vector<MemberAddress> select_metadata_members() const;
 
   const LeaderHost& host_;
-  std::stop_source stop_source_;
   NodeDirectory nodes_;
+  FencedStore store_;
+  LinkMonitor links_;
+  RunHistory history_;
   RunTable runs_;
   const LeaderContext context_;
   std::atomic<std::uint64_t> next_submission_index_ = 0;
   Scheduler scheduler_;
   Replicator replicator_;
+  PeriodicThread history_thread_;
 };
 
 }  // namespace orbitwarp

@@ -110,6 +110,12 @@ std::vector<NodeState> NodeDirectory::list_nodes() const {
   return nodes;
 }
 
+std::size_t NodeDirectory::count_active_nodes() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count_if(nodes_,
+                               [](const auto& entry) { return entry.second.accepts_work(); });
+}
+
 std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name) const {
   std::vector<NodeState> nodes = list_nodes();
   const std::size_t index = std::ranges::find(nodes, name, &NodeState::name) - nodes.begin();

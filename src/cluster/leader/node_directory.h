@@ -54,6 +54,8 @@ class NodeDirectory {
 
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
+  /// The nodes that accept work.
+  std::size_t count_active_nodes() const;
 
   /// The nodes that accept work, starting with `name` and its fixed partner, and ending with the
   /// slow ones. With random partners, almost any two lost nodes would hold both copies of
@@ -93,6 +95,12 @@ class NodeDirectory {
 
   /// Runs `task` on a thread that ends before this object does, and ignores its exception.
   void start_background_task(std::function<void()> task);
+
+  /// Returns at once, and ignores the response or the failure.
+  template <typename Request>
+  void post_request(const Endpoint& node, const Request& request) {
+    start_background_task([this, node, request] { call_node(node, request, kHeartbeatTimeout); });
+  }
 
  private:
   void poll_node(const std::string& name);

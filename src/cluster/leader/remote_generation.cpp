@@ -2,8 +2,9 @@
 
 namespace orbitwarp {
 
-RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, const std::string& run_id, MachineJob job)
-    : job_(std::move(job)) {
+RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links,
+                                   const std::string& run_id, MachineJob job)
+    : nodes_(nodes), links_(links), job_(std::move(job)) {
   for (const MachineInfo& machine : job_.machines)
     machines_.emplace_back(nodes, machine.name, run_id, job_.generation);
 }
@@ -11,8 +12,9 @@ RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, const std::string& run_
 void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
                                         const std::vector<LocatedObject>& objects) {
   // Two rounds, because a prepared machine does not wait long for the others.
-  run_concurrently(machines_.size(),
-                   [&](std::size_t index) { machines_[index].copy_objects(objects); });
+  run_concurrently(machines_.size(), [&](std::size_t index) {
+    machines_[index].copy_objects(order_sources(job_.machines[index].name, objects));
+  });
   run_concurrently(machines_.size(), [&](std::size_t index) {
     job_.machines[index].port =
         machines_[index].prepare_process(input_bundle, machines_.size() > 1);
@@ -26,8 +28,39 @@ void RemoteGeneration::start_machines(Epoch committed_epoch) {
     job_.machine_index = index;
     machines_[index].start_process(job_, [this, index](const std::vector<MachineReport>& reports) {
       monitor_->record_reports(index, reports);
+      for (const MachineReport& report : reports) suspect_links(index, report);
     });
   }
+}
+
+std::vector<LocatedObject> RemoteGeneration::order_sources(
+    const std::string& node_name, std::vector<LocatedObject> objects) const {
+  for (const NodeState& node : nodes_.list_nodes()) {
+    if (!links_.is_link_cut(node_name, node.name)) continue;
+    for (LocatedObject& located : objects)
+      std::ranges::partition(located.sources,
+                             [&](const Endpoint& source) { return source != node.endpoint; });
+  }
+  return objects;
+}
+
+void RemoteGeneration::suspect_links(std::uint32_t machine_index, const MachineReport& report) {
+  const std::string& name = job_.machines[machine_index].name;
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&report)) {
+    for (const std::uint32_t peer_index : heartbeat->unresponsive_machines)
+      links_.suspect_link(name, job_.machines.at(peer_index).name);
+  }
+  // A link that refuses connections ends the process before any heartbeat names the peer.
+  const auto* failure = std::get_if<MachineFailed>(&report);
+  if (failure != nullptr && failure->kind == MachineFailed::Kind::kPeerLost) {
+    for (const MachineInfo& peer : job_.machines) links_.suspect_link(name, peer.name);
+  }
+}
+
+std::optional<MachineFailed> RemoteGeneration::get_failure() const {
+  if (const std::optional<std::string> cut_link = links_.describe_cut_link(job_.machines))
+    return MachineFailed{MachineFailed::Kind::kPeerLost, *cut_link};
+  return monitor_->get_failure();
 }
 
 void RemoteGeneration::acknowledge_commit(Epoch end_epoch) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "cluster/leader/link_monitor.h"
 #include "cluster/leader/remote_machine.h"
 #include "run/execution.h"
 #include "run/generation_monitor.h"
@@ -11,7 +12,8 @@ namespace orbitwarp {
 /// A generation whose machines all execute the same epochs together.
 class RemoteGeneration final : public Execution {
  public:
-  RemoteGeneration(NodeDirectory& nodes, const std::string& run_id, MachineJob job);
+  RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links, const std::string& run_id,
+                   MachineJob job);
 
   /// Copies `objects`, which include `input_bundle`, to every node, and lets the nodes choose the
   /// ports of the job. An adopted generation omits this.
@@ -23,10 +25,17 @@ class RemoteGeneration final : public Execution {
     return monitor_->take_segments(timeout);
   }
   void acknowledge_commit(Epoch end_epoch) override;
-  std::optional<MachineFailed> get_failure() const override { return monitor_->get_failure(); }
+  std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override { monitor_->update_status(status); }
 
  private:
+  void suspect_links(std::uint32_t machine_index, const MachineReport& report);
+  /// Moves the sources that `node_name` cannot reach to the end.
+  std::vector<LocatedObject> order_sources(const std::string& node_name,
+                                           std::vector<LocatedObject> objects) const;
+
+  NodeDirectory& nodes_;
+  LinkMonitor& links_;
   MachineJob job_;
   std::optional<GenerationMonitor> monitor_;
   /// By machine index.

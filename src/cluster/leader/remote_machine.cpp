@@ -56,14 +56,6 @@ struct RemoteMachine::Supervisor {
                             fmt::format("the machine is silent: {}", error.what())}};
     }
   }
-
-  /// Ignores the response, and a failure.
-  template <typename Request>
-  void post_request(const Request& request) const {
-    nodes.start_background_task([&nodes = nodes, endpoint = endpoint, request] {
-      nodes.call_node(endpoint, request, kHeartbeatTimeout);
-    });
-  }
 };
 
 RemoteMachine::RemoteMachine(NodeDirectory& nodes, const std::string& node_name, std::string run_id,
@@ -79,7 +71,8 @@ RemoteMachine::~RemoteMachine() {
     supervisor_->handle_reports = nullptr;
   }
   // If this request is lost, the node stops the process once nobody polls it.
-  supervisor_->post_request(StopMachineRequest{supervisor_->generation, nodes_.get_term()});
+  nodes_.post_request(supervisor_->endpoint,
+                      StopMachineRequest{supervisor_->generation, nodes_.get_term()});
 }
 
 void RemoteMachine::copy_objects(const std::vector<LocatedObject>& objects) {
@@ -101,7 +94,8 @@ void RemoteMachine::start_process(const MachineJob& job, ReportHandler handle_re
 void RemoteMachine::acknowledge_commit(Epoch end_epoch) {
   // The next poll repeats it.
   supervisor_->committed_epoch = end_epoch;
-  supervisor_->post_request(AcknowledgeCommitRequest{supervisor_->generation, end_epoch});
+  nodes_.post_request(supervisor_->endpoint,
+                      AcknowledgeCommitRequest{supervisor_->generation, end_epoch});
 }
 
 }  // namespace orbitwarp

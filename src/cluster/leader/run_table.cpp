@@ -1,174 +1,267 @@
 #include "cluster/leader/run_table.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/failpoint.h"
 
 namespace orbitwarp {
+namespace {
 
-RunTable::RunTable(MetadataStore& store, Revision leader_revision, NodeDirectory& nodes,
-                   std::string leader_name, std::stop_token stop_token)
-    : store_(store),
-      leader_revision_(leader_revision),
-      nodes_(nodes),
-      leader_name_(std::move(leader_name)),
-      stop_token_(std::move(stop_token)) {
-  for (const MetadataEntry& stored : store_.get_range(kRunKeyPrefix).entries) {
+/// Clients usually fetch or delete a run within this time after its end.
+constexpr Milliseconds kArchiveDelay = 20s;
+constexpr std::size_t kMaxBatchRecords = 1000;
+/// etcd limits a transaction to 128 operations.
+constexpr std::size_t kMaxDeletedKeys = 100;
+/// A change that saves nothing, such as a cancellation, must also work with one node left.
+constexpr Milliseconds kOptionalMarkerTimeout = 1s;
+
+void store_markers_near(NodeDirectory& nodes, const std::string& first_node,
+                        const RunRecord& record) {
+  nodes.store_copies(nodes.rank_copy_targets(first_node), kCopyCount, kWriteHedgeDelay,
+                     [&nodes, request = StoreMarkerRequest{record}](const NodeRecord& node) {
+                       nodes.call_node(node.endpoint, request);
+                       crash_at_failpoint("commit_after_first_marker");
+                     });
+}
+
+void sort_by_submission(std::vector<RunRecord>& records) {
+  std::ranges::sort(records, {}, [](const RunRecord& record) {
+    return std::tie(record.submission_index, record.id);
+  });
+}
+
+}  // namespace
+
+RunRecord RunTable::Entry::get_reported_record() const {
+  RunRecord reported = confirmed;
+  if (record.end_state == RunState::kCancelled) reported.end_state = record.end_state;
+  reported.is_deleted = record.is_deleted;
+  return reported;
+}
+
+RunTable::RunTable(FencedStore& store, NodeDirectory& nodes, RunHistory& history)
+    : store_(store), nodes_(nodes), history_(history) {
+  for (const MetadataEntry& stored : store_.get_store().get_range(kRunKeyPrefix)) {
     const RunRecord record = decode_run_record(stored.value);
-    entries_[record.id].record = record;
-    entries_[record.id].revision = stored.revision;
+    entries_[record.id] = {record, stored.revision, record};
   }
 }
 
-void RunTable::confirm_leadership() {
-  const std::optional<MetadataEntry> leader = store_.get_entry(kLeaderKey);
-  if (leader && leader->revision == leader_revision_) return;
-  has_lost_leadership_ = true;
-  throw UnavailableError("{} is no longer the leader", leader_name_);
+const RunTable::Entry* RunTable::wait_for_change(std::unique_lock<std::mutex>& lock,
+                                                 const std::string& id) const {
+  auto entry = entries_.find(id);
+  if (entry == entries_.end()) return nullptr;
+  const std::uint64_t sequence = entry->second.record.sequence + entry->second.is_locked;
+  const bool is_durable = entry_changed_.wait_for(lock, kRequestTimeout / 2, [&] {
+    entry = entries_.find(id);
+    return entry == entries_.end() || entry->second.is_settled() ||
+           entry->second.confirmed.sequence >= sequence;
+  });
+  if (!is_durable || store_.has_lost_leadership())
+    throw UnavailableError("a change of run {} is not yet durable", id);
+  return entry == entries_.end() ? nullptr : &entry->second;
 }
 
 std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
-  std::unique_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return std::nullopt;
-  lock.unlock();
-  const std::unique_lock change_lock(entry->second.change_mutex, kRequestTimeout / 2);
-  if (!change_lock || has_lost_leadership_)
-    throw UnavailableError("a change of run {} is not yet durable", id);
-  if (entry->second.record.sequence == 0) return std::nullopt;
-  return entry->second.record;
+  if (std::unique_lock lock(mutex_); const Entry* entry = wait_for_change(lock, id))
+    return entry->confirmed;
+  const std::vector<RunRecord> archived = history_.find_records({id});
+  return archived.empty() ? std::nullopt : std::optional(archived.front());
 }
 
-std::optional<RunRecord> RunTable::find_reported_record(const std::string& id) const {
-  if (can_store_copies() || has_lost_leadership_) return find_record(id);
-  const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end() || entry->second.record.sequence == 0) return std::nullopt;
-  return entry->second.record;
+std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::string>& ids) const {
+  const bool can_commit = can_store_copies();
+  std::vector<RunRecord> records;
+  std::vector<std::string> archived_ids;
+  for (const std::string& id : ids) {
+    std::unique_lock lock(mutex_);
+    const auto found = entries_.find(id);
+    const bool skips_change =
+        !can_commit && found != entries_.end() && found->second.confirmed.sequence > 0;
+    if (const Entry* entry = skips_change ? &found->second : wait_for_change(lock, id)) {
+      records.push_back(entry->get_reported_record());
+    } else {
+      archived_ids.push_back(id);
+    }
+  }
+  std::ranges::move(history_.find_records(archived_ids), std::back_inserter(records));
+  if (store_.has_lost_leadership()) store_.confirm_leadership();
+  std::erase_if(records, [](const RunRecord& record) { return record.is_deleted; });
+  sort_by_submission(records);
+  return records;
 }
 
 RunRecord RunTable::get_record(const std::string& id) const {
-  const std::optional<RunRecord> record = find_reported_record(id);
-  if (!record || record->is_deleted) throw InputError("there is no run \"{}\"", id);
-  return *record;
+  const std::vector<RunRecord> records = find_reported_records({id});
+  if (records.empty()) throw_unknown_run(id);
+  return records.front();
+}
+
+std::vector<RunRecord> RunTable::list_page_candidates(const RunPageQuery& query) const {
+  std::vector<std::string> resident_ids;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, entry] : entries_) {
+      if (entry.confirmed.sequence > 0 && get_run_position(entry.record) < query.end_position)
+        resident_ids.push_back(id);
+    }
+  }
+  std::vector<RunRecord> records = find_reported_records(resident_ids);
+  // The history may have outdated records of resident runs.
+  RunPageQuery remaining = query;
+  for (bool has_more = true; has_more && remaining.max_count > 0;) {
+    std::vector<RunRecord> archived = history_.list_page(remaining);
+    has_more = archived.size() == remaining.max_count;
+    for (RunRecord& record : archived) {
+      remaining.end_position = get_run_position(record);
+      if (std::ranges::binary_search(resident_ids, record.id)) continue;
+      records.push_back(std::move(record));
+      --remaining.max_count;
+    }
+  }
+  sort_by_submission(records);
+  return records;
 }
 
 void RunTable::wait_for_end(const std::string& id, Milliseconds timeout) const {
   std::unique_lock lock(mutex_);
-  record_changed_.wait_for(lock, timeout, [&] {
-    return !entries_.contains(id) || !entries_.at(id).record.needs_execution();
+  entry_changed_.wait_for(lock, timeout, [&] {
+    return !entries_.contains(id) || !entries_.at(id).confirmed.needs_execution();
   });
 }
 
-std::uint32_t RunTable::get_generation(const std::string& id) const {
+bool RunTable::is_current_generation(const std::string& id, std::uint32_t generation) const {
   const std::scoped_lock lock(mutex_);
-  return entries_.at(id).record.generation;
+  return entries_.contains(id) && entries_.at(id).record.generation == generation;
 }
 
-std::vector<RunRecord> RunTable::list_records() const {
+std::vector<RunRecord> RunTable::list_resident_records() const {
   std::vector<RunRecord> records;
   {
     const std::scoped_lock lock(mutex_);
+    records.reserve(entries_.size());
     for (const auto& [id, entry] : entries_) {
-      if (entry.record.sequence > 0) records.push_back(entry.record);
+      if (entry.confirmed.sequence > 0) records.push_back(entry.get_reported_record());
     }
   }
-  std::ranges::sort(records, {}, &RunRecord::submission_index);
+  sort_by_submission(records);
   return records;
+}
+
+std::optional<RunRecord> RunTable::lock_entry(const std::string& id) {
+  std::unique_lock lock(mutex_);
+  while (!entry_changed_.wait_for(lock, kRequestTimeout, [&] { return !entries_[id].is_locked; })) {
+    // The holder returns when etcd does, or when the leadership ends.
+  }
+  Entry& entry = entries_[id];
+  entry.is_locked = true;
+  return entry.record.sequence > 0 ? std::optional(entry.record) : std::nullopt;
 }
 
 RunRecord RunTable::update_record(const std::string& id,
                                   const std::function<void(RunRecord&)>& change) {
+  const std::optional<RunRecord> resident = lock_entry(id);
+  RunRecord previous = resident.value_or(RunRecord());
+  RunRecord record;
   std::unique_lock lock(mutex_);
-  Entry& entry = entries_[id];
+  Entry& entry = entries_.at(id);
   lock.unlock();
-
-  const std::scoped_lock change_lock(entry.change_mutex);
-  RunRecord record = entry.record;
-  change(record);
-  ++record.sequence;
-  const bool saves_data = record.manifest != entry.record.manifest;
-  entry.revision = write_record(record, entry.revision);
-  if (saves_data) crash_at_failpoint("commit_after_swap");
-  if (saves_data) pause_at_failpoint("before_markers");
-  // A change that saves nothing, such as a cancellation, must also work with one node left.
-  if (saves_data || can_store_copies()) {
-    retry_until_success([&] {
-      store_markers(record);
-      return true;
-    });
+  try {
+    if (!resident) {
+      for (RunRecord& archived : history_.find_records({id})) previous = std::move(archived);
+    }
+    change(record = previous);
+    ++record.sequence;
+    entry.revision = store_.write_entry(kRunKeyPrefix + id, encode_json(record), entry.revision);
+  } catch (...) {
+    lock.lock();
+    entry.is_locked = false;
+    if (!resident) entries_.erase(id);
+    entry_changed_.notify_all();
+    throw;
   }
-  if (saves_data) crash_at_failpoint("commit_after_markers");
+
+  const bool saves_data = record.manifest != previous.manifest;
   lock.lock();
-  record_changed_.notify_all();
-  return entry.record = record;
+  if (!saves_data && entry.confirmed.sequence == entry.record.sequence) entry.confirmed = record;
+  entry.record = record;
+  entry.is_locked = false;
+  entry.change_time = SteadyClock::now();
+  entry_changed_.notify_all();
+  RunRecord result = saves_data ? record : entry.get_reported_record();
+  lock.unlock();
+  if (saves_data) {
+    confirm_commit(record);
+  } else {
+    store_markers_briefly(record);
+  }
+  return result;
 }
 
-Revision RunTable::write_record(const RunRecord& record, Revision expected_revision) {
-  const std::string key = kRunKeyPrefix + record.id;
-  const Transaction transaction{
-      .conditions = {{kLeaderKey, leader_revision_}, {key, expected_revision}},
-      .puts = {{key, encode_json(record)}}};
-  Revision revision = kAbsentRevision;
-  retry_until_success([&] {
-    const TransactionResult result = store_.commit_transaction(transaction);
-    revision = result.revision;
-    if (result.outcome == TransactionOutcome::kCommitted) return true;
-    // This or an earlier attempt may have been applied without an answer.
-    const std::optional<MetadataEntry> stored = store_.get_entry(key);
-    // A successor may have written an identical record, such as the start of the next generation.
-    confirm_leadership();
-    if (stored && stored->value == transaction.puts.front().value) {
-      revision = stored->revision;
-      return true;
-    }
-    if (result.outcome == TransactionOutcome::kConflict) has_lost_leadership_ = true;
-    return false;
-  });
-  return revision;
-}
-
-void RunTable::retry_until_success(const std::function<bool()>& attempt) {
-  do {
-    try {
-      if (attempt()) return;
-    } catch (const Error& error) {
-      spdlog::warn("retrying: {}", error.what());
-    }
-  } while (!has_lost_leadership_ && sleep_unless_stopped(stop_token_, 500ms));
-  // The records in memory may now be behind etcd, so this leader must answer nothing more.
-  has_lost_leadership_ = true;
-  throw UnavailableError("{} is no longer the leader", leader_name_);
+void RunTable::confirm_commit(const RunRecord& record) {
+  crash_at_failpoint("commit_after_swap");
+  pause_at_failpoint("before_markers");
+  store_.retry_until_success([&] { store_markers(record); });
+  crash_at_failpoint("commit_after_markers");
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(record.id);
+  if (entry != entries_.end() && entry->second.record.manifest == record.manifest)
+    entry->second.confirmed = entry->second.record;
+  entry_changed_.notify_all();
 }
 
 void RunTable::store_markers(const RunRecord& record) {
-  nodes_.store_copies(nodes_.rank_copy_targets(leader_name_), kCopyCount, kWriteHedgeDelay,
-                      [&nodes = nodes_, record](const NodeRecord& node) {
-                        nodes.call_node(node.endpoint, StoreMarkerRequest{record});
-                        crash_at_failpoint("commit_after_first_marker");
-                      });
+  store_markers_near(nodes_, store_.get_leader_name(), record);
 }
 
-bool RunTable::adopt_markers() {
-  const std::vector<NodeState> nodes = nodes_.list_nodes();
-  const auto responses = nodes_.broadcast(ListMarkersRequest());
-  for (const auto& [node, markers] : responses) {
-    for (const RunRecord& marker : markers) {
-      const RunRecord known = find_record(marker.id).value_or(RunRecord());
-      if (known.sequence >= marker.sequence && !marker.is_newer_than(known)) continue;
-      spdlog::warn("restoring run {} from its commit marker on {}", marker.id, node.name);
-      update_record(marker.id, [&](RunRecord& record) {
-        // The new generation fences any coordinator that started from the outdated record.
-        const std::uint32_t generation = std::max(record.generation, marker.generation);
-        const std::uint64_t sequence = std::max(record.sequence, marker.sequence);
-        if (marker.is_newer_than(record)) record = marker;
-        record.sequence = sequence;
-        record.generation = generation == 0 ? 0 : generation + 1;
-      });
+/// If this fails, the replicator stores them later.
+void RunTable::store_markers_briefly(const RunRecord& record) {
+  if (!can_store_copies()) return;
+  const auto stored = std::make_shared<WakeupEvent>();
+  nodes_.start_background_task([&nodes = nodes_, name = store_.get_leader_name(), record, stored] {
+    store_markers_near(nodes, name, record);
+    stored->notify();
+  });
+  stored->wait_for({}, kOptionalMarkerTimeout);
+}
+
+bool RunTable::archive_ended_runs() {
+  std::vector<RunRecord> records;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, entry] : entries_) {
+      if (entry.is_settled() && !entry.record.needs_execution() &&
+          has_elapsed(entry.change_time, kArchiveDelay))
+        records.push_back(entry.record);
+      if (records.size() == kMaxBatchRecords) break;
     }
   }
-  return responses.size() >= std::max<std::size_t>(std::ranges::count_if(nodes, &NodeState::is_up),
-                                                   std::min(nodes.size(), kCopyCount));
+  if (records.empty()) return false;
+  history_.append_batch(records);
+  for (std::span<const RunRecord> remaining = records; !remaining.empty();) {
+    const std::size_t count = std::min(remaining.size(), kMaxDeletedKeys);
+    erase_archived_records(remaining.first(count));
+    remaining = remaining.subspan(count);
+  }
+  return true;
+}
+
+void RunTable::erase_archived_records(std::span<const RunRecord> records) {
+  std::vector<std::string> keys;
+  std::unique_lock lock(mutex_);
+  for (const RunRecord& record : records) {
+    Entry& entry = entries_.at(record.id);
+    if (entry.is_locked || entry.record.sequence != record.sequence) continue;
+    entry.is_locked = true;
+    keys.push_back(kRunKeyPrefix + record.id);
+  }
+  lock.unlock();
+  try {
+    history_.delete_run_keys(keys);
+  } catch (const UnavailableError&) {
+    // The leadership has ended, so the threads that wait for these entries can write nothing.
+  }
+  lock.lock();
+  for (const std::string& key : keys) entries_.erase(key.substr(kRunKeyPrefix.size()));
+  entry_changed_.notify_all();
 }
 
 }  // namespace orbitwarp

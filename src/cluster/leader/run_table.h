@@ -1,79 +1,86 @@
 #pragma once
 
-#include <atomic>
+#include <span>
 
-#include "cluster/leader/node_directory.h"
-#include "metadata/metadata_store.h"
+#include "cluster/leader/run_history.h"
 
 namespace orbitwarp {
 
-/// The records of all runs. Only the leader writes them, so it keeps them in memory. Thread-safe.
+/// The records of all runs. Those of unfinished and recently changed runs are *resident*: in etcd,
+/// and in memory, since only the leader writes them. All others are in the history. Thread-safe.
 ///
-/// A change is a compare-and-swap in etcd, fenced by the leader's revision, followed by a commit
-/// marker on two nodes. Readers wait for a change in progress, so they are never behind etcd.
+/// A change is a compare-and-swap in etcd, followed by a commit marker on two nodes. Readers wait
+/// for a change in progress, so they are never behind etcd.
 class RunTable {
  public:
-  RunTable(MetadataStore& store, Revision leader_revision, NodeDirectory& nodes,
-           std::string leader_name, std::stop_token stop_token);
-
-  /// Throws UnavailableError if another node leads, or etcd cannot tell.
-  void confirm_leadership();
-  bool has_lost_leadership() const { return has_lost_leadership_; }
+  RunTable(FencedStore& store, NodeDirectory& nodes, RunHistory& history);
 
   /// Also returns the record of a deleted run. Throws UnavailableError if a change is stuck.
   std::optional<RunRecord> find_record(const std::string& id) const;
-  /// Throws InputError for an unknown or deleted run.
+
+  // The next three are for clients, and omit deleted runs. While too few nodes are up for a commit
+  // to finish, they show the output before that commit, so they must not guide a deletion of
+  // objects.
+
+  /// Throws InputError for an unknown run.
   RunRecord get_record(const std::string& id) const;
-  /// find_record for clients. While too few nodes are up for a commit to finish, it returns the
-  /// record before that commit. get_record uses this too, so neither may guide a deletion of
-  /// objects.
-  std::optional<RunRecord> find_reported_record(const std::string& id) const;
-  bool can_store_copies() const {
-    return nodes_.rank_copy_targets(leader_name_).size() >= kCopyCount;
-  }
+  /// The records of those runs that exist, in the order of submission.
+  std::vector<RunRecord> find_reported_records(const std::vector<std::string>& ids) const;
+  /// A superset of the page, in the order of submission: it has all resident records before the
+  /// end of the page, since their states depend on more than the record.
+  std::vector<RunRecord> list_page_candidates(const RunPageQuery& query) const;
+
+  bool can_store_copies() const { return nodes_.count_active_nodes() >= kCopyCount; }
 
   /// Returns once the run needs no execution, or after `timeout`.
   void wait_for_end(const std::string& id, Milliseconds timeout) const;
 
   // These two do not wait for changes in progress.
-  std::uint32_t get_generation(const std::string& id) const;
+  bool is_current_generation(const std::string& id, std::uint32_t generation) const;
   /// In the order of submission.
-  std::vector<RunRecord> list_records() const;
+  std::vector<RunRecord> list_resident_records() const;
 
   /// Applies `change`, which may throw to refuse it, to the record of `id` or to a new one. Blocks
-  /// while etcd is unavailable. Throws UnavailableError if the leadership ends first.
+  /// while etcd is unavailable, and, if the manifest changes, until two nodes have the marker.
+  /// Throws UnavailableError if the leadership ends first.
   RunRecord update_record(const std::string& id, const std::function<void(RunRecord&)>& change);
 
   /// Throws UnavailableError unless two nodes store the marker.
   void store_markers(const RunRecord& record);
 
-  /// Restores the records that etcd has lost, from the markers of the nodes that are up. Returns
-  /// false if one of them did not answer, or if only one node of several did, since its disk may be
-  /// old.
-  [[nodiscard]] bool adopt_markers();
+  /// Moves a batch of ended runs to the history. Returns false if none was due. It uses the
+  /// methods of RunHistory that are not thread-safe.
+  bool archive_ended_runs();
 
  private:
   struct Entry {
-    /// Held during a change.
-    mutable std::timed_mutex change_mutex;
-    /// Written under both mutexes. A sequence of 0 means that the run does not exist yet.
+    /// As in etcd. A sequence of 0 means that it is not there yet.
     RunRecord record;
     Revision revision = kAbsentRevision;
+    /// The last record whose manifest has its markers.
+    RunRecord confirmed;
+    /// A thread is writing the key.
+    bool is_locked = false;
+    SteadyClock::time_point change_time = SteadyClock::now();
+
+    bool is_settled() const { return !is_locked && confirmed.sequence == record.sequence; }
+    /// `confirmed`, with a cancellation or deletion that has followed an unconfirmed commit.
+    RunRecord get_reported_record() const;
   };
 
-  Revision write_record(const RunRecord& record, Revision expected_revision);
-  /// Repeats `attempt` while it finds the cluster unavailable.
-  void retry_until_success(const std::function<bool()>& attempt);
+  /// Waits for the change in progress, if any. Returns null if the record is not resident.
+  const Entry* wait_for_change(std::unique_lock<std::mutex>& lock, const std::string& id) const;
+  /// Returns the resident record, if there is one.
+  std::optional<RunRecord> lock_entry(const std::string& id);
+  void confirm_commit(const RunRecord& record);
+  void store_markers_briefly(const RunRecord& record);
+  void erase_archived_records(std::span<const RunRecord> records);
 
-  MetadataStore& store_;
-  const Revision leader_revision_;
+  FencedStore& store_;
   NodeDirectory& nodes_;
-  const std::string leader_name_;
-  const std::stop_token stop_token_;
-  std::atomic<bool> has_lost_leadership_ = false;
+  RunHistory& history_;
   mutable std::mutex mutex_;
-  mutable std::condition_variable record_changed_;
-  /// Entries are never erased.
+  mutable ConditionVariable entry_changed_;
   std::map<std::string, Entry> entries_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/generation_adoption.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr const char* kTooFewNodesReason =
 
 /// Long enough for the node directory to notice a node that has just died.
 constexpr Milliseconds kRestartDelay = 500ms;
-constexpr Milliseconds kDiskFullRestartDelay = 3s;
+constexpr Milliseconds kBlockedRestartDelay = 3s;
 /// Left free for etcd and commit markers.
 constexpr std::int64_t kDiskReserveBytes = 64 << 20;
 
@@ -27,17 +29,42 @@ double get_remaining_share(const RunRecord& record) {
 
 }  // namespace
 
-Scheduler::Scheduler(const LeaderContext& leader) : leader_(leader) {
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    do {
-      try {
-        handle_ended_generations();
-        apply_queue_policy();
-      } catch (const std::exception& error) {
-        spdlog::warn("scheduler: {}", error.what());
-      }
-    } while (wakeup_.wait_for(stop_token, 250ms));
-  });
+Scheduler::Scheduler(const LeaderContext& leader)
+    : leader_(leader),
+      runs_(adopt_generations()),
+      thread_([this](const std::stop_token& stop_token) {
+        do {
+          try {
+            handle_ended_generations();
+            apply_queue_policy();
+          } catch (const std::exception& error) {
+            spdlog::warn("scheduler: {}", error.what());
+          }
+        } while (wakeup_.wait_for(stop_token, 250ms));
+      }) {}
+
+std::map<std::string, Scheduler::ActiveRun> Scheduler::adopt_generations() {
+  std::map<std::string, MachineJob> jobs = claim_generations(leader_);
+  std::map<std::string, ActiveRun> runs;
+  for (const RunRecord& record : leader_.runs.list_resident_records()) {
+    if (!jobs.contains(record.id)) continue;
+    const MachineJob& job = jobs.at(record.id);
+    NodeResources layout;
+    for (const MachineInfo& machine : job.machines) {
+      layout[machine.name] = get_machine_resources(record.demand, job.machines.size(),
+                                                   machine.process_count, machine.core_count);
+    }
+    start_coordinator(runs[record.id], record.id, layout, job);
+  }
+  return runs;
+}
+
+void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
+                                  const NodeResources& layout,
+                                  std::optional<MachineJob> adopted_job) {
+  run.start_time = SteadyClock::now();
+  run.coordinator = std::make_unique<Coordinator>(
+      leader_, run_id, layout, [this] { notify_change(); }, std::move(adopted_job));
 }
 
 void Scheduler::check_demand(const RunDemand& demand) const {
@@ -65,7 +92,7 @@ void Scheduler::check_demand(const RunDemand& demand) const {
 
 void Scheduler::handle_ended_generations() {
   std::map<std::string, std::string> failure_reasons;
-  for (const RunRecord& record : leader_.runs.list_records()) {
+  for (const RunRecord& record : leader_.runs.list_resident_records()) {
     const std::scoped_lock lock(mutex_);
     const auto entry = runs_.find(record.id);
     if (entry == runs_.end()) continue;
@@ -79,11 +106,11 @@ void Scheduler::handle_ended_generations() {
       run.last_failure.reset();
     } else if (ended) {
       const MachineFailed& failure = run.last_failure.emplace(*ended->get_failure());
-      leader_.store.append_log(
+      leader_.append_log(
           record.id, fmt::format("generation {} failed: {}", record.generation, failure.message));
-      const bool is_disk_full = failure.kind == MachineFailed::Kind::kDiskFull;
+      run.is_blocked = ended->is_blocked();
       run.next_start_time =
-          SteadyClock::now() + (is_disk_full ? kDiskFullRestartDelay : kRestartDelay);
+          SteadyClock::now() + (run.is_blocked ? kBlockedRestartDelay : kRestartDelay);
       if (const auto reason = run.restart_policy.record_failure(failure, record.committed_epoch)) {
         failure_reasons[record.id] = *reason;
       }
@@ -101,6 +128,9 @@ NodeResources Scheduler::get_capacities() const {
   for (const NodeState& node : leader_.nodes.list_nodes()) {
     if (node.accepts_work())
       capacities[node.name] = get_capacity(*node.report, node.report->disk_free_bytes);
+  }
+  for (const std::string& name : leader_.links.select_excluded_nodes()) {
+    if (capacities.contains(name)) capacities[name].has_cut_link = true;
   }
   return capacities;
 }
@@ -135,7 +165,7 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
 void Scheduler::apply_queue_policy() {
   const NodeResources capacities = get_capacities();
   std::vector<QueueEntry> queue;
-  for (const RunRecord& record : leader_.runs.list_records()) {
+  for (const RunRecord& record : leader_.runs.list_resident_records()) {
     // An ended run holds its cores until its processes have stopped.
     if (record.needs_execution() || has_coordinator(record.id))
       queue.push_back(create_queue_entry(record, capacities));
@@ -146,7 +176,7 @@ void Scheduler::apply_queue_policy() {
     const std::string& id = queue[index].id;
     QueueDecision& decision = decisions[index];
     if (capacities.size() < kCopyCount) decision = {.reason = kTooFewNodesReason};
-    if (decision.suspends) leader_.store.append_log(id, "suspending: " + decision.reason);
+    if (decision.suspends) leader_.append_log(id, "suspending: " + decision.reason);
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
     if (decision.suspends) run.coordinator->request_suspension();
@@ -156,9 +186,7 @@ void Scheduler::apply_queue_policy() {
     run.waiting_reason = decision.reason;
     run.queue_position = decision.queue_position;
     if (decision.layout.empty() || SteadyClock::now() < run.next_start_time) continue;
-    run.start_time = SteadyClock::now();
-    run.coordinator =
-        std::make_unique<Coordinator>(leader_, id, decision.layout, [this] { notify_change(); });
+    start_coordinator(run, id, decision.layout);
   }
 }
 
@@ -180,8 +208,7 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
   if (!runs_.contains(record.id)) return status;
   const ActiveRun& run = runs_.at(record.id);
   if (run.last_failure) {
-    status.state = run.last_failure->kind == MachineFailed::Kind::kDiskFull ? RunState::kHalted
-                                                                            : RunState::kRecovering;
+    status.state = run.is_blocked ? RunState::kHalted : RunState::kRecovering;
     status.reason = run.last_failure->message;
   }
   if (!run.waiting_reason.empty()) {

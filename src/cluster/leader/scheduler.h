@@ -24,6 +24,8 @@ class Scheduler {
     std::unique_ptr<Coordinator> coordinator;
     RestartPolicy restart_policy;
     std::optional<MachineFailed> last_failure;
+    /// As Coordinator::is_blocked, for `last_failure`.
+    bool is_blocked = false;
     SteadyClock::time_point next_start_time;
     /// Why the run has no layout.
     std::string waiting_reason;
@@ -33,6 +35,10 @@ class Scheduler {
     SteadyClock::time_point start_time;
   };
 
+  /// Returns the runs whose generations an earlier leader started.
+  std::map<std::string, ActiveRun> adopt_generations();
+  void start_coordinator(ActiveRun& run, const std::string& run_id, const NodeResources& layout,
+                         std::optional<MachineJob> adopted_job = {});
   void handle_ended_generations();
   void apply_queue_policy();
   QueueEntry create_queue_entry(const RunRecord& record, const NodeResources& capacities);
@@ -47,7 +53,7 @@ class Scheduler {
   std::map<std::string, std::uint64_t> user_ranks_;
   std::uint64_t last_user_rank_ = 0;
   std::uint64_t start_count_ = 0;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace orbitwarp

@@ -25,25 +25,28 @@ class NodeDaemon {
   [[noreturn]] void serve_requests() {
     add_node_handlers();
     add_store_handlers();
+    add_history_handlers();
     add_machine_handlers();
-    for (const char* method :
-         {SubmitRunRequest::kMethod, RunStatusRequest::kMethod, LocateOutputRequest::kMethod,
-          CancelRunRequest::kMethod, CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
-          SetMembershipRequest::kMethod}) {
-      server_.add_raw_handler(method, [this](const RequestEnvelope& request, TlsConnection&) {
-        return election_.route_request(request);
-      });
+    for (const std::string_view method : kLeaderMethods) {
+      server_.add_raw_handler(std::string(method),
+                              [this](const RequestEnvelope& request, TlsConnection&) {
+                                return election_.route_request(request);
+                              });
     }
     spdlog::info("node {} listens on {}:{}", self_.name, cluster_.listen_address, self_.rpc_port);
-    std::thread(&Election::campaign, &election_).detach();
     server_.serve_connections();
   }
 
  private:
   MemberOptions get_member_options() {
     const auto call_peer = [this](const MemberAddress& peer, ByteView request) {
-      const MetadataPeerRequest call{{request.begin(), request.end()}};
-      return Bytes(view_range_bytes(clients_.get_client(get_endpoint(peer)).call_method(call, 2s)));
+      Bytes result;
+      clients_.get_client(get_endpoint(peer)).use_connection(2s, [&](TlsConnection& connection) {
+        send_request(connection, wrap_request(MetadataPeerRequest(), request));
+        result = connection.receive_message();
+        receive_response(connection);
+      });
+      return result;
     };
     return {.self = self_,
             .listen_address = cluster_.listen_address,
@@ -74,10 +77,26 @@ class NodeDaemon {
   void add_node_handlers() {
     server_.add_handler<DescribeNodeRequest>(std::bind_front(&NodeDaemon::describe_node, this));
     server_.add_handler<ForceRecoveryRequest>([this](const auto&) { metadata_.force_recovery(); });
-    server_.add_handler<MetadataPeerRequest>([this](const auto& request) {
-      const Bytes response = metadata_.handle_peer_request(view_range_bytes(request.content));
-      return MetadataPeerRequest::Response(response.begin(), response.end());
+    server_.add_handler<ProbeNodeRequest>([this](const auto& request) {
+      return transport_.is_node_reachable(request.name, request.endpoint);
     });
+    server_.add_raw_handler(MetadataPeerRequest::kMethod, [this](const RequestEnvelope& envelope,
+                                                                 TlsConnection& connection) {
+      connection.send_message(metadata_.handle_peer_request(envelope.attachment));
+      return nlohmann::json();
+    });
+  }
+
+  void add_history_handlers() {
+    HistoryStore& history = store_.get_history();
+    server_.add_handler<StoreHistoryRequest>(
+        [this](const auto& request) { store_.store_history(request.batch); });
+    server_.add_handler<GetHistoryNumberRequest>(
+        [&](const auto&) { return history.get_batch_number(); });
+    server_.add_handler<ReadHistoryRequest>(
+        [&](const auto& request) { return history.read_batches(request.previous_number); });
+    server_.add_handler<QueryHistoryRequest>(
+        std::bind_front(&HistoryStore::query_records, &history));
   }
 
   void add_store_handlers() {
@@ -85,8 +104,9 @@ class NodeDaemon {
     server_.add_handler<ScrubObjectsRequest>(std::bind_front(&NodeStore::scrub_objects, &store_));
     server_.add_handler<RemoveObjectsRequest>(std::bind_front(&NodeStore::remove_objects, &store_));
     server_.add_handler<StoreMarkerRequest>(
-        [this](const auto& request) { store_.store_marker(request.record); });
-    server_.add_handler<ListMarkersRequest>([this](const auto&) { return store_.list_markers(); });
+        [this](const auto& request) { store_.get_markers().store_marker(request.record); });
+    server_.add_handler<ListMarkersRequest>(
+        std::bind_front(&MarkerStore::list_markers, &store_.get_markers()));
     server_.add_handler<ReadLogRequest>(
         [this](const auto& request) { return store_.read_log(request.run_id); });
     server_.add_handler<CopyObjectsRequest>([this](const auto& request) {
@@ -133,9 +153,12 @@ class NodeDaemon {
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcServer server_{tls_context_, {cluster_.listen_address, self_.rpc_port}};
   RpcClientPool clients_{tls_context_};
+  TlsNodeTransport transport_{tls_context_};
   MachineSessions machines_{cluster_, store_};
   MetadataService metadata_{get_member_options()};
-  Election election_{{cluster_, self_, tls_context_, store_, metadata_}, clients_};
+  Election election_{{cluster_, self_, metadata_,
+                      [this] { return std::make_unique<TlsNodeTransport>(tls_context_); },
+                      std::bind_front(&NodeStore::append_log, &store_)}};
 };
 
 }  // namespace

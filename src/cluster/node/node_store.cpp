@@ -17,10 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kNodeFormatVersion = 1;
-constexpr const char* kMarkerDirectoryName = "markers";
-/// The record within a marker has a version of its own.
-constexpr int kMarkerFormatVersion = 1;
+/// Version 2 adds the history, which a program for version 1 would ignore.
+constexpr int kNodeFormatVersion = 2;
 constexpr const char* kLogFileName = "run.log";
 
 /// `directory / name`, for a name that came over the network.
@@ -29,30 +27,36 @@ fs::path get_child_path(const fs::path& directory, const std::string& name) {
   return directory / name;
 }
 
+/// Returns the name in node.json, and migrates the file from version 1.
+std::string read_owner(const fs::path& identity_path) {
+  try {
+    const std::string name = read_json_file(identity_path, 1).at("name");
+    write_json_file(identity_path, kNodeFormatVersion, {{"name", name}});
+  } catch (const Error&) {
+    // It has another version, or the next read reports why it is corrupt.
+  }
+  return read_json_file(identity_path, kNodeFormatVersion).at("name");
+}
+
+FileDescriptor claim_directory(const fs::path& data_directory, const std::string& node_name) {
+  create_directories_durably(data_directory / "runs");
+  FileDescriptor lock = lock_node_directory(data_directory);
+  const fs::path identity_path = data_directory / "node.json";
+  if (!exists(identity_path))
+    write_json_file(identity_path, kNodeFormatVersion, {{"name", node_name}});
+  if (const std::string owner = read_owner(identity_path); owner != node_name)
+    throw InputError("{} belongs to node {}, not {}", data_directory.string(), owner, node_name);
+  return lock;
+}
+
 }  // namespace
 
 NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_name)
-    : data_directory_(absolute(data_directory)), version_(generate_nonce()) {
-  create_directories_durably(data_directory_ / kMarkerDirectoryName);
-  lock_ = lock_node_directory(data_directory_);
-  const fs::path identity_path = data_directory_ / "node.json";
-  if (!exists(identity_path))
-    write_json_file(identity_path, kNodeFormatVersion, {{"name", node_name}});
-  const std::string owner = read_json_file(identity_path, kNodeFormatVersion).at("name");
-  if (owner != node_name) {
-    throw InputError("{} belongs to node {}, not {}", data_directory_.string(), owner, node_name);
-  }
-  for (const fs::directory_entry& entry :
-       fs::directory_iterator(data_directory_ / kMarkerDirectoryName)) {
-    if (entry.path().extension() != ".json") continue;
-    try {
-      markers_[entry.path().stem()] =
-          decode_run_record(read_json_file(entry, kMarkerFormatVersion).at("record").dump());
-    } catch (const Error& error) {
-      spdlog::warn("ignoring a commit marker: {}", error.what());
-    }
-  }
-}
+    : data_directory_(absolute(data_directory)),
+      lock_(claim_directory(data_directory_, node_name)),
+      version_(generate_nonce()),
+      history_(data_directory_ / "history.db"),
+      markers_(data_directory_ / "markers", history_) {}
 
 fs::path NodeStore::get_run_directory(const std::string& run_id) const {
   return get_child_path(data_directory_ / "runs", run_id);
@@ -85,9 +89,8 @@ RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
     inventory.object_sizes[entry.path().filename()] = entry.file_size(ignored);
   }
-  const std::scoped_lock lock(marker_mutex_);
-  if (markers_.contains(request.run_id))
-    inventory.marker_sequence = markers_[request.run_id].sequence;
+  if (const auto marker = markers_.find_marker(request.run_id))
+    inventory.marker_sequence = marker->sequence;
   return inventory;
 }
 
@@ -115,29 +118,19 @@ void NodeStore::remove_objects(const RemoveObjectsRequest& request) const {
   }
 }
 
-void NodeStore::store_marker(const RunRecord& record) {
-  const fs::path path = get_child_path(data_directory_ / kMarkerDirectoryName, record.id + ".json");
-  const std::scoped_lock lock(marker_mutex_);
-  if (const auto marker = markers_.find(record.id);
-      marker != markers_.end() && !record.is_newer_than(marker->second)) {
-    if (marker->second.committed_ns <= record.committed_ns) return;
-    throw UnavailableError("run {} has a commit marker at {} ns, but its record is at {} ns",
-                           record.id, marker->second.committed_ns, record.committed_ns);
+void NodeStore::store_history(const HistoryBatch& batch) {
+  // The files go first, since a batch that is stored is never sent again.
+  for (const RunRecord& record : batch.records) {
+    if (record.is_deleted) remove_objects({record.id});
   }
-  write_json_file(path, kMarkerFormatVersion, {{"record", record}});
-  markers_[record.id] = record;
-}
-
-std::vector<RunRecord> NodeStore::list_markers() const {
-  const std::scoped_lock lock(marker_mutex_);
-  std::vector<RunRecord> records;
-  records.reserve(markers_.size());
-  for (const auto& [id, record] : markers_) records.push_back(record);
-  return records;
+  history_.store_batch(batch);
+  for (const RunRecord& record : batch.records) markers_.remove_marker(record);
 }
 
 FileDescriptor NodeStore::open_log(const std::string& run_id) const {
-  create_directories_durably(get_run_directory(run_id));
+  // Without a sync, so that a slow disk does not delay the leader. create_run_subdirectory syncs
+  // it.
+  fs::create_directory(get_run_directory(run_id));
   return open_file(get_run_directory(run_id) / kLogFileName, O_WRONLY | O_CREAT | O_APPEND);
 }
 

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 
-#include "cluster/node_requests.h"
+#include "cluster/node/marker_store.h"
 
 namespace orbitwarp {
 
-/// The data directory of a node, as docs/formats.md describes it. Thread-safe.
+/// The data directory of a node, as docs/cluster.md describes it. Thread-safe.
 class NodeStore {
  public:
   /// Creates and locks `data_directory`. Throws InputError if it belongs to another node.
@@ -15,7 +14,7 @@ class NodeStore {
 
   const std::filesystem::path& get_data_directory() const { return data_directory_; }
   /// See NodeReport::store_version.
-  std::uint64_t get_version() const { return version_; }
+  std::uint64_t get_version() const { return version_ + history_.get_reset_count(); }
 
   /// Returns a subdirectory of the run's directory, which it creates if necessary.
   std::filesystem::path create_run_subdirectory(const std::string& run_id, const char* name) const;
@@ -26,9 +25,10 @@ class NodeStore {
   void read_object(const ReadObjectRequest& request, const std::function<void(ByteView)>& consume);
   void remove_objects(const RemoveObjectsRequest& request) const;
 
-  /// Throws UnavailableError if the stored marker has a later committed time.
-  void store_marker(const RunRecord& record);
-  std::vector<RunRecord> list_markers() const;
+  MarkerStore& get_markers() { return markers_; }
+  HistoryStore& get_history() { return history_; }
+  /// See StoreHistoryRequest.
+  void store_history(const HistoryBatch& batch);
 
   /// For appending.
   FileDescriptor open_log(const std::string& run_id) const;
@@ -44,8 +44,8 @@ class NodeStore {
   const std::filesystem::path data_directory_;
   FileDescriptor lock_;
   std::atomic<std::uint64_t> version_;
-  mutable std::mutex marker_mutex_;
-  std::map<std::string, RunRecord> markers_;
+  HistoryStore history_;
+  MarkerStore markers_;
 };
 
 }  // namespace orbitwarp

@@ -30,6 +30,8 @@ inline constexpr std::uint32_t kMaxMessageBytes = 256 << 20;
 struct Endpoint {
   std::string host;
   std::uint16_t port = 0;
+
+  bool operator==(const Endpoint&) const = default;
 };
 
 using TlsContext = std::shared_ptr<SSL_CTX>;

@@ -24,9 +24,9 @@ class ClusterExecutor {
         plan_(std::move(plan)),
         progress_(progress),
         client_(request.cluster_file) {
-    for (const RunStatus& status : client_.list_runs()) {
-      if (has_failed(status)) previously_failed_ids_.insert(status.id);
-    }
+    for (const RunStatus& status :
+         client_.list_runs({.states = {RunState::kFailed, RunState::kCancelled}}))
+      previously_failed_ids_.insert(status.id);
   }
 
   void execute_runs(std::span<const SweepRun> runs) {
@@ -68,8 +68,11 @@ class ClusterExecutor {
 
   void collect_ended_runs() {
     std::vector<RunStatus> statuses;
+    std::vector<std::string> run_ids;
+    run_ids.reserve(active_runs_.size());
+    for (const auto& [id, run] : active_runs_) run_ids.push_back(id);
     try {
-      statuses = client_.list_runs();
+      statuses = client_.find_runs(run_ids);
     } catch (const Error& error) {
       fmt::print(stderr, "waiting for the cluster: {}\n", error.what());
       return;

@@ -51,18 +51,26 @@ TEST_F(EtcdStoreTest, ReadsAndDeletesByPrefix) {
   for (const std::string key : {"run", "run/b", "run/a", "run0", "z\xff\xff"}) {
     write_value(0, key, "old");
   }
-  const MetadataRange all = store.get_range("run/");
-  EXPECT_THAT(all.entries, ElementsAre(has_key("run/a"), has_key("run/b")));
-  EXPECT_EQ(store.get_range("z\xff").key_count, 1);
-
-  write_value(0, "run/b", "new");
-  const MetadataRange changed = store.get_range("run/", all.revision);
-  EXPECT_THAT(changed.entries, ElementsAre(has_key("run/b")));
-  EXPECT_EQ(changed.key_count, 2);
+  EXPECT_THAT(store.get_range("run/"), ElementsAre(has_key("run/a"), has_key("run/b")));
+  EXPECT_EQ(store.get_range("z\xff").size(), 1);
 
   const Transaction deletion{.deleted_keys = {"run"}, .deleted_prefixes = {"run/", "z"}};
   ASSERT_EQ(store.commit_transaction(deletion).outcome, kCommitted);
-  EXPECT_THAT(store.get_range("").entries, ElementsAre(has_key("run0")));
+  EXPECT_THAT(store.get_range(""), ElementsAre(has_key("run0")));
+}
+
+TEST_F(EtcdStoreTest, ReadsARangeOfSeveralPages) {
+  std::vector<std::string> expected_keys;
+  while (expected_keys.size() < 2100) {
+    Transaction transaction;
+    for (int index = 0; index < 100; ++index) {
+      expected_keys.push_back(fmt::format("run/{:04}", expected_keys.size()));
+      transaction.puts.push_back({expected_keys.back(), "value"});
+    }
+    ASSERT_EQ(get_store(0).commit_transaction(transaction).outcome, kCommitted);
+  }
+  EXPECT_TRUE(
+      std::ranges::equal(get_store(0).get_range("run/"), expected_keys, {}, &MetadataEntry::key));
 }
 
 TEST_F(EtcdStoreTest, DeletesTheKeysOfAnExpiredOrRevokedLease) {

@@ -64,7 +64,7 @@ TEST_F(MemberLifecycleTest, EachMemberRejoinsWithAnEmptyDisk) {
   }
   stop_nodes({0, 1, 2});
   start_voters({0, 1, 2});
-  EXPECT_EQ(get_store(0).get_range("key/").key_count, 3);
+  EXPECT_EQ(get_store(0).get_range("key/").size(), 3);
 }
 
 TEST_F(MemberLifecycleTest, RecoversWhenTwoEtcdProcessesCrash) {

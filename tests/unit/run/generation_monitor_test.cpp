@@ -49,7 +49,7 @@ TEST_F(GenerationMonitorTest, ReportsTheCrashThatBrokeAConnection) {
 }
 
 TEST_F(GenerationMonitorTest, HaltsWhileAWorkerIsUnresponsiveAndNamesItsMachine) {
-  monitor_.record_reports(0, {WorkersStarted{{10}}});
+  monitor_.record_reports(0, {WorkersStarted{{10}}, Heartbeat{}});
   monitor_.record_reports(1, {WorkersStarted{{20}}, Heartbeat{.unresponsive_pids = {20}}});
   RunStatus status;
   monitor_.update_status(status);
@@ -72,6 +72,14 @@ TEST_F(GenerationMonitorTest, SimulatedTimeCoversEverySegmentThatCanStillBeCommi
   monitor_.record_reports(0, {Heartbeat{}});
   monitor_.update_status(status);
   EXPECT_EQ(status.simulated_ns, 1320);
+}
+
+TEST_F(GenerationMonitorTest, IsNotRunningUntilAllMachinesAreConnected) {
+  monitor_.record_reports(0, {WorkersStarted{{10}}, Heartbeat{}});
+  monitor_.record_reports(1, {WorkersStarted{{20}}, Heartbeat{.is_connected = false}});
+  RunStatus status{.state = RunState::kRecovering};
+  monitor_.update_status(status);
+  EXPECT_EQ(status.state, RunState::kRecovering);
 }
 
 TEST_F(GenerationMonitorTest, WithholdsSegmentsWhileAPeerIsSilent) {

@@ -1,0 +1,70 @@
+// The requests for a node's copy of the *history*: the records of the runs that have left etcd.
+//
+// The history grows in numbered batches. A node whose copy has the number N holds all batches up to
+// N that a leader has committed.
+#pragma once
+
+#include <tuple>
+
+#include "cluster/rpc/envelope.h"
+#include "cluster/run_filter.h"
+#include "cluster/run_record.h"
+
+namespace orbitwarp {
+
+/// The submission index and the id. They order all runs.
+using RunPosition = std::pair<std::uint64_t, std::string>;
+
+inline RunPosition get_run_position(const RunRecord& record) {
+  return {record.submission_index, record.id};
+}
+
+/// Selects the last `max_count` runs before `end_position` that match `filter` and are not deleted.
+struct RunPageQuery {
+  RunFilter filter;
+  std::uint32_t max_count = 256;
+  RunPosition end_position = {INT64_MAX, ""};
+  ORBITWARP_JSON_MEMBERS(RunPageQuery, filter, max_count, end_position)
+};
+
+struct HistoryBatch {
+  /// A node needs this batch first.
+  std::uint64_t previous_number = 0;
+  std::uint64_t number = 0;
+  std::vector<RunRecord> records;
+  ORBITWARP_JSON_MEMBERS(HistoryBatch, previous_number, number, records)
+};
+
+struct GetHistoryNumberRequest : EmptyMessage {
+  static constexpr const char* kMethod = "get_history_number";
+  using Response = std::uint64_t;
+};
+
+/// The node also removes the markers that the records supersede, and the files of deleted runs.
+struct StoreHistoryRequest {
+  static constexpr const char* kMethod = "store_history";
+  using Response = EmptyMessage;
+  HistoryBatch batch;
+  ORBITWARP_JSON_MEMBERS(StoreHistoryRequest, batch)
+};
+
+/// Returns some of the batches after `previous_number`, merged into one.
+struct ReadHistoryRequest {
+  static constexpr const char* kMethod = "read_history";
+  using Response = HistoryBatch;
+  std::uint64_t previous_number = 0;
+  ORBITWARP_JSON_MEMBERS(ReadHistoryRequest, previous_number)
+};
+
+/// Returns the records of `page`, the last first, or without a page those of `run_ids`.
+struct QueryHistoryRequest {
+  static constexpr const char* kMethod = "query_history";
+  using Response = std::vector<RunRecord>;
+  /// A node with a lower number refuses the request.
+  std::uint64_t min_number = 0;
+  std::vector<std::string> run_ids;
+  std::optional<RunPageQuery> page;
+  ORBITWARP_JSON_MEMBERS(QueryHistoryRequest, min_number, run_ids, page)
+};
+
+}  // namespace orbitwarp

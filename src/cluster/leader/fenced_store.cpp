@@ -1,0 +1,68 @@
+#include "cluster/leader/fenced_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace orbitwarp {
+
+FencedStore::FencedStore(MetadataStore& store, Revision leader_revision, NodeDirectory& nodes,
+                         std::string leader_name)
+    : store_(store),
+      leader_revision_(leader_revision),
+      nodes_(nodes),
+      leader_name_(std::move(leader_name)) {}
+
+void FencedStore::confirm_leadership() {
+  const std::optional<MetadataEntry> leader = store_.get_entry(kLeaderKey);
+  if (!leader || leader->revision != leader_revision_ || has_lost_leadership())
+    throw_lost_leadership();
+}
+
+void FencedStore::end_leadership() {
+  nodes_.get_transport().shut_down();
+  stop_source_.request_stop();
+}
+
+void FencedStore::throw_lost_leadership() {
+  // The records in memory may now be behind etcd, so this leader must answer nothing more.
+  end_leadership();
+  throw UnavailableError("{} is no longer the leader", leader_name_);
+}
+
+Revision FencedStore::write_entry(const std::string& key, const Bytes& value,
+                                  Revision expected_revision,
+                                  std::vector<std::string> deleted_keys) {
+  const Transaction transaction{
+      .conditions = {{kLeaderKey, leader_revision_}, {key, expected_revision}},
+      .puts = {{key, value}},
+      .deleted_keys = std::move(deleted_keys)};
+  Revision revision = kAbsentRevision;
+  retry_until_success([&] {
+    const TransactionResult result = store_.commit_transaction(transaction);
+    revision = result.revision;
+    if (result.outcome == TransactionOutcome::kCommitted) return;
+    // This or an earlier attempt may have been applied without an answer.
+    const std::optional<MetadataEntry> stored = store_.get_entry(key);
+    // A successor may have written an identical value, such as the start of the next generation.
+    confirm_leadership();
+    if (!stored || stored->value != value) {
+      if (result.outcome == TransactionOutcome::kConflict) throw_lost_leadership();
+      throw MetadataUnavailableError("etcd did not confirm the write of {}", key);
+    }
+    revision = stored->revision;
+  });
+  return revision;
+}
+
+void FencedStore::retry_until_success(const std::function<void()>& attempt) {
+  for (Milliseconds delay = 0ms; sleep_unless_stopped(stop_source_.get_token(), delay);
+       delay = std::min<Milliseconds>(2 * delay + 50ms, 500ms)) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      spdlog::warn("retrying: {}", error.what());
+    }
+  }
+  throw_lost_leadership();
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,58 @@
+#include "cluster/leader/generation_adoption.h"
+
+#include "run/generation_monitor.h"
+
+namespace orbitwarp {
+namespace {
+
+struct LocatedMachine {
+  Endpoint endpoint;
+  ClaimedMachine machine;
+};
+
+/// `machines` are all processes of the run. They must be exactly one current generation.
+std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
+                                             const std::vector<LocatedMachine>& machines) {
+  const ClaimedMachine& first = machines.front().machine;
+  // The segments of a recomputation are committed only at its end.
+  if (!record.needs_execution() || record.needs_recomputation || record.is_suspended ||
+      first.job.empty() || find_generation_counter(first.generation) != record.generation)
+    return std::nullopt;
+  MachineJob job = decode_machine_job(first.job);
+  const auto can_continue = [&](const LocatedMachine& located) {
+    return located.machine.generation == job.generation &&
+           located.machine.committed_epoch <= record.committed_epoch;
+  };
+  if (job.first_epoch > record.committed_epoch || job.end_epoch != record.epoch_count ||
+      machines.size() != job.machines.size() || !std::ranges::all_of(machines, can_continue))
+    return std::nullopt;
+  return job;
+}
+
+}  // namespace
+
+std::map<std::string, MachineJob> claim_generations(const LeaderContext& leader) {
+  NodeDirectory& nodes = leader.nodes;
+  std::map<std::string, std::vector<LocatedMachine>> machines_by_run;
+  for (const auto& [node, machines] :
+       nodes.broadcast(ClaimMachinesRequest{nodes.get_term()}, kHeartbeatTimeout)) {
+    for (const ClaimedMachine& machine : machines)
+      machines_by_run[machine.run_id].push_back({node.endpoint, machine});
+  }
+  std::map<std::string, MachineJob> jobs;
+  for (const RunRecord& record : leader.runs.list_resident_records()) {
+    const auto machines = machines_by_run.find(record.id);
+    if (machines == machines_by_run.end()) continue;
+    if (std::optional<MachineJob> job = find_adoptable_job(record, machines->second)) {
+      jobs[record.id] = std::move(*job);
+      machines_by_run.erase(machines);
+    }
+  }
+  for (const auto& [run_id, machines] : machines_by_run) {
+    for (const auto& [endpoint, machine] : machines)
+      nodes.post_request(endpoint, StopMachineRequest{machine.generation, nodes.get_term()});
+  }
+  return jobs;
+}
+
+}  // namespace orbitwarp

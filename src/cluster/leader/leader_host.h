@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cluster/cluster_file.h"
+#include "cluster/leader/leader_context.h"
+#include "metadata/metadata_service.h"
+
+namespace orbitwarp {
+
+/// What a node daemon offers to the leader that it may host.
+struct LeaderHost {
+  const ClusterFile& cluster;
+  MemberAddress self;
+  MetadataCluster& metadata;
+  std::function<std::unique_ptr<NodeTransport>()> create_transport;
+  RunLogger append_log;
+};
+
+}  // namespace orbitwarp

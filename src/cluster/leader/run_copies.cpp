@@ -1,0 +1,121 @@
+#include "cluster/leader/run_copies.h"
+
+#include <set>
+
+#include "run/generation_monitor.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The inputs allow a recomputation, so they must outlive both copies of the output.
+constexpr std::size_t kInputCopyCount = 5;
+
+/// The nodes that accept work, and whose inventory meets `predicate`.
+template <typename Predicate>
+std::size_t count_active_nodes(const ObjectLocations& locations, const Predicate& predicate) {
+  return std::ranges::count_if(locations.get_inventories(), [&](const auto& entry) {
+    return entry.first.accepts_work() && predicate(entry.second);
+  });
+}
+
+std::size_t count_active_copies(const ObjectLocations& locations, const ObjectInfo& object) {
+  return count_active_nodes(
+      locations, [&](const RunInventory& inventory) { return inventory.has_object(object); });
+}
+
+}  // namespace
+
+RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
+    : nodes_(nodes),
+      record_(std::move(record)),
+      active_node_count_(nodes.count_active_nodes()),
+      locations_(nodes, record_.id, kRequestTimeout),
+      objects_{record_.input_bundle, record_.initial_manifest} {
+  if (record_.manifest == record_.initial_manifest) return;
+  objects_.push_back(record_.manifest);
+  if (locations_.has_objects({record_.manifest})) {
+    std::ranges::move(locations_.download_manifest(record_.manifest).list_objects(),
+                      std::back_inserter(objects_));
+  }
+}
+
+bool RunCopies::is_input(const ObjectInfo& object) const {
+  return object == record_.input_bundle || object == record_.initial_manifest;
+}
+
+bool RunCopies::has_inputs() const {
+  return locations_.has_objects({record_.input_bundle, record_.initial_manifest});
+}
+
+bool RunCopies::has_markers() const {
+  return count_active_nodes(locations_, [&](const RunInventory& inventory) {
+           return inventory.marker_sequence >= record_.sequence;
+         }) >= std::min(kCopyCount, active_node_count_);
+}
+
+std::uint64_t RunCopies::count_under_replicated_objects() const {
+  return std::ranges::count_if(objects_, [&](const ObjectInfo& object) {
+    return count_active_copies(locations_, object) < kCopyCount;
+  });
+}
+
+std::size_t RunCopies::count_missing_copies(const ObjectInfo& object) const {
+  const std::size_t expected_count =
+      std::min(is_input(object) ? kInputCopyCount : kCopyCount, active_node_count_);
+  const std::size_t copy_count = count_active_copies(locations_, object);
+  return copy_count < expected_count && locations_.has_objects({object})
+             ? expected_count - copy_count
+             : 0;
+}
+
+bool RunCopies::needs_repair() const {
+  return std::ranges::any_of(objects_, std::bind_front(&RunCopies::count_missing_copies, this));
+}
+
+void RunCopies::repair_objects() {
+  const std::uint64_t change_count = nodes_.get_change_count();
+  std::string failure;
+  for (const ObjectInfo& object : objects_) {
+    const std::size_t missing_count = count_missing_copies(object);
+    if (missing_count == 0) continue;
+    const std::vector<NodeState> holders = locations_.find_holders(object);
+    std::vector<NodeRecord> targets = nodes_.rank_copy_targets(holders.front().name);
+    std::erase_if(targets, [&](const NodeRecord& target) {
+      return std::ranges::count(holders, target.name, &NodeState::name) > 0;
+    });
+    try {
+      nodes_.store_copies(
+          targets, missing_count, kHeartbeatTimeout + get_max_copy_duration(object.size_bytes),
+          [&nodes = nodes_,
+           request = CopyObjectsRequest{record_.id, {locations_.locate_object(object)}}](
+              const NodeRecord& target) {
+            nodes.call_node(target.endpoint, request, kTransferTimeout);
+          });
+    } catch (const UnavailableError& error) {
+      failure = fmt::format("cannot copy {} of run {}: {}", object.name, record_.id, error.what());
+      // The locations are outdated, and each further attempt could wait for a timeout.
+      if (nodes_.get_change_count() != change_count) break;
+    }
+  }
+  if (!failure.empty()) throw UnavailableError("{}", failure);
+}
+
+/// Only objects of fenced generations are garbage. They can never be committed, so this is safe
+/// even on a leader that has been replaced without knowing it.
+void RunCopies::remove_garbage() {
+  // A repair and a starting generation copy objects of fenced ones through temporary files.
+  const bool may_be_copying = record_.needs_execution() || needs_repair();
+  std::set<std::string> garbage;
+  for (const auto& [node, inventory] : locations_.get_inventories()) {
+    for (const auto& [name, size_bytes] : inventory.object_sizes) {
+      if (may_be_copying && name.ends_with(".tmp")) continue;
+      if (find_generation_counter(name).value_or(record_.generation) < record_.generation)
+        garbage.insert(name);
+    }
+  }
+  for (const ObjectInfo& object : objects_) garbage.erase(object.name);
+  if (garbage.empty()) return;
+  nodes_.broadcast(RemoveObjectsRequest{record_.id, std::vector(garbage.begin(), garbage.end())});
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,179 @@
+#include "cluster/node/history_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/compression.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::uint64_t kHistoryFormatVersion = 1;
+/// read_batches ends with the batch that reaches this many records.
+constexpr std::uint64_t kRecordsPerRead = 1000;
+/// In the column `state`, which otherwise has the name of the end state.
+constexpr std::string_view kDeletedState = "deleted";
+
+void create_tables(SqliteDatabase& database) {
+  database.execute_statement("BEGIN");
+  database.execute_statement("CREATE TABLE progress AS SELECT 0 AS batch");
+  database.execute_statement(
+      "CREATE TABLE runs (id BLOB UNIQUE, batch INTEGER, submission_index INTEGER, user BLOB, "
+      "label BLOB, state BLOB, record BLOB)");
+  database.execute_statement("CREATE INDEX runs_by_batch ON runs (batch)");
+  database.execute_statement("CREATE INDEX runs_by_state ON runs (state, submission_index, id)");
+  for (const char* column : {"user", "label"}) {
+    database.execute_statement(
+        fmt::format("CREATE INDEX runs_by_{0} ON runs ({0}, state, submission_index, id)", column));
+  }
+  database.execute_statement(fmt::format("PRAGMA user_version = {}", kHistoryFormatVersion));
+  database.execute_statement("COMMIT");
+}
+
+std::uint64_t read_integer(SqliteDatabase& database, const std::string& sql) {
+  return std::stoull(database.execute_statement(sql).at(0).at(0));
+}
+
+/// The column `record` is zstd-compressed JSON, with zstd's checksum.
+RunRecord decode_record_column(const SqliteDatabase::Row& row) {
+  Bytes text;
+  try {
+    text = decompress_bytes(row.front());
+  } catch (const Error& error) {
+    throw CorruptDatabaseError("a record of the history is corrupt: {}", error.what());
+  }
+  return decode_run_record(text);
+}
+
+}  // namespace
+
+HistoryStore::HistoryStore(std::filesystem::path path) : path_(std::move(path)) {
+  try {
+    open_database();
+  } catch (const CorruptDatabaseError& error) {
+    reset_database(error);
+  }
+}
+
+void HistoryStore::open_database() {
+  SqliteDatabase database(path_);
+  // Unlike FULL, this also syncs the removal of the journal, which is the commit.
+  database.execute_statement("PRAGMA synchronous = EXTRA");
+  const std::uint64_t version = read_integer(database, "PRAGMA user_version");
+  if (version == 0) {
+    create_tables(database);
+  } else if (version != kHistoryFormatVersion) {
+    throw Error("{} has format version {}, but this program reads version {}", path_.string(),
+                version, kHistoryFormatVersion);
+  }
+  batch_number_ = read_integer(database, "SELECT batch FROM progress");
+  database_.emplace(std::move(database));
+}
+
+void HistoryStore::reset_database(const CorruptDatabaseError& error) {
+  spdlog::warn("discarding this node's copy of the history: {}", error.what());
+  batch_number_ = 0;
+  ++reset_count_;
+  database_.reset();
+  std::filesystem::remove(path_);
+}
+
+void HistoryStore::access_database(std::uint64_t min_number,
+                                   const std::function<void()>& operation) {
+  const std::scoped_lock lock(mutex_);
+  if (batch_number_ < min_number) {
+    throw UnavailableError("its history ends with batch {}; expected at least {}",
+                           batch_number_.load(), min_number);
+  }
+  try {
+    if (!database_) open_database();
+    operation();
+  } catch (const CorruptDatabaseError& error) {
+    reset_database(error);
+    throw UnavailableError("{}", error.what());
+  } catch (const std::exception&) {
+    if (database_) database_->roll_back_transaction();
+    throw;
+  }
+}
+
+void HistoryStore::store_batch(const HistoryBatch& batch) {
+  access_database(batch.previous_number, [&] {
+    if (batch.number <= batch_number_) return;
+    database_->execute_statement("BEGIN");
+    for (const RunRecord& record : batch.records) {
+      const std::optional<RunRecord> stored = read_record(record.id);
+      write_record(stored && stored->is_newer_than(record) ? *stored : record, batch.number);
+    }
+    database_->execute_statement("UPDATE progress SET batch = ?", {batch.number});
+    database_->execute_statement("COMMIT");
+    batch_number_ = batch.number;
+  });
+}
+
+HistoryBatch HistoryStore::read_batches(std::uint64_t previous_number) {
+  HistoryBatch batch{previous_number};
+  access_database(previous_number + 1, [&] {
+    const std::vector<SqliteDatabase::Row> last_rows = database_->execute_statement(
+        "SELECT batch FROM runs WHERE batch > ? ORDER BY batch LIMIT 1 OFFSET ?",
+        {previous_number, kRecordsPerRead - 1});
+    batch.number = last_rows.empty() ? batch_number_.load() : std::stoull(last_rows[0][0]);
+    for (const SqliteDatabase::Row& row :
+         database_->execute_statement("SELECT record FROM runs WHERE batch > ? AND batch <= ?",
+                                      {previous_number, batch.number}))
+      batch.records.push_back(decode_record_column(row));
+  });
+  return batch;
+}
+
+std::vector<RunRecord> HistoryStore::query_records(const QueryHistoryRequest& request) {
+  std::vector<RunRecord> records;
+  access_database(request.min_number, [&] {
+    if (request.page) records = read_page(*request.page);
+    for (const std::string& id : request.run_ids) {
+      if (std::optional<RunRecord> record = read_record(id)) records.push_back(std::move(*record));
+    }
+  });
+  return records;
+}
+
+std::optional<RunRecord> HistoryStore::read_record(const std::string& id) {
+  const std::vector<SqliteDatabase::Row> rows =
+      database_->execute_statement("SELECT record FROM runs WHERE id = ?", {id});
+  return rows.empty() ? std::nullopt : std::optional(decode_record_column(rows.front()));
+}
+
+/// SQLite merges one ordered scan of an index per state, and so reads only the rows of the page.
+std::vector<RunRecord> HistoryStore::read_page(const RunPageQuery& query) {
+  const RunFilter& filter = query.filter;
+  std::vector<SqliteDatabase::Parameter> parameters = {
+      query.end_position.first, query.end_position.second, filter.user, filter.label,
+      std::uint64_t{query.max_count}};
+  std::vector<std::string> scans;
+  for (const RunState state : {RunState::kFinished, RunState::kFailed, RunState::kCancelled}) {
+    if (!filter.matches_state(state)) continue;
+    parameters.emplace_back(get_state_name(state));
+    scans.push_back(
+        fmt::format("SELECT record, submission_index, id FROM runs WHERE state = ?{} AND "
+                    "(submission_index, id) < (?1, ?2){}{}",
+                    parameters.size(), filter.user.empty() ? "" : " AND user = ?3",
+                    filter.label.empty() ? "" : " AND label = ?4"));
+  }
+  if (scans.empty()) return {};
+  const std::vector<SqliteDatabase::Row> rows = database_->execute_statement(
+      fmt::format("{} ORDER BY submission_index DESC, id DESC LIMIT ?5",
+                  fmt::join(scans, " UNION ALL ")),
+      parameters);
+  std::vector<RunRecord> records(rows.size());
+  std::ranges::transform(rows, records.begin(), decode_record_column);
+  return records;
+}
+
+void HistoryStore::write_record(const RunRecord& record, std::uint64_t batch_number) {
+  database_->execute_statement(
+      "REPLACE INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)",
+      {record.id, batch_number, record.submission_index, record.tags.user, record.tags.label,
+       record.is_deleted ? kDeletedState : get_state_name(record.end_state.value()),
+       compress_bytes(encode_json(record))});
+}
+
+}  // namespace orbitwarp

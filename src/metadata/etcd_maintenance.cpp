@@ -1,0 +1,65 @@
+#include "metadata/etcd_maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/files.h"
+#include "base/nonce.h"
+#include "metadata/etcd_membership.h"
+
+namespace orbitwarp {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kHealthyInterval = 10s;
+/// A linearizable read that takes longer has probably waited for a disk.
+constexpr auto kSlowReadTime = 50ms;
+constexpr auto kSlowWriteTime = 300ms;
+/// If all disks are slow, the leadership circulates no faster than this.
+constexpr auto kMinTransferInterval = 60s;
+constexpr auto kRequestTimeout = 5s;
+constexpr std::int64_t kMinFreedBytes = 4 << 20;
+
+}  // namespace
+
+void EtcdMaintenance::maintain_member(Clock::duration read_duration) {
+  if (Clock::now() < next_time_ && read_duration < kSlowReadTime) return;
+  next_time_ = Clock::now() + kHealthyInterval;
+  const EtcdReply status =
+      gateway_.post_request(options_.self, "maintenance/status", nlohmann::json::object(), 1s);
+  if (!status.is_ok()) return;
+  const std::string own_id = status.body.at("header").value("member_id", "");
+  if (status.body.value("leader", "") == own_id) transfer_leadership_if_slow(own_id);
+  defragment_if_sparse(status.body);
+}
+
+void EtcdMaintenance::defragment_if_sparse(const nlohmann::json& status) {
+  const std::int64_t file_bytes = get_integer_field(status, "dbSize");
+  const std::int64_t used_bytes = get_integer_field(status, "dbSizeInUse");
+  if (file_bytes < 2 * used_bytes + kMinFreedBytes) return;
+  spdlog::info("metadata: defragmenting etcd, which uses {} of {} bytes", used_bytes, file_bytes);
+  post_request("maintenance/defragment", nlohmann::json::object());
+}
+
+void EtcdMaintenance::transfer_leadership_if_slow(const std::string& own_id) {
+  const Clock::time_point start_time = Clock::now();
+  if (start_time < next_transfer_time_) return;
+  write_file_durably(options_.data_directory / "scratch/probe", "probe");
+  if (Clock::now() - start_time < kSlowWriteTime) return;
+  std::vector<RaftMember> others = EtcdMembership(gateway_, options_.self).list_members();
+  std::erase_if(others,
+                [&](const RaftMember& other) { return other.is_learner || other.id == own_id; });
+  if (others.empty()) return;
+  spdlog::warn("metadata: this node's disk is slow, so another member will lead etcd");
+  next_transfer_time_ = Clock::now() + kMinTransferInterval;
+  post_request("maintenance/transfer-leadership",
+               {{"targetID", others[generate_nonce() % others.size()].id}});
+}
+
+void EtcdMaintenance::post_request(const std::string& method, const nlohmann::json& request) {
+  const EtcdReply reply = gateway_.post_request(options_.self, method, request, kRequestTimeout);
+  if (!reply.is_ok()) spdlog::warn("metadata: {}: {}", method, reply.error_message);
+}
+
+}  // namespace orbitwarp

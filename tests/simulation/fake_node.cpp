@@ -1,0 +1,273 @@
+#include "simulation/fake_node.h"
+
+#include <gtest/gtest.h>
+
+#include "run/timing.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr Milliseconds kStepDuration = 500ms;
+constexpr int kStepsPerEpoch = 2;
+constexpr Milliseconds kConnectTimeout = 3s;
+
+}  // namespace
+
+template <typename Request>
+void FakeNode::add_handler(typename Request::Response (FakeNode::*handler)(const Request&)) {
+  handlers_[Request::kMethod] = [this, handler](const RequestEnvelope& request) {
+    return nlohmann::json((this->*handler)(request.body.get<Request>()));
+  };
+}
+
+FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder find_peer)
+    : machine_(machine), checker_(checker), find_peer_(std::move(find_peer)) {
+  for (const HistoryBatch& batch : disk_.history_batches) history_.store_batch(batch);
+  add_handler(&FakeNode::describe_node);
+  add_handler(&FakeNode::probe_node);
+  add_handler(&FakeNode::list_objects);
+  add_handler(&FakeNode::copy_objects);
+  add_handler(&FakeNode::remove_objects);
+  add_handler(&FakeNode::store_marker);
+  add_handler(&FakeNode::list_markers);
+  add_handler(&FakeNode::store_history);
+  add_handler(&FakeNode::prepare_machine);
+  add_handler(&FakeNode::start_machine);
+  add_handler(&FakeNode::poll_machine);
+  add_handler(&FakeNode::acknowledge_commit);
+  add_handler(&FakeNode::stop_machine);
+  add_handler(&FakeNode::claim_machines);
+}
+
+nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
+  const auto& [method, body, attachment, is_forwarded] = request;
+  if (method == machine_.failing_method) throw Error("{} has a defect", method);
+  if (handlers_.contains(method)) return handlers_.at(method)(request);
+  if (method == GetHistoryNumberRequest::kMethod) return history_.get_batch_number();
+  if (method == ReadHistoryRequest::kMethod)
+    return history_.read_batches(body.at("previous_number"));
+  if (method == QueryHistoryRequest::kMethod) return history_.query_records(body);
+  if (method == ScrubObjectsRequest::kMethod) return {};
+  const std::string name = body.at("object").at("name");
+  if (method == StoreObjectRequest::kMethod) {
+    wait_for_write();
+    store_object(body.at("run_id"), name, attachment);
+    return {};
+  }
+  const Bytes* content = find_object(body.at("run_id"), name);
+  if (content == nullptr) throw Error("cannot open {}", name);
+  return *content;
+}
+
+void FakeNode::wait_for_write() {
+  sleep_for(machine_.write_duration);
+  if (has_crashed_) throw UnavailableError("connection reset");
+  if (machine_.is_disk_full) throw DiskFullError("no space left on device");
+}
+
+void FakeNode::store_object(const std::string& run_id, const std::string& name, ByteView content) {
+  disk_.objects[run_id][name] = content;
+  checker_.record_copy(machine_.name, run_id, name, content);
+}
+
+const Bytes* FakeNode::find_object(const std::string& run_id, const std::string& name) {
+  const std::map<std::string, Bytes>& objects = disk_.objects[run_id];
+  return objects.contains(name) ? &objects.at(name) : nullptr;
+}
+
+NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
+  constexpr std::uint64_t kTerabyte = 1ULL << 40;
+  return {.etcd_pid = machine_.runs_etcd ? 1 : 0,
+          .slots = kCoreCount,
+          .cores = kCoreCount,
+          .memory_bytes = kTerabyte,
+          .disk_total_bytes = kTerabyte,
+          .disk_free_bytes = machine_.is_disk_full ? 0 : kTerabyte,
+          .store_version = store_version_};
+}
+
+bool FakeNode::probe_node(const ProbeNodeRequest& request) {
+  if (find_peer_(request.name) == nullptr) sleep_for(kHeartbeatTimeout);
+  return find_peer_(request.name) != nullptr;
+}
+
+RunInventory FakeNode::list_objects(const ListObjectsRequest& request) {
+  RunInventory inventory;
+  for (const auto& [name, content] : disk_.objects[request.run_id])
+    inventory.object_sizes[name] = content.size();
+  if (disk_.markers.contains(request.run_id))
+    inventory.marker_sequence = disk_.markers.at(request.run_id).sequence;
+  return inventory;
+}
+
+EmptyMessage FakeNode::copy_objects(const CopyObjectsRequest& request) {
+  std::map<std::string, Bytes> contents;
+  for (const auto& [object, sources] : request.objects) {
+    const Bytes* content = find_object(request.run_id, object.name);
+    for (auto source = sources.begin(); content == nullptr; ++source) {
+      if (source == sources.end()) throw UnavailableError("cannot read object {}", object.name);
+      if (FakeNode* peer = find_peer_(source->host)) {
+        content = peer->find_object(request.run_id, object.name);
+      } else {
+        sleep_for(kConnectTimeout);
+      }
+    }
+    contents[object.name] = *content;
+  }
+  wait_for_write();
+  for (const auto& [name, content] : contents) store_object(request.run_id, name, content);
+  return {};
+}
+
+EmptyMessage FakeNode::remove_objects(const RemoveObjectsRequest& request) {
+  std::erase_if(disk_.objects[request.run_id], [&](const auto& object) {
+    if (request.names && std::ranges::count(*request.names, object.first) == 0) return false;
+    checker_.check_removal(request.run_id, object.first);
+    return true;
+  });
+  return {};
+}
+
+EmptyMessage FakeNode::store_marker(const StoreMarkerRequest& request) {
+  wait_for_write();
+  RunRecord& marker = disk_.markers[request.record.id];
+  if (request.record.is_newer_than(marker)) marker = request.record;
+  return {};
+}
+
+std::vector<RunRecord> FakeNode::list_markers(const ListMarkersRequest& request) {
+  std::vector<RunRecord> markers;
+  for (const auto& [id, marker] : disk_.markers) {
+    if (id > request.previous_id) markers.push_back(marker);
+  }
+  return markers;
+}
+
+EmptyMessage FakeNode::store_history(const StoreHistoryRequest& request) {
+  wait_for_write();
+  history_.store_batch(request.batch);
+  disk_.history_batches.push_back(request.batch);
+  for (const RunRecord& record : request.batch.records) {
+    if (record.is_deleted) remove_objects({record.id});
+    if (record.supersedes(disk_.markers[record.id])) disk_.markers.erase(record.id);
+  }
+  return {};
+}
+
+std::uint16_t FakeNode::prepare_machine(const PrepareMachineRequest& request) {
+  wait_for_write();
+  const auto process = std::make_shared<Process>(Process{request.run_id, request.term});
+  processes_[request.generation] = process;
+  process_threads_.start_task([this, process, generation = request.generation] {
+    run_process(generation, *process);
+    processes_.erase(generation);
+  });
+  return 0;
+}
+
+EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
+  const MachineJob job = decode_machine_job(request.job);
+  if (!processes_.contains(job.generation) || processes_.at(job.generation)->job) return {};
+  Process& process = *processes_.at(job.generation);
+  process.job = job;
+  process.next_epoch = job.first_epoch;
+  process.reports.add_report(WorkersStarted{{1}});
+  EXPECT_EQ(job.checkpoints.empty(), job.first_epoch == 0);
+  for (const ObjectInfo& checkpoint : job.checkpoints) {
+    EXPECT_EQ(std::stoul(checkpoint.name) + 1, job.first_epoch);
+    if (find_object(process.run_id, checkpoint.name) == nullptr)
+      process.reports.add_report(MachineFailed{MachineFailed::Kind::kCrash, "no checkpoint"});
+  }
+  return {};
+}
+
+ReportBatch FakeNode::poll_machine(const PollMachineRequest& request) {
+  if (!processes_.contains(request.generation)) return describe_missing_process();
+  const std::shared_ptr<Process> process = processes_.at(request.generation);
+  process->reports.acknowledge_commit(request.committed_epoch);
+  process->poll_time = SteadyClock::now();
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  report_added_.wait_for(lock, kMaxReportWait,
+                         [&] { return process->reports.has_urgent_report(request.first_index); });
+  return process->reports.read_reports(request.first_index);
+}
+
+EmptyMessage FakeNode::acknowledge_commit(const AcknowledgeCommitRequest& request) {
+  if (processes_.contains(request.generation))
+    processes_.at(request.generation)->reports.acknowledge_commit(request.committed_epoch);
+  return {};
+}
+
+EmptyMessage FakeNode::stop_machine(const StopMachineRequest& request) {
+  if (processes_.contains(request.generation) &&
+      processes_.at(request.generation)->term == request.term)
+    processes_.erase(request.generation);
+  return {};
+}
+
+std::vector<ClaimedMachine> FakeNode::claim_machines(const ClaimMachinesRequest& request) {
+  std::vector<ClaimedMachine> machines;
+  for (const auto& [generation, process] : processes_) {
+    process->term = request.term;
+    machines.push_back({process->run_id, generation,
+                        process->job ? encode_machine_job(*process->job) : "",
+                        process->reports.get_committed_epoch()});
+  }
+  return machines;
+}
+
+void FakeNode::run_process(const std::string& generation, Process& process) {
+  SteadyClock::time_point contact_time = SteadyClock::now();
+  for (int step_count = 0; !has_crashed_ && processes_.contains(generation) &&
+                           !has_elapsed(process.poll_time, 2 * kLossTimeout);
+       sleep_for(kStepDuration)) {
+    if (!process.job) continue;
+    const MachineJob& job = *process.job;
+    Heartbeat heartbeat{.simulated_ns = process.next_epoch * kSecond};
+    const std::vector<std::uint32_t> silent_peers = find_silent_peers(job);
+    if (silent_peers.empty()) contact_time = SteadyClock::now();
+    if (has_elapsed(contact_time, kHeartbeatTimeout))
+      heartbeat.unresponsive_machines = silent_peers;
+    step_count += silent_peers.empty();
+    heartbeat.is_connected = step_count > 0;
+    process.reports.add_report(heartbeat);
+    const Epoch committed_epoch = std::max(job.first_epoch, process.reports.get_committed_epoch());
+    if (silent_peers.empty() && step_count % kStepsPerEpoch == 0 &&
+        process.next_epoch < std::min(job.end_epoch, committed_epoch + kMaxUncommittedSegments))
+      write_segment(process);
+  }
+}
+
+std::vector<std::uint32_t> FakeNode::find_silent_peers(const MachineJob& job) const {
+  std::vector<std::uint32_t> indices;
+  for (std::uint32_t index = 0; index < job.machines.size(); ++index) {
+    const FakeNode* peer = find_peer_(job.machines[index].name);
+    if (peer == nullptr || !peer->processes_.contains(job.generation)) indices.push_back(index);
+  }
+  return indices;
+}
+
+void FakeNode::write_segment(Process& process) {
+  report_added_.notify_all();
+  if (machine_.is_disk_full)
+    return process.reports.add_report(MachineFailed{MachineFailed::Kind::kDiskFull, "disk full"});
+  const MachineJob& job = *process.job;
+  const Epoch epoch = process.next_epoch++;
+  const auto write_object = [&](const std::string& kind) {
+    const std::string name =
+        fmt::format("{:08}-{}-{}.{}", epoch, job.generation, job.machine_index, kind);
+    store_object(process.run_id, name, kind);
+    return ObjectInfo{name, kind.size()};
+  };
+  process.reports.add_report(
+      SegmentWritten{.first_epoch = epoch,
+                     .end_epoch = epoch + 1,
+                     .end_ns = (epoch + 1) * kSecond,
+                     .digest = job.machine_index == 0 ? get_epoch_digest(epoch) : 0,
+                     .trace = write_object("trace"),
+                     .statistics = write_object("statistics"),
+                     .checkpoint = write_object("checkpoint")});
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "cluster/node/history_store.h"
+#include "cluster/node/report_log.h"
+#include "simulation/storage_checker.h"
+#include "simulation/virtual_time.h"
+
+namespace orbitwarp {
+
+struct FakeDisk {
+  /// By run id and name.
+  std::map<std::string, std::map<std::string, Bytes>> objects;
+  std::map<std::string, RunRecord> markers;
+  std::vector<HistoryBatch> history_batches;
+};
+
+/// What outlasts a node's daemon.
+struct FakeMachine {
+  std::string name;
+  bool runs_etcd = false;
+  FakeDisk disk;
+  ThreadGroup threads;
+  Milliseconds write_duration = 2ms;
+  bool is_disk_full = false;
+  /// Requests with this method fail as they would because of a defect of the program.
+  std::string failing_method;
+};
+
+class FakeNode;
+
+/// Returns the daemon with the given name, if the caller reaches it now and it is not paused.
+using PeerFinder = std::function<FakeNode*(const std::string&)>;
+
+/// A node daemon from its start until its crash, without its Election. It answers the requests of
+/// node_requests.h and history_requests.h, and its machine processes take a second per epoch.
+class FakeNode {
+ public:
+  static constexpr std::uint32_t kCoreCount = 4;
+
+  FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder find_peer);
+
+  nlohmann::json handle_request(const RequestEnvelope& request);
+  void crash() { has_crashed_ = true; }
+  bool has_crashed() const { return has_crashed_; }
+  std::size_t count_processes() const { return processes_.size(); }
+
+ private:
+  struct Process {
+    std::string run_id;
+    std::uint64_t term = 0;
+    std::optional<MachineJob> job;
+    Epoch next_epoch = 0;
+    ReportLog reports;
+    SteadyClock::time_point poll_time = SteadyClock::now();
+  };
+
+  template <typename Request>
+  void add_handler(typename Request::Response (FakeNode::*handler)(const Request&));
+  void wait_for_write();
+  void store_object(const std::string& run_id, const std::string& name, ByteView content);
+  const Bytes* find_object(const std::string& run_id, const std::string& name);
+
+  NodeReport describe_node(const DescribeNodeRequest& request);
+  bool probe_node(const ProbeNodeRequest& request);
+  RunInventory list_objects(const ListObjectsRequest& request);
+  EmptyMessage copy_objects(const CopyObjectsRequest& request);
+  EmptyMessage remove_objects(const RemoveObjectsRequest& request);
+  EmptyMessage store_marker(const StoreMarkerRequest& request);
+  std::vector<RunRecord> list_markers(const ListMarkersRequest& request);
+  EmptyMessage store_history(const StoreHistoryRequest& request);
+
+  std::uint16_t prepare_machine(const PrepareMachineRequest& request);
+  EmptyMessage start_machine(const StartMachineRequest& request);
+  ReportBatch poll_machine(const PollMachineRequest& request);
+  EmptyMessage acknowledge_commit(const AcknowledgeCommitRequest& request);
+  EmptyMessage stop_machine(const StopMachineRequest& request);
+  std::vector<ClaimedMachine> claim_machines(const ClaimMachinesRequest& request);
+  void run_process(const std::string& generation, Process& process);
+  std::vector<std::uint32_t> find_silent_peers(const MachineJob& job) const;
+  void write_segment(Process& process);
+
+  FakeMachine& machine_;
+  FakeDisk& disk_ = machine_.disk;
+  StorageChecker& checker_;
+  const PeerFinder find_peer_;
+  const std::uint64_t store_version_ = draw_index(UINT64_MAX);
+  bool has_crashed_ = false;
+  HistoryStore history_{":memory:"};
+  std::map<std::string, std::function<nlohmann::json(const RequestEnvelope&)>> handlers_;
+  /// By generation.
+  std::map<std::string, std::shared_ptr<Process>> processes_;
+  ConditionVariable report_added_;
+  TaskGroup process_threads_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,241 @@
+// One fault at a time on eight nodes. All times are virtual.
+#include "simulation/simulation_checks.h"
+
+namespace orbitwarp {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Epoch kLongRunEpochs = 1000;
+/// The time between the commits of a healthy run.
+constexpr Milliseconds kCommitInterval = 1s;
+
+class FaultIsolationTest : public testing::Test {
+ protected:
+  /// One run per node. Returns their ids by node index.
+  std::map<std::size_t, std::string> fill_nodes() {
+    std::map<std::size_t, std::string> ids;
+    for (std::size_t count = 0; count < cluster_.get_node_count(); ++count) {
+      const std::string id = start_run(kLongRunEpochs);
+      ids[list_nodes_of(id).at(0)] = id;
+    }
+    EXPECT_EQ(ids.size(), cluster_.get_node_count());
+    return ids;
+  }
+
+  std::string start_run(Epoch epoch_count, std::uint32_t machine_count = 1) {
+    std::string id = cluster_.submit_run(std::to_string(run_count_++), epoch_count, machine_count);
+    wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > 0; });
+    started_ids_.push_back(id);
+    return id;
+  }
+
+  std::vector<std::size_t> list_nodes_of(const std::string& id) {
+    std::vector<std::size_t> indices;
+    for (const ProcessLocation& worker : cluster_.get_status(id).workers)
+      indices.push_back(SimulatedCluster::get_node_index(worker.node));
+    return indices;
+  }
+
+  /// The longest time without a commit during the next 20 s, by run id.
+  std::map<std::string, Milliseconds> measure_stalls() {
+    std::map<std::pair<std::string, Epoch>, Milliseconds> epoch_durations;
+    std::map<std::string, Milliseconds> stalls;
+    for (int step = 0; step < 200; ++step, sleep_for(100ms)) {
+      for (const std::string& id : started_ids_) {
+        const Epoch epoch = cluster_.get_record(id).committed_epoch;
+        stalls[id] = std::max(stalls[id], epoch_durations[{id, epoch}] += 100ms);
+      }
+    }
+    return stalls;
+  }
+
+  /// Node 2 is the only etcd member whose partner is none.
+  void elect_node_2() {
+    for (std::size_t leader = 0; (leader = cluster_.find_leader()) != 2; sleep_for(8s))
+      cluster_.get_machine(leader).threads.resume_time = SteadyClock::now() + 6s;
+  }
+
+  void archive_runs() {
+    wait_until("etcd holds no run", [&] {
+      const auto& entries = cluster_.get_etcd().entries;
+      return entries.lower_bound(kRunKeyPrefix) == entries.end();
+    });
+  }
+
+  void restart_nodes(const std::function<void()>& change) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.crash_node(index);
+    change();
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.start_node(index);
+  }
+
+  SimulatedCluster cluster_{1, 8};
+
+ private:
+  int run_count_ = 0;
+  std::vector<std::string> started_ids_;
+};
+
+TEST_F(FaultIsolationTest, NewLeaderAdoptsTheRunsOfOtherNodes) {
+  const std::size_t leader = cluster_.find_leader();
+  const std::map<std::size_t, std::string> ids = fill_nodes();
+  cluster_.crash_node(leader);
+  const auto stalls = measure_stalls();
+  for (const auto& [index, id] : ids) {
+    EXPECT_LE(stalls.at(id), 8s);
+    EXPECT_EQ(cluster_.get_record(id).restarts, index == leader ? 1U : 0U);
+  }
+}
+
+TEST_F(FaultIsolationTest, LeaderKeepsItsTermIfOnlyOneMemberCannotReachIt) {
+  const std::size_t leader = cluster_.find_leader();
+  const Revision revision = cluster_.get_etcd().entries.at(kLeaderKey).revision;
+  cluster_.set_links_cut({leader}, {(leader + 1) % 3}, true);
+  sleep_for(30s);
+  EXPECT_EQ(cluster_.get_etcd().entries.at(kLeaderKey).revision, revision);
+}
+
+TEST_F(FaultIsolationTest, SlowDiskOfTheLeadersPartnerDelaysNoOtherRun) {
+  const std::size_t partner = cluster_.find_leader() ^ 1;
+  std::map<std::size_t, std::string> ids = fill_nodes();
+  ids.erase(partner);
+  cluster_.get_machine(partner).write_duration = 5s;
+  const auto stalls = measure_stalls();
+  for (const auto& [index, id] : ids) EXPECT_LE(stalls.at(id), 2s);
+}
+
+TEST_F(FaultIsolationTest, MajorityContinuesWithoutTheLeaderAndItsPartner) {
+  elect_node_2();
+  const std::map<std::size_t, std::string> ids = fill_nodes();
+  cluster_.set_partitioned({2, 3}, true);
+  const auto stalls = measure_stalls();
+  for (const std::size_t index : {0, 1, 4, 5, 6, 7}) {
+    EXPECT_LE(stalls.at(ids.at(index)), 10s);
+    EXPECT_EQ(cluster_.get_record(ids.at(index)).restarts, 0U);
+  }
+}
+
+TEST_F(FaultIsolationTest, RunLeavesACutLinkAndOthersUseItOnceItHeals) {
+  const std::string id = start_run(kLongRunEpochs, 2);
+  const std::vector<std::size_t> indices = list_nodes_of(id);
+  cluster_.set_links_cut({indices[0]}, {indices[1]}, true);
+  EXPECT_LE(measure_stalls().at(id), 15s);
+  EXPECT_EQ(cluster_.get_record(id).restarts, 1U);
+  EXPECT_EQ(list_nodes_of(id).size(), 2U);
+
+  const std::string wide_id = cluster_.submit_run("wide", 2, 8);
+  sleep_for(5s);
+  EXPECT_THAT(cluster_.get_status(wide_id).reason, HasSubstr("cannot reach"));
+  cluster_.set_links_cut({indices[0]}, {indices[1]}, false);
+  EXPECT_EQ(wait_for_end(cluster_, wide_id).state, RunState::kFinished);
+}
+
+TEST_F(FaultIsolationTest, RunOnAllNodesShrinksAroundACutLink) {
+  const std::string id = start_run(kLongRunEpochs, 8);
+  cluster_.set_links_cut({4}, {5}, true);
+  EXPECT_LE(measure_stalls().at(id), 15s);
+  EXPECT_EQ(cluster_.get_record(id).restarts, 1U);
+}
+
+TEST_F(FaultIsolationTest, LostMachineDelaysOnlyItsOwnRun) {
+  const std::map<std::size_t, std::string> ids = fill_nodes();
+  cluster_.crash_node(5);
+  const auto stalls = measure_stalls();
+  for (const auto& [index, id] : ids)
+    EXPECT_LE(stalls.at(id), index == 5 ? 8s : 2 * kCommitInterval);
+}
+
+TEST_F(FaultIsolationTest, CancelDoesNotWaitForACommitThatLacksItsMarkers) {
+  const std::string id = start_run(kLongRunEpochs);
+  for (std::size_t index = 1; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).failing_method = StoreMarkerRequest::kMethod;
+  sleep_for(2 * kCommitInterval);
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  const RunStatus status = cluster_.call_leader(CancelRunRequest{id});
+  EXPECT_FALSE(has_elapsed(start_time, 2s));
+  EXPECT_EQ(status.state, RunState::kCancelled);
+  EXPECT_LT(status.committed_ns, cluster_.get_record(id).committed_ns);
+}
+
+TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnce) {
+  const std::string id = start_run(10);
+  sleep_for(2s);
+  const std::size_t index = list_nodes_of(id).at(0);
+  cluster_.crash_node(index);
+  cluster_.crash_node(index ^ 1);
+  const RunStatus status = wait_for_end(cluster_, id);
+  EXPECT_EQ(status.state, RunState::kFinished);
+  EXPECT_EQ(status.restarts, 1U);
+}
+
+TEST_F(FaultIsolationTest, RunWithLostOutputIsNotReportedAsFinished) {
+  const std::string id = start_run(8);
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    std::erase_if(cluster_.get_machine(index).disk.objects[id],
+                  [](const auto& object) { return object.first.ends_with(".trace"); });
+  }
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+  EXPECT_EQ(count_output_copies(cluster_, id), 2U);
+}
+
+TEST_F(FaultIsolationTest, RecomputationEndsWhenACopyReturns) {
+  const std::string id = start_run(30);
+  const std::size_t index = list_nodes_of(id).at(0);
+  wait_for_end(cluster_, id);
+  const ObjectInfo manifest = cluster_.get_record(id).manifest;
+  cluster_.set_partitioned({index, index ^ 1}, true);
+  wait_until("a recomputation", [&] { return cluster_.get_record(id).needs_recomputation; });
+  cluster_.set_partitioned({index, index ^ 1}, false);
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+  EXPECT_EQ(cluster_.get_record(id).manifest, manifest);
+}
+
+TEST_F(FaultIsolationTest, DeterministicErrorFailsTheRun) {
+  for (const char* method : {PrepareMachineRequest::kMethod, StartMachineRequest::kMethod}) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).failing_method = method;
+    const RunStatus status = wait_for_end(cluster_, cluster_.submit_run(method, 2));
+    EXPECT_EQ(status.state, RunState::kFailed);
+    EXPECT_THAT(status.reason, HasSubstr("has a defect"));
+  }
+}
+
+TEST_F(FaultIsolationTest, HistorySurvivesTheLossOfEtcd) {
+  const std::string id = start_run(2);
+  archive_runs();
+  restart_nodes([&] { cluster_.get_etcd().entries.clear(); });
+  const std::string later_id = start_run(2);
+  EXPECT_THAT(cluster_.call_leader(RunStatusRequest()),
+              testing::ElementsAre(testing::Field(&RunStatus::id, id),
+                                   testing::Field(&RunStatus::id, later_id)));
+}
+
+TEST_F(FaultIsolationTest, OldDisksDoNotRestoreARunThatWasDeletedFromTheHistory) {
+  const std::string id = start_run(2);
+  archive_runs();
+  std::vector<FakeDisk> old_disks;
+  for (const std::size_t index : {0, 1, 2}) old_disks.push_back(cluster_.get_machine(index).disk);
+  cluster_.call_leader(CancelRunRequest{.run_id = id, .deletes_data = true});
+  archive_runs();
+  restart_nodes([&] {
+    for (const std::size_t index : {0, 1, 2}) cluster_.get_machine(index).disk = old_disks[index];
+  });
+  EXPECT_THROW(cluster_.get_status(id), InputError);
+  EXPECT_THAT(cluster_.call_leader(RunStatusRequest()), testing::IsEmpty());
+  wait_until("its files are removed",
+             [&] { return cluster_.get_machine(2).disk.objects[id].empty(); });
+}
+
+TEST_F(FaultIsolationTest, CopiesOfARunInTheHistoryAreRebuilt) {
+  const std::string id = start_run(3);
+  const std::size_t index = list_nodes_of(id).at(0);
+  archive_runs();
+  restart_nodes([&] { cluster_.get_machine(index).disk = {}; });
+  wait_for_replication(cluster_);
+  EXPECT_EQ(count_output_copies(cluster_, id), 2U);
+}
+
+}  // namespace
+}  // namespace orbitwarp

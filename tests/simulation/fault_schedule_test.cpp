@@ -1,0 +1,190 @@
+// Random clients under random, overlapping faults. StorageChecker checks every write meanwhile.
+#include <cstdlib>
+
+#include "simulation/simulation_checks.h"
+
+namespace orbitwarp {
+namespace {
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t kDefaultScheduleCount = 30;
+#else
+constexpr std::uint64_t kDefaultScheduleCount = 1000;
+#endif
+
+std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+/// Each fault lasts a random time, and is undone before its method returns.
+class FaultInjector {
+ public:
+  explicit FaultInjector(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  void inject_random_fault() {
+    static constexpr std::array kFaults = {
+        &FaultInjector::crash_node, &FaultInjector::replace_disk,      &FaultInjector::pause_node,
+        &FaultInjector::cut_link,   &FaultInjector::partition_network, &FaultInjector::slow_disk,
+        &FaultInjector::fill_disk};
+    const std::size_t index = draw_index(3) == 0 ? cluster_.find_leader() : draw_node();
+    if (!faulty_indices_.insert(index).second) return;
+    const std::size_t fault_index = draw_index(kFaults.size());
+    spdlog::info("fault {} of node{} starts", fault_index, index);
+    (this->*kFaults[fault_index])(index, draw_duration(draw_index(2) == 0 ? 4s : 16s));
+    spdlog::info("fault {} of node{} ends", fault_index, index);
+    faulty_indices_.erase(index);
+  }
+
+ private:
+  std::size_t draw_node() const { return draw_index(cluster_.get_node_count()); }
+
+  void crash_node(std::size_t index, Milliseconds duration) {
+    cluster_.crash_node(index);
+    sleep_for(duration);
+    cluster_.start_node(index);
+  }
+
+  /// By an empty or an old one. Two lost disks could hold both copies of a run's inputs.
+  void replace_disk(std::size_t index, Milliseconds duration) {
+    if (std::exchange(has_replaced_disk_, true)) return;
+    FakeDisk& disk = cluster_.get_machine(index).disk;
+    FakeDisk replacement = draw_index(2) == 0 ? disk : FakeDisk();
+    sleep_for(duration);
+    cluster_.crash_node(index);
+    sleep_for(1s);
+    disk = std::move(replacement);
+    cluster_.start_node(index);
+  }
+
+  void pause_node(std::size_t index, Milliseconds duration) {
+    cluster_.get_machine(index).threads.resume_time = SteadyClock::now() + duration;
+    sleep_for(duration);
+  }
+
+  void cut_link(std::size_t index, Milliseconds duration) {
+    const std::size_t other_index = draw_node();
+    cluster_.set_links_cut({index}, {other_index}, true);
+    sleep_for(duration);
+    cluster_.set_links_cut({index}, {other_index}, false);
+  }
+
+  void partition_network(std::size_t index, Milliseconds duration) {
+    const std::vector<std::size_t> separated = {index, draw_node()};
+    cluster_.set_partitioned(separated, true);
+    sleep_for(duration);
+    cluster_.set_partitioned(separated, false);
+  }
+
+  void slow_disk(std::size_t index, Milliseconds duration) {
+    cluster_.get_machine(index).write_duration = draw_duration(3s);
+    sleep_for(duration);
+    cluster_.get_machine(index).write_duration = FakeMachine().write_duration;
+  }
+
+  void fill_disk(std::size_t index, Milliseconds duration) {
+    cluster_.get_machine(index).is_disk_full = true;
+    sleep_for(duration);
+    cluster_.get_machine(index).is_disk_full = false;
+  }
+
+  SimulatedCluster& cluster_;
+  std::set<std::size_t> faulty_indices_;
+  bool has_replaced_disk_ = false;
+};
+
+struct ClientRun {
+  std::string id;
+  RunState expected_state = RunState::kFinished;
+  TimeNs committed_ns = 0;
+  bool is_deleted = false;
+
+  /// Throws InputError if the run has vanished.
+  RunStatus check_status(SimulatedCluster& cluster) {
+    RunStatus status = cluster.get_status(id);
+    EXPECT_GE(status.committed_ns, committed_ns);
+    committed_ns = status.committed_ns;
+    if (status.state == RunState::kHalted) {
+      EXPECT_THAT(status.reason, testing::Not(testing::AnyOf("", "starting")));
+    }
+    return status;
+  }
+};
+
+ClientRun execute_client(SimulatedCluster& cluster, const std::string& key) {
+  sleep_for(draw_duration(4s));
+  const Epoch epoch_count = 2 + draw_index(8);
+  const std::uint32_t machine_count = 1 + draw_index(3);
+  ClientRun run{cluster.submit_run(key, epoch_count, machine_count)};
+  const Milliseconds cancel_delay = draw_index(3) == 0 ? draw_duration(12s) : 1h;
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  wait_until("the run has ended", [&] {
+    return run.check_status(cluster).has_ended() || has_elapsed(start_time, cancel_delay);
+  });
+  EXPECT_EQ(cluster.submit_run(key, epoch_count, machine_count), run.id);
+  if (cancel_delay == 1h) return run;
+  run.is_deleted = draw_index(2) == 0;
+  cluster.call_leader(CancelRunRequest{run.id, run.is_deleted});
+  run.expected_state = cluster.get_record(run.id).end_state.value();
+  EXPECT_NE(run.expected_state, RunState::kFailed) << cluster.get_record(run.id).failure_reason;
+  return run;
+}
+
+void check_final_state(SimulatedCluster& cluster, std::vector<ClientRun>& runs) {
+  sleep_for(2 * kHeartbeatTimeout + 1s);
+  wait_for_replication(cluster);
+  std::set<std::string> expected_ids;
+  for (ClientRun& run : runs) {
+    if (run.is_deleted) {
+      EXPECT_THROW(cluster.get_status(run.id), InputError);
+      continue;
+    }
+    expected_ids.insert(run.id);
+    wait_for_end(cluster, run.id);
+    const RunStatus status = run.check_status(cluster);
+    EXPECT_EQ(status.state, run.expected_state) << status.reason;
+    EXPECT_GE(count_output_copies(cluster, run.id), 2U);
+  }
+  for (const RunStatus& status : cluster.call_leader(RunStatusRequest()))
+    EXPECT_EQ(expected_ids.erase(status.id), 1U);
+  EXPECT_THAT(expected_ids, testing::IsEmpty());
+  wait_until("all machine processes have ended", [&] { return cluster.count_processes() == 0; });
+}
+
+/// Returns the virtual time at its end.
+SteadyClock::time_point execute_schedule(std::uint64_t seed) {
+  SimulatedCluster cluster(seed, 3 + seed % 4);
+  FaultInjector injector(cluster);
+  std::vector<ClientRun> runs;
+  // The runs of a first round move to the history during the second.
+  for (int round = seed % 5 == 0 ? 2 : 1; round > 0; --round) {
+    const std::size_t client_count = 1 + draw_index(3);
+    run_concurrently(client_count + 1 + draw_index(3), [&](std::size_t index) {
+      if (index < client_count) {
+        runs.push_back(execute_client(cluster, fmt::format("{}-{}", round, index)));
+      } else {
+        sleep_for(draw_duration(8s));
+        injector.inject_random_fault();
+      }
+    });
+    if (round > 1) sleep_for(draw_duration(20s));
+  }
+  check_final_state(cluster, runs);
+  return SteadyClock::now();
+}
+
+TEST(FaultScheduleTest, PromisesHold) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount);
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(execute_schedule(seed));
+  }
+}
+
+TEST(FaultScheduleTest, SeedDeterminesTheSchedule) {
+  EXPECT_EQ(execute_schedule(5), execute_schedule(5));
+}
+
+}  // namespace
+}  // namespace orbitwarp

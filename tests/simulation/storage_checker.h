@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/run_record.h"
+#include "metadata/metadata_store.h"
+
+namespace orbitwarp {
+
+inline std::uint64_t get_epoch_digest(Epoch epoch) { return (epoch + 1) * 0x9e3779b97f4a7c15; }
+
+/// Sees every write to etcd and to the disks, and fails the test at the instant at which one breaks
+/// a promise.
+class StorageChecker {
+ public:
+  void record_copy(const std::string& node_name, const std::string& run_id, const std::string& name,
+                   ByteView content);
+  void check_put(const Transaction::Put& put);
+  void check_removal(const std::string& run_id, const std::string& name);
+
+  /// The last record that etcd received.
+  const RunRecord& get_record(const std::string& run_id) const { return runs_.at(run_id).record; }
+
+ private:
+  struct Object {
+    Bytes content;
+    /// The nodes that have ever stored it.
+    std::set<std::string> node_names;
+  };
+  struct Run {
+    RunRecord record;
+    std::map<std::string, Object> objects;
+    std::set<std::string> saved_names;
+  };
+
+  std::map<std::string, Run> runs_;
+};
+
+}  // namespace orbitwarp

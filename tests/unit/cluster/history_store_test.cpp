@@ -1,0 +1,91 @@
+#include "cluster/node/history_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "base/temporary_directory.h"
+
+namespace orbitwarp {
+namespace {
+
+using testing::ElementsAre;
+
+RunRecord create_record(std::uint64_t index) {
+  return {.id = fmt::format("run-{}", index),
+          .tags = {.user = index % 2 == 0 ? "ada" : "bob", .label = index < 4 ? "early" : ""},
+          .submission_index = index,
+          .sequence = 1,
+          .input_bundle = {"input.bundle"},
+          .initial_manifest = {"initial.manifest"},
+          .manifest = {"initial.manifest"},
+          .end_state = index % 3 == 0 ? RunState::kFailed : RunState::kFinished};
+}
+
+class HistoryStoreTest : public testing::Test {
+ protected:
+  void store_records(std::uint64_t first_index, std::uint64_t end_index) {
+    HistoryBatch batch{store_->get_batch_number(), store_->get_batch_number() + 1};
+    for (std::uint64_t index = first_index; index < end_index; ++index)
+      batch.records.push_back(create_record(index));
+    store_->store_batch(batch);
+  }
+
+  std::vector<std::uint64_t> list_indices(const RunPageQuery& query) {
+    std::vector<std::uint64_t> indices;
+    for (const RunRecord& record : store_->query_records({.page = query}))
+      indices.push_back(record.submission_index);
+    return indices;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.get_path() / "history.db";
+  std::optional<HistoryStore> store_{path_};
+};
+
+TEST_F(HistoryStoreTest, ListsFilteredPagesAfterARestart) {
+  store_records(0, 10);
+  store_.emplace(path_);
+  EXPECT_THAT(list_indices({.max_count = 3}), ElementsAre(9, 8, 7));
+  EXPECT_THAT(list_indices({.max_count = 3, .end_position = {7, "run-7"}}), ElementsAre(6, 5, 4));
+  EXPECT_THAT(list_indices({{.user = "bob", .states = {RunState::kFailed}}}), ElementsAre(9, 3));
+  EXPECT_THAT(list_indices({{.user = "ada", .label = "early"}}), ElementsAre(2, 0));
+  EXPECT_THAT(list_indices({{.states = {RunState::kRunning}}}), ElementsAre());
+}
+
+TEST_F(HistoryStoreTest, OlderRecordDoesNotReplaceADeletion) {
+  RunRecord deleted = create_record(1);
+  deleted.is_deleted = true;
+  store_->store_batch({0, 1, {deleted}});
+  store_records(0, 2);
+  EXPECT_THAT(list_indices({}), ElementsAre(0));
+  EXPECT_TRUE(store_->query_records({.run_ids = {deleted.id}}).at(0).is_deleted);
+}
+
+TEST_F(HistoryStoreTest, RefusesRequestsUntilItHasCaughtUp) {
+  for (const std::uint64_t first_index : {0, 600, 1200})
+    store_records(first_index, first_index + 600);
+  HistoryStore copy(directory_.get_path() / "copy.db");
+  EXPECT_THROW(copy.store_batch({3, 4}), UnavailableError);
+  copy.store_batch(store_->read_batches(0));
+  EXPECT_THROW(copy.query_records({.min_number = 3}), UnavailableError);
+  copy.store_batch(store_->read_batches(copy.get_batch_number()));
+  EXPECT_EQ(copy.query_records({.min_number = 3, .page = RunPageQuery{.max_count = 2000}}).size(),
+            1800U);
+}
+
+TEST_F(HistoryStoreTest, CorruptDatabaseIsEmptied) {
+  constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
+  for (const bool corrupts_header : {false, true}) {
+    store_records(0, 1);
+    store_.reset();
+    Bytes content = read_file(path_);
+    content[corrupts_header ? 0 : content.find(kZstdMagic) + 100] ^= 1;
+    write_file_durably(path_, content);
+    store_.emplace(path_);
+    EXPECT_THROW(store_->query_records({.min_number = 1, .run_ids = {"run-0"}}), UnavailableError);
+    EXPECT_EQ(store_->get_batch_number(), 0U);
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp
