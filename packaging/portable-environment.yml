@@ -11,4 +11,5 @@ dependencies:
   - sysroot_linux-64=2.28
   - tomlplusplus=3.3
   - xxhash=0.8
+  - libsqlite=3
   - zstd=1.5

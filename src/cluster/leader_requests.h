@@ -19,8 +19,11 @@ struct SubmitRunRequest {
   Epoch epoch_count = 0;
   Manifest manifest;
   RunTags tags;
+  /// The user chose the key, and may use it again once its run is deleted. Any other key reappears
+  /// only in a delayed retry.
+  bool is_key_reusable = false;
   ORBITWARP_JSON_MEMBERS(SubmitRunRequest, idempotency_key, name, demand, options, epoch_count,
-                         manifest, tags)
+                         manifest, tags, is_key_reusable)
 };
 
 inline constexpr Milliseconds kMaxStatusWait = 500ms;

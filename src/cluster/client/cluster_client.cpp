@@ -63,7 +63,8 @@ std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOpt
   return leader_->call_leader(
       SubmitRunRequest{idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
                        scenario.name, demand, options.execution, scenario.get_epoch_count(),
-                       create_initial_manifest(loaded), std::move(tags)},
+                       create_initial_manifest(loaded), std::move(tags),
+                       /*is_key_reusable=*/!idempotency_key.empty()},
       bundle);
 }
 

@@ -23,8 +23,9 @@ std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
     return located.machine.generation == job.generation &&
            located.machine.committed_epoch <= record.committed_epoch;
   };
-  if (job.first_epoch > record.committed_epoch || job.end_epoch != record.epoch_count ||
-      machines.size() != job.machines.size() || !std::ranges::all_of(machines, can_continue))
+  if (job.is_time_range() || job.first_epoch > record.committed_epoch ||
+      job.end_epoch != record.epoch_count || machines.size() != job.machines.size() ||
+      !std::ranges::all_of(machines, can_continue))
     return std::nullopt;
   return job;
 }

@@ -78,7 +78,7 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
     id = fmt::format("run-{:016x}", hash_bytes(request.idempotency_key, attempt));
     const std::optional<RunRecord> existing = runs_.find_record(id);
     if (!existing) break;
-    if (existing->is_deleted) continue;
+    if (existing->is_deleted && request.is_key_reusable) continue;
     if (existing->input_bundle.checksum == compute_checksum(input_bundle)) return id;
     throw InputError("key \"{}\" belongs to {}, which has other inputs", request.idempotency_key,
                      id);
