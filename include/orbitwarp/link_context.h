@@ -11,7 +11,7 @@
 
 namespace orbitwarp {
 
-/// The ends of a link. node_a < node_b, so node_a is always a satellite.
+/// The ends of a link. node_a < node_b, so node_a is a satellite unless the link is terrestrial.
 struct NodePair {
   NodeId node_a = 0;
   NodeId node_b = 0;

@@ -1,7 +1,7 @@
 // The planning half of a routing scheme: the next hops of one epoch.
 //
-// A router is a satellite or a gateway; terminals never relay. A target is a router at which routes
-// end: a gateway that receives packets, or the satellite of a terminal that does.
+// A router is a satellite, gateway or server; terminals never relay. A target is a router at which
+// routes end: a gateway or server that receives packets, or the satellite of a terminal that does.
 #pragma once
 
 #include <cstdint>
@@ -41,11 +41,11 @@ class RoutingContext {
   /// The nominal length of every epoch.
   virtual TimeNs get_epoch_ns() const = 0;
 
-  /// Satellites have the ids below get_satellite_count(), and gateways the remaining ids below
-  /// get_router_count().
+  /// Satellites have the ids below get_satellite_count(), and gateways and servers the remaining
+  /// ids below get_router_count().
   virtual NodeId get_satellite_count() const = 0;
   virtual NodeId get_router_count() const = 0;
-  /// False for a gateway if `gateways.relay` is false.
+  /// False for a gateway or a server if its table's `relay` is false.
   virtual bool can_relay(NodeId router) const = 0;
   /// In ascending order.
   virtual std::span<const NodeId> get_targets() const = 0;

@@ -8,7 +8,7 @@ namespace orbitwarp {
 
 /// Simulated time or duration, in nanoseconds.
 using TimeNs = std::int64_t;
-/// Satellites count from 0, followed by gateways, then terminals.
+/// Satellites count from 0, followed by gateways, servers and terminals.
 using NodeId = std::uint32_t;
 using FlowId = std::uint32_t;
 /// `2 * counter + direction`, where `counter` numbers the packets of the sending endpoint from 0
@@ -24,7 +24,7 @@ inline constexpr TimeNs kSecond = 1'000'000'000;
 /// Later than every simulated time, and small enough to add or double without overflow.
 inline constexpr TimeNs kInfiniteTime = TimeNs{1} << 61;
 
-enum class NodeKind : std::uint8_t { kSatellite, kGateway, kTerminal };
+enum class NodeKind : std::uint8_t { kSatellite, kGateway, kTerminal, kServer };
 
 /// Load on one direction of a link during one epoch.
 struct LinkCounters {

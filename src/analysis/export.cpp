@@ -54,8 +54,8 @@ void export_nodes(const ExportRequest& request) {
   }
   for (NodeId node = catalog.get_satellite_count(); node < catalog.get_node_count(); ++node) {
     const Site& site = catalog.get_site(node);
-    csv.write_row(node, node < catalog.get_router_count() ? "gateway" : "terminal", site.name,
-                  site.latitude_deg, site.longitude_deg, site.altitude_m);
+    csv.write_row(node, get_kind_name(catalog.get_node_kind(node)), site.name, site.latitude_deg,
+                  site.longitude_deg, site.altitude_m);
   }
   csv.flush();
 }

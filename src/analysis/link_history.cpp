@@ -5,11 +5,11 @@
 
 namespace orbitwarp {
 
-LinkHistory::LinkHistory(NodeId satellite_count, std::size_t kept_epoch_count)
-    : satellite_count_(satellite_count), kept_epoch_count_(kept_epoch_count) {}
+LinkHistory::LinkHistory(NodeId router_count, std::size_t kept_epoch_count)
+    : router_count_(router_count), kept_epoch_count_(kept_epoch_count) {}
 
 void LinkHistory::add_epoch(std::span<const LinkRecord> links) {
-  EpochLinks added{.first_entry = std::vector<std::uint32_t>(satellite_count_ + 1)};
+  EpochLinks added{.first_entry = std::vector<std::uint32_t>(router_count_ + 1)};
   added.entries.reserve(links.size());
   for (const LinkRecord& link : links) {
     ++added.first_entry[link.node_a + 1];
@@ -26,7 +26,7 @@ void LinkHistory::add_epoch(std::span<const LinkRecord> links) {
 std::optional<Epoch> LinkHistory::find_first_epoch(std::uint64_t epoch, NodeId node,
                                                    NodeId other_node) const {
   const auto [node_a, node_b] = std::minmax(node, other_node);
-  if (epoch >= end_epoch_ || end_epoch_ - epoch > epochs_.size() || node_a >= satellite_count_) {
+  if (epoch >= end_epoch_ || end_epoch_ - epoch > epochs_.size() || node_a >= router_count_) {
     return std::nullopt;
   }
   const EpochLinks& links = epochs_[end_epoch_ - epoch - 1];

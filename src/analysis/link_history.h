@@ -12,7 +12,7 @@ namespace orbitwarp {
 /// The links of the most recent epochs, each with the epoch in which it appeared.
 class LinkHistory {
  public:
-  LinkHistory(NodeId satellite_count, std::size_t kept_epoch_count);
+  LinkHistory(NodeId router_count, std::size_t kept_epoch_count);
 
   /// Adds the next epoch, counting from 0. `links` are sorted.
   void add_epoch(std::span<const LinkRecord> links);
@@ -32,7 +32,7 @@ class LinkHistory {
     std::vector<Entry> entries;
   };
 
-  NodeId satellite_count_;
+  NodeId router_count_;
   std::size_t kept_epoch_count_;
   Epoch end_epoch_ = 0;
   /// The newest first.

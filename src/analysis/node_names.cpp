@@ -8,6 +8,9 @@ namespace orbitwarp {
 
 std::string get_node_name(const Scenario& catalog, NodeId node) {
   if (node >= catalog.get_satellite_count()) return catalog.get_site(node).name;
+  if (node < catalog.satellite_names.size() && !catalog.satellite_names[node].empty()) {
+    return catalog.satellite_names[node];
+  }
   const Shell& shell =
       *(std::ranges::upper_bound(catalog.shells, node, {}, &Shell::first_satellite) - 1);
   const NodeId index = node - shell.first_satellite;

@@ -6,7 +6,7 @@
 
 namespace orbitwarp {
 
-/// The name in the `nodes` table: that of a site, or SHELL-PLANE-SLOT for a satellite.
+/// The name in the `nodes` table: that of the input, or SHELL-PLANE-SLOT for an unnamed satellite.
 std::string get_node_name(const Scenario& catalog, NodeId node);
 
 /// The name, followed by the id in parentheses.

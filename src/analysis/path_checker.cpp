@@ -34,10 +34,13 @@ TimeNs compute_serialization_ns(std::int64_t size_bytes, std::int64_t rate_bps) 
   return (static_cast<__uint128_t>(size_bytes) * 8 * kSecond + rate_bps - 1) / rate_bps;
 }
 
-[[gnu::noinline]] void check_exact_propagation(const Ephemeris& ephemeris, const HopRecord& hop) {
-  const double exact_ns = std::max<double>(
-      ephemeris.get_distance_km(hop.from_node, hop.to_node, hop.send_ns) * kLightNsPerKm,
-      kMicrosecond);
+[[gnu::noinline]] void check_exact_propagation(const Ephemeris& ephemeris, const HopRecord& hop,
+                                               TimeNs access_delay_ns) {
+  const double exact_ns =
+      access_delay_ns +
+      std::max<double>(
+          ephemeris.get_distance_km(hop.from_node, hop.to_node, hop.send_ns) * kLightNsPerKm,
+          kMicrosecond);
   if (std::abs(static_cast<double>(hop.arrive_ns - hop.send_ns) - exact_ns) > kDelayToleranceNs) {
     reject_record(hop, fmt::format("the propagation delay is {} ns, but the orbits give {:.1f} ns",
                                    hop.arrive_ns - hop.send_ns, exact_ns));
@@ -49,15 +52,18 @@ TimeNs compute_serialization_ns(std::int64_t size_bytes, std::int64_t rate_bps) 
 TimeNs compute_max_propagation_ns(const VerificationContext& context) {
   const MotionBounds bounds =
       context.ephemeris.get_motion_bounds(0, context.scenario.get_node_count());
-  return convert_to_delay_ns(2 * bounds.max_radius_km);
+  TimeNs max_ns = convert_to_delay_ns(2 * bounds.max_radius_km) + context.scenario.access_delay_ns;
+  for (const TerrestrialLink& link : context.scenario.terrestrial_links) {
+    max_ns = std::max(max_ns, link.delay_ns);
+  }
+  return max_ns;
 }
 
 PathChecker::PathChecker(const VerificationContext& context)
     : context_(context),
       scenario_(context.scenario),
-      relay_count_(scenario_.gateways.relay ? scenario_.get_router_count()
-                                            : scenario_.get_satellite_count()),
-      links_(scenario_.get_satellite_count(),
+      relay_count_(scenario_.get_relay_count()),
+      links_(scenario_.get_router_count(),
              compute_max_propagation_ns(context) / scenario_.epoch_ns + 2),
       link_cache_(kLinkCacheSize) {}
 
@@ -94,6 +100,8 @@ bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) cons
   const LinkParameters parameters = get_link_parameters(
       scenario_, find_epoch_link_class(scenario_, context_.ephemeris, enqueue_epoch, hop.from_node,
                                        hop.to_node));
+  link.terrestrial_link = scenario_.find_terrestrial_link(hop.from_node, hop.to_node);
+  link.access_delay_ns = scenario_.get_access_delay_ns(std::max(hop.from_node, hop.to_node));
   link.rate_bps = parameters.rate_bps;
   if (link.usable_ns > 0) link.usable_ns += parameters.setup_ns;
   link.max_wait_ns = compute_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
@@ -113,14 +121,19 @@ inline PathChecker::CachedLink& PathChecker::find_link(const HopRecord& hop) {
 }
 
 inline void PathChecker::check_propagation(const HopRecord& hop, CachedLink& link) const {
+  if (link.terrestrial_link != nullptr) {
+    check_rule(hop.arrive_ns - hop.send_ns == link.terrestrial_link->delay_ns, hop,
+               "the propagation delay is not that of the terrestrial link");
+    return;
+  }
   if (++link.hop_count == kMinInterpolatedHopCount) {
     link.distance.emplace(context_.ephemeris, hop.from_node, hop.to_node, link.start_ns);
   }
-  const TimeNs delay_ns = hop.arrive_ns - hop.send_ns;
+  const TimeNs delay_ns = hop.arrive_ns - hop.send_ns - link.access_delay_ns;
   if (!link.distance || delay_ns < kMicrosecond ||
       !link.distance->is_near(hop.send_ns - link.start_ns, delay_ns * (1 / kLightNsPerKm),
                               kDelayToleranceNs / kLightNsPerKm)) {
-    check_exact_propagation(context_.ephemeris, hop);
+    check_exact_propagation(context_.ephemeris, hop, link.access_delay_ns);
   }
 }
 

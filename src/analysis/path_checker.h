@@ -41,6 +41,9 @@ class PathChecker {
     TimeNs enqueue_epoch_start_ns = 0;
     std::int64_t rate_bps = 0;
     TimeNs max_wait_ns = 0;
+    /// Null for the link of a satellite.
+    const TerrestrialLink* terrestrial_link = nullptr;
+    TimeNs access_delay_ns = 0;
     /// Of the last hop.
     std::uint16_t size_bytes = 0;
     TimeNs serialization_ns = 0;

@@ -31,6 +31,10 @@ class GeometrySample {
 
   /// Returns the condition that `link` violates, or null.
   const char* find_violation(const LinkEnds& link) const {
+    if (link.node_a >= satellites_.size()) {
+      const bool is_declared = scenario_.find_terrestrial_link(link.node_a, link.node_b) != nullptr;
+      return is_declared ? nullptr : "terrestrial_links";
+    }
     return link.node_b < satellites_.size()
                ? find_laser_violation(satellites_[link.node_a], satellites_[link.node_b])
                : find_ground_violation(satellites_[link.node_a], link.node_b);
@@ -130,6 +134,11 @@ void verify_degrees(const Scenario& scenario, Epoch epoch, std::span<const LinkR
   const std::array node_b_limits = {kMaxLaserLinks, scenario.gateways.antennas,
                                     scenario.terminals.antennas};
   for (const LinkRecord& link : links) {
+    if (link.node_a >= scenario.get_satellite_count()) {
+      for (const NodeId site : {link.node_a, link.node_b})
+        add_link_end(site, NodeKind::kGateway, kUnlimited);
+      continue;
+    }
     const NodeKind kind = scenario.get_node_kind(link.node_b);
     add_link_end(link.node_a, kind, satellite_limits[static_cast<std::size_t>(kind)]);
     add_link_end(link.node_b, NodeKind::kSatellite, node_b_limits[static_cast<std::size_t>(kind)]);

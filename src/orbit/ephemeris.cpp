@@ -3,11 +3,15 @@
 namespace orbitwarp {
 
 Ephemeris::Ephemeris(const Scenario& scenario)
-    : orbits_(scenario.satellites.begin(), scenario.satellites.end()),
-      initial_rotation_rad_(math::to_radians(scenario.earth_rotation_angle_deg)) {
+    : initial_rotation_rad_(math::to_radians(scenario.earth_rotation_angle_deg)) {
+  orbits_.reserve(scenario.get_satellite_count());
+  for (const OrbitalElements& elements : scenario.satellites) {
+    orbits_.emplace_back(elements, scenario.has_j2_drift);
+  }
   tracks_.reserve(scenario.get_node_count() - scenario.get_satellite_count());
-  for (const Site& site : scenario.gateways.sites) tracks_.emplace_back(site);
-  for (const Site& site : scenario.terminals.sites) tracks_.emplace_back(site);
+  for (NodeId site = scenario.get_satellite_count(); site < scenario.get_node_count(); ++site) {
+    tracks_.emplace_back(scenario.get_site(site));
+  }
 }
 
 Vector3 Ephemeris::get_position(NodeId node, TimeNs time_ns) const {

@@ -53,7 +53,7 @@ PolicyMessage RoutingObservation::create_message() const {
 std::size_t count_max_directed_links(const Scenario& scenario) {
   constexpr std::size_t kMaxLasersPerSatellite = 4;
   const std::size_t satellite_count = scenario.get_satellite_count();
-  return kMaxLasersPerSatellite * satellite_count +
+  return kMaxLasersPerSatellite * satellite_count + 2 * scenario.terrestrial_links.size() +
          2 * scenario.gateways.sites.size() *
              std::min<std::size_t>(scenario.gateways.antennas, satellite_count);
 }

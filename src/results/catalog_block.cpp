@@ -34,10 +34,7 @@ class CatalogCodec {
     }
     for (auto* table : {&catalog.gateways, &catalog.terminals}) {
       code_record(table->uplink_bps, table->downlink_bps, table->setup_ns);
-      for (auto& site : code_length(table->sites)) {
-        code_record(site.name, site.latitude_deg, site.longitude_deg, site.altitude_m,
-                    site.heading_deg, site.speed_kmh);
-      }
+      code_sites(table->sites);
     }
     for (auto& table : code_length(catalog.traffic)) {
       code_record(table.name, table.protocol, table.first_flow, table.flow_count);
@@ -50,7 +47,16 @@ class CatalogCodec {
     if constexpr (kIsDecoder) {
       if (coder_.count_remaining_values(kFirstField) == 0) return;
     }
-    code_record(catalog.output.warmup_ns);
+    code_record(catalog.output.warmup_ns, catalog.has_j2_drift, catalog.access_delay_ns);
+    for (auto& name : code_length(catalog.satellite_names)) code_record(name);
+    for (auto& shell : code_length(catalog.lasers.shell_rates)) {
+      code_record(shell.first_satellite, shell.end_satellite, shell.rate_bps);
+    }
+    code_sites(catalog.servers.sites);
+    for (auto& table : code_length(catalog.terrestrial_tables)) code_record(table.rate_bps);
+    for (auto& link : code_length(catalog.terrestrial_links)) {
+      code_record(link.node_a, link.node_b, link.table, link.delay_ns);
+    }
   }
 
  private:
@@ -70,6 +76,13 @@ class CatalogCodec {
       list.resize(length);
     }
     return list;
+  }
+
+  void code_sites(auto& sites) {
+    for (auto& site : code_length(sites)) {
+      code_record(site.name, site.latitude_deg, site.longitude_deg, site.altitude_m,
+                  site.heading_deg, site.speed_kmh);
+    }
   }
 
   void code_record(auto&... fields) {
@@ -129,6 +142,13 @@ bool has_valid_shells(const Scenario& catalog) {
   return satellite_count == catalog.satellites.size();
 }
 
+bool has_valid_terrestrial_links(const Scenario& catalog) {
+  return std::ranges::all_of(catalog.terrestrial_links, [&](const TerrestrialLink& link) {
+    return link.node_b < catalog.get_router_count() &&
+           link.table < catalog.terrestrial_tables.size();
+  });
+}
+
 bool has_valid_traffic(const Scenario& catalog) {
   const auto is_valid_table = [&](const TrafficTable& table) {
     return table.protocol <= Protocol::kTcp &&
@@ -155,7 +175,8 @@ Scenario decode_catalog_block(const BlockLocation& block) {
   ColumnDecoder columns(read_single_page(block), kColumnCount);
   Scenario catalog;
   CatalogCodec(columns).code_catalog(catalog);
-  if (!has_valid_times(catalog) || !has_valid_shells(catalog) || !has_valid_traffic(catalog)) {
+  if (!has_valid_times(catalog) || !has_valid_shells(catalog) || !has_valid_traffic(catalog) ||
+      !has_valid_terrestrial_links(catalog)) {
     throw Error("{} has an inconsistent catalog", block.file->path.string());
   }
   return catalog;

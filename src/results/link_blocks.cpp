@@ -35,7 +35,9 @@ std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scen
   LinkEnds previous;
   for (LinkEnds& link : links) {
     code_link(columns, link, previous);
-    if (link <= previous || link.node_a >= std::min(link.node_b, satellite_count) ||
+    if (link <= previous || link.node_a >= link.node_b ||
+        (link.node_a >= satellite_count &&
+         catalog.find_terrestrial_link(link.node_a, link.node_b) == nullptr) ||
         link.node_b >= node_count) {
       throw Error("{} has an invalid link from node {} to node {} in epoch {}",
                   block.file->path.string(), link.node_a, link.node_b, block.header.epoch);

@@ -35,7 +35,8 @@ double estimate_disk_bytes(const Scenario& scenario, double packet_events) {
   }
   const double laser_count = 2.0 * scenario.get_satellite_count();
   const double ground_link_count = scenario.terminals.sites.size() * scenario.terminals.antennas +
-                                   scenario.gateways.sites.size() * scenario.gateways.antennas;
+                                   scenario.gateways.sites.size() * scenario.gateways.antennas +
+                                   scenario.terrestrial_links.size();
   const double used_link_count =
       std::min(laser_count + ground_link_count, packet_events / scenario.get_epoch_count() / 4);
   return bytes + scenario.get_epoch_count() *
@@ -106,7 +107,7 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
 
 RunEstimate estimate_run(const Scenario& scenario) {
   const std::size_t target_count =
-      scenario.gateways.sites.size() +
+      scenario.gateways.sites.size() + scenario.servers.sites.size() +
       std::min<std::size_t>(scenario.terminals.sites.size(), scenario.get_satellite_count() / 2);
   return estimate_run(scenario, {.mean_hop_count = 8, .target_count = target_count});
 }

@@ -66,7 +66,10 @@ class FlowGenerator {
     switch (source_.pattern.value) {
       case TrafficPattern::kToGateway:
       case TrafficPattern::kFromGateway:
-        return append_access_flows();
+        return append_access_flows(NodeKind::kGateway, TrafficPattern::kFromGateway);
+      case TrafficPattern::kToServer:
+      case TrafficPattern::kFromServer:
+        return append_access_flows(NodeKind::kServer, TrafficPattern::kFromServer);
       case TrafficPattern::kTerminalPairs:
         return append_drawn_pairs(NodeKind::kTerminal);
       case TrafficPattern::kGatewayPairs:
@@ -79,14 +82,14 @@ class FlowGenerator {
   }
 
  private:
-  void append_access_flows() {
+  /// Pairs drawn terminals with their nearest site of `peer_kind`.
+  void append_access_flows(NodeKind peer_kind, TrafficPattern download_pattern) {
     const std::vector<NodeId> terminals = list_sites(NodeKind::kTerminal, source_.region);
-    require_sites(NodeKind::kGateway);
+    require_sites(peer_kind);
     for (std::uint32_t i = 0; i < source_.flow_count; ++i) {
       const NodeId terminal = draw_site(draw_endpoint_bits(i)[0], terminals);
-      Flow& flow = append_flow(terminal, sites_.find_nearest_gateway(terminal));
-      if (source_.pattern.value == TrafficPattern::kFromGateway)
-        std::swap(flow.source, flow.destination);
+      Flow& flow = append_flow(terminal, sites_.find_nearest_site(terminal, peer_kind));
+      if (source_.pattern.value == download_pattern) std::swap(flow.source, flow.destination);
     }
   }
 
@@ -156,19 +159,16 @@ class FlowGenerator {
 
   /// Returns the number of sites of that kind, which is not 0.
   std::size_t require_sites(NodeKind kind) const {
-    const bool is_gateway = kind == NodeKind::kGateway;
-    const std::size_t count = (is_gateway ? scenario_.gateways : scenario_.terminals).sites.size();
-    if (count > 0) return count;
-    throw InputError("{}: needs {}, but the scenario has none", source_.pattern.location,
-                     is_gateway ? "gateways" : "terminals");
+    const auto [first_site, end_site] = scenario_.get_site_range(kind);
+    if (end_site > first_site) return end_site - first_site;
+    throw InputError("{}: needs {}s, but the scenario has none", source_.pattern.location,
+                     get_kind_name(kind));
   }
 
   /// Sorted and not empty.
   std::vector<NodeId> list_sites(NodeKind kind, const std::optional<Located<SiteRegion>>& region) {
-    const bool is_gateway = kind == NodeKind::kGateway;
     std::vector<NodeId> sites(require_sites(kind));
-    std::iota(sites.begin(), sites.end(),
-              is_gateway ? scenario_.get_satellite_count() : scenario_.get_router_count());
+    std::iota(sites.begin(), sites.end(), scenario_.get_site_range(kind).first);
     if (!region) return sites;
     const Vector3 centre = region->value.centre;
     const double max_squared_chord = sphere::convert_to_squared_chord(region->value.radius_km);
@@ -177,7 +177,7 @@ class FlowGenerator {
              max_squared_chord;
     });
     if (sites.empty()) {
-      throw InputError("{}: contains no {}", region->location, is_gateway ? "gateway" : "terminal");
+      throw InputError("{}: contains no {}", region->location, get_kind_name(kind));
     }
     return sites;
   }

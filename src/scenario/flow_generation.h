@@ -16,6 +16,8 @@ namespace orbitwarp {
 enum class TrafficPattern : std::uint8_t {
   kToGateway,
   kFromGateway,
+  kToServer,
+  kFromServer,
   kTerminalPairs,
   kGatewayPairs,
   kPairs,

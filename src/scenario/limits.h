@@ -11,8 +11,11 @@ namespace orbitwarp {
 inline constexpr std::int64_t kMaxSatellites = 200'000;
 inline constexpr std::int64_t kMaxGateways = 60'000;
 inline constexpr std::int64_t kMaxTerminals = 10'000'000;
-static_assert(kMaxSatellites + kMaxGateways + kMaxTerminals < 1 << 24);
+inline constexpr std::int64_t kMaxServers = 4'000;
+static_assert(kMaxSatellites + kMaxGateways + kMaxServers + kMaxTerminals < 1 << 24);
 inline constexpr std::int64_t kMaxAntennas = 1024;
+static_assert(kMaxGateways + kMaxServers + kMaxAntennas < 1 << 16, "a port index has 16 bits");
+inline constexpr std::int64_t kMaxGatewayServerPairs = 1'000'000;
 inline constexpr std::int64_t kMaxTerminalAntennas = 2;
 inline constexpr std::size_t kMaxRateSteps = 16;
 inline constexpr std::int64_t kMaxFlows = 20'000'000;
@@ -24,6 +27,8 @@ inline constexpr std::int64_t kMaxEpochs = 1'000'000;
 inline constexpr TimeNs kMaxDurationNs = 1'000'000 * kSecond;
 inline constexpr TimeNs kMinEpochNs = 10 * kMillisecond;
 inline constexpr TimeNs kMaxEpochNs = 86'400 * kSecond;
+/// For `access_delay_ms`, and `delay_ms` of a terrestrial link.
+inline constexpr TimeNs kMaxFixedDelayNs = 10 * kSecond;
 /// For `start_s`, `stop_s` and the serialization time of a full queue.
 inline constexpr TimeNs kMaxTimeNs = 1'000'000'000 * kSecond;
 static_assert(2 * (kMaxTimeNs + kMaxDurationNs) < kInfiniteTime);

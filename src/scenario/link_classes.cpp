@@ -5,7 +5,8 @@
 namespace orbitwarp {
 namespace {
 
-/// The classes that every scenario has.
+/// The classes that every scenario has. They are followed by one for each element of
+/// LaserSettings::shell_rates, and one for each terrestrial table.
 enum FixedLinkClass : LinkClassIndex {
   kLaser,
   kGatewayUplink,
@@ -23,7 +24,23 @@ LinkParameters get_ground_parameters(const SiteTable& table, std::int64_t rate_b
 /// The nominal classes are followed by a copy of the ground classes for each rate step.
 constexpr std::size_t kGroundClassCount = kTerminalDownlink + 1 - kGatewayUplink;
 
-std::size_t count_nominal_classes(const Scenario& /*scenario*/) { return kFixedClassCount; }
+std::size_t get_first_terrestrial_class(const Scenario& scenario) {
+  return kFixedClassCount + scenario.lasers.shell_rates.size();
+}
+
+std::size_t count_nominal_classes(const Scenario& scenario) {
+  return get_first_terrestrial_class(scenario) + scenario.terrestrial_tables.size();
+}
+
+/// The rate and the class of the lasers of `satellite`.
+std::pair<std::int64_t, LinkClassIndex> find_laser_rate(const LaserSettings& lasers,
+                                                        NodeId satellite) {
+  const auto shell =
+      std::ranges::upper_bound(lasers.shell_rates, satellite, {}, &ShellLaserRate::end_satellite);
+  if (shell == lasers.shell_rates.end() || satellite < shell->first_satellite)
+    return {lasers.rate_bps, kLaser};
+  return {shell->rate_bps, kFixedClassCount + (shell - lasers.shell_rates.begin())};
+}
 
 /// `index` counts from the end of the nominal classes.
 LinkParameters get_rate_step_parameters(const Scenario& scenario, std::size_t index) {
@@ -61,9 +78,15 @@ std::vector<LinkParameters> list_link_classes(const Scenario& scenario) {
 LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeId to_node) {
   if (from_node >= scenario.get_router_count()) return kTerminalUplink;
   if (to_node >= scenario.get_router_count()) return kTerminalDownlink;
+  if (std::min(from_node, to_node) >= scenario.get_satellite_count()) {
+    return get_first_terrestrial_class(scenario) +
+           scenario.find_terrestrial_link(from_node, to_node)->table;
+  }
   if (from_node >= scenario.get_satellite_count()) return kGatewayUplink;
   if (to_node >= scenario.get_satellite_count()) return kGatewayDownlink;
-  return kLaser;
+  return std::min(find_laser_rate(scenario.lasers, from_node),
+                  find_laser_rate(scenario.lasers, to_node))
+      .second;
 }
 
 LinkClassIndex find_rate_step_class(const Scenario& scenario, LinkClassIndex nominal_class,
@@ -76,6 +99,12 @@ LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_cl
   const std::size_t nominal_count = count_nominal_classes(scenario);
   if (link_class >= nominal_count)
     return get_rate_step_parameters(scenario, link_class - nominal_count);
+  if (link_class >= get_first_terrestrial_class(scenario)) {
+    const TerrestrialTable& table =
+        scenario.terrestrial_tables[link_class - get_first_terrestrial_class(scenario)];
+    return {table.rate_bps, get_queue_bytes(table.queue_bytes, table.rate_bps),
+            table.loss_probability};
+  }
   const LaserSettings& lasers = scenario.lasers;
   switch (link_class) {
     case kGatewayUplink:
@@ -87,8 +116,10 @@ LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_cl
     case kTerminalDownlink:
       return get_ground_parameters(scenario.terminals, scenario.terminals.downlink_bps);
     default:
-      return {lasers.rate_bps, get_queue_bytes(lasers.queue_bytes, lasers.rate_bps),
-              lasers.loss_probability};
+      const std::int64_t rate_bps =
+          link_class == kLaser ? lasers.rate_bps
+                               : lasers.shell_rates[link_class - kFixedClassCount].rate_bps;
+      return {rate_bps, get_queue_bytes(lasers.queue_bytes, rate_bps), lasers.loss_probability};
   }
 }
 

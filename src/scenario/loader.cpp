@@ -5,6 +5,7 @@
 #include <set>
 
 #include "scenario/limits.h"
+#include "scenario/link_classes.h"
 #include "scenario/sections.h"
 #include "scenario/text.h"
 
@@ -55,7 +56,8 @@ void read_general_settings(const TableReader& root, const std::string& default_n
         {std::filesystem::absolute(plugin.path), root.locate_key("plugins")});
   }
   const TableReader earth = root.read_table("earth");
-  earth.allow_keys({"rotation_angle_deg"});
+  earth.allow_keys({"rotation_angle_deg", "j2"});
+  scenario.has_j2_drift = earth.read_boolean("j2", scenario.has_j2_drift);
   scenario.earth_rotation_angle_deg = earth.read_number("rotation_angle_deg", {-3600, 3600}, 0);
 }
 
@@ -94,27 +96,40 @@ void read_traced_flows(const TableReader& table, Scenario& scenario) {
   scenario.output.trace_flows.assign(flows.begin(), flows.end());
 }
 
+void validate_link_class_count(const TableReader& root, const Scenario& scenario) {
+  const std::size_t class_count = list_link_classes(scenario).size();
+  if (class_count <= kMaxLinkClasses) return;
+  root.reject_key(scenario.terrestrial_tables.empty() ? "shells" : "terrestrial_links",
+                  "with one for each laser_rate_mbps and [[terrestrial_links]] table, the scenario "
+                  "has {} link classes; the limit is {}",
+                  class_count, kMaxLinkClasses);
+}
+
 Scenario read_scenario(const TableReader& root, const std::string& default_name) {
   root.allow_keys({"name", "seed", "duration_s", "epoch_s", "plugins", "earth", "shells", "lasers",
-                   "gateways", "terminals", "routing", "handover", "traffic", "outages", "failures",
-                   "output"});
+                   "gateways", "terminals", "servers", "terrestrial_links", "routing", "handover",
+                   "traffic", "outages", "failures", "output"});
   Scenario scenario;
   read_general_settings(root, default_name, scenario);
   read_shells(root, scenario);
   read_network_settings(root, scenario);
   const SiteSource gateways = read_site_table(root, NodeKind::kGateway, scenario);
   const SiteSource terminals = read_site_table(root, NodeKind::kTerminal, scenario);
+  const SiteSource servers = read_server_table(root, scenario);
   const std::vector<FlowSource> flows = read_traffic_tables(root, scenario);
   read_output_settings(root.read_table("output"), scenario.output);
   read_warmup(root.read_table("output"), scenario);
-  const NodeId node_count =
-      scenario.get_satellite_count() + count_sites(gateways) + count_sites(terminals);
+  const NodeId node_count = scenario.get_satellite_count() + count_sites(gateways) +
+                            count_sites(servers) + count_sites(terminals);
   const SatelliteFractions fractions = read_downtimes(root, node_count, scenario);
   for (const FlowSource& source : flows) validate_flow_file(source, scenario);
 
   // Generation comes last, so that a scenario past a limit is refused before any large allocation.
   scenario.gateways.sites = generate_sites(gateways, scenario.seed);
   scenario.terminals.sites = generate_sites(terminals, scenario.seed);
+  scenario.servers.sites = generate_sites(servers, scenario.seed);
+  read_terrestrial_links(root, scenario);
+  validate_link_class_count(root, scenario);
   draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
   read_traced_flows(root.read_table("output"), scenario);

@@ -9,9 +9,6 @@
 #include "scenario/sections.h"
 
 namespace orbitwarp {
-namespace {
-
-constexpr ValueRange<double> kRangeKm = {0.001, 1e9};
 
 std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
                            std::int64_t default_bps) {
@@ -19,7 +16,6 @@ std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
                       1e6);
 }
 
-/// `rates_bps` are those of the transmitters that the key applies to.
 std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
                                              const std::vector<std::int64_t>& rates_bps) {
   if (!table.has_key("queue_bytes")) {
@@ -37,13 +33,41 @@ std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
   return queue_bytes;
 }
 
-void read_lasers(const TableReader& table, LaserSettings& lasers) {
+namespace {
+
+constexpr ValueRange<double> kRangeKm = {0.001, 1e9};
+
+/// Reads the laser keys of `[[shells]]`, and returns the laser rate of each shell.
+std::vector<std::int64_t> read_shell_lasers(const TableReader& root, Scenario& scenario) {
+  LaserSettings& lasers = scenario.lasers;
+  const std::string& topology = lasers.topology.value;
+  std::vector<std::int64_t> rates_bps;
+  for (const TableReader& table : root.read_tables("shells")) {
+    if (!table.has_key("planes") && (topology == "grid" || topology == "nearest")) {
+      table.reject_key("planes",
+                       "is required for the topology \"{}\"; for satellites without regular "
+                       "planes, set lasers.topology = \"mesh\"",
+                       topology);
+    }
+    const Shell& shell = scenario.shells[rates_bps.size()];
+    rates_bps.push_back(lasers.rate_bps);
+    if (!table.read_presence("laser_rate_mbps")) continue;
+    rates_bps.back() = read_rate_bps(table, "laser_rate_mbps", lasers.rate_bps);
+    lasers.shell_rates.push_back(
+        {shell.first_satellite, shell.get_end_satellite(), rates_bps.back()});
+  }
+  return rates_bps;
+}
+
+void read_lasers(const TableReader& root, Scenario& scenario) {
+  const TableReader table = root.read_table("lasers");
+  LaserSettings& lasers = scenario.lasers;
   lasers.options =
       table.read_scheme_options({"topology", "rate_mbps", "queue_bytes", "max_range_km",
                                  "max_latitude_deg", "acquisition_s", "loss_probability"});
   lasers.topology = table.read_string("topology", lasers.topology.value);
   lasers.rate_bps = read_rate_bps(table, "rate_mbps", lasers.rate_bps);
-  lasers.queue_bytes = read_queue_bytes(table, {lasers.rate_bps});
+  lasers.queue_bytes = read_queue_bytes(table, read_shell_lasers(root, scenario));
   lasers.max_range_km = table.read_number("max_range_km", kRangeKm, lasers.max_range_km);
   lasers.max_latitude_deg = table.read_number("max_latitude_deg", {0, 90}, lasers.max_latitude_deg);
   lasers.acquisition_ns = table.read_time("acquisition_s", {0, kMaxDurationNs}, 0);
@@ -130,11 +154,18 @@ void read_ground_links(const TableReader& table, TimeNs epoch_ns, SiteTable& sit
   sites.loss_probability = table.read_number("loss_probability", {0, 1}, 0);
 }
 
+/// `keys`, and those that read_site_source() reads.
+std::vector<std::string> add_site_source_keys(std::vector<std::string> keys) {
+  keys.insert(keys.begin(), {"count", "file", "columns", "header_lines", "placement",
+                             "min_spacing_km", "scatter_km", "max_latitude_deg"});
+  return keys;
+}
+
 SiteSource read_site_source(const TableReader& table, NodeKind kind) {
   SiteSource source{.kind = kind};
   source.placement =
       table.read_choice<SitePlacement>("placement", {"cities", "population", "uniform"},
-                                       kind == NodeKind::kGateway ? "cities" : "population");
+                                       kind == NodeKind::kTerminal ? "population" : "cities");
   source.min_spacing_km = table.read_number("min_spacing_km", {0, 20'000}, source.min_spacing_km);
   source.scatter_km = table.read_number("scatter_km", {0, 20'000}, source.scatter_km);
   source.max_latitude_deg = table.read_number("max_latitude_deg", {0, 90}, source.max_latitude_deg);
@@ -158,7 +189,7 @@ SiteSource read_site_source(const TableReader& table, NodeKind kind) {
 }  // namespace
 
 void read_network_settings(const TableReader& root, Scenario& scenario) {
-  read_lasers(root.read_table("lasers"), scenario.lasers);
+  read_lasers(root, scenario);
   read_routing(root.read_table("routing"), scenario.epoch_ns, scenario.routing);
   read_handover(root.read_table("handover"), scenario);
   read_option_files(root, scenario);
@@ -167,26 +198,12 @@ void read_network_settings(const TableReader& root, Scenario& scenario) {
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario) {
   const bool is_gateway = kind == NodeKind::kGateway;
   const TableReader table = root.read_table(is_gateway ? "gateways" : "terminals");
-  std::vector<std::string> keys = {"count",
-                                   "file",
-                                   "columns",
-                                   "header_lines",
-                                   "placement",
-                                   "min_spacing_km",
-                                   "scatter_km",
-                                   "max_latitude_deg",
-                                   "min_elevation_deg",
-                                   "max_range_km",
-                                   "uplink_mbps",
-                                   "downlink_mbps",
-                                   "queue_bytes",
-                                   "setup_ms",
-                                   "during_setup",
-                                   "loss_probability",
-                                   "rate_by_elevation",
-                                   "antennas"};
+  std::vector<std::string> keys = {
+      "min_elevation_deg", "max_range_km", "uplink_mbps",      "downlink_mbps",     "queue_bytes",
+      "setup_ms",          "during_setup", "loss_probability", "rate_by_elevation", "antennas"};
   if (is_gateway) keys.insert(keys.end(), {"relay", "handover"});
-  table.allow_keys(keys);
+  if (!is_gateway) keys.emplace_back("access_delay_ms");
+  table.allow_keys(add_site_source_keys(keys));
 
   SiteTable& sites = is_gateway ? scenario.gateways : scenario.terminals;
   read_ground_links(table, scenario.epoch_ns, sites);
@@ -196,8 +213,16 @@ SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& sce
     sites.handover_scheme = table.read_string("handover", sites.handover_scheme.value);
   } else {
     read_terminal_antennas(table, scenario);
+    scenario.access_delay_ns = table.read_time("access_delay_ms", {0, kMaxFixedDelayNs}, 0);
   }
   return read_site_source(table, kind);
+}
+
+SiteSource read_server_table(const TableReader& root, Scenario& scenario) {
+  const TableReader table = root.read_table("servers");
+  table.allow_keys(add_site_source_keys({"relay"}));
+  scenario.servers.relay = table.read_boolean("relay", scenario.servers.relay);
+  return read_site_source(table, NodeKind::kServer);
 }
 
 }  // namespace orbitwarp

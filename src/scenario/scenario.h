@@ -2,12 +2,15 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <limits>
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "orbitwarp/option_value.h"
@@ -38,6 +41,13 @@ struct OrbitalElements {
   double mean_anomaly_deg = 0;
 };
 
+/// The `laser_rate_mbps` of the shell with the satellites [first_satellite, end_satellite).
+struct ShellLaserRate {
+  NodeId first_satellite = 0;
+  NodeId end_satellite = 0;
+  std::int64_t rate_bps = 0;
+};
+
 struct LaserSettings {
   Located<std::string> topology{"grid"};
   SchemeOptionTables options;
@@ -48,6 +58,8 @@ struct LaserSettings {
   double max_latitude_deg = 90;
   TimeNs acquisition_ns = 0;
   double loss_probability = 0;
+  /// In ascending order. The other shells have `rate_bps`.
+  std::vector<ShellLaserRate> shell_rates;
 };
 
 struct Site {
@@ -88,6 +100,27 @@ struct SiteTable {
   bool relay = false;
   /// `gateways.handover`, or `handover.scheme` for terminals.
   Located<std::string> handover_scheme{"highest_elevation"};
+};
+
+struct ServerTable {
+  std::vector<Site> sites;
+  bool relay = false;
+};
+
+/// The transmitters of the links of a `[[terrestrial_links]]` table.
+struct TerrestrialTable {
+  std::int64_t rate_bps = 0;
+  std::optional<std::int64_t> queue_bytes;
+  double loss_probability = 0;
+};
+
+/// A link between two gateways or servers, with node_a < node_b. node_a relays.
+struct TerrestrialLink {
+  NodeId node_a = 0;
+  NodeId node_b = 0;
+  /// Index into Scenario::terrestrial_tables.
+  std::uint32_t table = 0;
+  TimeNs delay_ns = 0;
 };
 
 struct RoutingSettings {
@@ -174,6 +207,11 @@ struct OutputSettings {
   std::vector<FlowId> trace_flows;
 };
 
+inline std::string_view get_kind_name(NodeKind kind) {
+  constexpr std::array kNames = {"satellite", "gateway", "terminal", "server"};
+  return kNames[static_cast<std::size_t>(kind)];
+}
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -182,12 +220,21 @@ struct Scenario {
   /// Absolute paths of shared libraries.
   std::vector<Located<std::filesystem::path>> plugins;
   double earth_rotation_angle_deg = 0;
+  bool has_j2_drift = false;
   std::vector<Shell> shells;
   /// Indexed by node id, at time 0.
   std::vector<OrbitalElements> satellites;
+  /// Indexed by node id, up to the last satellite that its elements file names.
+  std::vector<std::string> satellite_names;
   LaserSettings lasers;
   SiteTable gateways{.antennas = 8, .relay = true};
   SiteTable terminals{.uplink_bps = 10'000'000, .downlink_bps = 50'000'000};
+  /// `terminals.access_delay_ms`.
+  TimeNs access_delay_ns = 0;
+  ServerTable servers;
+  std::vector<TerrestrialTable> terrestrial_tables;
+  /// Sorted by (node_a, node_b).
+  std::vector<TerrestrialLink> terrestrial_links;
   RoutingSettings routing;
   HandoverSettings handover;
   std::vector<TrafficTable> traffic;
@@ -198,9 +245,15 @@ struct Scenario {
   OutputSettings output;
 
   NodeId get_satellite_count() const { return satellites.size(); }
-  /// Routers are the nodes with a routing table: satellites and gateways. The count is also the id
-  /// of the first terminal.
-  NodeId get_router_count() const { return get_satellite_count() + gateways.sites.size(); }
+  NodeId get_first_server() const { return get_satellite_count() + gateways.sites.size(); }
+  /// Routers are the nodes with a routing table: satellites, gateways and servers. The count is
+  /// also the id of the first terminal.
+  NodeId get_router_count() const { return get_first_server() + servers.sites.size(); }
+  /// The routers with lower ids forward packets. No two of the others are linked.
+  NodeId get_relay_count() const {
+    if (!gateways.relay) return get_satellite_count();
+    return servers.relay ? get_router_count() : get_first_server();
+  }
   NodeId get_node_count() const { return get_router_count() + terminals.sites.size(); }
   Epoch get_epoch_count() const { return (duration_ns + epoch_ns - 1) / epoch_ns; }
   Epoch get_warmup_epoch_count() const { return output.warmup_ns / epoch_ns; }
@@ -215,14 +268,37 @@ struct Scenario {
 
   NodeKind get_node_kind(NodeId node) const {
     if (node < get_satellite_count()) return NodeKind::kSatellite;
-    return node < get_router_count() ? NodeKind::kGateway : NodeKind::kTerminal;
+    if (node < get_first_server()) return NodeKind::kGateway;
+    return node < get_router_count() ? NodeKind::kServer : NodeKind::kTerminal;
   }
+  /// The first id of the sites of one kind, and one more than the last.
+  std::pair<NodeId, NodeId> get_site_range(NodeKind kind) const {
+    if (kind == NodeKind::kGateway) return {get_satellite_count(), get_first_server()};
+    if (kind == NodeKind::kServer) return {get_first_server(), get_router_count()};
+    return {get_router_count(), get_node_count()};
+  }
+  /// The table of the ground links that `site` uses. A server uses those of the gateways.
   const SiteTable& get_site_table(NodeId site) const {
     return site < get_router_count() ? gateways : terminals;
   }
   const Site& get_site(NodeId site) const {
-    return site < get_router_count() ? gateways.sites[site - get_satellite_count()]
+    if (site < get_first_server()) return gateways.sites[site - get_satellite_count()];
+    return site < get_router_count() ? servers.sites[site - get_first_server()]
                                      : terminals.sites[site - get_router_count()];
+  }
+
+  /// What a link whose greater end is `node_b` adds to the light time.
+  TimeNs get_access_delay_ns(NodeId node_b) const {
+    return access_delay_ns != 0 && node_b >= get_router_count() ? access_delay_ns : 0;
+  }
+  /// Null if there is no such link. The order of the nodes does not matter.
+  const TerrestrialLink* find_terrestrial_link(NodeId node, NodeId other_node) const {
+    const std::pair<NodeId, NodeId> ends = std::minmax(node, other_node);
+    const auto get_ends = [](const TerrestrialLink& link) {
+      return std::pair(link.node_a, link.node_b);
+    };
+    const auto link = std::ranges::lower_bound(terrestrial_links, ends, {}, get_ends);
+    return link != terrestrial_links.end() && get_ends(*link) == ends ? &*link : nullptr;
   }
 };
 

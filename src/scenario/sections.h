@@ -1,6 +1,7 @@
 // Readers for the sections of a scenario file. Each takes the root table and throws InputError.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "scenario/flow_generation.h"
@@ -9,10 +10,16 @@
 
 namespace orbitwarp {
 
+std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
+                           std::int64_t default_bps);
+/// `rates_bps` are those of the transmitters that the key applies to.
+std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
+                                             const std::vector<std::int64_t>& rates_bps);
+
 /// `[[shells]]`, with their satellites.
 void read_shells(const TableReader& root, Scenario& scenario);
 
-/// `[lasers]`, `[routing]` and `[handover]`. Needs the epoch length.
+/// `[lasers]`, `[routing]` and `[handover]`. Needs the epoch length and the shells.
 void read_network_settings(const TableReader& root, Scenario& scenario);
 
 /// Replaces the path in each file option of the scenario's schemes with the file.
@@ -20,6 +27,12 @@ void read_option_files(const TableReader& root, Scenario& scenario);
 
 /// `[gateways]` or `[terminals]`, without the sites. Needs the epoch length.
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario);
+
+/// `[servers]`, without the sites.
+SiteSource read_server_table(const TableReader& root, Scenario& scenario);
+
+/// `[[terrestrial_links]]`. Needs the sites.
+void read_terrestrial_links(const TableReader& root, Scenario& scenario);
 
 /// `[[traffic]]`, without the flows.
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario);

@@ -3,6 +3,7 @@
 #include "scenario/csv_reader.h"
 #include "scenario/limits.h"
 #include "scenario/sections.h"
+#include "scenario/text.h"
 
 namespace orbitwarp {
 namespace {
@@ -47,8 +48,17 @@ OrbitalElements parse_elements(CsvReader& reader) {
   return elements;
 }
 
-void append_file_satellites(const TableReader& table, const Shell& shell,
-                            std::vector<OrbitalElements>& satellites) {
+/// Names the last satellite after the current row.
+void append_satellite_name(const CsvReader& reader, Scenario& scenario) {
+  const std::string_view name = reader.get_text("name");
+  // An invalid name is no error, because the inputs of stored runs may contain one.
+  if (name.empty() || find_name_error(name)) return;
+  scenario.satellite_names.resize(scenario.get_satellite_count());
+  scenario.satellite_names.back() = name;
+}
+
+/// A shell without planes gets one plane for each satellite.
+void append_file_satellites(const TableReader& table, Shell& shell, Scenario& scenario) {
   table.warn_unused({"altitude_km", "inclination_deg"}, "with elements_file");
   const CsvFile file = table.read_csv_file(
       "elements_file",
@@ -59,13 +69,18 @@ void append_file_satellites(const TableReader& table, const Shell& shell,
   const std::int64_t expected_row_count = shell.planes * shell.satellites_per_plane;
   std::int64_t row_count = 0;
   while (reader.read_row()) {
-    if (++row_count > kMaxSatellites) {
+    if (shell.first_satellite + ++row_count > kMaxSatellites) {
       table.reject_key("elements_file", "{} exceeds the limit of {} satellites", file.path.string(),
                        kMaxSatellites);
     }
-    satellites.push_back(parse_elements(reader));
+    scenario.satellites.push_back(parse_elements(reader));
+    append_satellite_name(reader, scenario);
   }
-  if (row_count != expected_row_count) {
+  if (shell.planes == 0) {
+    if (row_count == 0) table.reject_key("elements_file", "{} has no rows", file.path.string());
+    shell.planes = row_count;
+    shell.satellites_per_plane = 1;
+  } else if (row_count != expected_row_count) {
     table.reject_key("elements_file", "{} has {} rows, but planes * satellites_per_plane is {}",
                      file.path.string(), row_count, expected_row_count);
   }
@@ -73,13 +88,19 @@ void append_file_satellites(const TableReader& table, const Shell& shell,
 
 Shell read_shell(const TableReader& table, const Scenario& scenario) {
   table.allow_keys({"name", "planes", "satellites_per_plane", "altitude_km", "inclination_deg",
-                    "phasing", "pattern", "elements_file", "columns", "header_lines"});
+                    "phasing", "pattern", "elements_file", "columns", "header_lines",
+                    "laser_rate_mbps"});
   Shell shell;
   shell.name = table.read_name(fmt::format("shell-{}", scenario.shells.size()));
   if (table.has_key("name") && std::ranges::count(scenario.shells, shell.name, &Shell::name) > 0) {
     table.reject_key("name", "another shell is named \"{}\"", shell.name);
   }
   shell.first_satellite = scenario.get_satellite_count();
+  if (table.read_presence("elements_file") && !table.has_key("planes") &&
+      !table.has_key("satellites_per_plane")) {
+    table.warn_unused({"phasing", "pattern"}, "without planes");
+    return shell;
+  }
   shell.planes = table.read_integer("planes", {1, kMaxSatellites});
   shell.satellites_per_plane = table.read_integer("satellites_per_plane", {1, kMaxSatellites});
   const std::int64_t total =
@@ -98,9 +119,9 @@ Shell read_shell(const TableReader& table, const Scenario& scenario) {
 
 void read_shells(const TableReader& root, Scenario& scenario) {
   for (const TableReader& table : root.read_tables("shells")) {
-    const Shell& shell = scenario.shells.emplace_back(read_shell(table, scenario));
+    Shell& shell = scenario.shells.emplace_back(read_shell(table, scenario));
     if (table.read_presence("elements_file")) {
-      append_file_satellites(table, shell, scenario.satellites);
+      append_file_satellites(table, shell, scenario);
     } else {
       append_walker_satellites(table, shell, scenario.satellites);
     }

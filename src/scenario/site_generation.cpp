@@ -24,10 +24,10 @@ sphere::Coordinates parse_coordinates(CsvReader& reader) {
 
 std::array<std::uint64_t, 2> draw_site_bits(const SiteSource& source, std::uint64_t seed,
                                             std::uint32_t site, std::uint64_t index) {
-  const RandomPurpose purpose = source.kind == NodeKind::kGateway
+  const RandomPurpose purpose = source.kind != NodeKind::kTerminal
                                     ? RandomPurpose::kGatewayPlacement
                                     : RandomPurpose::kTerminalPlacement;
-  return draw_random_bits(seed, purpose, site, index);
+  return draw_random_bits(seed, purpose, site, index, source.kind == NodeKind::kServer ? 1 : 0);
 }
 
 std::vector<sphere::Coordinates> select_largest_cities(const SiteSource& source) {
@@ -114,8 +114,9 @@ Site parse_site(CsvReader& reader, NodeKind kind) {
   const double altitude_m = reader.parse_number("altitude_m", {-11'000, 60'000}, 0);
   const double heading_deg = reader.parse_number("heading_deg", {-360, 360}, 0);
   const double speed_kmh = reader.parse_number("speed_kmh", {0, 10'000}, 0);
-  if (kind == NodeKind::kGateway && speed_kmh != 0) {
-    throw InputError("{}: must be 0 for a gateway", reader.locate_field("speed_kmh"));
+  if (kind != NodeKind::kTerminal && speed_kmh != 0) {
+    throw InputError("{}: must be 0 for a {}", reader.locate_field("speed_kmh"),
+                     get_kind_name(kind));
   }
   return {
       std::move(name), coordinates.latitude_deg, coordinates.longitude_deg, altitude_m, heading_deg,
@@ -158,6 +159,7 @@ CsvSchema get_site_schema() {
 }
 
 std::int64_t get_max_site_count(NodeKind kind) {
+  if (kind == NodeKind::kServer) return kMaxServers;
   return kind == NodeKind::kGateway ? kMaxGateways : kMaxTerminals;
 }
 
@@ -171,7 +173,7 @@ std::uint32_t count_sites(const SiteSource& source) {
 
 std::vector<Site> generate_sites(const SiteSource& source, std::uint64_t seed) {
   if (source.file) return read_site_file(*source.file, source.kind);
-  const char* prefix = source.kind == NodeKind::kGateway ? "gateway" : "terminal";
+  const std::string_view prefix = get_kind_name(source.kind);
   std::vector<Site> sites;
   sites.reserve(source.count.value);
   for (const auto& [latitude_deg, longitude_deg] : generate_positions(source, seed)) {

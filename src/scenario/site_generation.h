@@ -1,4 +1,4 @@
-// Creates gateways and terminals, from a CSV file or by a placement rule.
+// Creates gateways, servers and terminals, from a CSV file or by a placement rule.
 #pragma once
 
 #include <optional>

@@ -45,8 +45,8 @@ std::string SiteIndex::explain_missing_name(std::string_view name) const {
     for (const NodeId node : std::span(sites).first(std::min(sites.size(), kMaxListedSites))) {
       const Site& site = scenario_.get_site(node);
       choices.push_back(fmt::format("\"{}#{}\" for the {} at {}, {}", name, choices.size() + 1,
-                                    node < scenario_.get_router_count() ? "gateway" : "terminal",
-                                    site.latitude_deg, site.longitude_deg));
+                                    get_kind_name(scenario_.get_node_kind(node)), site.latitude_deg,
+                                    site.longitude_deg));
     }
     return fmt::format("{} sites are named \"{}\"; write {}", sites.size(), name,
                        fmt::join(choices, " or "));
@@ -61,16 +61,19 @@ std::string SiteIndex::explain_missing_name(std::string_view name) const {
                      format_suggestion(name, names));
 }
 
-NodeId SiteIndex::find_nearest_gateway(NodeId terminal) {
+NodeId SiteIndex::find_nearest_site(NodeId terminal, NodeKind kind) {
   const Vector3& position = get_unit_vector(terminal);
-  if (!gateway_index_) {
-    gateway_index_.emplace(std::span(unit_vectors_).first(scenario_.gateways.sites.size()));
-    nearest_gateways_.assign(scenario_.terminals.sites.size(), kNoNode);
+  const auto [first_site, end_site] = scenario_.get_site_range(kind);
+  auto entry = nearest_sites_.find(kind);
+  if (entry == nearest_sites_.end()) {
+    NearestSites sites{
+        sphere::NearestPointIndex({&get_unit_vector(first_site), end_site - first_site}),
+        std::vector(scenario_.terminals.sites.size(), kNoNode)};
+    entry = nearest_sites_.emplace(kind, std::move(sites)).first;
   }
-  NodeId& gateway = nearest_gateways_[terminal - scenario_.get_router_count()];
-  if (gateway == kNoNode)
-    gateway = scenario_.get_satellite_count() + gateway_index_->find_nearest(position);
-  return gateway;
+  NodeId& site = entry->second.by_terminal[terminal - scenario_.get_router_count()];
+  if (site == kNoNode) site = first_site + entry->second.index.find_nearest(position);
+  return site;
 }
 
 const Vector3& SiteIndex::get_unit_vector(NodeId site) {

@@ -1,7 +1,7 @@
 // Finds the sites of a scenario by name, region and distance.
 #pragma once
 
-#include <optional>
+#include <map>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
@@ -23,21 +23,26 @@ class SiteIndex {
   /// The reason why find_by_name() returned kNoNode.
   std::string explain_missing_name(std::string_view name) const;
 
-  /// The scenario must have a gateway.
-  NodeId find_nearest_gateway(NodeId terminal);
+  /// The scenario must have a site of that kind.
+  NodeId find_nearest_site(NodeId terminal, NodeKind kind);
 
   /// The position at time 0.
   const Vector3& get_unit_vector(NodeId site);
 
  private:
+  struct NearestSites {
+    sphere::NearestPointIndex index;
+    /// kNoNode until the first query.
+    std::vector<NodeId> by_terminal;
+  };
+
   void index_names();
 
   const Scenario& scenario_;
   std::unordered_map<std::string_view, NodeId> node_by_name_;
   std::unordered_map<std::string_view, std::vector<NodeId>> nodes_by_repeated_name_;
   std::vector<Vector3> unit_vectors_;
-  std::optional<sphere::NearestPointIndex> gateway_index_;
-  std::vector<NodeId> nearest_gateways_;
+  std::map<NodeKind, NearestSites> nearest_sites_;
 };
 
 }  // namespace orbitwarp

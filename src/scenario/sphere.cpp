@@ -30,6 +30,10 @@ Coordinates move_along_great_circle(const LocalFrame& origin, double bearing_rad
           math::to_degrees(math::atan2(get_component(&Vector3::y), get_component(&Vector3::x)))};
 }
 
+double compute_distance_km(const Vector3& a, const Vector3& b) {
+  return 2 * math::asin(std::min(get_distance(a, b) / 2, 1.0)) * kRadiusKm;
+}
+
 double convert_to_squared_chord(double distance_km) {
   if (distance_km >= std::numbers::pi * kRadiusKm) return INFINITY;
   const double chord = 2 * math::sin(distance_km / (2 * kRadiusKm));

@@ -39,6 +39,9 @@ inline double compute_squared_chord(const Vector3& a, const Vector3& b) {
   return (a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y) + (a.z - b.z) * (a.z - b.z);
 }
 
+/// The great-circle distance of two unit vectors.
+double compute_distance_km(const Vector3& a, const Vector3& b);
+
 /// The squared chord of a great-circle distance. Infinite beyond the antipode.
 double convert_to_squared_chord(double distance_km);
 

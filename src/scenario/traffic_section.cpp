@@ -93,7 +93,8 @@ void read_endpoints(const TableReader& table, Protocol protocol, FlowSource& sou
     table.warn_unused({"pairs", "file"}, kWithThisPattern);
     source.flow_count = table.read_integer("flows", {0, kMaxFlows});
   }
-  if (pattern == TrafficPattern::kToGateway || pattern == TrafficPattern::kFromGateway) {
+  if (pattern == TrafficPattern::kToGateway || pattern == TrafficPattern::kFromGateway ||
+      pattern == TrafficPattern::kToServer || pattern == TrafficPattern::kFromServer) {
     table.warn_unused({"destination_region"}, kWithThisPattern);
   }
 }
@@ -123,8 +124,8 @@ void read_rates(const TableReader& table, Protocol protocol, FlowSource& source)
 FlowSource read_flow_source(const TableReader& table, Protocol protocol) {
   FlowSource source;
   source.pattern.value = table.read_choice<TrafficPattern>(
-      "pattern",
-      {"to_gateway", "from_gateway", "terminal_pairs", "gateway_pairs", "pairs", "file"});
+      "pattern", {"to_gateway", "from_gateway", "to_server", "from_server", "terminal_pairs",
+                  "gateway_pairs", "pairs", "file"});
   source.pattern.location = table.locate_key("pattern");
   const TimeInterval interval = read_interval(table);
   source.prototype.start_ns = interval.start_ns;

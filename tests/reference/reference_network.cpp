@@ -31,6 +31,30 @@ LinkCounters& Network::get_counters(NodeId from, NodeId to) {
   return epochs_.back().counters[2 * find_link(from, to)->index + (from < to ? 0 : 1)];
 }
 
+LinkSettings Network::get_link_settings(NodeId from, NodeId to) const {
+  const auto [node_a, node_b] = std::minmax(from, to);
+  for (const TerrestrialLink& link : scenario_.terrestrial_links) {
+    if (link.node_a != node_a || link.node_b != node_b) continue;
+    const TerrestrialTable& table = scenario_.terrestrial_tables[link.table];
+    return {table.rate_bps, table.queue_bytes, table.loss_probability};
+  }
+  if (node_b >= scenario_.get_satellite_count()) {
+    const SiteTable& table = scenario_.get_site_table(node_b);
+    return {from > to ? table.uplink_bps : table.downlink_bps, table.queue_bytes,
+            table.loss_probability};
+  }
+  const LaserSettings& lasers = scenario_.lasers;
+  const auto get_rate_bps = [&](NodeId satellite) {
+    for (const ShellLaserRate& shell : lasers.shell_rates) {
+      if (shell.first_satellite <= satellite && satellite < shell.end_satellite)
+        return shell.rate_bps;
+    }
+    return lasers.rate_bps;
+  };
+  return {std::min(get_rate_bps(from), get_rate_bps(to)), lasers.queue_bytes,
+          lasers.loss_probability};
+}
+
 TimeNs Network::get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const {
   const EpochPlan& plan = epochs_.back().plan;
   return plan.get_delay_ns(ephemeris_, plan.links[find_link(from, to)->index], send_ns);
@@ -40,6 +64,7 @@ TimeNs Network::get_setup_end_ns(NodeId from, NodeId to) const {
   const NodeId site = std::max(from, to);
   const Epoch first_epoch = find_link(from, to)->first_epoch;
   if (site < scenario_.get_satellite_count() || first_epoch == 0) return 0;
+  if (std::min(from, to) >= scenario_.get_satellite_count()) return 0;
   return first_epoch * scenario_.epoch_ns + scenario_.get_site_table(site).setup_ns;
 }
 
@@ -112,13 +137,9 @@ std::int64_t Network::scale_by_elevation(__int128_t value, NodeId from, NodeId t
 }
 
 std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
-  std::int64_t rate_bps = scenario_.lasers.rate_bps;
-  std::optional<std::int64_t> queue_bytes = scenario_.lasers.queue_bytes;
-  if (std::max(from, to) >= scenario_.get_satellite_count()) {
-    const SiteTable& table = scenario_.get_site_table(std::max(from, to));
-    rate_bps = from > to ? table.uplink_bps : table.downlink_bps;
-    queue_bytes = table.queue_bytes;
-  }
+  const LinkSettings settings = get_link_settings(from, to);
+  std::int64_t rate_bps = settings.rate_bps;
+  std::optional<std::int64_t> queue_bytes = settings.queue_bytes;
   queue_bytes = queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
   rate_bps = scale_by_elevation(rate_bps, from, to);
   if (is_terminal(to)) queue_bytes = scale_by_elevation(*queue_bytes, from, to);

@@ -21,6 +21,13 @@ struct LinkState {
   Epoch first_epoch = 0;
 };
 
+struct LinkSettings {
+  /// Before any reduction by elevation.
+  std::int64_t rate_bps = 0;
+  std::optional<std::int64_t> queue_bytes;
+  double loss_probability = 0;
+};
+
 struct EpochState {
   EpochPlan plan;
   /// By (node_a, node_b).
@@ -41,6 +48,7 @@ class Network {
   /// Null if there is no such link.
   const LinkState* find_link(NodeId from, NodeId to) const;
   LinkCounters& get_counters(NodeId from, NodeId to);
+  LinkSettings get_link_settings(NodeId from, NodeId to) const;
   TimeNs get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const;
   /// 0 for a link without a set-up.
   TimeNs get_setup_end_ns(NodeId from, NodeId to) const;

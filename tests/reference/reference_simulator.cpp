@@ -160,10 +160,7 @@ class Simulator {
       packet.forwarded_epoch = network_.get_epoch();
       return route_packet(packet);
     }
-    const double loss_probability =
-        std::max(from, to) < scenario_.get_satellite_count()
-            ? scenario_.lasers.loss_probability
-            : scenario_.get_site_table(std::max(from, to)).loss_probability;
+    const double loss_probability = network_.get_link_settings(from, to).loss_probability;
     const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kLinkLoss, packet.flow,
                                        packet.packet, packet.hop_count);
     if (to_unit_interval(bits[0]) < loss_probability) {

@@ -229,12 +229,43 @@ def add_ground_link_options(scenario, generator):
         ]
 
 
-def write_random_scenario(directory, seed, is_dense=False, varies_ground_links=False):
+def add_ground_segment(scenario, generator):
+    """Adds servers, terrestrial links and an access delay, and varies the orbits and lasers."""
+    delays_ms = [0, 0.3, 4, 35]
+    relay = generator.random() < 0.5
+    scenario["servers"] = {"file": generator.draw_site_file("server", 2), "relay": relay}
+    backbone = [["gateway-0", "gateway-1"]] + relay * [["server-0", "server-1"]]
+    scenario["terrestrial_links"] = [
+        {
+            **generator.draw_link_settings(),
+            "pairs": pairs,
+            "delay_ms": generator.choice([None, *delays_ms]),
+            "rate_mbps": generator.draw_rate_mbps(),
+        }
+        for pairs in (None, backbone)
+    ]
+    scenario["gateways"]["relay"] = True
+    scenario["terminals"]["access_delay_ms"] = generator.choice(delays_ms)
+    for table in scenario["traffic"][::2]:
+        if "flows" in table:
+            table["pattern"] = generator.choice(["to_server", "from_server"])
+    for shell in scenario["shells"]:
+        shell["laser_rate_mbps"] = generator.draw_optional(generator.draw_rate_mbps(), 0.5)
+    scenario["earth"] = {"j2": generator.random() < 0.5}
+    if generator.random() < 0.6:
+        scenario["lasers"] |= {"topology": "mesh", "mesh": {"across_shells": True}}
+
+
+def write_random_scenario(
+    directory, seed, is_dense=False, varies_ground_links=False, has_servers=False
+):
     """Returns the path of the scenario and its settings."""
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
     scenario = generator.draw_scenario()
     if varies_ground_links:
         add_ground_link_options(scenario, random.Random(f"ground links {seed}"))
+    if has_servers:
+        add_ground_segment(scenario, generator)
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")
     return directory / "random.toml", scenario

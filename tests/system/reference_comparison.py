@@ -115,10 +115,8 @@ def compare_with_reference(scenario, output):
     return tables
 
 
-def compare_random_scenario(
-    directory, seed, is_dense=False, cluster=None, varies_ground_links=False
-):
-    scenario, settings = write_random_scenario(directory, seed, is_dense, varies_ground_links)
+def compare_random_scenario(directory, seed, is_dense=False, cluster=None, **features):
+    scenario, settings = write_random_scenario(directory, seed, is_dense, **features)
     generator = random.Random(f"layout {seed}")
     output = directory / "run"
     if cluster is None:
@@ -136,7 +134,8 @@ def check_seed(seed, is_dense, cluster):
     """Returns False, and keeps the files, if the comparison fails."""
     directory = Path(tempfile.mkdtemp(prefix=f"orbitwarp-seed{seed}-"))
     try:
-        compare_random_scenario(directory, seed, is_dense, cluster, varies_ground_links=True)
+        features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
+        compare_random_scenario(directory, seed, is_dense, cluster, **features)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)
         return False

@@ -1,5 +1,7 @@
 #include "plan/links/delay_fitter.h"
 
+#include <algorithm>
+
 #include "base/prefetch.h"
 
 namespace orbitwarp {
@@ -23,6 +25,18 @@ DelayFitter::DelayFitter(const EpochGeometry& geometry)
 }
 
 void DelayFitter::fit_delays(std::span<Link> links) const {
+  const auto first_terrestrial =
+      std::ranges::lower_bound(links, satellite_count_, {}, &Link::node_a);
+  fit_satellite_links({links.begin(), first_terrestrial});
+  for (Link& link : std::span(first_terrestrial, links.end())) {
+    const TimeNs delay_ns =
+        geometry_.get_scenario().find_terrestrial_link(link.node_a, link.node_b)->delay_ns;
+    link.midpoint_delay_ns = delay_ns;
+    link.curve = {.constant = static_cast<double>(delay_ns) * static_cast<double>(delay_ns)};
+  }
+}
+
+void DelayFitter::fit_satellite_links(std::span<Link> links) const {
   // Links are in satellite order, so their sites are scattered in memory.
   constexpr std::size_t kPrefetchDistance = 16;
   for (std::size_t index = 0; index < links.size(); ++index) {
@@ -36,7 +50,14 @@ void DelayFitter::fit_delays(std::span<Link> links) const {
 }
 
 inline void DelayFitter::fit_link(Link& link) const {
-  const SquaredDistances samples = sample_squared_distances(link.node_a, link.node_b);
+  SquaredDistances samples = sample_squared_distances(link.node_a, link.node_b);
+  if (const TimeNs access_ns = geometry_.get_scenario().get_access_delay_ns(link.node_b);
+      access_ns > 0) {
+    for (double& sample : samples) {
+      const double distance_km = std::sqrt(sample) + access_ns / kLightNsPerKm;
+      sample = distance_km * distance_km;
+    }
+  }
   link.midpoint_delay_ns = convert_to_delay_ns(std::sqrt(samples[kMidpointSample]));
   link.curve = interpolate_samples(samples);
   if (!is_resolved_[link.node_a] || !is_resolved_[link.node_b] ||

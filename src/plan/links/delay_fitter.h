@@ -19,6 +19,7 @@ class DelayFitter {
  private:
   using SquaredDistances = std::array<double, kSampleCount>;
 
+  void fit_satellite_links(std::span<Link> links) const;
   void fit_link(Link& link) const;
   SquaredDistances sample_squared_distances(NodeId satellite, NodeId other_node) const;
   DelayCurve interpolate_samples(const SquaredDistances& samples) const;

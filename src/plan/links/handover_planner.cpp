@@ -18,9 +18,8 @@ namespace orbitwarp {
 namespace {
 
 SiteRange get_site_range(const Scenario& scenario, NodeKind kind) {
-  if (kind == NodeKind::kGateway)
-    return {scenario.get_satellite_count(), scenario.get_router_count()};
-  return {scenario.get_router_count(), scenario.get_node_count()};
+  const auto [first_site, end_site] = scenario.get_site_range(kind);
+  return {first_site, end_site};
 }
 
 /// The first previous satellite that is a candidate, if the primary link is new. Otherwise kNoNode.

@@ -59,7 +59,7 @@ TimeNs LinkPlan::get_min_delay_ns(const Ephemeris& ephemeris, const Link& link, 
   if (link.curve.is_fitted())
     return link.curve.get_min_delay_ns(from_ns - start_ns, to_ns - start_ns);
   const double bound_km = DistanceBound(ephemeris, link).compute_bound_km(from_ns, to_ns);
-  return std::max(convert_to_delay_ns(bound_km) - 1, kMicrosecond);
+  return std::max(convert_to_delay_ns(bound_km) - 1, kMicrosecond) + get_access_delay_ns(link);
 }
 
 }  // namespace orbitwarp

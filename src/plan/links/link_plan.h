@@ -17,7 +17,7 @@ using LinkIndex = std::uint32_t;
 inline constexpr LinkIndex kNoLink = std::numeric_limits<LinkIndex>::max();
 
 struct Link {
-  /// node_a < node_b, so node_a is always a satellite.
+  /// node_a < node_b, so node_a is a satellite unless the link is terrestrial.
   NodeId node_a = 0;
   NodeId node_b = 0;
   /// The index of this link in the previous epoch, or kNoLink if it is new.
@@ -46,6 +46,8 @@ struct LinkPlan {
   TimeNs start_ns = 0;
   /// The next boundary, or the duration of the run if that is earlier.
   TimeNs end_ns = 0;
+  /// Scenario::access_delay_ns, which fitted curves already contain.
+  TimeNs access_delay_ns = 0;
   /// Sorted by (node_a, node_b).
   std::span<const Link> links;
   /// By LinkClassIndex. The same in every epoch.
@@ -90,10 +92,15 @@ struct LinkPlan {
     return link_classes[links[link].get_class(sender)].rate_bps;
   }
 
+  TimeNs get_access_delay_ns(const Link& link) const {
+    return link.node_b >= first_port.size() - 1 ? access_delay_ns : 0;
+  }
+
   /// The propagation delay of a packet sent at `send_ns`.
   TimeNs get_delay_ns(const Ephemeris& ephemeris, const Link& link, TimeNs send_ns) const {
     return link.curve.is_fitted() ? link.curve.get_delay_ns(send_ns - start_ns)
-                                  : ephemeris.get_delay_ns(link.node_a, link.node_b, send_ns);
+                                  : ephemeris.get_delay_ns(link.node_a, link.node_b, send_ns) +
+                                        get_access_delay_ns(link);
   }
 
   /// A lower bound of get_delay_ns over [from_ns, to_ns]: at least 1 microsecond, and within about

@@ -130,7 +130,8 @@ LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitte
   const Scenario& scenario = geometry.get_scenario();
   const LinkPlan empty_plan{.epoch = geometry.get_epoch(),
                             .start_ns = geometry.get_start_ns(),
-                            .end_ns = scenario.get_boundary_ns(geometry.get_epoch() + 1)};
+                            .end_ns = scenario.get_boundary_ns(geometry.get_epoch() + 1),
+                            .access_delay_ns = scenario.access_delay_ns};
   LinkPlanBuilder builder{geometry, scenario, previous_links, links, terminals, arena, empty_plan};
   builder.build_links(fitter);
   builder.build_ports(builder.index_links());

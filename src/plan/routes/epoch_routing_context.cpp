@@ -12,9 +12,7 @@ EpochRoutingContext::EpochRoutingContext(const Inputs& inputs, Arena& arena)
       ports_(arena.allocate<ForwardingPort>(inputs.links.ports.size())),
       graph_{.first_port = inputs.links.first_port,
              .ports = ports_,
-             .relay_count = inputs.scenario.gateways.relay
-                                ? inputs.scenario.get_router_count()
-                                : inputs.scenario.get_satellite_count()} {
+             .relay_count = inputs.scenario.get_relay_count()} {
   std::ranges::transform(inputs.links.ports, ports_.begin(), [&](const Port& port) {
     return ForwardingPort{port.neighbor, can_relay(port.neighbor)};
   });

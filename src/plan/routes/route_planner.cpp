@@ -41,8 +41,8 @@ RoutePlanner::RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris,
       receivers_(find_receivers(scenario)),
       instance_(create_routing_scheme(scenario, registry)),
       // Worker processes never plan. With its own instance, the forwarder behaves the same in all.
-      forwarder_(
-          create_forwarder(create_routing_scheme(scenario, registry), scenario.gateways.relay)) {}
+      forwarder_(create_forwarder(create_routing_scheme(scenario, registry),
+                                  scenario.get_relay_count() == scenario.get_router_count())) {}
 
 RouteTable RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
                                      std::span<const LinkCounters> counters) {

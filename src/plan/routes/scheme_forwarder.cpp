@@ -28,8 +28,8 @@ const std::uint32_t* get_column_words(const RouteTable& routes,
 class SchemeForwarder final : public Forwarder {
  public:
   SchemeForwarder(SchemeInstance<RoutingScheme> instance, const ForwardingScheme& scheme,
-                  bool gateways_relay)
-      : instance_(std::move(instance)), scheme_(scheme), gateways_relay_(gateways_relay) {}
+                  bool all_routers_relay)
+      : instance_(std::move(instance)), scheme_(scheme), all_routers_relay_(all_routers_relay) {}
 
   std::size_t get_node_state_bytes() const override { return scheme_.get_node_state_bytes(); }
 
@@ -57,7 +57,8 @@ class SchemeForwarder final : public Forwarder {
     return instance_.call_with_error_context(plan.epoch, [&] {
       const PortIndex port = scheme_.choose_port(context, request.node_state);
       // Reading the port is often a cache miss, and needless if every router relays.
-      if (port < context.ports.size() && (gateways_relay_ || context.is_usable(port))) return port;
+      if (port < context.ports.size() && (all_routers_relay_ || context.is_usable(port)))
+        return port;
       if (port == kNoPort) return port;
       throw_invalid_port(context, port);
     });
@@ -102,7 +103,7 @@ class SchemeForwarder final : public Forwarder {
 
   SchemeInstance<RoutingScheme> instance_;
   const ForwardingScheme& scheme_;
-  bool gateways_relay_;
+  bool all_routers_relay_;
   // None of these can change a result.
   mutable ForwardingContext context_{.distances = {nullptr, nullptr}};
   mutable DownstreamCache cache_;
@@ -113,10 +114,10 @@ class SchemeForwarder final : public Forwarder {
 }  // namespace
 
 std::unique_ptr<Forwarder> create_forwarder(SchemeInstance<RoutingScheme> instance,
-                                            bool gateways_relay) {
+                                            bool all_routers_relay) {
   const auto* scheme = dynamic_cast<const ForwardingScheme*>(instance.scheme.get());
   if (scheme == nullptr) return nullptr;
-  return std::make_unique<SchemeForwarder>(std::move(instance), *scheme, gateways_relay);
+  return std::make_unique<SchemeForwarder>(std::move(instance), *scheme, all_routers_relay);
 }
 
 }  // namespace orbitwarp

@@ -10,6 +10,6 @@ namespace orbitwarp {
 /// The Forwarder that runs the per-packet half of `instance`, or null if it has none. It is not
 /// thread-safe.
 std::unique_ptr<Forwarder> create_forwarder(SchemeInstance<RoutingScheme> instance,
-                                            bool gateways_relay);
+                                            bool all_routers_relay);
 
 }  // namespace orbitwarp

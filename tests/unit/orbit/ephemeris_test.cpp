@@ -47,7 +47,9 @@ RC_GTEST_PROP(EphemerisTest, MatchesTheReferenceGeometry, ()) {
 
 RC_GTEST_PROP(EphemerisTest, MotionBoundsCoverFiniteDifferences, ()) {
   constexpr double kRoundingFactor = 1 + 1e-4;
-  const Ephemeris ephemeris(draw_scenario());
+  Scenario scenario = draw_scenario();
+  scenario.has_j2_drift = *rc::gen::arbitrary<bool>();
+  const Ephemeris ephemeris(scenario);
   const TimeNs time_ns = draw_number(1e9, 1e14);
   for (const NodeId node : {0, 1}) {
     const MotionBounds bounds = ephemeris.get_motion_bounds(node);
@@ -69,6 +71,17 @@ RC_GTEST_PROP(EphemerisTest, GeodeticCoordinatesRoundTrip, ()) {
   RC_ASSERT(std::abs(actual.latitude_deg - site.latitude_deg) < 1e-9);
   RC_ASSERT(std::abs(actual.longitude_deg - site.longitude_deg) < 1e-9);
   RC_ASSERT(std::abs(actual.altitude_km - site.altitude_m / 1000) < kToleranceKm);
+}
+
+TEST(EphemerisTest, SunSynchronousPlaneTurnsOnceAYearWithJ2) {
+  Scenario scenario;
+  scenario.has_j2_drift = true;
+  scenario.satellites = {{.semi_major_axis_km = 7178.137, .inclination_deg = 98.6}};
+  const Ephemeris ephemeris(scenario);
+  const Vector3 a = ephemeris.get_position(0, 86'400 * kSecond);
+  const Vector3 b = ephemeris.get_position(0, 86'401 * kSecond);
+  const double raan_rad = std::atan2(a.y * b.z - a.z * b.y, a.x * b.z - a.z * b.x);
+  EXPECT_NEAR(math::to_degrees(raan_rad), 360 / 365.2422, 0.01);
 }
 
 TEST(EphemerisTest, GeostationarySatelliteStaysAtTheZenith) {
