@@ -1,0 +1,1 @@
+"""Converts a satellite catalog to a scenario."""
