@@ -1,0 +1,48 @@
+# Stepping a run from Python
+
+## Problem
+
+A policy chooses epoch `k + 1` from the results of epoch `k`. The engine plans one epoch ahead, and a worker reported an epoch
+only after it had handed its nodes off under the next plan. So the two would wait for each other.
+
+| option | outcome |
+|---|---|
+| Resume from a checkpoint in every step | Not built. A run of one microsecond of `small.toml` already takes 55 to 60 ms of CPU, and an epoch 25 ms |
+| Give the policy the load of `k - 1`, like a C++ scheme | A reward would arrive one step after its action |
+| A single-process simulator inside Python | A second execution path, and one core for the reference |
+| **A normal local run whose workers report first and buffer their snapshots** | Chosen: one function in the worker, and one call in the pipeline |
+
+## Storing the actions
+
+The inputs of a run are hashed before it starts, but the actions are known only at its end. Rewriting them at each commit would
+leave a directory whose manifest and inputs disagree after a crash. Replaying the episode to produce the output would double its
+cost. So an episode runs in a temporary directory, gets the inputs of the scheme `replay` at its end, and is then renamed. That
+also spares `reset` 15 calls of `fsync`, which took 0.1 to 7 ms each on a busy disk.
+
+`compare` groups runs by their settings, and the hash of the actions differs for every seed. The policy's name replaces it.
+
+## Masks and `check_env`
+
+An invalid action must raise an error. But Gymnasium 1.2's `check_step_determinism` samples an action, *then* resets with another
+seed, and steps. No sample that depends on the mask survives that. Treating a masked column as "no link" would pass, and silently
+disconnect terminals. So the default sample is an explicit action, `RANDOM_CANDIDATE`, which is valid in every state.
+
+Columns are sorted by the exact elevation. In single precision two satellites can tie, and `argmax` then still returns the one
+that `highest_elevation` takes.
+
+## Speed
+
+The reference has 3.6 million candidates, in 60,000 rows of 112 columns: 168 MB per observation. Figures are CPU time on a busy
+machine, with the observation code compiled at `-O0`.
+
+- Predicting the end of visibility was the largest part of the first observation. Each pass is predicted once, not in every epoch.
+- Through the socket, Python spent about 0.25 s per step, on one core, in copying and in clearing new pages. A built-in epoch takes
+  about 0.55 s on 8 cores. Now the simulator's threads write into shared memory, whose slots are reused once the policy has dropped
+  their arrays. Python's time for `reset` and five steps fell from 2.0 to 0.47 s, most of which is the final, empty observation.
+- One memory file per observation would be simpler, but Python's `mmap` keeps a descriptor open, and a replay buffer would exhaust them.
+
+## The learning example
+
+With the raw gradient and four episodes, the greedy policy lost 0.57% of the packets: better than `random` (2.58%), but worse than
+the untrained one, which takes the highest satellite (0.26%). So "beats `random`" alone cannot fail, and the test also requires beating
+`highest_elevation`. With normalized steps, 30 episodes reach 0.0007%. The whole example took 19 s of CPU.
