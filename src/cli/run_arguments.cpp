@@ -86,7 +86,8 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
                   "Assignment of satellites to processes (default: dynamic)");
   command
       .add_option("--halo-ms", execution.halo_ms,
-                  "Depth of the halo between machines; 0 disables it (default: automatic)")
+                  "0 executes every event once; more replicates the network on each machine "
+                  "(default: automatic)")
       ->check(create_range_validator(1000));
   command
       .add_option("--checkpoint-interval-s", execution.checkpoint_interval_s,

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -11,59 +10,49 @@
 
 namespace orbitwarp {
 
-/// A sender or receiver of events. A machine numbers its owner workers from 0, then its halo
-/// workers, then all machines of the run.
+/// A sender or receiver of events. A machine numbers its owner workers from 0, then its
+/// replicas, then all machines of the run.
 using PartitionIndex = std::uint32_t;
 inline constexpr PartitionIndex kNoPartition = std::numeric_limits<PartitionIndex>::max();
 
 using MachineIndex = std::uint32_t;
 inline constexpr std::size_t kMaxMachinesPerRun = 256;
-using MachineSet = std::bitset<kMaxMachinesPerRun>;
-
-template <typename Visit>
-void for_each_machine(const MachineSet& machines, Visit visit) {
-  for (std::size_t machine = machines._Find_first(); machine < machines.size();
-       machine = machines._Find_next(machine)) {
-    visit(machine);
-  }
-}
 
 /// The processes of one machine, and its position in the run. Constant during a generation.
 struct MachineLayout {
   std::uint32_t owner_count = 1;
-  std::uint32_t halo_count = 0;
+  std::uint32_t replica_count = 0;
   std::uint32_t machine_count = 1;
   MachineIndex machine = 0;
-  /// The number of halo workers that a complete halo uses.
-  std::uint32_t replica_count = 0;
 
-  MachineSet get_other_machines() const {
-    return (~MachineSet() >> (kMaxMachinesPerRun - machine_count)).reset(machine);
+  template <typename Visit>
+  void for_each_other_machine(Visit visit) const {
+    for (MachineIndex other = 0; other < machine_count; ++other) {
+      if (other != machine) visit(other);
+    }
   }
-  std::uint32_t get_worker_count() const { return owner_count + halo_count; }
+  std::uint32_t get_worker_count() const { return owner_count + replica_count; }
   std::uint32_t get_partition_count() const { return get_worker_count() + machine_count; }
   PartitionIndex get_machine_partition(MachineIndex index) const {
     return get_worker_count() + index;
   }
 };
 
-/// One machine *owns* each node. Other machines may *run* it too, as a replica in their halo.
+/// One machine *owns* each node. In a replicated epoch, every machine *runs* it too.
 struct NodeMap {
   MachineLayout layout;
   /// By node: the router that it is placed with. That is a terminal's satellite, if it has one.
   std::span<const NodeId> host_routers;
-  /// By router: the local worker that runs it, or kNoPartition.
+  /// By router: the local worker that owns it, or kNoPartition.
   std::span<const PartitionIndex> workers;
-  /// By router: the halo worker that runs it too. Empty unless the halo is complete. Its workers
-  /// are *replicas*, and send the owners all packets from outside, so that owners rarely need to be
-  /// scheduled.
+  /// By router: the replica that runs it too. Empty unless the epoch is replicated. Replicas send
+  /// the owners all packets from outside, so that owners rarely need to be scheduled.
   std::span<const PartitionIndex> replicas;
   /// True if the previous epoch had replicas too. They then hand off among themselves, and so wait
   /// for neither an owner nor another machine.
   bool continues_replicas = false;
-  /// By router: the other machines that need its owner's snapshot, and without replicas run it.
-  /// Empty in a run on one machine.
-  std::span<const MachineSet> remote_machines;
+  /// By router: the machine that owns it.
+  std::span<const MachineIndex> owner_machines;
 
   /// Either element may be kNoPartition.
   using WorkerPair = std::array<PartitionIndex, 2>;
@@ -93,16 +82,17 @@ struct NodeMap {
     return {replicas[receiver], owner == workers[sender] ? kNoPartition : owner};
   }
 
-  MachineSet get_remote_machines(NodeId node) const {
-    return remote_machines.empty() ? MachineSet() : remote_machines[host_routers[node]];
+  /// Calls `visit` for each other machine that needs the snapshot which an owner has of `node`.
+  template <typename Visit>
+  void for_each_snapshot_machine(NodeId node, Visit visit) const {
+    if (has_replicas() && !continues_replicas) return layout.for_each_other_machine(visit);
+    const MachineIndex owner = owner_machines[host_routers[node]];
+    if (owner != layout.machine) visit(owner);
   }
 
-  /// The machines that need the owner's packets on a link between routers: those that run the
-  /// receiver and cannot compute the sender's packets themselves.
-  MachineSet get_dependent_machines(NodeId sender, NodeId receiver) const {
-    return remote_machines.empty() || has_replicas()
-               ? MachineSet()
-               : remote_machines[receiver] & ~remote_machines[sender];
+  /// True if packets cross between this machine and the owner of `router`.
+  bool is_remote(NodeId router) const {
+    return !has_replicas() && owner_machines[router] != layout.machine;
   }
 };
 

@@ -1,5 +1,5 @@
 // The state of nodes at an epoch boundary, as a sequence of records keyed by node. Handover,
-// migration, halo refresh and checkpoints all move these records, in any order.
+// migration, replication and checkpoints all move these records, in any order.
 #pragma once
 
 #include <functional>

@@ -96,14 +96,22 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   directive.plan_hash = context.plan.hash;
   const RouterGraph graph(scenario_, machine_.ephemeris, context.plan,
                           std::reduce(process_counts_.begin(), process_counts_.end()),
-                          machine_.settings.core_count);
-  if (is_first_machine()) directive.assignment = assign_machines(graph);
+                          machine_.settings.core_count, load_meter_.get_flow_rates());
+  std::vector<double> speeds = load_meter_.gather_speeds(epoch);
+  if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
   if (relay_ != nullptr) exchange_directive(epoch, directive);
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
   if (relay_ != nullptr && !context.placement.node_map.has_replicas())
     exchange_worker_maps(epoch, context.placement, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
+  const MachineLayout& layout = machine_.settings.layout;
+  const bool measures_flows =
+      layout.owner_count * layout.machine_count > 1 &&
+      std::ranges::count(scenario_.traffic, Protocol::kTcp, &TrafficTable::protocol) > 0;
+  context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
+  context.flow_packet_counts =
+      arena.construct<std::uint32_t>(measures_flows ? scenario_.flows.size() : 0);
   context.is_checkpointed = directive.ends_segment && has_successor;
   outputs_[epoch].profile.planning_s = stopwatch.get_elapsed_s();
 
@@ -128,16 +136,19 @@ bool EpochPipeline::decide_segment_end(Epoch epoch) {
   return is_due;
 }
 
-MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph) {
+MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph,
+                                                 std::vector<double> speeds) {
+  const RunSettings& settings = machine_.settings;
   if (relay_ == nullptr)
     return {std::vector<std::uint32_t>(graph.get_router_count()),
-            machine_.settings.halo_depth.value_or(0)};
+            settings.is_replicated.value_or(false)};
   if (!assigner_) {
-    HaloCosts costs{.round_trip_s = relay_->get_mesh().measure_round_trip_s()};
-    for (const MachineInfo& info : job_.machines) costs.core_counts.push_back(info.core_count);
-    assigner_.emplace(job_.options.partition, process_counts_, machine_.settings.halo_depth, costs);
+    assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated,
+                      ExecutionModel{.machine_count = settings.layout.machine_count,
+                                     .core_count = static_cast<double>(settings.core_count),
+                                     .round_trip_s = relay_->get_mesh().measure_round_trip_s()});
   }
-  return assigner_->assign_routers(graph);
+  return assigner_->assign_routers(graph, std::move(speeds));
 }
 
 void EpochPipeline::exchange_directive(Epoch epoch, EpochDirective& directive) {
@@ -157,17 +168,10 @@ void EpochPipeline::exchange_directive(Epoch epoch, EpochDirective& directive) {
 }
 
 void EpochPipeline::exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena) {
-  const std::span local_workers = placement.node_map.workers;
-  relay_->broadcast(
-      {FrameKind::kWorkerMap, epoch, compress_bytes(view_range_bytes(local_workers))});
-  for (const auto& [machine, payload] :
-       relay_->receive_broadcasts(FrameKind::kWorkerMap, epoch, job_.machines.size() - 1)) {
-    if (placement.peers[machine].senders.empty()) continue;
-    const Bytes content = decompress_bytes(payload);
-    ByteReader reader(content);
-    const auto workers = arena.allocate<PartitionIndex>(local_workers.size());
-    for (PartitionIndex& worker : workers) worker = reader.read_value<PartitionIndex>();
-    placement.peers[machine].workers = workers;
+  for (const auto& [machine, workers] :
+       relay_->exchange_values(FrameKind::kWorkerMap, epoch, placement.node_map.workers)) {
+    if (!placement.peers[machine].senders.empty())
+      placement.peers[machine].workers = arena.copy(workers);
   }
 }
 
@@ -183,6 +187,7 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
   const EpochContext& context = machine_.slots.get_context(epoch);
   const EpochPlan& plan = context.plan;
   if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
+  load_meter_.measure_epoch(context);
   MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
   output.profile.migrated_satellites = context.placement.migrated_satellites;
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;
@@ -208,14 +213,12 @@ std::vector<LinkCounters> EpochPipeline::gather_counters(
     Epoch epoch, std::span<const LinkCounters> local_counters) {
   std::vector<LinkCounters> totals(local_counters.begin(), local_counters.end());
   if (relay_ == nullptr) return totals;
-  relay_->broadcast({FrameKind::kLinkCounters, epoch, compress_bytes(view_range_bytes(totals))});
-  for (const auto& [machine, payload] :
-       relay_->receive_broadcasts(FrameKind::kLinkCounters, epoch, job_.machines.size() - 1)) {
-    const Bytes content = decompress_bytes(payload);
-    ByteReader reader(content);
-    for (LinkCounters& total : totals) {
+  for (const auto& [machine, peer_counters] :
+       relay_->exchange_values(FrameKind::kLinkCounters, epoch, local_counters)) {
+    for (std::size_t index = 0; index < totals.size(); ++index) {
       // Only the owner of the sender has a value other than 0.
-      const auto counters = reader.read_value<LinkCounters>();
+      LinkCounters& total = totals[index];
+      const LinkCounters& counters = peer_counters[index];
       total = {total.bytes + counters.bytes, total.drops + counters.drops,
                total.max_queue_ns + counters.max_queue_ns};
     }

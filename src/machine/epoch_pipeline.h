@@ -5,8 +5,8 @@
 
 #include "base/stopwatch.h"
 #include "machine/collector.h"
+#include "machine/load_meter.h"
 #include "machine/plan_sequence.h"
-#include "machine/relay.h"
 #include "placement/worker_placer.h"
 #include "policy/policy_session.h"
 
@@ -38,7 +38,7 @@ class EpochPipeline {
   void prepare_first_epoch();
   void prepare_epoch(Epoch epoch);
   bool decide_segment_end(Epoch epoch);
-  MachineAssignment assign_machines(const RouterGraph& graph);
+  MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(Epoch epoch, EpochDirective& directive);
   void exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena);
   void report_to_policy(Epoch epoch);
@@ -54,6 +54,7 @@ class EpochPipeline {
   std::vector<std::uint32_t> process_counts_;
   std::optional<PolicySession> policy_;
   PlanSequence plans_;
+  LoadMeter load_meter_{machine_, relay_};
   std::optional<MachineAssigner> assigner_;
   WorkerPlacer placer_;
   Stopwatch time_since_segment_end_;

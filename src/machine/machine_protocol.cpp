@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_ind
                                    model_version, input_directory, object_directory,
                                    credentials_directory, action_file, range_segment_epochs,
                                    first_epoch, end_epoch, checkpoints, statistics)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, halo_pids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,

@@ -27,8 +27,8 @@ inline constexpr int kPeerListenerDescriptor = 4;
 /// Sent once, when the processes exist.
 struct WorkersStarted {
   std::vector<int> worker_pids;
-  /// Additional processes that run the replicas of the halo.
-  std::vector<int> halo_pids;
+  /// Additional processes that run replicas.
+  std::vector<int> replica_pids;
 };
 
 /// Sent every 100 ms from the start of the process.

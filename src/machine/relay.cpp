@@ -45,7 +45,7 @@ void Relay::add_epoch(Epoch epoch, const Placement& placement) {
 }
 
 void Relay::broadcast(const Frame& frame) const {
-  for_each_machine(settings_.layout.get_other_machines(), [&](MachineIndex machine) {
+  settings_.layout.for_each_other_machine([&](MachineIndex machine) {
     bus_.send(settings_.layout.get_machine_partition(machine), frame, [] {});
   });
 }
@@ -97,7 +97,7 @@ bool Relay::send_frames() {
     frame.kind == FrameKind::kEncodedEvents ? mesh_.enqueue(frame) : mesh_.send(frame);
     is_active = true;
   });
-  for_each_machine(settings_.layout.get_other_machines(), [&](std::uint16_t machine) {
+  settings_.layout.for_each_other_machine([&](std::uint16_t machine) {
     if (const std::optional<MachineProgress>& progress = peers_[machine].due_progress) {
       send_round({FrameKind::kProgress, 0, view_bytes(*progress), machine});
       is_active = true;
@@ -135,8 +135,8 @@ void Relay::adopt_new_epochs() {
     for_each_frame(frames, [this](const Frame& frame) { accept_frame(frame); });
   }
   while (node_maps_.size() > kMaxLivePlacements) node_maps_.erase(node_maps_.begin());
-  for_each_machine(settings_.layout.get_other_machines(),
-                   [this](MachineIndex machine) { publish_progress(machine); });
+  settings_.layout.for_each_other_machine(
+      [this](MachineIndex machine) { publish_progress(machine); });
 }
 
 void Relay::accept_frame(const Frame& frame) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/compression.h"
 #include "machine/progress_sender.h"
 #include "transport/peer_mesh.h"
 #include "worker/run_settings.h"
@@ -31,6 +32,20 @@ class Relay {
   void broadcast(const Frame& frame) const;
   /// Blocks until `count` peers have broadcast such a frame, and returns the payloads by machine.
   std::map<MachineIndex, Bytes> receive_broadcasts(FrameKind kind, Epoch epoch, std::size_t count);
+  /// Sends `values` to all peers, and returns by machine the equally many values of each.
+  template <typename Value>
+  std::map<MachineIndex, std::vector<Value>> exchange_values(FrameKind kind, Epoch epoch,
+                                                             std::span<const Value> values) {
+    broadcast({kind, epoch, compress_bytes(view_range_bytes(values))});
+    std::map<MachineIndex, std::vector<Value>> result;
+    for (const auto& [machine, payload] : receive_broadcasts(kind, epoch, peers_.size() - 1)) {
+      const Bytes content = decompress_bytes(payload);
+      ByteReader reader(content);
+      for (Value& value : result[machine] = std::vector<Value>(values.size()))
+        value = reader.read_value<Value>();
+    }
+    return result;
+  }
   /// The most promises and window reductions sent to one peer since the last call.
   std::uint64_t take_round_count();
 

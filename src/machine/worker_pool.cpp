@@ -50,8 +50,8 @@ void WorkerPool::run_child(PartitionIndex worker, int parent_pid) const {
 }
 
 WorkersStarted WorkerPool::get_process_ids() const {
-  const auto first_halo_worker = process_ids_.begin() + machine_.settings.layout.owner_count;
-  return {{process_ids_.begin(), first_halo_worker}, {first_halo_worker, process_ids_.end()}};
+  const auto first_replica = process_ids_.begin() + machine_.settings.layout.owner_count;
+  return {{process_ids_.begin(), first_replica}, {first_replica, process_ids_.end()}};
 }
 
 std::optional<MachineFailed> WorkerPool::poll_workers() {

@@ -141,7 +141,7 @@ std::vector<std::int32_t> compute_vertex_weights(std::span<const double> group_s
 }
 
 std::vector<std::uint32_t> partition_groups(const RouterGraph& graph, const RouterGroups& groups,
-                                            std::span<const std::uint32_t> part_sizes) {
+                                            std::span<const double> part_sizes) {
   const std::vector<double> group_shares = to_shares(groups.loads);
   const std::vector<double> part_shares = to_shares(part_sizes);
   std::vector<std::uint32_t> parts(group_shares.size());

@@ -10,7 +10,7 @@ namespace orbitwarp {
 /// Returns the part of each group. Part `p` gets a load in proportion to `part_sizes[p]`, and
 /// little traffic crosses between parts. A part may stay empty. Requires at least two parts.
 std::vector<std::uint32_t> partition_groups(const RouterGraph& graph, const RouterGroups& groups,
-                                            std::span<const std::uint32_t> part_sizes);
+                                            std::span<const double> part_sizes);
 
 /// The integer weights that partition_groups() gives to METIS. Both arguments are positive and sum
 /// to 1, and there are at least two groups per part.

@@ -6,8 +6,8 @@
 
 namespace orbitwarp {
 
-void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> owner_machines,
-                     Arena& arena, Placement& placement, std::span<WorkerPlacement> workers) {
+void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placement,
+                     std::span<WorkerPlacement> workers) {
   const NodeMap& node_map = placement.node_map;
   const MachineLayout& layout = node_map.layout;
   const SliceGrid& slices = placement.slices;
@@ -38,15 +38,15 @@ void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> ow
     }
   };
   const auto add_direction = [&](NodeId from, NodeId to, const RouterEdge& edge) {
-    if (owner_machines[from] == layout.machine) {
-      for_each_machine(node_map.get_dependent_machines(from, to), [&](MachineIndex machine) {
-        TimeNs& lookahead_ns = placement.peers[machine].lookahead_ns;
-        lookahead_ns = std::min(lookahead_ns, edge.min_delay_ns);
-        if (std::ranges::count(peer_senders[machine], node_map.workers[from]) == 0)
-          peer_senders[machine].push_back(node_map.workers[from]);
-      });
-    } else if (node_map.workers[from] == kNoPartition && !node_map.has_replicas()) {
-      add_link(layout.get_machine_partition(owner_machines[from]), node_map.workers[to], edge);
+    if (node_map.is_remote(from))
+      return add_link(layout.get_machine_partition(node_map.owner_machines[from]),
+                      node_map.workers[to], edge);
+    if (node_map.is_remote(to)) {
+      const MachineIndex machine = node_map.owner_machines[to];
+      TimeNs& lookahead_ns = placement.peers[machine].lookahead_ns;
+      lookahead_ns = std::min(lookahead_ns, edge.min_delay_ns);
+      if (std::ranges::count(peer_senders[machine], node_map.workers[from]) == 0)
+        peer_senders[machine].push_back(node_map.workers[from]);
     }
     for (const PartitionIndex sender : node_map.get_workers(from)) {
       if (sender == kNoPartition) continue;

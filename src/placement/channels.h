@@ -8,9 +8,9 @@
 
 namespace orbitwarp {
 
-/// Derives from the cut links each worker's inputs and dependents, and the `dependent_machines` and
+/// Derives from the cut links each worker's inputs and dependents, and the `peers` and
 /// `worker_lookahead_ns` of `placement`. Reads its `node_map` and `slices`.
-void connect_workers(const RouterGraph& graph, std::span<const std::uint32_t> owner_machines,
-                     Arena& arena, Placement& placement, std::span<WorkerPlacement> workers);
+void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placement,
+                     std::span<WorkerPlacement> workers);
 
 }  // namespace orbitwarp

@@ -11,6 +11,8 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::size_t kSamplesPerPart = 1000;
+/// A heavy epoch repays a finer prediction.
+constexpr double kPacketsPerSample = 1000;
 constexpr std::size_t kMaxSampleCount = 200'000;
 constexpr std::size_t kSamplesPerTask = 1024;
 /// Each pass corrects the loads for the drops that the previous one found.
@@ -40,18 +42,25 @@ struct PathBatch {
 
 /// Systematic sampling in proportion to the rate. Heavy flows are all included at their true rate.
 std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan& plan,
-                                      std::size_t sample_count) {
+                                      std::size_t part_count,
+                                      std::span<const float> measured_rates_pps) {
   std::vector<float> rates_pps;
   rates_pps.reserve(scenario.flows.size());
   const double per_epoch_ns = 1.0 / static_cast<double>(plan.end_ns - plan.start_ns);
   for (const Flow& flow : scenario.flows) {
     const TimeNs active_ns =
         std::min(flow.stop_ns, plan.end_ns) - std::max(flow.start_ns, plan.start_ns);
-    const double rate_pps =
-        flow.rate_pps > 0 ? flow.rate_pps : estimate_packet_rate(scenario, flow);
+    const float measured_pps =
+        measured_rates_pps.empty() ? -1 : measured_rates_pps[rates_pps.size()];
+    const double rate_pps = flow.rate_pps > 0   ? flow.rate_pps
+                            : measured_pps >= 0 ? measured_pps
+                                                : estimate_packet_rate(scenario, flow);
     rates_pps.push_back(rate_pps * std::max<TimeNs>(active_ns, 0) * per_epoch_ns);
   }
-  const double stride_pps = std::reduce(rates_pps.begin(), rates_pps.end(), 0.0) / sample_count;
+  const double total_pps = std::reduce(rates_pps.begin(), rates_pps.end(), 0.0);
+  const double sample_count = std::max<double>(
+      kSamplesPerPart * part_count, total_pps / (per_epoch_ns * kSecond) / kPacketsPerSample);
+  const double stride_pps = total_pps / std::min<double>(sample_count, kMaxSampleCount);
   std::vector<SampledFlow> samples;
   double unsampled_pps = 0;
   for (FlowId id = 0; id < rates_pps.size() && stride_pps > 0; ++id) {
@@ -131,9 +140,9 @@ std::vector<float> find_accepted_shares(std::span<const PathBatch> batches,
 }  // namespace
 
 PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std::size_t part_count,
-                           unsigned thread_count) {
+                           unsigned thread_count, std::span<const float> measured_rates_pps) {
   const std::vector<SampledFlow> samples =
-      sample_flows(scenario, plan, std::min(kSamplesPerPart * part_count, kMaxSampleCount));
+      sample_flows(scenario, plan, part_count, measured_rates_pps);
   std::vector<PathBatch> batches((samples.size() + kSamplesPerTask - 1) / kSamplesPerTask);
   run_in_parallel(batches.size(), thread_count, [&](std::size_t index, unsigned) {
     const auto remaining = std::span(samples).subspan(index * kSamplesPerTask);

@@ -16,7 +16,9 @@ struct PredictedLoad {
 
 /// Predicts the load of an epoch before it runs, by following a sample of the flows that are
 /// scheduled in it along its routes. The sample is large enough to balance `part_count` parts.
+/// `measured_rates_pps` is empty, or has by flow the rate of its TCP sender; a negative one is
+/// unknown.
 PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std::size_t part_count,
-                           unsigned thread_count);
+                           unsigned thread_count, std::span<const float> measured_rates_pps);
 
 }  // namespace orbitwarp

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "placement/halo.h"
+#include "placement/execution_model.h"
 #include "placement/partitioner.h"
 
 namespace orbitwarp {
@@ -12,33 +12,34 @@ namespace orbitwarp {
 struct MachineAssignment {
   /// By router: the machine that owns it.
   std::vector<std::uint32_t> owners;
-  std::uint32_t halo_depth = 0;
+  /// Every machine also runs a replica of the whole network, and so waits for no other.
+  bool is_replicated = false;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(owners, halo_depth);
+    archive(owners, is_replicated);
   }
 };
 
 /// Assigns routers to machines. It depends on measured times, so only the first machine runs it.
 class MachineAssigner {
  public:
-  /// `process_counts` is indexed by machine. Without `halo_depth`, the depth follows the load.
+  /// `process_counts` is indexed by machine. Without `is_replicated`, `model` decides for each
+  /// epoch, from that epoch's event rate and lookahead.
   MachineAssigner(PartitionMode mode, const std::vector<std::uint32_t>& process_counts,
-                  std::optional<std::uint32_t> halo_depth, HaloCosts costs)
+                  std::optional<bool> is_replicated, const ExecutionModel& model)
       // A short link between machines costs more than any imbalance, hence a parallelism of 1.
-      : partitioner_(mode, process_counts, 1), halo_depth_(halo_depth), costs_(std::move(costs)) {}
+      : partitioner_(mode, process_counts, 1), is_replicated_(is_replicated), model_(model) {}
 
-  MachineAssignment assign_routers(const RouterGraph& graph) {
-    const std::vector<std::uint32_t>& owners = partitioner_.update(graph, graph.list_routers());
-    if (halo_depth_) return {owners, *halo_depth_};
-    return {owners, choose_halo_depth(graph, owners, costs_)};
-  }
+  /// `speeds` is that of Partitioner::set_speeds.
+  MachineAssignment assign_routers(const RouterGraph& graph, std::vector<double> speeds = {});
 
  private:
+  bool choose_replication(const RouterGraph& graph, std::span<const std::uint32_t> owners) const;
+
   Partitioner partitioner_;
-  std::optional<std::uint32_t> halo_depth_;
-  HaloCosts costs_;
+  std::optional<bool> is_replicated_;
+  ExecutionModel model_;
 };
 
 }  // namespace orbitwarp

@@ -76,7 +76,7 @@ void Partitioner::assign_routers(const RouterGraph& graph) {
       group_parts.push_back(to_bounded_integer(bits[0], part_count));
     }
   } else {
-    group_parts = partition_groups(graph, groups, part_sizes_);
+    group_parts = partition_groups(graph, groups, speeds_);
   }
   for (const NodeId router : routers_) parts_[router] = group_parts[groups.groups[router]];
 }

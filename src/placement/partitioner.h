@@ -15,6 +15,9 @@ class Partitioner {
   /// there are enough. `parallelism` is the number of parts that can run at a time.
   Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes, std::size_t parallelism);
 
+  /// Makes the loads of later partitions proportional to `speeds`, which is indexed by part.
+  void set_speeds(std::vector<double> speeds) { speeds_ = std::move(speeds); }
+
   /// Returns the part of each router, or kNoPart for those not in the sorted `routers`. Without
   /// `needs_lookahead`, short links are cut like any others.
   const std::vector<std::uint32_t>& update(const RouterGraph& graph,
@@ -29,6 +32,7 @@ class Partitioner {
 
   PartitionMode mode_;
   std::vector<std::uint32_t> part_sizes_;
+  std::vector<double> speeds_{part_sizes_.begin(), part_sizes_.end()};
   std::size_t parallelism_;
   bool needs_lookahead_ = true;
   std::vector<NodeId> routers_;

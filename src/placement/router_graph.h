@@ -25,12 +25,14 @@ class RouterGraph {
  public:
   /// `process_count` is that of the whole run. More processes need a finer load prediction.
   RouterGraph(const Scenario& scenario, const Ephemeris& ephemeris, const EpochPlan& plan,
-              std::size_t process_count, unsigned thread_count)
+              std::size_t process_count, unsigned thread_count,
+              std::span<const float> measured_rates_pps = {})
       : scenario_(scenario),
         ephemeris_(ephemeris),
         plan_(plan),
         process_count_(process_count),
-        thread_count_(thread_count) {}
+        thread_count_(thread_count),
+        measured_rates_pps_(measured_rates_pps) {}
 
   const EpochPlan& get_plan() const { return plan_; }
   NodeId get_router_count() const { return scenario_.get_router_count(); }
@@ -77,7 +79,8 @@ class RouterGraph {
   }
 
   const PredictedLoad& get_load() const {
-    if (!load_) load_ = predict_load(scenario_, plan_, process_count_, thread_count_);
+    if (!load_)
+      load_ = predict_load(scenario_, plan_, process_count_, thread_count_, measured_rates_pps_);
     return *load_;
   }
 
@@ -87,6 +90,7 @@ class RouterGraph {
   const EpochPlan& plan_;
   std::size_t process_count_;
   unsigned thread_count_;
+  std::span<const float> measured_rates_pps_;
   mutable std::optional<std::vector<RouterEdge>> edges_;
   mutable std::optional<PredictedLoad> load_;
 };

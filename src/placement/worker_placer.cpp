@@ -25,25 +25,20 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   for (NodeId router = 0; router < graph.get_router_count(); ++router) {
     if (assignment.owners[router] == layout_.machine) owned_routers.push_back(router);
   }
-  const bool has_replicas = assignment.halo_depth == kCompleteHaloDepth;
   const auto router_workers =
-      arena.copy(owner_partitioner_.update(graph, owned_routers, !has_replicas));
+      arena.copy(owner_partitioner_.update(graph, owned_routers, !assignment.is_replicated));
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, find_host_routers(plan, arena), router_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
                       .workers = workers};
 
-  if (has_replicas) {
-    place_replicas(graph, assignment, arena, placement.node_map);
+  placement.node_map.owner_machines = arena.copy(assignment.owners);
+  if (assignment.is_replicated) {
+    place_replicas(graph, arena, placement.node_map);
   } else if (layout_.machine_count > 1) {
-    const std::vector<Halo> halos = compute_halos(graph, assignment.owners, layout_.machine_count,
-                                                  assignment.halo_depth, core_count_);
-    place_layers(graph, halos[layout_.machine], router_workers);
-    placement.node_map.remote_machines = find_remote_machines(assignment, halos, arena);
-    placement.machine_lookahead_ns =
-        std::ranges::min_element(halos, {}, &Halo::lookahead_ns)->lookahead_ns;
+    placement.machine_lookahead_ns = graph.get_min_cut_delay_ns(assignment.owners);
   }
-  if (has_cut_links()) connect_workers(graph, assignment.owners, arena, placement, workers);
+  if (has_cut_links()) connect_workers(graph, arena, placement, workers);
 
   const auto nodes = group_values<NodeId>(workers.size(), [&](auto emit) {
     for (NodeId node = 0; node < placement.node_map.host_routers.size(); ++node) {
@@ -60,17 +55,11 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   return placement;
 }
 
-void WorkerPlacer::place_replicas(const RouterGraph& graph, const MachineAssignment& assignment,
-                                  Arena& arena, NodeMap& node_map) {
+void WorkerPlacer::place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map) {
   const auto replicas = arena.copy(replica_partitioner_.update(graph, graph.list_routers()));
   for (PartitionIndex& replica : replicas) replica += layout_.owner_count;
   node_map.replicas = replicas;
   node_map.continues_replicas = !previous_replicas_.empty();
-  if (layout_.machine_count == 1) return;
-  node_map.remote_machines =
-      node_map.continues_replicas
-          ? find_remote_machines(assignment, {}, arena)
-          : arena.construct<MachineSet>(replicas.size(), layout_.get_other_machines());
 }
 
 std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, Arena& arena) const {
@@ -83,63 +72,6 @@ std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, A
     if (link.node_b >= router_count && !link.is_secondary) host_routers[link.node_b] = link.node_a;
   }
   return host_routers;
-}
-
-std::span<const MachineSet> WorkerPlacer::find_remote_machines(const MachineAssignment& assignment,
-                                                               std::span<const Halo> halos,
-                                                               Arena& arena) const {
-  const auto machines = arena.construct<MachineSet>(assignment.owners.size());
-  for (MachineIndex machine = 0; machine < halos.size(); ++machine) {
-    for (const std::vector<NodeId>& layer : halos[machine].layers) {
-      for (const NodeId router : layer) machines[router].set(machine);
-    }
-  }
-  for (NodeId router = 0; router < machines.size(); ++router) {
-    machines[router].set(assignment.owners[router]).reset(layout_.machine);
-  }
-  return machines;
-}
-
-/// Gives each layer a worker, and splits the layers that are more than one core's share of the
-/// load.
-void WorkerPlacer::place_layers(const RouterGraph& graph, const Halo& halo,
-                                std::span<PartitionIndex> workers) const {
-  struct Layer {
-    std::span<const NodeId> routers;
-    double load = 0;
-    std::uint32_t worker_count = 1;
-
-    double get_worker_load() const { return load / worker_count; }
-  };
-  std::vector<Layer> layers;
-  for (const std::vector<NodeId>& routers : halo.layers) {
-    if (!routers.empty()) layers.push_back({routers});
-  }
-  if (layers.empty()) return;
-
-  const std::vector<double>& router_loads = graph.get_load().router_events;
-  double machine_load = 0;
-  for (NodeId router = 0; router < workers.size(); ++router) {
-    if (workers[router] != kNoPartition) machine_load += router_loads[router];
-  }
-  for (Layer& layer : layers) {
-    for (const NodeId router : layer.routers) layer.load += router_loads[router];
-    machine_load += layer.load;
-  }
-  for (std::size_t used_count = layers.size(); used_count < layout_.halo_count; ++used_count) {
-    Layer& busiest = *std::ranges::max_element(layers, {}, &Layer::get_worker_load);
-    if (busiest.get_worker_load() <= std::max(machine_load / core_count_, kMinHaloSplitLoad)) break;
-    ++busiest.worker_count;
-  }
-
-  PartitionIndex first_worker = layout_.owner_count;
-  for (const Layer& layer : layers) {
-    Partitioner partitioner(PartitionMode::kDynamic,
-                            std::vector<std::uint32_t>(layer.worker_count, 1), core_count_);
-    const std::vector<std::uint32_t>& parts = partitioner.update(graph, layer.routers);
-    for (const NodeId router : layer.routers) workers[router] = first_worker + parts[router];
-    first_worker += layer.worker_count;
-  }
 }
 
 /// A node's state is with its previous owner, and packets on their way to it are with the previous

@@ -22,12 +22,7 @@ class WorkerPlacer {
  private:
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
-  std::span<const MachineSet> find_remote_machines(const MachineAssignment& assignment,
-                                                   std::span<const Halo> halos, Arena& arena) const;
-  void place_replicas(const RouterGraph& graph, const MachineAssignment& assignment, Arena& arena,
-                      NodeMap& node_map);
-  void place_layers(const RouterGraph& graph, const Halo& halo,
-                    std::span<PartitionIndex> workers) const;
+  void place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                              std::span<WorkerPlacement> workers) const;
   /// Returns the number of satellites that moved to a local worker.

@@ -208,6 +208,7 @@ void EpochRecorder::record_endpoint(FlowId flow, std::uint16_t table, unsigned d
   balance_.receiver_delay_sum_ns += receiver.delay_sum_ns;
   if (is_ack(protocol, direction)) counts.acks_created += packets_created;
   if (receives_acks) {
+    if (!tcp_packet_counts_.empty()) tcp_packet_counts_[flow] = packets_created;
     counts.acks_ended += receiver.packets_delivered;
     totals_.acks_delivered += receiver.packets_delivered;
   } else {

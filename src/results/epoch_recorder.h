@@ -68,6 +68,9 @@ class EpochRecorder {
                        std::uint64_t packets_created, const FlowReceiver& receiver,
                        std::uint64_t tcp_goodput_bytes);
 
+  /// Unless it is empty, record_endpoint stores the packets of each TCP sender in it, by flow.
+  void set_tcp_packet_counts(std::span<std::uint32_t> counts) { tcp_packet_counts_ = counts; }
+
   // See DelayEnds. `direction` is 0 for packets from the flow's source.
   void record_first_delay(FlowId flow, unsigned direction, TimeNs delay_ns) {
     if (!is_warmup_) statistics_.add_delay_ends(2 * flow + direction, {.first_ns = delay_ns});
@@ -138,6 +141,7 @@ class EpochRecorder {
   const Scenario& scenario_;
   std::vector<Table> tables_;
   tsl::robin_map<FlowId, FlowDrops, FlowHash> drops_by_flow_;
+  std::span<std::uint32_t> tcp_packet_counts_;
   StatisticsEncoder statistics_;
   RowBuffer<PacketRecord> packets_;
   RowBuffer<HopRecord> hops_;

@@ -22,7 +22,7 @@ EpochProfile convert_profile(const ExecutionProfile& profile) {
   if (profile.role == ExecutionProfile::Role::kOwnerWorker) {
     addend.workers = 1;
     addend.owner_events = addend.busiest_owner_events = profile.executed_events;
-  } else if (profile.role == ExecutionProfile::Role::kHaloWorker) {
+  } else if (profile.role == ExecutionProfile::Role::kReplicaWorker) {
     addend.halo_workers = 1;
     addend.halo_events = profile.executed_events;
   }
@@ -47,8 +47,10 @@ Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profil
                             .links_removed = topology.links_removed,
                             .nodes_changed = topology.nodes_changed,
                             .handovers = topology.handovers});
-  for (const ExecutionProfile& profile : profiles)
-    encoder.add_profile(epoch, convert_profile(profile));
+  EpochProfile total{.machines = 1};
+  for (const ExecutionProfile& profile : profiles) total.merge(convert_profile(profile));
+  total.busiest_machine_events = total.owner_events;
+  encoder.add_profile(epoch, total);
   return encoder.finish_object();
 }
 

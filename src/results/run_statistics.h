@@ -19,7 +19,7 @@ struct TopologyCounts {
 
 /// How one process executed one epoch. It goes to run.json, never to stats/.
 struct ExecutionProfile {
-  enum class Role : std::uint8_t { kOwnerWorker, kHaloWorker, kMachineProcess };
+  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kMachineProcess };
   Role role = Role::kOwnerWorker;
 
   /// The events in which a worker sent or ended a packet: the measure of its load.
@@ -34,7 +34,7 @@ struct ExecutionProfile {
   std::uint64_t machine_rounds = 0;
   /// Satellites that this machine's workers took over from other workers at the start of the epoch.
   std::uint64_t migrated_satellites = 0;
-  /// The least lookahead between two workers, and between two machines, the halo included.
+  /// The least lookahead between two workers, and between two machines.
   TimeNs worker_lookahead_ns = kInfiniteTime;
   TimeNs machine_lookahead_ns = kInfiniteTime;
 

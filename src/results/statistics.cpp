@@ -86,6 +86,8 @@ void EpochProfile::merge(const EpochProfile& other) {
   add_elements(phase_microseconds, other.phase_microseconds);
   busiest_owner_events = std::max(busiest_owner_events, other.busiest_owner_events);
   busiest_router_events = std::max(busiest_router_events, other.busiest_router_events);
+  machines += other.machines;
+  busiest_machine_events = std::max(busiest_machine_events, other.busiest_machine_events);
   rounds = std::max(rounds, other.rounds);
   machine_rounds = std::max(machine_rounds, other.machine_rounds);
   worker_lookahead_ns = std::min(worker_lookahead_ns, other.worker_lookahead_ns);

@@ -126,6 +126,9 @@ struct EpochProfile {
   // Minima.
   TimeNs worker_lookahead_ns = kInfiniteTime;
   TimeNs machine_lookahead_ns = kInfiniteTime;
+  // A sum, and a maximum.
+  std::uint64_t machines = 0;
+  std::uint64_t busiest_machine_events = 0;
 
   void merge(const EpochProfile& other);
 };

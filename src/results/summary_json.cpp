@@ -171,18 +171,21 @@ Json describe_profile(Epoch epoch, const EpochProfile& profile) {
   const Json worker_lookahead = describe_lookahead(profile.worker_lookahead_ns);
   const Json machine_lookahead = describe_lookahead(profile.machine_lookahead_ns);
   const double mean_load = profile.owner_events / std::max<double>(profile.workers, 1);
-  Json json = {{"epoch", epoch},
-               {"workers", profile.workers},
-               {"halo_workers", profile.halo_workers},
-               {"lookahead_ns", machine_lookahead.is_null() ? worker_lookahead : machine_lookahead},
-               {"worker_lookahead_ns", worker_lookahead},
-               {"machine_lookahead_ns", machine_lookahead},
-               {"load_imbalance", describe_ratio(profile.busiest_owner_events, mean_load)},
-               {"load_over_least_possible",
-                describe_ratio(profile.busiest_owner_events,
-                               std::max<double>(mean_load, profile.busiest_router_events))},
-               {"halo_share",
-                describe_ratio(profile.halo_events, profile.owner_events + profile.halo_events)}};
+  Json json = {
+      {"epoch", epoch},
+      {"workers", profile.workers},
+      {"halo_workers", profile.halo_workers},
+      {"lookahead_ns", machine_lookahead.is_null() ? worker_lookahead : machine_lookahead},
+      {"worker_lookahead_ns", worker_lookahead},
+      {"machine_lookahead_ns", machine_lookahead},
+      {"load_imbalance", describe_ratio(profile.busiest_owner_events, mean_load)},
+      {"machine_load_imbalance", describe_ratio(profile.busiest_machine_events * profile.machines,
+                                                profile.machines > 0 ? profile.owner_events : 0)},
+      {"load_over_least_possible",
+       describe_ratio(profile.busiest_owner_events,
+                      std::max<double>(mean_load, profile.busiest_router_events))},
+      {"halo_share",
+       describe_ratio(profile.halo_events, profile.owner_events + profile.halo_events)}};
   json.update(describe_profile_sums(profile));
   return json;
 }

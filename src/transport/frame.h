@@ -28,6 +28,8 @@ enum class FrameKind : std::uint16_t {
   kEpochDirective,
   kWorkerMap,
   kLinkCounters,
+  kFlowPacketCounts,
+  kSpeed,
   kPing,
   kPong,
 };

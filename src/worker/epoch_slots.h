@@ -10,12 +10,21 @@
 
 namespace orbitwarp {
 
+struct WorkerLoad {
+  std::uint64_t executed_events = 0;
+  double events_s = 0;
+};
+
 /// All that the machine process tells its workers about one epoch.
 struct EpochContext {
   EpochPlan plan;
   Placement placement;
   /// Two per link, initially zero. Owners fill in their link directions at the end of the epoch.
   std::span<LinkCounters> counters;
+  // Owners fill in these two at the same time.
+  std::span<WorkerLoad> owner_loads;
+  /// By flow: the packets that its TCP sender created. Empty if placement does not need them.
+  std::span<std::uint32_t> flow_packet_counts;
   /// True if the snapshots at the end of the epoch are saved.
   bool is_checkpointed = false;
 };

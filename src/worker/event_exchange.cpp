@@ -24,10 +24,9 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
 void EventExchange::list_receivers(NodeId sender, NodeId receiver,
                                    std::vector<ReceiverIndex>& partitions) {
   const NodeMap& node_map = placement_->node_map;
-  if (worker_ < layout_.owner_count) {
-    for_each_machine(node_map.get_dependent_machines(sender, receiver), [&](MachineIndex machine) {
-      partitions.push_back(open_stream(machine, placement_->peers[machine].workers[receiver]));
-    });
+  if (node_map.is_remote(receiver)) {
+    const MachineIndex machine = node_map.owner_machines[receiver];
+    return partitions.push_back(open_stream(machine, placement_->peers[machine].workers[receiver]));
   }
   const auto [first, second] = node_map.get_dependent_workers(worker_, sender, receiver);
   for (const PartitionIndex worker : {second, first}) {

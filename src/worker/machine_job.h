@@ -17,7 +17,7 @@ enum class SyncMode : std::uint8_t { kAuto, kWindow, kNullMessage };
 struct ExecutionOptions {
   SyncMode sync = SyncMode::kAuto;
   PartitionMode partition = PartitionMode::kDynamic;
-  /// Depth of the halo between machines. 0 is the plain protocol; negative selects the best depth.
+  /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
   double halo_ms = -1;
   /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
   double checkpoint_interval_s = 1;

@@ -1,37 +1,31 @@
 #include "worker/run_settings.h"
 
-#include <cmath>
+#include <algorithm>
 
 #include "base/errors.h"
 #include "base/failpoint.h"
-#include "placement/machine_assigner.h"
 #include "scenario/estimate.h"
 
 namespace orbitwarp {
 namespace {
 
-/// A deeper halo is made complete, since it would cover a low-orbit network anyway.
-constexpr double kMaxLayeredHaloDepth = 64;
+/// Below this many events per second, a second replica costs more in waiting than it gains.
+constexpr double kMinReplicaEventsPerSecond = 200'000;
 /// With more owners per core, and fewer events per owner, context switches cost more than executing
 /// every event twice.
 constexpr unsigned kMaxOwnersPerCore = 16;
 constexpr double kMinOwnerEventsPerSecond = 30'000;
 
-std::optional<std::uint32_t> resolve_halo_depth(const RunSettings& settings) {
+std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
   const MachineLayout& layout = settings.layout;
-  const double depth = std::ceil(options.halo_ms * kMillisecond / kHaloLayerNs);
-  if (depth > kMaxLayeredHaloDepth) return kCompleteHaloDepth;
-  if (options.halo_ms >= 0)
-    return layout.machine_count == 1 ? 0 : static_cast<std::uint32_t>(depth);
+  if (options.halo_ms >= 0) return options.halo_ms > 0;
   // A window waits for every worker in every round, so replicas would gain nothing.
-  if (options.sync == SyncMode::kWindow) return 0;
+  if (options.sync == SyncMode::kWindow) return false;
   if (layout.machine_count > 1) return std::nullopt;
-  const bool is_switch_bound =
-      options.sync == SyncMode::kAuto &&
-      layout.owner_count > kMaxOwnersPerCore * settings.core_count &&
-      settings.events_per_second < kMinOwnerEventsPerSecond * layout.owner_count;
-  return is_switch_bound ? kCompleteHaloDepth : 0;
+  return options.sync == SyncMode::kAuto &&
+         layout.owner_count > kMaxOwnersPerCore * settings.core_count &&
+         settings.events_per_second < kMinOwnerEventsPerSecond * layout.owner_count;
 }
 
 }  // namespace
@@ -47,17 +41,14 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
     throw Error("the run has {} machines; the limit is {}", layout.machine_count,
                 kMaxMachinesPerRun);
   }
-  halo_depth = resolve_halo_depth(*this);
-  if (halo_depth == 0) return;
-  const double halo_load = is_failpoint_active("overstate_halo_load")
-                               ? kMinHaloSplitLoad * core_count
-                               : events_per_second;
-  // One process per layer, and enough more to spread the heavy layers over the cores.
-  const std::uint32_t spare_count = std::min<double>(halo_load / kMinHaloSplitLoad, core_count - 1);
+  is_replicated = resolve_replication(*this);
+  if (is_replicated == false) return;
+  const double useful_count = is_failpoint_active("overstate_replica_load")
+                                  ? core_count
+                                  : 1 + events_per_second / kMinReplicaEventsPerSecond;
   // The network and the planner need one core in eight.
-  layout.replica_count = std::min(1 + spare_count, core_count - core_count / 8);
-  const std::uint32_t depth = halo_depth.value_or(kCompleteHaloDepth);
-  layout.halo_count = depth == kCompleteHaloDepth ? layout.replica_count : depth + spare_count;
+  const unsigned max_count = core_count - core_count / 8;
+  layout.replica_count = std::min<double>(useful_count, max_count);
 }
 
 }  // namespace orbitwarp

@@ -15,8 +15,8 @@ struct RunSettings {
   MachineJob job;
   MachineLayout layout;
   unsigned core_count = 1;
-  /// Empty if the depth follows the load.
-  std::optional<std::uint32_t> halo_depth;
+  /// Empty if the load of each epoch decides.
+  std::optional<bool> is_replicated;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;
 };

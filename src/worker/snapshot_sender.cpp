@@ -12,7 +12,7 @@ void SnapshotSender::send_record(Epoch epoch, const NodeMap& node_map, NodeId no
     if (worker != kNoPartition) outbox_.add(worker, record);
   }
   if (source_ == Source::kOwner && node_map.layout.machine_count > 1) {
-    for_each_machine(node_map.get_remote_machines(node), [&](MachineIndex machine) {
+    node_map.for_each_snapshot_machine(node, [&](MachineIndex machine) {
       outbox_.add(node_map.layout.get_machine_partition(machine), record);
     });
   }

@@ -92,7 +92,7 @@ class Worker final : private LogicalProcess {
       if (is_failpoint_active("slow_epochs"))
         std::this_thread::sleep_for(std::chrono::milliseconds(60));
       using Role = ExecutionProfile::Role;
-      profile_ = {.role = is_owner_ ? Role::kOwnerWorker : Role::kHaloWorker};
+      profile_ = {.role = is_owner_ ? Role::kOwnerWorker : Role::kReplicaWorker};
       const EpochContext& context = wait_for_context(epoch_);
       begin_epoch(context);
       charge_time(profile_.handoff_s);
@@ -104,7 +104,7 @@ class Worker final : private LogicalProcess {
         continue;
       }
       const std::uint64_t packets_in_flight = send_snapshots(context);
-      if (is_owner_) simulator_.record_totals(context.counters);
+      if (is_owner_) record_totals(context);
       // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
       charge_time(profile_.handoff_s);
@@ -176,7 +176,7 @@ class Worker final : private LogicalProcess {
     Bytes records;
     SnapshotWriter writer([&](NodeId /*node*/, ByteView record) { records += record; });
     const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
-    if (is_owner_) simulator_.record_totals(context.counters);
+    if (is_owner_) record_totals(context);
     charge_time(profile_.handoff_s);
     report_epoch(packets_in_flight);
     if (const NodeMap* next_map = wait_for_next_map(context))
@@ -197,6 +197,12 @@ class Worker final : private LogicalProcess {
     const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
     snapshots_.flush(epoch_ + 1);
     return packets_in_flight;
+  }
+
+  void record_totals(const EpochContext& context) {
+    recorder_.set_tcp_packet_counts(context.flow_packet_counts);
+    simulator_.record_totals(context.counters);
+    context.owner_loads[index_] = {profile_.executed_events, profile_.events_s};
   }
 
   void report_epoch(std::uint64_t packets_in_flight) {

@@ -25,8 +25,8 @@ from random_scenarios import count_satellites, write_random_scenario
 
 TABLES = ["hops", "packets", "rtt", "links"]
 CRASH_FAILPOINTS = ["before_handoff", "run_before_commit", "run_after_commit"]
-# These give a light scenario several replicas and changes of the automatic depth.
-HALO_FAILPOINTS = ["overstate_halo_load", "cycle_halo_depth"]
+# These give a light scenario several replicas and changes of the automatic mode.
+HALO_FAILPOINTS = ["overstate_replica_load", "cycle_replication"]
 
 
 def run_with_failpoints(failpoints, *arguments):
@@ -51,7 +51,7 @@ def draw_layout(generator, settings, machine_count=1):
     protocols = ["window"]
     if not may_coincide or (settings["duration_s"] < 0.2 and machine_count == 1):
         protocols += ["auto", "null-message"]
-    halo_ms = generator.choice([None, None, 0, 3, 100, 100])
+    halo_ms = generator.choice([None, None, 0, 0, 100, 100])
     return [
         f"--processes={min(satellite_count, max(machine_count, generator.choice([1, 2, 3, 7])))}",
         f"--sync={generator.choice(protocols)}",

@@ -103,7 +103,7 @@ def test_results_do_not_depend_on_machines_or_halo(tmp_path, baseline, request):
         "--machines=1 --processes=2",
         "--machines=2 --processes=2 --halo-ms=0 --sync=window",
         "--machines=3 --processes=7 --halo-ms=0 --sync=null-message --partition=random",
-        "--machines=2 --processes=4 --halo-ms=3 --partition=static",
+        "--machines=2 --processes=4 --halo-ms=0 --partition=static",
         "--machines=3 --processes=3 --halo-ms=20 --partition=random",
         "--machines=3 --processes=7",
     ]:

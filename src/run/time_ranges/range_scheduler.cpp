@@ -78,6 +78,7 @@ std::vector<RangeScheduler::RangeStart> RangeScheduler::update_ranges() {
     for (Executor* executor = find_idle_executor();
          executor != nullptr && split_longest_chain(*executor);)
       executor = find_idle_executor();
+    move_slow_chains();
     release_idle_executors();
   }
   return std::exchange(starts_, {});
@@ -131,13 +132,11 @@ bool RangeScheduler::split_longest_chain(Executor& executor) {
   const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
   double longest_s = 0;
   std::optional<Epoch> first_epoch;
-  for (auto chain = chains.begin(); chain != chains.end(); ++chain) {
-    const auto owner = std::ranges::find(executors_, chain->head, &Executor::range);
+  for (const RangeGraph::Chain& chain : chains) {
+    const auto owner = std::ranges::find(executors_, chain.head, &Executor::range);
     if (owner == executors_.end()) continue;
-    const double target = chain + 1 == chains.end()
-                              ? to_segments(end_epoch_)
-                              : to_segments(chain[1].first_epoch) + kExpectedOverlapSegments;
-    const TimeRange& head = graph_[chain->head];
+    const double target = predict_end_segment(chains, chain);
+    const TimeRange& head = graph_[chain.head];
     const double position = to_segments(head.end_epoch);
     const double owner_s = get_segment_wall_s(*owner);
     const double helper_s = get_segment_wall_s(executor);
@@ -154,6 +153,30 @@ bool RangeScheduler::split_longest_chain(Executor& executor) {
   }
   if (first_epoch) start_range(executor, *first_epoch, std::nullopt);
   return first_epoch.has_value();
+}
+
+double RangeScheduler::predict_end_segment(std::span<const RangeGraph::Chain> chains,
+                                           const RangeGraph::Chain& chain) const {
+  if (&chain == &chains.back()) return to_segments(end_epoch_);
+  return std::min(to_segments((&chain + 1)->first_epoch) + kExpectedOverlapSegments,
+                  to_segments(end_epoch_));
+}
+
+void RangeScheduler::move_slow_chains() {
+  const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
+  for (const RangeGraph::Chain& chain : chains) {
+    Executor* const helper = find_idle_executor();
+    const auto owner = std::ranges::find(executors_, chain.head, &Executor::range);
+    const TimeRange& head = graph_[chain.head];
+    if (helper == nullptr || helper->segment_wall_s == 0) return;
+    if (owner == executors_.end() || head.segments.empty()) continue;
+    const double remaining = predict_end_segment(chains, chain) - to_segments(head.end_epoch);
+    if (helper->segment_wall_s * (remaining + kStartSegments + kMinSplitSegments) >=
+        owner->segment_wall_s * remaining)
+      continue;
+    owner->range.reset();
+    start_range(*helper, head.end_epoch, chain.head);
+  }
 }
 
 void RangeScheduler::release_idle_executors() {

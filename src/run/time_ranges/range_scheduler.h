@@ -60,6 +60,9 @@ class RangeScheduler {
   double to_segments(Epoch epoch) const {
     return static_cast<double>(epoch) / plan_.segment_epochs;
   }
+  /// The segment at which `chain`, an element of `chains`, will probably join or end.
+  double predict_end_segment(std::span<const RangeGraph::Chain> chains,
+                             const RangeGraph::Chain& chain) const;
   /// The fastest idle executor, or null. One on `node_name` is preferred.
   Executor* find_idle_executor(const std::string& node_name = "");
   void start_range(Executor& executor, Epoch first_epoch, std::optional<RangeId> predecessor);
@@ -68,6 +71,8 @@ class RangeScheduler {
   /// Lets `executor` take over part of the chain that would end last. Returns false if that gains
   /// nothing.
   bool split_longest_chain(Executor& executor);
+  /// Moves the chains that an idle executor would finish much sooner.
+  void move_slow_chains();
   void release_idle_executors();
 
   RangeGraph& graph_;

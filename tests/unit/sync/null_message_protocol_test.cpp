@@ -25,7 +25,7 @@ struct LeadRecorder final : LogicalProcess {
 
 TEST(NullMessageProtocol, AReplicaLeadsAnOwnerByAtMostFiveWakeupIntervals) {
   constexpr TimeNs kWakeupIntervalNs = kSecond;
-  const MachineLayout layout{.halo_count = 1, .replica_count = 1};
+  const MachineLayout layout{.replica_count = 1};
   const MachineBus bus(layout, /*inbox_capacity_bytes=*/4096);
   const std::array<WorkerPlacement, 2> workers;
   const Placement placement{.node_map = {.layout = layout, .replicas = {&kReplica, 1}},

@@ -18,10 +18,11 @@ struct PlannedEpoch {
 
   MachineAssignment assign_routers(PartitionMode mode,
                                    const std::vector<std::uint32_t>& process_counts,
-                                   std::optional<std::uint32_t> halo_depth,
+                                   std::optional<bool> is_replicated,
                                    double round_trip_s = 0) const {
-    const HaloCosts costs{round_trip_s, std::vector(process_counts.size(), kCoreCount)};
-    return MachineAssigner(mode, process_counts, halo_depth, costs).assign_routers(graph);
+    const ExecutionModel model{0, static_cast<std::uint32_t>(process_counts.size()), kCoreCount,
+                               round_trip_s};
+    return MachineAssigner(mode, process_counts, is_replicated, model).assign_routers(graph);
   }
 
   Scenario scenario;
@@ -37,7 +38,7 @@ TEST(Placement, KeepsPolarLinksWithinAMachine) {
   const PlannedEpoch epoch("polar.toml", kFewPolarSites);
   const auto get_lookahead_ns = [&](PartitionMode mode) {
     return epoch.graph.get_min_cut_delay_ns(
-        epoch.assign_routers(mode, std::vector(8, 32U), 0).owners);
+        epoch.assign_routers(mode, std::vector(8, 32U), false).owners);
   };
   EXPECT_GT(get_lookahead_ns(PartitionMode::kDynamic), kMillisecond);
   EXPECT_LT(get_lookahead_ns(PartitionMode::kById), kMillisecond / 5);
@@ -49,7 +50,7 @@ TEST(Placement, GivesEveryWorkerASatellite) {
   const std::vector<std::uint32_t> process_counts = {satellite_count - 50, 49, 1};
   for (const PartitionMode mode :
        {PartitionMode::kDynamic, PartitionMode::kRandom, PartitionMode::kById}) {
-    const MachineAssignment assignment = epoch.assign_routers(mode, process_counts, 0);
+    const MachineAssignment assignment = epoch.assign_routers(mode, process_counts, false);
     for (MachineIndex machine = 0; machine < process_counts.size(); ++machine) {
       WorkerPlacer placer(epoch.scenario, {process_counts[machine], 0, 3, machine}, mode,
                           kCoreCount);
@@ -66,11 +67,10 @@ TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
   constexpr std::uint32_t kOwnerCount = 256;
   PlannedEpoch epoch("polar.toml", kFewPolarSites);
   const std::vector<double>& loads = epoch.graph.get_load().router_events;
-  WorkerPlacer placer(epoch.scenario,
-                      {.owner_count = kOwnerCount, .halo_count = 1, .replica_count = 1},
+  WorkerPlacer placer(epoch.scenario, {.owner_count = kOwnerCount, .replica_count = 1},
                       PartitionMode::kDynamic, kCoreCount);
   const Placement placement = placer.place_next_epoch(
-      epoch.graph, {std::vector<std::uint32_t>(loads.size()), kCompleteHaloDepth}, epoch.arena);
+      epoch.graph, {std::vector<std::uint32_t>(loads.size()), true}, epoch.arena);
   std::vector<double> owner_loads(kOwnerCount);
   for (NodeId router = 0; router < loads.size(); ++router)
     owner_loads[placement.node_map.workers[router]] += loads[router];
@@ -91,29 +91,16 @@ TEST(Placement, PredictsASurgeThatStartsWithinTheEpoch) {
   EXPECT_NEAR(predict_events("10") - without_surge, surge / 3, surge / 30);
 }
 
-TEST(Halo, ProvidesTheLookaheadOfItsDepth) {
-  const PlannedEpoch epoch("polar.toml", kFewPolarSites);
-  // Ranges of ids cut the shortest links, which the halo must cover too.
-  const auto owners = epoch.assign_routers(PartitionMode::kById, std::vector(4, 1U), 0).owners;
-  for (const std::uint32_t depth : {1, 3, 8}) {
-    for (const Halo& halo : compute_halos(epoch.graph, owners, 4, depth, kCoreCount)) {
-      EXPECT_GE(halo.lookahead_ns, depth * kHaloLayerNs);
-      EXPECT_LT(halo.lookahead_ns, kInfiniteTime);
-    }
-  }
-}
-
-TEST(Halo, IsCompleteOnlyWhereWaitingCostsMoreThanComputing) {
-  const auto choose_depth = [](const std::vector<std::string>& overrides, double round_trip_s) {
+TEST(Placement, ReplicatesOnlyWhereWaitingCostsMoreThanComputing) {
+  const auto is_replicated = [](const std::vector<std::string>& overrides, double round_trip_s) {
     return PlannedEpoch("small.toml", overrides)
         .assign_routers(PartitionMode::kDynamic, std::vector(4, 2U), std::nullopt, round_trip_s)
-        .halo_depth;
+        .is_replicated;
   };
-  EXPECT_EQ(choose_depth({}, 2e-3), kCompleteHaloDepth);
-  EXPECT_LT(choose_depth({"traffic.peer.rate_pps=1e5", "lasers.rate_mbps=1e6",
-                          "terminals.uplink_mbps=1e6", "terminals.downlink_mbps=1e6"},
-                         50e-6),
-            8);
+  EXPECT_TRUE(is_replicated({}, 2e-3));
+  EXPECT_FALSE(is_replicated({"traffic.peer.rate_pps=1e5", "lasers.rate_mbps=1e6",
+                              "terminals.uplink_mbps=1e6", "terminals.downlink_mbps=1e6"},
+                             50e-6));
 }
 
 }  // namespace

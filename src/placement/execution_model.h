@@ -1,0 +1,31 @@
+// Predicts wall seconds per simulated second. It chooses layouts, and so can never change a result.
+// journal/execution-model.md has the measurements.
+#pragma once
+
+#include <cstdint>
+
+#include "orbitwarp/types.h"
+
+namespace orbitwarp {
+
+/// What the partitioner usually achieves between machines in a low-orbit network.
+inline constexpr TimeNs kTypicalLookaheadNs = 2 * kMillisecond;
+
+struct ExecutionModel {
+  /// Packet events per simulated second.
+  double event_rate = 0;
+  std::uint32_t machine_count = 1;
+  /// The cores that run workers, per machine.
+  double core_count = 1;
+  /// The least round trip between two idle machines.
+  double round_trip_s = 0;
+  TimeNs lookahead_ns = kTypicalLookaheadNs;
+
+  double predict_one_machine_s() const;
+  double predict_replicated_s() const;
+  double predict_partitioned_s() const;
+  /// The share of predict_partitioned_s() that depends on the load.
+  double predict_computing_s() const;
+};
+
+}  // namespace orbitwarp
