@@ -40,6 +40,9 @@ void submit_run(ClusterClient& client, const QueueArguments& arguments) {
       client.submit_run(loaded, arguments.run.options, tags, arguments.idempotency_key);
   fmt::print("{}\n", run_id);
   std::fflush(stdout);
+  if (const auto note = client.check_layout(loaded.scenario, arguments.run.options))
+    fmt::print(stderr, "note: {}\n", *note);
+  print_time_range_advice(loaded.scenario, arguments.run.options);
   if (!arguments.waits) return;
   ProgressPrinter printer(kDurability);
   const RunStatus status = client.wait_for_run(run_id, [&](const RunStatus& progress) {

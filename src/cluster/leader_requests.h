@@ -80,6 +80,14 @@ struct CollectLogsRequest {
   ORBITWARP_JSON_MEMBERS(CollectLogsRequest, run_id)
 };
 
+/// Calls describe_slow_layout.
+struct CheckLayoutRequest {
+  static constexpr const char* kMethod = "check_layout";
+  using Response = std::optional<std::string>;
+  RunDemand demand;
+  ORBITWARP_JSON_MEMBERS(CheckLayoutRequest, demand)
+};
+
 /// The response is the document that `cluster status --json` prints.
 struct ClusterStatusRequest : EmptyMessage {
   static constexpr const char* kMethod = "cluster_status";
@@ -104,9 +112,9 @@ struct SetMembershipRequest {
   ORBITWARP_JSON_MEMBERS(SetMembershipRequest, name, membership)
 };
 
-inline constexpr std::array<std::string_view, 7> kLeaderMethods = {
-    SubmitRunRequest::kMethod,    RunStatusRequest::kMethod,   LocateOutputRequest::kMethod,
-    CancelRunRequest::kMethod,    CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
-    SetMembershipRequest::kMethod};
+inline constexpr std::array<std::string_view, 8> kLeaderMethods = {
+    SubmitRunRequest::kMethod,     RunStatusRequest::kMethod,   LocateOutputRequest::kMethod,
+    CancelRunRequest::kMethod,     CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
+    SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod};
 
 }  // namespace orbitwarp

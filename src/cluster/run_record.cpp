@@ -14,6 +14,7 @@ RunRecord decode_run_record(std::string_view text) {
     const nlohmann::json defaults = RunRecord();
     stored.erase("format_version");
     stored.insert(defaults.begin(), defaults.end());
+    stored["demand"].insert(defaults["demand"].begin(), defaults["demand"].end());
   }
   return stored;
 }

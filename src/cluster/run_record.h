@@ -22,9 +22,15 @@ struct RunDemand {
   std::uint64_t disk_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;
   std::uint64_t process_memory_bytes = 0;
+  /// Packet events per simulated second.
+  double event_rate = 0;
+  /// Absent if the machines choose the mode.
+  std::optional<bool> is_replicated;
+  std::optional<TimeRangePlan> time_ranges;
 
   ORBITWARP_JSON_MEMBERS(RunDemand, process_count, machine_count, useful_process_count, disk_bytes,
-                         machine_memory_bytes, process_memory_bytes)
+                         machine_memory_bytes, process_memory_bytes, event_rate, is_replicated,
+                         time_ranges)
 };
 
 struct RunRecord {
@@ -57,6 +63,7 @@ struct RunRecord {
   /// The sum of the digests of the committed segments.
   std::uint64_t committed_digest = 0;
   ObjectInfo manifest;
+  ExecutionMode mode = ExecutionMode::kPartitioned;
   /// Of the objects that `manifest` lists. Absent in format version 1.
   std::optional<std::uint64_t> size_bytes;
   /// No copy of some committed object is left.
@@ -110,6 +117,7 @@ struct RunRecord {
                      .suspensions = suspensions};
     if (submission_time_s)
       status.age_s = std::max<std::int64_t>(std::time(nullptr) - *submission_time_s, 0);
+    status.mode = mode;
     status.state = end_state.value_or(is_queued() ? RunState::kQueued : RunState::kHalted);
     if (needs_recomputation) {
       status.state = RunState::kRecovering;
@@ -121,8 +129,9 @@ struct RunRecord {
   ORBITWARP_JSON_MEMBERS(RunRecord, format_version, model_version, id, name, submission_index,
                          sequence, demand, options, duration_ns, epoch_count, input_bundle,
                          initial_manifest, generation, restarts, committed_ns, committed_epoch,
-                         committed_digest, manifest, needs_recomputation, end_state, failure_reason,
-                         is_deleted, tags, submission_time_s, suspensions, is_suspended, size_bytes)
+                         committed_digest, manifest, mode, needs_recomputation, end_state,
+                         failure_reason, is_deleted, tags, submission_time_s, suspensions,
+                         is_suspended, size_bytes)
 };
 
 [[noreturn]] inline void throw_unknown_run(const std::string& id) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,10 @@ struct ExecutionOptions {
   double halo_ms = -1;
   /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
   double checkpoint_interval_s = 1;
+
+  std::optional<bool> get_forced_replication() const {
+    return halo_ms < 0 ? std::nullopt : std::optional(halo_ms > 0);
+  }
 };
 
 struct MachineInfo {

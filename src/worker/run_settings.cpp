@@ -19,7 +19,7 @@ constexpr double kMinOwnerEventsPerSecond = 30'000;
 std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
   const MachineLayout& layout = settings.layout;
-  if (options.halo_ms >= 0) return options.halo_ms > 0;
+  if (options.get_forced_replication().has_value()) return options.get_forced_replication();
   // A window waits for every worker in every round, so replicas would gain nothing.
   if (options.sync == SyncMode::kWindow) return false;
   if (layout.machine_count > 1) return std::nullopt;

@@ -28,6 +28,22 @@ void check_fetch_target(const RunDirectory& directory, const Manifest& fetched) 
   }
 }
 
+RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
+  const RunEstimate estimate = estimate_run(scenario);
+  const std::uint32_t useful_count = count_useful_processes(scenario, estimate);
+  const std::uint32_t process_count =
+      options.process_count.value_or(useful_count) / options.machine_count.value_or(1);
+  return {options.process_count,
+          options.machine_count,
+          useful_count,
+          estimate.disk_bytes,
+          estimate.get_memory_bytes(process_count) - process_count * estimate.process_memory_bytes,
+          estimate.process_memory_bytes,
+          estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
+          options.execution.get_forced_replication(),
+          resolve_time_ranges(scenario, options)};
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(const std::filesystem::path& cluster_file)
@@ -44,17 +60,7 @@ std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOpt
     throw InputError("the scenario's files have {} bytes; the upload limit is {}", bundle.size(),
                      kMaxMessageBytes);
   }
-  const RunEstimate estimate = estimate_run(scenario);
-  const std::uint32_t useful_count = count_useful_processes(scenario, estimate);
-  const std::uint32_t process_count =
-      options.process_count.value_or(useful_count) / options.machine_count.value_or(1);
-  const RunDemand demand{
-      options.process_count,
-      options.machine_count,
-      useful_count,
-      estimate.disk_bytes,
-      estimate.get_memory_bytes(process_count) - process_count * estimate.process_memory_bytes,
-      estimate.process_memory_bytes};
+  const RunDemand demand = create_demand(scenario, options);
   tags.seed = scenario.seed;
   tags.settings.erase("seed");
   for (auto& [key, value] : tags.settings) {
@@ -66,6 +72,11 @@ std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOpt
                        create_initial_manifest(loaded), std::move(tags),
                        /*is_key_reusable=*/!idempotency_key.empty()},
       bundle);
+}
+
+std::optional<std::string> ClusterClient::check_layout(const Scenario& scenario,
+                                                       const RunOptions& options) {
+  return leader_->call_leader(CheckLayoutRequest{create_demand(scenario, options)});
 }
 
 RunStatus ClusterClient::get_run_status(const std::string& run_id) {

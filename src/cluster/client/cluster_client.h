@@ -27,6 +27,9 @@ class ClusterClient {
   std::string submit_run(const LoadedScenario& loaded, const RunOptions& options, RunTags tags,
                          const std::string& idempotency_key = "");
 
+  /// A note, if the layout of `options` is predicted to be slower than one machine.
+  std::optional<std::string> check_layout(const Scenario& scenario, const RunOptions& options);
+
   RunStatus get_run_status(const std::string& run_id);
 
   // These three return the runs in the order of submission.

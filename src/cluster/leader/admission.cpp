@@ -85,24 +85,42 @@ bool has_room(const NodeResources& free, const NodeResources& layout) {
   });
 }
 
+std::uint32_t count_time_ranges(const RunDemand& demand, std::uint32_t machine_count,
+                                const Resources& machine) {
+  if (!demand.time_ranges) return 1;
+  const std::int64_t process_count =
+      demand.process_count ? *demand.process_count / machine_count : machine.slots;
+  return choose_range_count(*demand.time_ranges, machine_count,
+                            std::min(machine.cores, process_count),
+                            machine.memory_bytes / (demand.machine_memory_bytes + 1));
+}
+
 Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
                              std::int64_t index, const Resources& capacity) {
+  const std::int64_t range_count =
+      demand.time_ranges
+          ? (count_time_ranges(demand, machine_count, capacity) + machine_count - 1) / machine_count
+          : 1;
+  const bool has_peers = machine_count > 1 && !demand.time_ranges;
   const std::int64_t useful_count = std::clamp<std::int64_t>(
-      demand.useful_process_count / machine_count, 1, std::min(capacity.cores, capacity.slots));
+      range_count * demand.useful_process_count / (has_peers ? machine_count : 1), 1,
+      std::min(capacity.cores, capacity.slots));
   // Preempting one worker stalls all, so the copies and the traffic between machines get cores of
   // their own.
-  const std::int64_t spare_core_count = capacity.cores * (machine_count > 1 ? 3 : 1) / 8;
+  const std::int64_t spare_core_count = capacity.cores / 8;
   const std::int64_t process_count =
       demand.process_count ? (*demand.process_count + machine_count - 1 - index) / machine_count
                            : std::min(useful_count, capacity.cores - spare_core_count);
   std::int64_t core_count = demand.process_count ? process_count : useful_count;
-  if (machine_count > 1) {
-    // With a complete halo, each machine executes all events of the run.
+  if (has_peers) {
+    // In the replicated mode, each machine executes all events of the run.
     core_count =
         std::max<std::int64_t>(process_count, demand.useful_process_count) + spare_core_count;
   }
-  return get_machine_resources(demand, machine_count, process_count,
-                               std::min(core_count, capacity.cores));
+  Resources resources = get_machine_resources(demand, machine_count, process_count,
+                                              std::min(core_count, capacity.cores));
+  resources.memory_bytes += (range_count - 1) * demand.machine_memory_bytes;
+  return resources;
 }
 
 Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_count,

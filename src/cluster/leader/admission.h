@@ -44,6 +44,10 @@ struct Admission {
 Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_count,
                                 std::int64_t process_count, std::int64_t core_count);
 
+/// The time ranges that a run has at once on `machine_count` machines like `machine`.
+std::uint32_t count_time_ranges(const RunDemand& demand, std::uint32_t machine_count,
+                                const Resources& machine);
+
 /// What the machine with `index` of a run's `machine_count` needs on a node with `capacity`.
 Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
                              std::int64_t index, const Resources& capacity);

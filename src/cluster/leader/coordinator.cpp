@@ -5,7 +5,9 @@
 
 #include <ranges>
 
+#include "cluster/leader/cluster_range_host.h"
 #include "cluster/leader/remote_generation.h"
+#include "run/time_ranges/range_execution.h"
 
 namespace orbitwarp {
 namespace {
@@ -14,13 +16,6 @@ using FailureKind = MachineFailed::Kind;
 
 /// Segments and failures end the wait at once; only a fence is noticed this late.
 constexpr Milliseconds kFencePollInterval = 200ms;
-
-MachineFailed classify_failure(const std::exception& error) {
-  if (dynamic_cast<const InputError*>(&error) != nullptr)
-    return {FailureKind::kFatal, error.what()};
-  if (is_disk_full_error(error)) return {FailureKind::kDiskFull, error.what()};
-  return {is_transient_error(error) ? FailureKind::kPeerLost : FailureKind::kCrash, error.what()};
-}
 
 }  // namespace
 
@@ -43,7 +38,7 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
   } catch (const FencedError&) {
     // The scheduler decides from the record whether another generation follows.
   } catch (const std::exception& error) {
-    failure_ = classify_failure(error);
+    failure_ = classify_leader_exception(error);
     is_blocked_ = dynamic_cast<const MissingObjectError*>(&error) != nullptr;
   }
   if (failure_) reclassify_failure();
@@ -124,10 +119,27 @@ MachineJob Coordinator::create_job(const Manifest& manifest) const {
 
 std::unique_ptr<Execution> Coordinator::start_execution(
     const MachineJob& job, const std::vector<LocatedObject>& objects) const {
+  const std::uint32_t range_count =
+      count_time_ranges(record_.demand, layout_.size(), layout_.begin()->second);
+  if (range_count > 1 && !adopted_job_ && divide_machines(job.machines, range_count).size() > 1) {
+    TimeRangePlan plan = record_.demand.time_ranges.value();
+    plan.range_count = range_count;
+    return std::make_unique<RangeExecution>(
+        job, plan, std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
+  }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
   if (!adopted_job_) generation->prepare_machines(record_.input_bundle, objects);
   generation->start_machines(committer_->get_end_epoch());
   return generation;
+}
+
+NodeResources Coordinator::get_layout() const {
+  NodeResources layout = layout_;
+  const std::scoped_lock lock(status_mutex_);
+  if (execution_)
+    std::erase_if(layout, [&](const auto& node) { return !execution_->uses_machine(node.first); });
+  // An empty layout would mean that the run waits.
+  return layout.empty() ? layout_ : layout;
 }
 
 bool Coordinator::is_fenced() const {

@@ -17,7 +17,8 @@ class Coordinator {
   Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
               std::function<void()> on_end, std::optional<MachineJob> adopted_job = {});
 
-  const NodeResources& get_layout() const { return layout_; }
+  /// Shrinks when time ranges give machines back.
+  NodeResources get_layout() const;
   bool has_ended() const { return has_ended_; }
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
@@ -37,7 +38,7 @@ class Coordinator {
   void reclassify_failure();
   /// The job that continues `manifest` on the layout.
   MachineJob create_job(const Manifest& manifest) const;
-  /// `objects` are those that the machines of `job` need.
+  /// `objects` are those that the machines of `job` need. The last is the input bundle.
   std::unique_ptr<Execution> start_execution(const MachineJob& job,
                                              const std::vector<LocatedObject>& objects) const;
   void commit_until_end(const std::stop_token& stop_token);

@@ -70,8 +70,8 @@ class Allocator {
     PlannedRun& run = runs_[index] = {&entry, &groups_[key]};
     if (!entry.is_running()) return run.group->waiting_runs.push_back(&run);
     const std::string& node = entry.layout.begin()->first;
-    run.is_elastic = !entry.demand.process_count && entry.layout.size() == 1 &&
-                     entry.is_suspendable && capacities_.contains(node);
+    run.is_elastic = !entry.demand.process_count && !entry.demand.time_ranges &&
+                     entry.layout.size() == 1 && entry.is_suspendable && capacities_.contains(node);
     set_layout(run, run.is_elastic ? get_elastic_layout(run, node, 1) : entry.layout);
     if (run.is_elastic) run.group->growing_runs.push_back(&run);
   }

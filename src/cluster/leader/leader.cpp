@@ -68,6 +68,8 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   if (method == CancelRunRequest::kMethod) return cancel_run(request.body);
   if (method == CollectLogsRequest::kMethod) return collect_logs(request.body);
   if (method == SetMembershipRequest::kMethod) return set_membership(request.body);
+  if (method == CheckLayoutRequest::kMethod)
+    return scheduler_.check_layout(request.body.get<CheckLayoutRequest>().demand);
   return describe_cluster();
 }
 

@@ -76,10 +76,12 @@ void NodeDirectory::poll_node(const std::string& name) {
   const Milliseconds timeout = (node.is_contacted ? 2 : 1) * kHeartbeatTimeout;
   lock.unlock();
   try {
+    const SteadyClock::time_point start_time = SteadyClock::now();
     NodeReport report = call_node(endpoint, DescribeNodeRequest{name}, timeout);
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
     if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
+    node.round_trip_s = std::min(node.round_trip_s, get_elapsed_s(start_time));
     node.report = std::move(report);
     node.error.clear();
   } catch (const Error& error) {
@@ -93,6 +95,13 @@ void NodeDirectory::poll_node(const std::string& name) {
   }
   node.is_contacted = true;
   node_contacted_.notify_all();
+}
+
+double NodeDirectory::get_round_trip_s() const {
+  std::vector<NodeState> nodes = list_nodes();
+  std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+  std::ranges::sort(nodes, {}, &NodeState::round_trip_s);
+  return nodes.empty() ? 0 : nodes[nodes.size() / 2].round_trip_s;
 }
 
 NodeState NodeDirectory::get_node(const std::string& name) const {

@@ -21,6 +21,8 @@ struct NodeState : NodeRecord {
   /// Why the node is down.
   std::string error = "not yet contacted";
   bool is_contacted = false;
+  /// Of the fastest poll.
+  double round_trip_s = std::numeric_limits<double>::infinity();
   /// Until then the node is the last choice for a copy, because another node overtook its write.
   SteadyClock::time_point slow_until_time;
 
@@ -54,6 +56,8 @@ class NodeDirectory {
 
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
+  /// The median over the nodes that are up.
+  double get_round_trip_s() const;
   /// The nodes that accept work.
   std::size_t count_active_nodes() const;
 

@@ -7,6 +7,14 @@ constexpr Milliseconds kRetryInterval = 100ms;
 
 }  // namespace
 
+MachineFailed classify_leader_exception(const std::exception& error) {
+  if (dynamic_cast<const InputError*>(&error) != nullptr)
+    return {MachineFailed::Kind::kFatal, error.what()};
+  if (is_disk_full_error(error)) return {MachineFailed::Kind::kDiskFull, error.what()};
+  return {is_transient_error(error) ? MachineFailed::Kind::kPeerLost : MachineFailed::Kind::kCrash,
+          error.what()};
+}
+
 struct RemoteMachine::Supervisor {
   NodeDirectory& nodes;
   const Endpoint endpoint;

@@ -5,6 +5,9 @@
 
 namespace orbitwarp {
 
+/// The failure that `error` means if it ends a step of the leader for a run.
+MachineFailed classify_leader_exception(const std::exception& error);
+
 /// The leader's end of one machine process on a node. Call copy_objects, prepare_process and
 /// start_process in this order; the first two block, and throw if the node fails.
 class RemoteMachine {

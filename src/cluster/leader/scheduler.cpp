@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/generation_adoption.h"
+#include "cluster/leader/layout_choice.h"
 
 namespace orbitwarp {
 namespace {
@@ -123,6 +124,10 @@ void Scheduler::handle_ended_generations() {
   }
 }
 
+std::optional<std::string> Scheduler::check_layout(const RunDemand& demand) const {
+  return describe_slow_layout(demand, get_capacities(), leader_.nodes.get_round_trip_s());
+}
+
 NodeResources Scheduler::get_capacities() const {
   NodeResources capacities;
   for (const NodeState& node : leader_.nodes.list_nodes()) {
@@ -165,12 +170,20 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
 void Scheduler::apply_queue_policy() {
   const NodeResources capacities = get_capacities();
   std::vector<QueueEntry> queue;
+  std::size_t active_count = 0;
   for (const RunRecord& record : leader_.runs.list_resident_records()) {
+    active_count += record.needs_execution() ? 1 : 0;
     // An ended run holds its cores until its processes have stopped.
     if (record.needs_execution() || has_coordinator(record.id))
       queue.push_back(create_queue_entry(record, capacities));
   }
 
+  const double round_trip_s = leader_.nodes.get_round_trip_s();
+  for (QueueEntry& entry : queue) {
+    if (entry.layout.empty())
+      entry.demand = choose_machine_count(entry.demand, capacities, round_trip_s,
+                                          std::max<std::size_t>(active_count, 1));
+  }
   std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const std::string& id = queue[index].id;

@@ -13,6 +13,8 @@ class Scheduler {
 
   /// Throws InputError, with the numbers, if `demand` exceeds even the idle and complete cluster.
   void check_demand(const RunDemand& demand) const;
+  /// See describe_slow_layout.
+  std::optional<std::string> check_layout(const RunDemand& demand) const;
 
   void notify_change() { wakeup_.notify(); }
   RunStatus get_status(const RunRecord& record) const;

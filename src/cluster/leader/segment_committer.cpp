@@ -67,9 +67,12 @@ void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
     for (const SegmentShare& share : segment.shares)
       objects_by_holder[share.node_name].push_back(share.trace);
   }
-  for (const SegmentShare& share : segments.back().shares) {
-    objects_by_holder[share.node_name].push_back(share.statistics);
-    if (share.checkpoint) objects_by_holder[share.node_name].push_back(*share.checkpoint);
+  for (const auto& state :
+       {segments.back().list_statistics(), segments.back().list_checkpoints()}) {
+    for (const auto& [object, holder] : state) {
+      if (std::ranges::count(manifest_.statistics, object) == 0)
+        objects_by_holder[holder].push_back(object);
+    }
   }
   std::uint64_t size_bytes = 0;
   for (const auto& [holder, objects] : objects_by_holder)
@@ -105,6 +108,7 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
     if (record.generation != record_.generation)
       throw FencedError("generation {} is fenced", record_.generation);
     std::swap(record.manifest, object);
+    record.mode = manifest.execution.mode;
     record.committed_ns = manifest.committed_ns;
     record.committed_epoch = manifest.get_end_epoch();
     record.committed_digest = sum_digests(manifest);

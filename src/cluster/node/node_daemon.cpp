@@ -9,8 +9,11 @@
 #include "cluster/leader/election.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/object_download.h"
+#include "cluster/range_requests.h"
 #include "cluster/rpc/rpc_server.h"
+#include "results/run_statistics.h"
 #include "storage/object_file.h"
+#include "worker/state_comparison.h"
 
 namespace orbitwarp {
 namespace {
@@ -109,6 +112,17 @@ class NodeDaemon {
         std::bind_front(&MarkerStore::list_markers, &store_.get_markers()));
     server_.add_handler<ReadLogRequest>(
         [this](const auto& request) { return store_.read_log(request.run_id); });
+    server_.add_handler<CompareCheckpointsRequest>([this](const auto& request) {
+      const auto directory = store_.create_run_subdirectory(request.run_id, kObjectDirectoryName);
+      return have_equal_states(request.epoch, read_object(directory, request.local_checkpoint),
+                               download_bytes(clients_, request.run_id, request.other_checkpoint));
+    });
+    server_.add_handler<MergeStatisticsRequest>([this](const auto& request) {
+      if (!is_plain_file_name(request.merge.name))
+        throw InputError("the name of an object must be a plain file name");
+      return merge_statistics_objects(
+          store_.create_run_subdirectory(request.run_id, kObjectDirectoryName), request.merge);
+    });
     server_.add_handler<CopyObjectsRequest>([this](const auto& request) {
       const auto directory = store_.create_run_subdirectory(request.run_id, kObjectDirectoryName);
       run_in_parallel(request.objects.size(), kParallelDownloads, [&](std::size_t index, unsigned) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <utility>
 
 #include "run/concurrency.h"
 #include "run/time_ranges/range_host.h"

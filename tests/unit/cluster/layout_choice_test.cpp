@@ -1,0 +1,53 @@
+#include "cluster/leader/layout_choice.h"
+
+#include <gtest/gtest.h>
+
+namespace orbitwarp {
+namespace {
+
+constexpr double kRoundTripS = 2e-3;
+constexpr double kLightEventRate = 3e6;
+constexpr double kHeavyEventRate = 3e9;
+
+NodeResources make_capacities() {
+  NodeResources capacities;
+  for (int node = 0; node < 8; ++node)
+    capacities[std::to_string(node)] = {128, 8, 1L << 35, 1L << 40};
+  return capacities;
+}
+
+std::size_t count_machines(const RunDemand& demand, std::size_t run_count) {
+  const NodeResources capacities = make_capacities();
+  return choose_layout(choose_machine_count(demand, capacities, kRoundTripS, run_count), capacities,
+                       capacities)
+      .layout.size();
+}
+
+TEST(LayoutChoice, PartitionsOnlyHeavyTrafficOnAnIdleCluster) {
+  EXPECT_EQ(count_machines({.useful_process_count = 30, .event_rate = kLightEventRate}, 1), 1);
+  const RunDemand heavy{.useful_process_count = 1000, .event_rate = kHeavyEventRate};
+  EXPECT_EQ(count_machines(heavy, 1), 8);
+  EXPECT_EQ(count_machines(heavy, 2), 1);
+}
+
+TEST(LayoutChoice, GivesTimeRangesTheirShareOfTheMachines) {
+  TimeRangePlan plan{.statistics_shape = {.epoch_count = 80}};
+  EXPECT_EQ(count_machines({.time_ranges = plan}, 1), 8);
+  EXPECT_EQ(count_machines({.time_ranges = plan}, 4), 2);
+  EXPECT_EQ(count_machines({.time_ranges = plan}, 20), 1);
+  plan.range_count = 3;
+  EXPECT_EQ(count_machines({.machine_count = 5, .time_ranges = plan}, 1), 3);
+}
+
+TEST(LayoutChoice, NamesALayoutThatLosesToOneMachine) {
+  const auto is_slow = [](const RunDemand& demand) {
+    return describe_slow_layout(demand, make_capacities(), kRoundTripS).has_value();
+  };
+  EXPECT_FALSE(is_slow({.event_rate = kLightEventRate}));
+  EXPECT_TRUE(is_slow({.machine_count = 8, .event_rate = kLightEventRate}));
+  EXPECT_TRUE(is_slow({.process_count = 100, .event_rate = kLightEventRate}));
+  EXPECT_FALSE(is_slow({.machine_count = 8, .event_rate = kHeavyEventRate}));
+}
+
+}  // namespace
+}  // namespace orbitwarp
