@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "cli/commands.h"
+#include "cli/connectivity_output.h"
 #include "cli/run_arguments.h"
 #include "plan/route_profile.h"
 #include "scenario/loader.h"
@@ -36,17 +37,27 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
       {"satellites", scenario.get_satellite_count()}, {"gateways", scenario.gateways.sites.size()},
       {"terminals", scenario.terminals.sites.size()}, {"flows", scenario.flows.size()},
       {"epochs", scenario.get_epoch_count()},         {"processes", process_count}};
+  if (!scenario.servers.sites.empty()) sizes["servers"] = scenario.servers.sites.size();
+  const Connectivity connectivity = measure_connectivity(scenario);
   if (is_json) {
     sizes.update({{"packets", std::round(estimate.packets)},
                   {"packet_events", std::round(estimate.packet_events)},
                   {"disk_bytes", estimate.disk_bytes},
                   {"memory_bytes", memory_bytes}});
+    sizes.update(convert_to_json(connectivity));
     fmt::print("{}\n", sizes.dump(2));
     return;
   }
-  fmt::print("{} is valid.\n", arguments.scenario_file);
+  if (connectivity.flows_without_route.empty()) {
+    fmt::print("{} is valid.\n", arguments.scenario_file);
+  } else {
+    fmt::print("{} is valid, but {} of {} flows have no route in the first epoch.\n",
+               arguments.scenario_file, connectivity.flows_without_route.size(),
+               scenario.flows.size());
+  }
   for (const auto& item : sizes.items())
     fmt::print("  {:<15}{}\n", item.key(), item.value().dump());
+  print_connectivity(scenario, connectivity);
   fmt::print(
       "Estimates:\n  packets        {}\n  packet events  {}\n  disk           {}B\n  memory        "
       " {}B\n",
@@ -58,8 +69,9 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
 
 void add_check_command(CLI::App& app) {
   const auto arguments = std::make_shared<RunArguments>();
-  CLI::App& command =
-      *app.add_subcommand("check", "Validate a scenario, and estimate its events, disk and memory");
+  CLI::App& command = *app.add_subcommand(
+      "check",
+      "Validate a scenario, report its connectivity, and estimate its events, disk and memory");
   add_run_arguments(command, *arguments);
   const CLI::Option* json_flag = command.add_flag("--json")->description("Print JSON");
   command.footer("Example:\n  orbitwarp check scenarios/reference.toml --set duration_s=3600");

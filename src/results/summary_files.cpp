@@ -66,9 +66,10 @@ std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
 }
 
 double compute_great_circle_light_time_ns(const Site& from, const Site& to) {
-  const double chord = get_distance(sphere::make_unit_vector(from.latitude_deg, from.longitude_deg),
-                                    sphere::make_unit_vector(to.latitude_deg, to.longitude_deg));
-  return 2 * math::asin(std::min(chord / 2, 1.0)) * sphere::kRadiusKm * kLightNsPerKm;
+  return sphere::compute_distance_km(
+             sphere::make_unit_vector(from.latitude_deg, from.longitude_deg),
+             sphere::make_unit_vector(to.latitude_deg, to.longitude_deg)) *
+         kLightNsPerKm;
 }
 
 std::optional<double> compute_stretch(const Scenario& catalog, const Flow& flow,

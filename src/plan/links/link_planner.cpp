@@ -54,6 +54,11 @@ std::vector<NodePair> LinkPlanner::collect_links() const {
   std::partial_sum(next_link.begin(), next_link.end(), next_link.begin());
   std::vector<NodePair> links(next_link.back());
   visit_links([&](NodeId node_a, NodeId node_b) { links[next_link[node_a]++] = {node_a, node_b}; });
+  for (const TerrestrialLink& link : geometry_.get_scenario().terrestrial_links) {
+    if (geometry_.is_available(link.node_a) && geometry_.is_available(link.node_b)) {
+      links.push_back({link.node_a, link.node_b});
+    }
+  }
   return links;
 }
 
