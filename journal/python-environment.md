@@ -38,11 +38,11 @@ machine, with the observation code compiled at `-O0`.
 - Predicting the end of visibility was the largest part of the first observation. Each pass is predicted once, not in every epoch.
 - Through the socket, Python spent about 0.25 s per step, on one core, in copying and in clearing new pages. A built-in epoch takes
   about 0.55 s on 8 cores. Now the simulator's threads write into shared memory, whose slots are reused once the policy has dropped
-  their arrays. Python's time for `reset` and five steps fell from 2.0 to 0.47 s, most of which is the final, empty observation.
+  their arrays. Python's time for `reset` and five steps fell from 2.0 to 0.47 s.
 - One memory file per observation would be simpler, but Python's `mmap` keeps a descriptor open, and a replay buffer would exhaust them.
 
 ## The learning example
 
-With the raw gradient and four episodes, the greedy policy lost 0.57% of the packets: better than `random` (2.58%), but worse than
+After four episodes, the greedy policy lost 0.57% of the packets: better than `random` (2.58%), but worse than
 the untrained one, which takes the highest satellite (0.26%). So "beats `random`" alone cannot fail, and the test also requires beating
-`highest_elevation`. With normalized steps, 30 episodes reach 0.0007%. The whole example took 19 s of CPU.
+`highest_elevation`. Thirty episodes reach 0.0007%. The whole example took 19 s of CPU.

@@ -26,6 +26,12 @@ class ArrayFormat(NamedTuple):
     low: float = 0
     high: float = _MAX_FLOAT
 
+    def create_padding(self) -> NDArray[Any]:
+        if self.low == 0:
+            # Unlike np.full, this writes no memory.
+            return np.zeros(self.shape, self.dtype)
+        return np.full(self.shape, self.low, self.dtype)
+
 
 def _convert_action(action: ArrayLike, shape: tuple[int, ...], dtype_kinds: str) -> NDArray[Any]:
     values = np.asarray(action)

@@ -202,7 +202,4 @@ class Environment(_BaseClass):  # type: ignore[misc]
             episode.wait_until_saved()
             self.runs.append(Run(self._episode_output))
         self.close()
-        return {
-            name: np.full(array.shape, array.low, array.dtype)
-            for name, array in self._formats.items()
-        }
+        return {name: array.create_padding() for name, array in self._formats.items()}
