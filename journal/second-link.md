@@ -34,7 +34,7 @@ On 30 s of the reference with 3 processes, the lookahead fell from 2.11 to 1.82 
 test for the time at which routes converge.
 
 98 random scenarios with two antennas agreed with the reference simulator record for record, 21 of them on a local cluster.
-That was before the last two corrections below, after which the five that the tests keep were run again.
+That was before the last two corrections below. After them, 33 were run again and agreed, 7 on the cluster.
 
 ## Mistakes
 
