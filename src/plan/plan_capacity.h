@@ -8,8 +8,9 @@ namespace orbitwarp {
 /// links.
 inline std::size_t get_plan_capacity_bytes(const Scenario& scenario) {
   const std::size_t router_count = scenario.get_router_count();
-  const std::size_t link_count =
-      2 * scenario.get_node_count() + scenario.gateways.sites.size() * scenario.gateways.antennas;
+  const std::size_t link_count = 2 * scenario.get_node_count() +
+                                 scenario.gateways.sites.size() * scenario.gateways.antennas +
+                                 scenario.terrestrial_links.size();
   return (1 << 28) + 12 * router_count * router_count + 1024 * link_count;
 }
 

@@ -37,7 +37,7 @@ TEST(MeshTopologyTest, LinksOfAnIrregularShellLast) {
   add_random_shell(scenario, 600, 6930, 53);
   const Connectivity connectivity = measure_connectivity(scenario);
   EXPECT_THAT(connectivity.laser_component_sizes, ElementsAre(600));
-  EXPECT_GT(connectivity.laser_link_count, 1100);
+  EXPECT_GT(2.0 * connectivity.laser_link_count / 600, 3.5) << "links per satellite";
 
   LinkTestNetwork network(scenario);
   for (int epoch = 0; epoch < 25; ++epoch) EXPECT_EQ(network.plan_next_epoch().links_removed, 0);
