@@ -1,21 +1,18 @@
 #include "base/parallel.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/affinity.h"
 #include "base/cgroup_limits.h"
-#include "base/errors.h"
 
 namespace orbitwarp {
 
 unsigned count_available_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) throw_system_error("sched_getaffinity");
+  const cpu_set_t cores = get_thread_affinity();
   // A thread that is later restricted to some of the cores gets that share of the quota.
   static const unsigned initial_count = CPU_COUNT(&cores);
   static const unsigned quota_count =

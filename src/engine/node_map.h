@@ -24,6 +24,8 @@ struct MachineLayout {
   std::uint32_t replica_count = 0;
   std::uint32_t machine_count = 1;
   MachineIndex machine = 0;
+  /// Unless it is 0, owner `i` runs only on core `i % pinned_core_count`.
+  std::uint32_t pinned_core_count = 0;
 
   template <typename Visit>
   void for_each_other_machine(Visit visit) const {

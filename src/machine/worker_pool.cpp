@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/affinity.h"
 #include "base/child_process.h"
 
 namespace orbitwarp {
@@ -39,6 +40,8 @@ void WorkerPool::run_child(PartitionIndex worker, int parent_pid) const {
   close(kControlDescriptor);
   if (machine_.settings.layout.machine_count > 1) close(kPeerListenerDescriptor);
   try {
+    if (const std::uint32_t core_count = machine_.settings.layout.pinned_core_count)
+      pin_thread(worker % core_count);
     run_worker(machine_, worker);
   } catch (const std::exception& error) {
     auto& [kind, message] = errors_[worker];

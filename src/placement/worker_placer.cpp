@@ -9,24 +9,31 @@ namespace orbitwarp {
 
 static_assert(kNoPart == kNoPartition);
 
+static std::vector<std::uint32_t> count_owners_by_part(const MachineLayout& layout) {
+  std::vector<std::uint32_t> counts(layout.pinned_core_count > 0 ? layout.pinned_core_count
+                                                                 : layout.owner_count);
+  for (PartitionIndex owner = 0; owner < layout.owner_count; ++owner)
+    ++counts[owner % counts.size()];
+  return counts;
+}
+
 WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout,
                            PartitionMode mode, unsigned core_count)
     : scenario_(scenario),
       layout_(layout),
       core_count_(core_count),
-      owner_partitioner_(mode, std::vector<std::uint32_t>(layout.owner_count, 1), core_count),
+      owner_partitioner_(mode, count_owners_by_part(layout), core_count),
       replica_partitioner_(PartitionMode::kDynamic,
-                           std::vector<std::uint32_t>(layout.replica_count, 1), core_count) {}
+                           std::vector<std::uint32_t>(layout.replica_count, 1), core_count) {
+  if (layout.pinned_core_count == 0) return;
+  for (const std::uint32_t owner_count : count_owners_by_part(layout))
+    core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1), 1);
+}
 
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
   const EpochPlan& plan = graph.get_plan();
-  std::vector<NodeId> owned_routers;
-  for (NodeId router = 0; router < graph.get_router_count(); ++router) {
-    if (assignment.owners[router] == layout_.machine) owned_routers.push_back(router);
-  }
-  const auto router_workers =
-      arena.copy(owner_partitioner_.update(graph, owned_routers, !assignment.is_replicated));
+  const auto router_workers = arena.copy(place_owners(graph, assignment));
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, find_host_routers(plan, arena), router_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
@@ -53,6 +60,25 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   find_snapshot_senders(placement.node_map, arena, workers);
   placement.migrated_satellites = remember_owners(graph, assignment, placement.node_map);
   return placement;
+}
+
+std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
+                                                       const MachineAssignment& assignment) {
+  std::vector<NodeId> owned_routers;
+  for (NodeId router = 0; router < graph.get_router_count(); ++router) {
+    if (assignment.owners[router] == layout_.machine) owned_routers.push_back(router);
+  }
+  const std::vector<std::uint32_t>& parts =
+      owner_partitioner_.update(graph, owned_routers, !assignment.is_replicated);
+  std::vector<PartitionIndex> owners = parts;
+  for (std::uint32_t core = 0; core < core_partitioners_.size(); ++core) {
+    std::vector<NodeId> routers = owned_routers;
+    std::erase_if(routers, [&](NodeId router) { return parts[router] != core; });
+    const std::vector<std::uint32_t>& ranks = core_partitioners_[core].update(graph, routers);
+    for (const NodeId router : routers)
+      owners[router] = core + ranks[router] * layout_.pinned_core_count;
+  }
+  return owners;
 }
 
 void WorkerPlacer::place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map) {

@@ -22,6 +22,8 @@ class WorkerPlacer {
  private:
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
+  std::vector<PartitionIndex> place_owners(const RouterGraph& graph,
+                                           const MachineAssignment& assignment);
   void place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                              std::span<WorkerPlacement> workers) const;
@@ -32,7 +34,10 @@ class WorkerPlacer {
   const Scenario& scenario_;
   MachineLayout layout_;
   unsigned core_count_;
+  /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
+  /// By core: divides among its pinned owners, whose events then stay in its cache.
+  std::vector<Partitioner> core_partitioners_;
   Partitioner replica_partitioner_;
 
   // The previous epoch.

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/large_vector.h"
 #include "results/histogram.h"
 #include "results/records.h"
 #include "results/statistics_shape.h"
@@ -146,10 +147,10 @@ struct Statistics {
 
   std::vector<EpochStatistics> epochs;
   std::vector<EpochProfile> profiles;
-  std::vector<FlowStatistics> flows;
+  LargeVector<FlowStatistics> flows;
   std::vector<TableStatistics> tables;
   /// By `2 * flow + direction`. Empty until the first is appended.
-  std::vector<DelayEnds> delay_ends;
+  LargeVector<DelayEnds> delay_ends;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.
   bool has_tcp_counts = true;

@@ -110,8 +110,8 @@ void read_section(SectionReader& reader, std::size_t index_count, auto merge_row
   }
 }
 
-template <typename Row>
-void merge_section(SectionReader& reader, std::vector<Row>& totals) {
+template <typename Row, typename Allocator>
+void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals) {
   // The indices are in no order, so each row is merged a little after its total is prefetched.
   constexpr std::size_t kPrefetchDistance = 8;
   std::array<std::pair<std::size_t, Row>, kPrefetchDistance> pending{};

@@ -1,7 +1,9 @@
 #include "worker/run_settings.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/affinity.h"
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "scenario/estimate.h"
@@ -42,7 +44,13 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
                 kMaxMachinesPerRun);
   }
   is_replicated = resolve_replication(*this);
-  if (is_replicated == false) return;
+  if (is_replicated == false) {
+    // Only a run that has the whole machine knows which cores are its own.
+    const cpu_set_t cores = get_thread_affinity();
+    if (layout.owner_count >= 2 * core_count && std::cmp_equal(core_count, CPU_COUNT(&cores)))
+      layout.pinned_core_count = core_count;
+    return;
+  }
   const double useful_count = is_failpoint_active("overstate_replica_load")
                                   ? core_count
                                   : 1 + events_per_second / kMinReplicaEventsPerSecond;

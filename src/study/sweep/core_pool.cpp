@@ -1,21 +1,15 @@
 #include "study/sweep/core_pool.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
 
-#include "base/errors.h"
+#include "base/affinity.h"
 #include "base/parallel.h"
 
 namespace orbitwarp {
 namespace {
-
-void set_thread_affinity(const cpu_set_t& cores) {
-  if (sched_setaffinity(0, sizeof cores, &cores) != 0) throw_system_error("sched_setaffinity");
-}
 
 /// Thread-safe.
 class CorePool {
@@ -59,9 +53,7 @@ std::vector<unsigned> divide_cores(std::size_t run_count, unsigned job_count, un
 
 void run_on_disjoint_cores(std::size_t task_count, unsigned job_count,
                            const std::function<void(std::size_t)>& task) {
-  cpu_set_t all_cores;
-  if (sched_getaffinity(0, sizeof all_cores, &all_cores) != 0)
-    throw_system_error("sched_getaffinity");
+  const cpu_set_t all_cores = get_thread_affinity();
   job_count = std::min<unsigned>(job_count, CPU_COUNT(&all_cores));
   const std::vector core_counts = divide_cores(task_count, job_count, CPU_COUNT(&all_cores));
   CorePool pool(all_cores);
