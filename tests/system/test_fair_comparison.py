@@ -54,7 +54,7 @@ def test_lower_loss_is_qualified_if_the_packets_are_still_queued(tmp_path):
 def test_run_prints_the_share_in_flight_and_the_rtt(tmp_path):
     settings = ["--set=lasers.rate_mbps=0.05", "--set=lasers.queue_bytes=1000000000"]
     output = run_orbitwarp("run", SCENARIOS / "small.toml", *settings, "--output", tmp_path).stdout
-    heading, _, peer, probe = output.splitlines()[2:6]
+    heading, _, peer, probe = output.split("\n\n")[1].splitlines()
     assert peer[: heading.index("p50 one-way ms")].split()[-1] == "71.03"
     rtt_ms = orbitwarp.Run(tmp_path).read_summary()["total"]["rtt_ns"]["p50"] / 1e6
     assert probe[heading.index("p50 RTT ms"):].split()[0] == f"{rtt_ms:.2f}"
