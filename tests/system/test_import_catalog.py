@@ -153,6 +153,9 @@ def test_scenario_without_regular_planes_delivers_its_traffic(tmp_path):
     summary = read_json(run_imported_scenario(tmp_path / "out") / "stats/summary.json")
     assert summary["packets_delivered"] > 0.99 * summary["packets_created"] > 0
 
+    arguments = ["check", tmp_path / "out/scenario.toml", "--set=lasers.topology=grid"]
+    assert 'set lasers.topology = "mesh"' in run_orbitwarp(*arguments, expected_status=2).stderr
+
 
 RECORD = make_record(1, 550, 53)
 TLE = format_tle([RECORD])
