@@ -4,6 +4,7 @@ dependencies:
   - cpp-httplib=0.18.7
   - fmt=9.1
   - gxx_linux-64=12.4
+  - libsqlite=3
   - metis=5.1.0
   - openssl=3
   - sleef=3.5.1
