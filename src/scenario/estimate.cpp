@@ -15,23 +15,46 @@ double count_sampled(double row_count, std::uint64_t sample) {
 }
 
 /// The packet and hop rows that `output.trace_flows` adds to the samples.
-double count_traced_rows(const Scenario& scenario, const RouteProfile& routes) {
+double count_traced_rows(const Scenario& scenario, const RouteProfile& routes,
+                         double mean_hop_count) {
   const OutputSettings& output = scenario.output;
   double packet_count = 0;
   for (const FlowId flow : output.trace_flows) {
-    packet_count += estimate_packet_count(scenario, scenario.flows[flow]);
+    packet_count += routes.packet_counts[flow];
   }
   return packet_count * (1 - count_sampled(1, output.packet_sample) +
-                         routes.mean_hop_count * (1 - count_sampled(1, output.hop_sample)));
+                         mean_hop_count * (1 - count_sampled(1, output.hop_sample)));
 }
 
-double estimate_disk_bytes(const Scenario& scenario, double packet_events) {
+double count_series_rows(const Scenario& scenario, const RouteProfile& routes) {
+  const double interval_count = 1.0 * scenario.duration_ns / scenario.output.series_interval_ns;
+  double row_count = 0;
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    if (scenario.has_series(flow))
+      row_count += std::min(interval_count, routes.packet_counts[flow]);
+  }
+  return row_count;
+}
+
+/// The rows of a TCP flow compress well until congestion disturbs its bursts.
+double estimate_row_bytes(const Scenario& scenario, const Flow& flow, double packet_count) {
+  if (scenario.traffic[flow.table].protocol != Protocol::kTcp) return 6.3;
+  return 7.2 -
+         3 * std::min(1.0, packet_count / std::max(estimate_packet_count(scenario, flow), 1.0));
+}
+
+double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
+                           double packet_count) {
+  const double packet_events = routes.packet_events;
+  // A packet has a row only once it has ended.
+  const double ended_share =
+      1 - std::min(0.9, routes.queued_packet_count / std::max(packet_count, 1.0));
   double bytes = 16.0 * scenario.get_node_count() +
                  2.5 * count_sampled(packet_events, scenario.output.hop_sample);
-  for (const Flow& flow : scenario.flows) {
-    const double row_bytes = scenario.traffic[flow.table].protocol == Protocol::kTcp ? 4.2 : 6.3;
-    bytes += 115 + row_bytes * count_sampled(estimate_packet_count(scenario, flow),
-                                             scenario.output.packet_sample);
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    const double count = routes.packet_counts[flow];
+    bytes += 115 + estimate_row_bytes(scenario, scenario.flows[flow], count) *
+                       count_sampled(ended_share * count, scenario.output.packet_sample);
   }
   const double laser_count = 2.0 * scenario.get_satellite_count();
   const double ground_link_count = scenario.terminals.sites.size() * scenario.terminals.antennas +
@@ -47,13 +70,19 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
                                      const RunEstimate& run) {
   const double node_bytes =
       3000.0 * scenario.get_router_count() + 850.0 * scenario.terminals.sites.size();
-  // Two epochs are in memory, with one byte per router and target.
-  const double route_bytes = 2.0 * scenario.get_router_count() * routes.target_count;
+  // Two epochs are in memory, with a port per router and target. A forwarder adds a distance.
+  const double entry_count = 1.0 * scenario.get_router_count() * routes.target_count;
+  const double cache_bytes = 200 * std::min({entry_count, 1.0 * routes.path_hop_count, 5e6});
+  const double route_bytes =
+      routes.has_forwarder ? 10 * entry_count + cache_bytes : 2 * entry_count;
   double flow_bytes = 0;
   for (const TrafficTable& table : scenario.traffic)
     flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
   const double event_bytes = 4 * run.packet_events * kSecond / scenario.duration_ns;
-  return 10e6 + node_bytes + route_bytes + flow_bytes + event_bytes;
+  // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
+  const double queue_bytes =
+      (scenario.get_epoch_count() > 1 ? 300 : 80) * routes.queued_packet_count;
+  return 10e6 + node_bytes + route_bytes + flow_bytes + event_bytes + queue_bytes;
 }
 
 }  // namespace
@@ -70,6 +99,11 @@ double estimate_packet_rate(const Scenario& scenario, const Flow& flow) {
   const double bottleneck_bps =
       std::min({scenario.get_site_table(flow.source).uplink_bps,
                 scenario.get_site_table(flow.destination).downlink_bps, scenario.lasers.rate_bps});
+  return estimate_tcp_rate(scenario, flow, bottleneck_bps);
+}
+
+double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps) {
+  const TrafficTable& table = scenario.traffic[flow.table];
   const double peak_pps = bottleneck_bps / (8.0 * flow.packet_bytes);
   if (!table.tcp.transfer_bytes) return peak_pps;
   const double segment_count =
@@ -87,11 +121,13 @@ double estimate_packet_count(const Scenario& scenario, const Flow& flow) {
 
 RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   RunEstimate estimate;
-  for (const Flow& flow : scenario.flows) estimate.packets += estimate_packet_count(scenario, flow);
-  estimate.packet_events = estimate.packets * routes.mean_hop_count;
-  const double traced_row_count = count_traced_rows(scenario, routes);
-  estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, estimate.packet_events) +
-                                         3 * traced_row_count);
+  for (const double packet_count : routes.packet_counts) estimate.packets += packet_count;
+  estimate.packet_events = routes.packet_events;
+  const double traced_row_count =
+      count_traced_rows(scenario, routes, estimate.packet_events / std::max(estimate.packets, 1.0));
+  estimate.disk_bytes =
+      convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
+                       5 * count_series_rows(scenario, routes) + 3 * traced_row_count);
   estimate.machine_memory_bytes =
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
   estimate.process_memory_bytes = 4'000'000;
@@ -109,7 +145,13 @@ RunEstimate estimate_run(const Scenario& scenario) {
   const std::size_t target_count =
       scenario.gateways.sites.size() + scenario.servers.sites.size() +
       std::min<std::size_t>(scenario.terminals.sites.size(), scenario.get_satellite_count() / 2);
-  return estimate_run(scenario, {.mean_hop_count = 8, .target_count = target_count});
+  constexpr double kTypicalHopCount = 8;
+  RouteProfile routes{.target_count = target_count};
+  for (const Flow& flow : scenario.flows) {
+    routes.packet_counts.push_back(estimate_packet_count(scenario, flow));
+    routes.packet_events += kTypicalHopCount * routes.packet_counts.back();
+  }
+  return estimate_run(scenario, routes);
 }
 
 }  // namespace orbitwarp

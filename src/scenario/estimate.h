@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "scenario/scenario.h"
 
@@ -23,20 +24,30 @@ struct RunEstimate {
 
 /// The properties of the routes that the size of a run depends on.
 struct RouteProfile {
-  double mean_hop_count = 0;
+  /// By flow: the packets of the whole run, in both directions.
+  std::vector<double> packet_counts;
+  double packet_events = 0;
+  /// The most packets that wait in transmitters at one time.
+  double queued_packet_count = 0;
+  /// The sum of the lengths of the flows' routes.
+  std::size_t path_hop_count = 0;
+  /// The routing scheme has a per-packet half.
+  bool has_forwarder = false;
   /// The routers at which routes end.
   std::size_t target_count = 0;
 };
 
 /// The coefficients are fitted to measurements: journal/run-estimates.md.
 RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes);
-/// Assumes typical routes, so `packet_events` can be wrong by a factor of 3 or more.
+/// Assumes typical routes and no congestion, so `packet_events` can be wrong by a factor of 50.
 RunEstimate estimate_run(const Scenario& scenario);
 
-/// The packets that `flow` creates in the whole run, in both directions.
+/// The packets that `flow` creates in the whole run, in both directions, without congestion.
 double estimate_packet_count(const Scenario& scenario, const Flow& flow);
 
 /// Mean packets per second from the source of `flow` while it is active, for any protocol.
 double estimate_packet_rate(const Scenario& scenario, const Flow& flow);
+/// The same for a TCP flow that can send at `bottleneck_bps`.
+double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps);
 
 }  // namespace orbitwarp

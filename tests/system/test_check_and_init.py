@@ -18,6 +18,10 @@ SATELLITE_COUNTS = {
 }
 
 
+def sum_file_sizes(directory):
+    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+
 @pytest.mark.parametrize("preset", SATELLITE_COUNTS)
 def test_preset_runs_as_estimated(tmp_path, preset):
     run_orbitwarp("init", preset, cwd=tmp_path)
@@ -28,10 +32,26 @@ def test_preset_runs_as_estimated(tmp_path, preset):
 
     run_orbitwarp("run", *arguments, "--output", tmp_path / "run")
     summary = read_summary(tmp_path / "run")
-    disk_bytes = sum(path.stat().st_size for path in tmp_path.rglob("*") if path.is_file())
+    disk_bytes = sum_file_sizes(tmp_path)
     assert summary["packets_delivered"] > 0.8 * summary["packets_created"]
     assert estimate["packet_events"] == pytest.approx(summary["packet_events"], rel=0.3)
     assert estimate["disk_bytes"] == pytest.approx(disk_bytes, rel=0.3)
+
+
+@pytest.mark.parametrize(
+    "traffic", ['protocol = "tcp", flows = 2000', "flows = 50, rate_pps = 2000"], ids=["tcp", "udp"]
+)
+def test_congested_run_is_estimated_within_a_factor_of_two(tmp_path, traffic):
+    run_orbitwarp("init", "small", cwd=tmp_path)
+    path = tmp_path / "small.toml"
+    network = path.read_text().partition("[[traffic]]")[0]
+    table = f'traffic = [{{ name = "t", pattern = "terminal_pairs", {traffic} }}]\n'
+    path.write_text(table + network)
+    arguments = [path, "--set=duration_s=5", "--set=lasers.rate_mbps=2", "--processes=1"]
+    estimate = json.loads(run_orbitwarp("check", *arguments, "--json").stdout)
+    run_orbitwarp("run", *arguments, "--output", tmp_path / "run")
+    assert 0.5 < estimate["packet_events"] / read_summary(tmp_path / "run")["packet_events"] < 2
+    assert 0.5 < estimate["disk_bytes"] / sum_file_sizes(tmp_path) < 2
 
 
 def test_init_overwrites_nothing_and_suggests_a_preset(tmp_path):

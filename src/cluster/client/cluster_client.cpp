@@ -7,6 +7,7 @@
 #include "cluster/client/leader_connection.h"
 #include "cluster/input_bundle_codec.h"
 #include "cluster/object_download.h"
+#include "plan/route_profile.h"
 #include "results/run_statistics.h"
 #include "run/run_directory.h"
 
@@ -29,7 +30,7 @@ void check_fetch_target(const RunDirectory& directory, const Manifest& fetched) 
 }
 
 RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
-  const RunEstimate estimate = estimate_run(scenario);
+  const RunEstimate estimate = estimate_run_without_plugins(scenario);
   const std::uint32_t useful_count = count_useful_processes(scenario, estimate);
   const std::uint32_t process_count =
       options.process_count.value_or(useful_count) / options.machine_count.value_or(1);

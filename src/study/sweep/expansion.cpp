@@ -121,8 +121,6 @@ SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
   run.overrides.push_back(fmt::format("seed={}", seed));
   const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
   run.fingerprint = compute_fingerprint(loaded.bundle);
-  run.memory_bytes =
-      estimate_run(loaded.scenario).get_memory_bytes(request.run_options.process_count.value_or(1));
   run.model_changes = describe_model_changes(loaded.scenario, model_version);
   return run;
 }

@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <set>
 
 #include "base/available_memory.h"
 #include "base/parallel.h"
+#include "plan/route_profile.h"
 #include "run/local_run.h"
 #include "study/sweep/core_pool.h"
 #include "study/sweep/executors.h"
@@ -12,12 +14,19 @@ namespace {
 
 /// Independent runs never wait for each other, so by default each core executes a run of its own,
 /// as far as the memory allows.
-unsigned choose_job_count(const RunOptions& options, std::span<const SweepRun> runs) {
+unsigned choose_job_count(const SweepRequest& request, std::span<const SweepRun> runs) {
+  const RunOptions& options = request.run_options;
   std::uint64_t job_count = count_available_cores() /
                             options.process_count.value_or(std::max(options.time_range_count, 1U));
   const std::uint64_t available_bytes = get_available_memory_bytes();
-  for (const SweepRun& run : runs)
-    job_count = std::min(job_count, available_bytes / run.memory_bytes);
+  std::set<Settings> variants;
+  for (const SweepRun& run : runs) {
+    if (!variants.insert(run.settings).second) continue;
+    const RunEstimate estimate =
+        estimate_run_without_plugins(load_sweep_run(request, run).scenario);
+    job_count = std::min(
+        job_count, available_bytes / estimate.get_memory_bytes(options.process_count.value_or(1)));
+  }
   return std::max<unsigned>(job_count, 1);
 }
 
@@ -41,8 +50,7 @@ void execute_run(const SweepRequest& request, const SweepRun& run, SweepProgress
 
 void execute_runs_locally(const SweepRequest& request, std::span<const SweepRun> runs,
                           SweepProgress& progress) {
-  const unsigned job_count =
-      request.job_count.value_or(choose_job_count(request.run_options, runs));
+  const unsigned job_count = request.job_count.value_or(choose_job_count(request, runs));
   run_on_disjoint_cores(runs.size(), job_count, [&](std::size_t index) {
     if (!request.is_interrupted()) execute_run(request, runs[index], progress);
   });

@@ -22,8 +22,6 @@ struct SweepRun {
   std::vector<std::string> overrides;
   /// A checksum of the input files and the overrides.
   std::string fingerprint;
-  /// The estimated peak memory on one machine. Not stored.
-  std::uint64_t memory_bytes = 0;
   /// The result of describe_model_changes for SweepPlan::model_version. Not stored.
   std::string model_changes;
 };
