@@ -7,12 +7,10 @@
 #include "base/grouped_values.h"
 #include "base/parallel.h"
 #include "plan/links/link_planner.h"
+#include "plan/plan_capacity.h"
 
 namespace orbitwarp {
 namespace {
-
-/// Address space only.
-constexpr std::size_t kArenaCapacityBytes = std::size_t{16} << 30;
 
 /// By node below `node_count`: the representative of its component in the graph of those nodes.
 std::vector<NodeId> find_components(std::span<const Link> links, NodeId node_count) {
@@ -77,7 +75,7 @@ std::vector<FlowId> list_flows_without_route(const Scenario& scenario, std::span
 Connectivity measure_connectivity(const Scenario& scenario) {
   const Ephemeris ephemeris(scenario);
   const SchemeRegistry registry(scenario.plugins);
-  Arena arena(kArenaCapacityBytes);
+  Arena arena(get_plan_capacity_bytes(scenario));
   const std::span<const Link> links =
       LinkPlanner(scenario, ephemeris, registry, count_available_cores())
           .plan_next_epoch(arena, {})
