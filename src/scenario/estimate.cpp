@@ -56,14 +56,14 @@ double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
     bytes += 115 + estimate_row_bytes(scenario, scenario.flows[flow], count) *
                        count_sampled(ended_share * count, scenario.output.packet_sample);
   }
-  const double laser_count = 2.0 * scenario.get_satellite_count();
+  const double stable_link_count =
+      2.0 * scenario.get_satellite_count() + scenario.terrestrial_links.size();
   const double ground_link_count = scenario.terminals.sites.size() * scenario.terminals.antennas +
-                                   scenario.gateways.sites.size() * scenario.gateways.antennas +
-                                   scenario.terrestrial_links.size();
-  const double used_link_count =
-      std::min(laser_count + ground_link_count, packet_events / scenario.get_epoch_count() / 4);
+                                   scenario.gateways.sites.size() * scenario.gateways.antennas;
+  const double used_link_count = std::min(stable_link_count + ground_link_count,
+                                          packet_events / scenario.get_epoch_count() / 4);
   return bytes + scenario.get_epoch_count() *
-                     (700 + 0.7 * laser_count + 3 * ground_link_count + 5 * used_link_count);
+                     (700 + 0.7 * stable_link_count + 3 * ground_link_count + 5 * used_link_count);
 }
 
 double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
@@ -96,9 +96,13 @@ std::uint64_t RunEstimate::get_memory_bytes(std::uint32_t process_count) const {
 double estimate_packet_rate(const Scenario& scenario, const Flow& flow) {
   const TrafficTable& table = scenario.traffic[flow.table];
   if (table.protocol != Protocol::kTcp) return flow.rate_pps;
+  std::int64_t laser_bps = scenario.lasers.rate_bps;
+  for (const ShellLaserRate& shell : scenario.lasers.shell_rates) {
+    laser_bps = std::max(laser_bps, shell.rate_bps);
+  }
   const double bottleneck_bps =
       std::min({scenario.get_site_table(flow.source).uplink_bps,
-                scenario.get_site_table(flow.destination).downlink_bps, scenario.lasers.rate_bps});
+                scenario.get_site_table(flow.destination).downlink_bps, laser_bps});
   return estimate_tcp_rate(scenario, flow, bottleneck_bps);
 }
 
