@@ -16,10 +16,45 @@ scenarios. Memory is the peak of the summed proportional set sizes (`bench/check
 | the twelve that were fitted | −7% to +5% | −14% to +13% | −15% to +5% |
 | the five constellation presets, not fitted | −1% to +3% | −6% to +7% | −18% to −11% |
 
-**Not modelled.** Drops, so an overloaded network has fewer events than estimated. Bulk TCP flows are assumed to fill their
+**Not modelled at first.** Drops, so an overloaded network has fewer events than estimated. Bulk TCP flows are assumed to fill their
 slowest link alone. Series, TCP samples and checkpoints are left out of the disk figure.
 
 **Short runs misled the memory figure.** The full reference on 8 processes peaked at 1.40 GB, against an estimate of 0.55 GB.
 Each worker buffers its own rows, and the buffers keep their capacity while flows migrate. The row term now grows with the
 epochs and the processes. Fitted to the full reference, `hotspot.toml` and `polar.toml`, it is within 15% for those and for
 `feedback.toml`, `storm.toml` and 90 s of `mega.toml`. 1,000 processes took 5.3 GB, which sets 4 MB per process.
+
+## Congestion, queues and forwarding tables
+
+**Problem.** For 100,000 bulk TCP flows on the reference network, the estimate was 26 G events, 7.7 GB of disk and 13.6 GB of
+memory. The run had 0.53 G, 0.37 GB and 1.2 GB, and a longer one waited for disk space that it did not need. Memory was
+underestimated 2 times for `multipath`, and up to 7 times for deep queues. The queue did not even use the measured routes.
+
+**Options.** A short trial run misses queues that fill slowly, and costs minutes for heavy traffic. The sample of 512 flows
+cannot show which links are shared. Neither was built. The estimate now plans the first epoch for all flows and solves a fluid
+model (`src/plan/fluid_model.cpp`): TCP flows scale to their bottleneck, other flows lose their excess hop by hop, and an
+overloaded queue grows until it is full. `submit` and `sweep` use it too, with built-in schemes in place of plugins. The TCP
+scenario now gives 0.57 G, 0.29 GB and 0.98 GB, without having been fitted.
+
+Each cell is the estimate over the measurement, before and after, from `bench/check_estimates.py`. The coefficients came from
+nine other runs of `reference.toml` and the small constellation.
+
+| not fitted; 2 to 20 simulated seconds | events | disk | memory |
+|---|---|---|---|
+| `kuiper`, per-packet `multipath` | 1.02, 0.98 | 0.94, 1.04 | 0.74, 0.82 |
+| `hotspot`, `multipath` | 0.95, 0.99 | 1.09, 1.09 | 0.52, 1.19 |
+| `kuiper`, UDP overload, 20 MB queues | 2.09, 1.00 | 2.43, 0.64 | 0.28, 1.35 |
+| the same with 2 MB and `queue_aware` | 1.50, 0.72 | 1.22, 0.79 | 0.81, 1.00 |
+| `starlink`, 3,000 BBR flows | 9.68, 0.87 | 8.29, 1.02 | 2.08, 0.96 |
+| the same with CUBIC and 20 MB queues | 11.3, 1.02 | 13.5, 1.47 | 1.50, 1.54 |
+| 200 NewReno flows, 0.5% loss per laser | 7.25, 0.88 | 4.06, 0.94 | 1.87, 0.56 |
+| 400 NewReno flows, 10 MB queues | 3.33, 1.12 | 2.46, 0.87 | 0.66, 0.72 |
+
+**What failed.**
+
+- With lasers of 2 Mbit/s, TCP sent twice the estimated packets. The first guess was its bias toward short paths, and weighting
+  the flows by their congested hops gained 4%. The cause was that every flow was limited to the laser rate, even without a laser
+  on its path. The weighting was removed again.
+- One further run of that table, 1,000 CUBIC flows with 30 MB queues, had its memory overestimated 3.1 times. The model kept
+  every flow in slow start until its queue was full, which only NewReno does. The factor of 0.2 for the others is fitted to
+  that run, and the two TCP rows with deep queues were measured afterwards.

@@ -19,8 +19,8 @@ struct Transmitter {
   const LinkParameters* parameters = nullptr;
   double offered_bps = 0;
   double offered_pps = 0;
-  /// What the TCP flows would add if nothing limited them.
-  double suppressed_bps = 0;
+  /// The rate at which the growing windows of TCP flows fill the queue.
+  double window_growth_bps = 0;
   /// The rate over the offered load of the last iteration.
   double headroom = 1;
 };
@@ -133,7 +133,12 @@ class FluidModel {
       Transmitter& bottleneck = transmitters_[std::ranges::min(
           get_path(id), {}, [&](std::uint32_t index) { return transmitters_[index].headroom; })];
       fluid.rate_pps = std::min(demand_pps, fluid.rate_pps * bottleneck.headroom);
-      bottleneck.suppressed_bps += (demand_pps - fluid.rate_pps) * 8 * flow.packet_bytes;
+      // NewReno's slow start sends two segments per ACK until a loss. The others react to delay.
+      const bool is_new_reno =
+          scenario_.traffic[flow.table].tcp.congestion_control == CongestionAlgorithm::kNewReno;
+      const double growth_pps = fluid.rate_pps * (is_new_reno ? 1 : 0.2);
+      bottleneck.window_growth_bps +=
+          std::min(demand_pps - fluid.rate_pps, growth_pps) * 8 * flow.packet_bytes;
     }
     double surviving_share = 1;
     double hop_count = 0;
@@ -168,9 +173,7 @@ class FluidModel {
     for (const Transmitter& transmitter : transmitters_) {
       if (transmitter.offered_bps == 0) continue;
       const double rate_bps = transmitter.parameters->rate_bps;
-      // In slow start, TCP sends at most twice as fast as its bottleneck.
-      const double excess_bps =
-          transmitter.offered_bps + std::min(transmitter.suppressed_bps, rate_bps) - rate_bps;
+      const double excess_bps = transmitter.offered_bps + transmitter.window_growth_bps - rate_bps;
       packet_count +=
           std::clamp(excess_bps * length_s, 0.0, 8.0 * transmitter.parameters->queue_bytes) *
           transmitter.offered_pps / transmitter.offered_bps;
