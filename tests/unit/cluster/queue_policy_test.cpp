@@ -58,7 +58,8 @@ class SimulatedQueue {
   static constexpr double kStartupS = 1.5;
 
   void execute_run(QueueEntry& run) {
-    if (run.layout.empty() || (run.elapsed_s += kStepS) <= kStartupS) return;
+    run.elapsed_s += kStepS;
+    if (run.layout.empty() || run.elapsed_s <= kStartupS) return;
     const double core_count = count_cores(run.layout);
     // Amdahl's law, with an efficiency of 59% on 8 cores.
     const double speedup = core_count / (0.9 + 0.1 * core_count);
