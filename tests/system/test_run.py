@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from inspection import is_running, read_files, read_json
+from inspection import is_running, list_child_pids, read_files, read_json
 from program import FAILPOINT_PROGRAM, PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 
 RUN_ARGUMENTS = [
@@ -17,11 +17,6 @@ RUN_ARGUMENTS = [
     "--set=epoch_s=0.25",
     "--checkpoint-interval-s=0",
 ]
-
-
-def list_child_pids(pid):
-    paths = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for path in paths for child in path.read_text().split()]
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,8 @@ namespace {
 using FailureKind = MachineFailed::Kind;
 
 constexpr Milliseconds kPollInterval = 100ms;
+/// After a pause of this process, the reports that have queued up are read within this time.
+constexpr Milliseconds kHaltConfirmationDelay = 500ms;
 /// After this many failures of ranges without a commit, the generation fails, and RestartPolicy
 /// counts that.
 constexpr unsigned kMaxFailureCount = 4;
@@ -41,6 +43,7 @@ RangeExecution::RangeExecution(MachineJob job, const TimeRangePlan& plan,
 void RangeExecution::update_ranges() {
   tasks_.run_completions();
   for (auto& [range, process] : processes_) poll_process(range, process);
+  discard_halted_ranges();
   discard_lost_machines();
   if (failure_) return;
   start_comparisons();
@@ -59,14 +62,27 @@ void RangeExecution::poll_process(RangeId range, RangeProcess& process) {
       scheduler_.record_segment_time(range, get_elapsed_s(*last_time) / segments.size());
   }
   executed_event_counts_[range] = process.monitor->count_packet_events();
-
-  RunStatus status;
-  process.monitor->update_status(status);
-  if (const std::optional<MachineFailed> failure = process.monitor->get_failure()) {
+  if (const std::optional<MachineFailed> failure = process.monitor->get_failure())
     handle_failure(range, *failure);
-  } else if (status.state == RunState::kHalted && scheduler_.count_executors() > 1) {
-    handle_failure(range, {FailureKind::kPeerLost, status.reason});
+}
+
+void RangeExecution::discard_halted_ranges() {
+  std::map<RangeId, std::string> halt_reasons;
+  for (const auto& [range, process] : processes_) {
+    RunStatus status;
+    process.monitor->update_status(status);
+    if (status.state == RunState::kHalted && scheduler_.is_running(range))
+      halt_reasons[range] = status.reason;
   }
+  // If most ranges seem halted, this process was probably paused or cut off itself.
+  const bool is_minority =
+      lost_executor_count_ + 2 * halt_reasons.size() <= scheduler_.count_executors();
+  if (halt_reasons.empty() || !is_minority) return halt_time_.reset();
+  if (!halt_time_) halt_time_ = SteadyClock::now();
+  if (!has_elapsed(*halt_time_, kHaltConfirmationDelay)) return;
+  halt_time_.reset();
+  for (const auto& [range, reason] : halt_reasons)
+    handle_failure(range, {FailureKind::kPeerLost, reason});
 }
 
 void RangeExecution::handle_failure(RangeId range, const MachineFailed& failure) {
@@ -74,7 +90,8 @@ void RangeExecution::handle_failure(RangeId range, const MachineFailed& failure)
   if (failure.kind == FailureKind::kPeerLost) {
     scheduler_.remove_executor(range);
     discard_range(range);
-    if (scheduler_.count_executors() == 0) failure_ = failure;
+    // Only a new generation gets the executors back.
+    if (++lost_executor_count_ > scheduler_.count_executors()) failure_ = failure;
   } else if (failure.kind == FailureKind::kCrash && ++failure_count_ < kMaxFailureCount) {
     scheduler_.free_executor(range);
   } else if (failure.kind != FailureKind::kDiskFull &&

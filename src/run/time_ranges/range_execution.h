@@ -37,6 +37,7 @@ class RangeExecution final : public Execution {
   void poll_process(RangeId range, RangeProcess& process);
   void handle_failure(RangeId range, const MachineFailed& failure);
   void discard_range(RangeId range);
+  void discard_halted_ranges();
   void discard_lost_machines();
   void start_comparisons();
   void start_process(const RangeScheduler::RangeStart& start);
@@ -61,6 +62,9 @@ class RangeExecution final : public Execution {
   bool awaits_acknowledgement_ = false;
   std::optional<MachineFailed> failure_;
   unsigned failure_count_ = 0;
+  std::size_t lost_executor_count_ = 0;
+  /// Since when a minority of the ranges has been halted.
+  std::optional<SteadyClock::time_point> halt_time_;
   /// The end of the released segments.
   TimeNs released_ns_ = 0;
   /// By range.
