@@ -30,10 +30,17 @@ def run_campaign(name, directory, *options):
 
 
 @pytest.mark.release_only  # The checker bounds wall-clock reaction times, such as HALT_TIMEOUT_S.
-@pytest.mark.parametrize("name", CAMPAIGNS)
-def test_promises_hold(name, tmp_path):
+@pytest.mark.parametrize(
+    "name, workloads",
+    [
+        *(pytest.param(name, "automatic", id=name) for name in CAMPAIGNS if name != "mixed"),
+        ("mixed", "modes"),
+        ("mixed", "time-ranges"),
+    ],
+)
+def test_promises_hold(name, workloads, tmp_path):
     directory = tmp_path / name
-    check = run_campaign(name, directory)
+    check = run_campaign(name, directory, f"--workloads={workloads}")
     assert check.returncode == 0, check.stdout
 
     # The record must contain the situations that the checks are about.
@@ -45,6 +52,8 @@ def test_promises_hold(name, tmp_path):
         len({fetch.result["committed_ns"] for fetch in run.list_successes("fetch")} - {0}) > 1
         for run in runs
     )
+    if name in ("preemption", "mixed"):
+        assert any(run.list_successes("status")[-1].result["suspensions"] > 0 for run in runs)
     if name == "workers":
         assert any(
             list_statuses_with_stopped_worker(run, fault) for run in runs for fault in faults

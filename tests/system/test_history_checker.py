@@ -1,5 +1,7 @@
 """The checker of cluster histories accepts a correct record, and detects each kind of violation."""
 
+from dataclasses import replace
+
 import pytest
 from history import Fault, Operation, group_by_run
 from promises import find_violations
@@ -9,7 +11,7 @@ PAUSE = Fault("pause", start_s=11, end_s=30, nodes=["a"], pid=7, stops_workers=T
 
 
 def make_operation(command, start_s, result):
-    return Operation(command, "workload", "run-1", start_s, start_s + 0.5, result)
+    return Operation(command, "workload --halo-ms 0", "run-1", start_s, start_s + 0.5, result)
 
 
 def make_status(start_s, state, committed_ns, simulated_ns, restarts=0):
@@ -18,6 +20,8 @@ def make_status(start_s, state, committed_ns, simulated_ns, restarts=0):
         "reason": "a: worker process 7 is silent" if state == "halted" else "",
         "committed_ns": committed_ns,
         "simulated_ns": simulated_ns,
+        "duration_ns": 9,
+        "mode": "partitioned",
         "restarts": restarts,
         "workers": [{"node": "a", "pid": 7 + restarts}],
     }
@@ -70,6 +74,9 @@ def test_concurrent_operations_may_disagree(record):
         (20, {"committed_ns": 5, "simulated_ns": 5}, "passed a stopped worker"),
         (20, {"state": "running"}, "not halted"),
         (20, {"reason": "starting"}, "halted without a cause"),
+        (10, {"simulated_ns": 1}, "after simulated time"),
+        (40, {"duration_ns": 10}, "finished before its end"),
+        (23, {"mode": "replicated"}, "wrong mode"),
         (12, {"objects": {"trace-0": "other"}}, "output changed"),
         (12, {"blocks": {"packets": ["other"]}}, "output changed"),
         (50, {"blocks": {"packets": ["other"]}}, "wrong result"),
@@ -81,6 +88,16 @@ def test_concurrent_operations_may_disagree(record):
 def test_wrong_answer_is_detected(record, start_s, changed_fields, expected_violation):
     record[start_s].result |= changed_fields
     assert expected_violation in "\n".join(find_violations(list(record.values()), [PAUSE]))
+
+
+def test_stopped_time_range_need_not_halt_the_run_but_must_be_replaced(record):
+    for operation in record.values():
+        operation.workload = "workload --time-ranges 3"
+        operation.result["mode"] = "time_ranges"
+    record[20].result["state"] = "running"
+    assert find_violations(list(record.values()), [PAUSE]) == []
+    (violation,) = find_violations(list(record.values()), [replace(PAUSE, start_s=5)])
+    assert "range not replaced" in violation
 
 
 def test_temporarily_unknown_run_is_detected(record):

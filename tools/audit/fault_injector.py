@@ -5,6 +5,7 @@ import errno
 import os
 import random
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,7 +13,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 from typing import Any
 
 from history import Fault, append_record
-from isolated_cluster import IsolatedCluster, Node, wait_until
+from isolated_cluster import SLOTS_PER_NODE, IsolatedCluster, Node, wait_until
 
 # Shorter and longer than the time after which the cluster gives an unresponsive process up.
 SHORT_FAULT_S = 7
@@ -146,6 +147,31 @@ class FaultInjector:
         with pause_processes([coordinator["pid"]]):
             with self._record_fault("pause coordinator", [self.cluster.nodes[coordinator["node"]]]):
                 time.sleep(LONG_FAULT_S)
+
+    def preempt_runs(self, killed_role: str) -> None:
+        """An urgent run takes all slots, and a node is killed while the others are suspended."""
+
+        def run_command(*arguments: str | Path) -> str:
+            command = [self.cluster.program, *arguments, "--cluster", self.cluster.cluster_file]
+            return subprocess.check_output(command, text=True).strip()
+
+        def has_started() -> bool:
+            return any(run["id"] == run_id and run["cores"] for run in self.cluster.list_runs())
+
+        node = self._select_node(killed_role)
+        run_id = run_command(
+            "submit",
+            Path(__file__).with_name("workload.toml"),
+            "--priority=1",
+            f"--machines={len(self.nodes)}",
+            f"--processes={SLOTS_PER_NODE * len(self.nodes)}",
+        )
+        wait_until("the urgent run has started", has_started)
+        with self._record_fault(f"preempt, kill {killed_role}'s node", [node], stops_workers=True):
+            with stop_daemons([node]):
+                time.sleep(1)
+        self.cluster.wait_until_healthy()
+        run_command("delete", run_id)
 
     def kill_etcd(self, member_count: int) -> None:
         nodes, pids = self._select_etcd_members(member_count)

@@ -1,5 +1,6 @@
 """Checks the record of one run against the cluster's promises. Each check yields its violations."""
 
+import re
 from collections.abc import Iterator
 
 from history import Fault, Operation, RunHistory, group_by_run
@@ -11,6 +12,21 @@ RECOMPUTATION_REASON = "both copies are lost"
 PROGRESS_DELAY_S = 3
 # Twice the target, so that a loaded machine does not fail a check of correctness.
 HALT_TIMEOUT_S = 6
+# The cluster gives an unresponsive process up after at most 11 s.
+REPLACEMENT_TIMEOUT_S = 14
+# By a pattern in the workload: the mode that it forces. The first match applies.
+FORCED_MODES = {
+    r"--time-ranges[ =](?!1\b)": "time_ranges",
+    r"--halo-ms[ =]0( |$)": "partitioned",
+    r"--halo-ms[ =]": "replicated",
+}
+
+
+def find_forced_mode(run: RunHistory) -> str | None:
+    for pattern, mode in FORCED_MODES.items():
+        if re.search(pattern, run.submission.workload):
+            return mode
+    return None
 
 
 def check_run_is_kept(run: RunHistory) -> Iterator[str]:
@@ -52,9 +68,16 @@ def list_statuses_with_stopped_worker(run: RunHistory, fault: Fault) -> list[Ope
 
 
 def check_stopped_worker_halts_run(run: RunHistory, fault: Fault) -> Iterator[str]:
-    """While a run lists a stopped worker, it is halted at the time that the worker reached."""
+    """While a run lists a stopped worker, it is halted at the time that the worker reached.
+
+    A later time range halts nothing, but must be replaced.
+    """
     statuses = list_statuses_with_stopped_worker(run, fault)
     for status in statuses:
+        if find_forced_mode(run) == "time_ranges":
+            if status.start_s > fault.start_s + REPLACEMENT_TIMEOUT_S:
+                yield f"range not replaced at {status.start_s:.3f}, during {fault.kind}"
+            continue
         reached_ns = statuses[0].result["simulated_ns"]
         if status.result["committed_ns"] > reached_ns:
             yield (
@@ -70,6 +93,18 @@ def check_halt_states_its_cause(run: RunHistory) -> Iterator[str]:
         if status.result["state"] == "halted" and status.result["reason"] in ("", "starting"):
             yield f"halted without a cause at {status.start_s:.3f}"
             return
+
+
+def check_status_is_consistent(run: RunHistory) -> Iterator[str]:
+    mode = find_forced_mode(run)
+    for status in run.list_successes("status"):
+        result = status.result
+        if result["committed_ns"] > result["simulated_ns"]:
+            yield f"committed time is after simulated time at {status.start_s:.3f}"
+        if result["state"] == "finished" and result["committed_ns"] != result["duration_ns"]:
+            yield f"finished before its end at {status.start_s:.3f}"
+        if mode and result["committed_ns"] > 0 and result["mode"] != mode:
+            yield f"wrong mode at {status.start_s:.3f}: {result['mode']}, expected {mode}"
 
 
 def check_output_is_immutable(run: RunHistory) -> Iterator[str]:
@@ -133,6 +168,7 @@ def find_violations(operations: list[Operation], faults: list[Fault]) -> list[st
             check_committed_time_increases(run),
             *(check_stopped_worker_halts_run(run, fault) for fault in faults),
             check_halt_states_its_cause(run),
+            check_status_is_consistent(run),
             check_output_is_immutable(run),
             check_output_equals_reference(run, references.get(run.submission.workload)),
             check_output_survives_one_node(run, faults),

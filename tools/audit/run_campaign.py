@@ -19,11 +19,19 @@ from fault_injector import LONG_FAULT_S, SHORT_FAULT_S, FaultInjector
 from isolated_cluster import IsolatedCluster, enter_namespaces
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
-WORKLOAD_OPTIONS = [
-    "--set seed=1 --processes 2 --machines 2",
-    "--set seed=2 --set routing.scheme=load_aware --processes 3 --machines 3 --partition random",
-    "--set seed=3 --processes 1 --machines 1",
-]
+WORKLOAD_OPTIONS = {
+    "automatic": [
+        "--set seed=1 --processes 2 --machines 2",
+        "--set seed=2 --set routing.scheme=load_aware --processes 3 --machines 3 "
+        "--partition random",
+        "--set seed=3 --processes 1 --machines 1",
+    ],
+    "modes": [
+        "--set seed=4 --processes 4 --machines 2 --halo-ms 0",
+        "--set seed=5 --processes 3 --machines 3 --halo-ms 100",
+    ],
+    "time-ranges": ["--processes 3 --machines 3 --time-ranges 3"],
+}
 FAILPOINTS = [
     "commit_before_copies",
     "commit_after_copies",
@@ -68,11 +76,23 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         *(partial(FaultInjector.roll_back_disk, restarts_cluster=flag) for flag in (False, True)),
     ],
     "lost-disk": [partial(FaultInjector.empty_disk, role="worker")],
+    "preemption": [
+        partial(FaultInjector.preempt_runs, killed_role=role) for role in ("worker", "coordinator")
+    ],
+    "mixed": [
+        FaultInjector.kill_worker,
+        partial(FaultInjector.pause_worker, duration_s=SHORT_FAULT_S),
+        partial(FaultInjector.partition_network, role="worker", direction="both"),
+        partial(FaultInjector.empty_disk, role="worker"),
+        partial(FaultInjector.crash_at_failpoint, name="commit_after_copies"),
+        partial(FaultInjector.preempt_runs, killed_role="worker"),
+    ],
 }
 
 
-def start_recorder(cluster: IsolatedCluster) -> subprocess.Popen[bytes]:
-    scenario = shlex.quote(str(AUDIT_DIRECTORY / "workload.toml"))
+def start_recorder(cluster: IsolatedCluster, workloads: str) -> subprocess.Popen[bytes]:
+    file_name = "range_workload.toml" if workloads == "time-ranges" else "workload.toml"
+    scenario = shlex.quote(str(AUDIT_DIRECTORY / file_name))
     return subprocess.Popen(
         [
             sys.executable,
@@ -87,7 +107,7 @@ def start_recorder(cluster: IsolatedCluster) -> subprocess.Popen[bytes]:
             *(f"--export={table}" for table in ("links", "packets", "hops")),
             *(
                 f"--workload={scenario} {options} --checkpoint-interval-s 0"
-                for options in WORKLOAD_OPTIONS
+                for options in WORKLOAD_OPTIONS[workloads]
             ),
         ],
         env=os.environ | {"TMPDIR": "/run"},
@@ -99,6 +119,7 @@ def main() -> int:
     parser.add_argument("campaign", choices=CAMPAIGNS)
     parser.add_argument("--program", type=Path, required=True, help="orbitwarp_failpoints")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    parser.add_argument("--workloads", choices=WORKLOAD_OPTIONS, default="automatic")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--failpoint", action="append", default=[], help="active on all nodes")
     options = parser.parse_args()
@@ -108,11 +129,14 @@ def main() -> int:
     cluster = IsolatedCluster(options.program.resolve(), options.output.resolve())
     injector = FaultInjector(cluster, cluster.directory / "faults.jsonl", options.seed)
     # Slow commits make a tiny run last for seconds on any machine, and widen the races.
-    for failpoint in ["slow_commit", *options.failpoint]:
+    failpoints = ["slow_commit", *options.failpoint]
+    if options.workloads == "time-ranges":  # A range does not wait for commits.
+        failpoints.append("slow_epochs")
+    for failpoint in failpoints:
         for node in cluster.nodes.values():
             (node.failpoint_directory / failpoint).touch()
     cluster.wait_until_healthy()
-    recorder = start_recorder(cluster)
+    recorder = start_recorder(cluster, options.workloads)
     faults = CAMPAIGNS[options.campaign]
     for inject_fault in injector.random.sample(faults, len(faults)):
         inject_fault(injector)
