@@ -12,3 +12,10 @@ foreach(module IN LISTS ORBITWARP_MODULES)
     add_dependencies(bench_programs bench_${name})
   endforeach()
 endforeach()
+
+# The network of validation/validate_linux_tcp.py.
+file(GLOB sources CONFIGURE_DEPENDS validation/kernel_tcp/*.cpp)
+add_executable(tcp_relay EXCLUDE_FROM_ALL ${sources})
+target_link_libraries(tcp_relay PRIVATE orbitwarp_schemes orbitwarp_tcp
+                                        nlohmann_json::nlohmann_json)
+add_dependencies(bench_programs tcp_relay)

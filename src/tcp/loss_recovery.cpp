@@ -24,7 +24,7 @@ void LossRecovery::finish_handshake(TimeNs now_ns, TimeNs rtt_ns) {
 }
 
 LossRecovery::AckResult LossRecovery::handle_ack(TimeNs now_ns, const TcpHeader& header,
-                                       bool has_unsent_data) {
+                                                 bool has_unsent_data) {
   // An overtaken ACK has an old timestamp, for which PAWS (RFC 7323) discards it.
   if (header.get_segment() < scoreboard_.get_first_unacked() ||
       header.get_segment() > scoreboard_.get_next_unsent()) {

@@ -62,11 +62,11 @@ void TcpTransfer::receive_packet(TimeNs now_ns, const TcpHeader& header, TcpOutp
   if (!is_established_) {
     finish_handshake(now_ns, header);
   } else if (header.kind != TcpPacketKind::kSynAck) {
-    send_segment(now_ns, output,
-                 [&] {
-const auto result = recovery_.handle_ack(now_ns, header, has_unsent_data());
-output.rtt_ns = result.rtt_ns;
-return result.segment; });
+    send_segment(now_ns, output, [&] {
+      const auto result = recovery_.handle_ack(now_ns, header, has_unsent_data());
+      output.rtt_ns = result.rtt_ns;
+      return result.segment;
+    });
   }
   send_permitted_segments(now_ns, output);
 }

@@ -25,7 +25,8 @@ TcpSettings make_reno_settings(std::int64_t segment_count) {
 /// arrivals are at least 1 ns apart, as on a link, because RACK orders segments by time.
 Channel make_dropping_channel(std::multiset<SegmentNumber> drops = {}) {
   const TimeNs gap_ns = drops.empty() ? 0 : 1;
-  return [gap_ns, drops = std::move(drops), arrival_ns = TimeNs{0}](const SentPacket& packet) mutable -> std::optional<TimeNs> {
+  return [gap_ns, drops = std::move(drops),
+          arrival_ns = TimeNs{0}](const SentPacket& packet) mutable -> std::optional<TimeNs> {
     if (packet.has_payload() && drops.extract(packet.header.get_segment())) return std::nullopt;
     arrival_ns = std::max(arrival_ns + gap_ns, packet.time_ns + kRttNs / 2);
     return arrival_ns - packet.time_ns;

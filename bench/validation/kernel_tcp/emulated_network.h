@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+#include <vector>
+
+#include "plan/planner.h"
+
+namespace orbitwarp {
+
+/// Carries opaque packets over a scenario's links, queues and routes, cheaply enough for real time.
+/// It follows docs/packet-rules.md without failures, route update delays and handover options.
+class EmulatedNetwork {
+ public:
+  /// `direction` is that of the endpoint that receives `content`.
+  using Deliver =
+      std::function<void(TimeNs now_ns, FlowId flow, unsigned direction, ByteView content)>;
+
+  /// The scenario must outlive the network.
+  EmulatedNetwork(const Scenario& scenario, Deliver deliver);
+
+  /// Requires that no event after `now_ns` has run.
+  void send_packet(TimeNs now_ns, FlowId flow, unsigned direction, std::uint16_t size_bytes,
+                   ByteView content);
+  /// Delivers empty content to the endpoint at `time_ns`, after the packets of its flow.
+  void schedule_timer(TimeNs time_ns, FlowId flow, unsigned direction);
+  /// The time of the next event, or kInfiniteTime.
+  TimeNs get_next_time_ns() const { return events_.empty() ? kInfiniteTime : events_[0].time_ns; }
+  /// Runs the events up to and including `time_ns`, which must be before the scenario's end.
+  void run_through(TimeNs time_ns);
+
+ private:
+  struct Packet {
+    FlowId flow = 0;
+    PacketId id = 0;
+    NodeId node = 0;
+    /// Set while the packet is queued across an epoch boundary.
+    NodeId next_hop = kNoNode;
+    std::uint16_t size_bytes = 0;
+    std::uint8_t hop_count = 0;
+    Bytes content;
+  };
+
+  struct Event {
+    TimeNs time_ns = 0;
+    std::unique_ptr<Packet> packet;
+  };
+
+  static bool is_after(const Event& left, const Event& right);
+
+  bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
+  NodeId get_target(NodeId site) const;
+  const LinkParameters& get_parameters(LinkIndex link, NodeId sender) const;
+  std::size_t get_direction_index(LinkIndex link, NodeId sender) const;
+  NodeId get_receiver(LinkIndex link, NodeId sender) const;
+  /// kNoLink if there is none.
+  LinkIndex find_link(NodeId from, NodeId to) const;
+  /// kNoLink if there is no route.
+  LinkIndex choose_link(const Event& event);
+
+  void start_next_epoch();
+  void schedule_event(Event event);
+  void route_packet(Event event);
+  void enqueue_packet(Event event, LinkIndex link);
+  void transmit_packet(Event event, LinkIndex link);
+
+  const Scenario& scenario_;
+  Deliver deliver_;
+  Ephemeris ephemeris_;
+  Planner planner_;
+  Arena arena_{std::size_t{8} << 30};
+  EpochPlan plan_;
+  /// Planned by another thread, so that a boundary does not stall the packets.
+  std::future<EpochPlan> next_plan_;
+
+  /// A heap with the earliest event first.
+  std::vector<Event> events_;
+  /// By `2 * flow + direction`.
+  std::vector<PacketId> packet_counts_;
+  /// By link direction.
+  std::vector<TimeNs> busy_until_ns_;
+  std::vector<LinkCounters> counters_;
+  /// By satellite, for the transmitter that its terminals share.
+  std::vector<TimeNs> downlink_busy_until_ns_;
+  std::vector<std::byte> forwarder_states_;
+  std::vector<TimeNs> queue_delays_ns_;
+};
+
+}  // namespace orbitwarp

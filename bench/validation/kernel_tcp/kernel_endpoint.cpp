@@ -1,0 +1,139 @@
+#include "kernel_endpoint.h"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <netinet/ip.h>
+#include <netinet/tcp.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <bit>
+#include <cstring>
+#include <sstream>
+
+#include "base/byte_stream.h"
+#include "tcp/flow_settings.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::array kAlgorithmNames = {"reno", "cubic", "bbr"};
+constexpr int kDeviceQueuePackets = 10'000;
+
+int check_result(int result, std::string_view operation) {
+  if (result < 0) throw_system_error(operation);
+  return result;
+}
+
+/// The addresses exist only inside the two namespaces of a flow.
+sockaddr make_address(unsigned direction) {
+  sockaddr_in address{};
+  address.sin_family = AF_INET;
+  address.sin_port = htons(5000);
+  address.sin_addr.s_addr = inet_addr(direction == 0 ? "192.0.2.1" : "192.0.2.2");
+  return std::bit_cast<sockaddr>(address);
+}
+
+/// The byte count of a nonblocking read or write, or 0 if it would block.
+std::size_t check_transfer(ssize_t result, std::string_view operation) {
+  return result < 0 && errno == EAGAIN ? 0 : check_result(result, operation);
+}
+
+}  // namespace
+
+KernelEndpoint::KernelEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
+    : direction_(direction) {
+  check_result(unshare(CLONE_NEWNET), "creating a network namespace, which needs root");
+  counter_file_ = open_file("/proc/thread-self/net/netstat", O_RDONLY);
+  socket_ = FileDescriptor(check_result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"));
+  // Segments then have the same payload as in the model.
+  create_device(scenario.flows[flow].packet_bytes + TCPOLEN_TSTAMP_APPA);
+  const char* algorithm = kAlgorithmNames.at(
+      static_cast<int>(get_traffic_table(scenario, flow).tcp.congestion_control));
+  check_result(setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, algorithm, strlen(algorithm)),
+               fmt::format("selecting the congestion control {}", algorithm));
+  if (direction == 0) return;
+  const sockaddr address = make_address(direction);
+  check_result(bind(socket_.get(), &address, sizeof address), "bind");
+  check_result(listen(socket_.get(), 1), "listen");
+}
+
+std::map<std::string, std::int64_t> KernelEndpoint::read_counters() const {
+  Bytes text;
+  std::array<char, 4096> chunk{};
+  while (const int size =
+             check_result(pread(counter_file_.get(), chunk.data(), chunk.size(), text.size()),
+                          "reading netstat")) {
+    text.append(chunk.data(), size);
+  }
+  // The first line has a label and the names, and the second that label and the values.
+  std::istringstream names(text.substr(0, text.find('\n')));
+  std::istringstream values(text.substr(text.find('\n')));
+  std::string name;
+  names >> name;
+  values >> name;
+  std::map<std::string, std::int64_t> counters;
+  while (names >> name) values >> counters[name];
+  return counters;
+}
+
+void KernelEndpoint::run_application() {
+  static const Bytes kPayload(1 << 22, '\0');
+  if (!is_connected_ && direction_ == 0) {
+    const sockaddr peer = make_address(1);
+    if (connect(socket_.get(), &peer, sizeof peer) < 0 && errno != EINPROGRESS) {
+      throw_system_error("connect");
+    }
+    is_connected_ = true;
+  } else if (!is_connected_) {
+    const int connection = accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK);
+    is_connected_ = connection >= 0 || errno != EAGAIN;
+    if (is_connected_) socket_ = FileDescriptor(check_result(connection, "accept"));
+  } else if (direction_ == 0) {
+    check_transfer(send(socket_.get(), kPayload.data(), kPayload.size(), MSG_NOSIGNAL), "send");
+  } else {
+    received_bytes_ += check_transfer(recv(socket_.get(), nullptr, INT32_MAX, MSG_TRUNC), "recv");
+  }
+}
+
+void KernelEndpoint::write_packet(ByteView content) const {
+  write_all(device_.get(), content, "a TUN device");
+}
+
+KernelEndpoint::Packet KernelEndpoint::read_packet() {
+  for (;;) {
+    const ssize_t result = read(device_.get(), packet_buffer_.data(), packet_buffer_.size());
+    const ByteView content(packet_buffer_.data(), check_transfer(result, "reading a TUN device"));
+    if (content.empty()) return {};
+    ByteReader reader(content);
+    // A new device also sends IPv6 router solicitations.
+    if (reader.read_value<iphdr>().version != IPVERSION) continue;
+    const std::size_t option_bytes = 4 * reader.read_value<tcphdr>().doff - sizeof(tcphdr);
+    return {content, static_cast<std::uint16_t>(content.size() - option_bytes)};
+  }
+}
+
+void KernelEndpoint::create_device(int mtu_bytes) {
+  device_ = open_file("/dev/net/tun", O_RDWR | O_NONBLOCK);
+  ifreq request{};
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  check_result(ioctl(device_.get(), TUNSETIFF, &request), "creating a TUN device");
+  const auto configure_device = [&](unsigned long operation) {
+    check_result(ioctl(socket_.get(), operation, &request), "configuring a TUN device");
+  };
+  request.ifr_mtu = mtu_bytes;
+  configure_device(SIOCSIFMTU);
+  request.ifr_qlen = kDeviceQueuePackets;
+  configure_device(SIOCSIFTXQLEN);
+  request.ifr_addr = make_address(direction_);
+  configure_device(SIOCSIFADDR);
+  request.ifr_dstaddr = make_address(1 - direction_);
+  configure_device(SIOCSIFDSTADDR);
+  request.ifr_flags = IFF_UP | IFF_NOARP;
+  configure_device(SIOCSIFFLAGS);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,156 @@
+// Usage: tcp_relay kernel|model SCENARIO
+//
+// Runs the unlimited TCP flows of a scenario over an EmulatedNetwork, and prints JSON. With
+// `kernel`, the endpoints are the running kernel's, and run in real time. With `model`, they are
+// OrbitWarp's, so the results must equal those of `orbitwarp run`.
+#include <poll.h>
+
+#include <chrono>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "emulated_network.h"
+#include "kernel_endpoint.h"
+#include "scenario/loader.h"
+#include "tcp/tcp_endpoint.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The relay sleeps this long between two rounds, so a packet is late by half of it on average.
+constexpr std::chrono::microseconds kRoundInterval{250};
+/// A round that starts this long after the previous one counts as a scheduling stall.
+constexpr TimeNs kStallNs = 5 * kMillisecond;
+
+/// The flows of one scenario in the kernel.
+class KernelRun {
+ public:
+  explicit KernelRun(const char* scenario_file) : scenario_(load_scenario(scenario_file).scenario) {
+    for (std::uint32_t index = 0; index < 2 * scenario_.flows.size(); ++index) {
+      endpoints_.emplace_back(scenario_, index / 2, index % 2);
+    }
+  }
+
+  nlohmann::json run_flows() {
+    start_time_ = std::chrono::steady_clock::now();
+    std::vector<TimeNs> stalls_ns;
+    for (TimeNs round_start_ns = 0; advance_network();
+         std::this_thread::sleep_for(kRoundInterval)) {
+      const TimeNs interval_ns = now_ns_ - std::exchange(round_start_ns, now_ns_);
+      if (interval_ns >= kStallNs) stalls_ns.push_back(interval_ns);
+      serve_endpoints();
+    }
+    nlohmann::json flows;
+    for (FlowId flow = 0; flow < scenario_.flows.size(); ++flow) {
+      flows.push_back({{"goodput_bytes", endpoints_[2 * flow + 1].get_received_bytes()},
+                       {"sender_counters", endpoints_[2 * flow].read_counters()}});
+    }
+    return {{"flows", flows}, {"stalls_ns", stalls_ns}};
+  }
+
+ private:
+  /// Runs the network up to the present. Returns false once the scenario has ended.
+  bool advance_network() {
+    now_ns_ = std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count();
+    if (now_ns_ >= scenario_.duration_ns) return false;
+    network_.run_through(now_ns_);
+    return true;
+  }
+
+  void serve_endpoints() {
+    std::vector<pollfd> requests;
+    for (const KernelEndpoint& endpoint : endpoints_) {
+      requests.push_back(endpoint.get_socket_request());
+      requests.push_back(endpoint.get_device_request());
+    }
+    if (poll(requests.data(), requests.size(), 0) < 0) throw_system_error("poll");
+    for (std::uint32_t index = 0; index < endpoints_.size(); ++index) {
+      const bool is_socket_ready = requests[2 * index].revents != 0;
+      if (is_socket_ready) endpoints_[index].run_application();
+      if (is_socket_ready || requests[2 * index + 1].revents != 0) send_packets(index);
+    }
+  }
+
+  /// A packet enters the network no earlier than it is read, or its RTT could be too short.
+  void send_packets(std::uint32_t index) {
+    for (;;) {
+      const KernelEndpoint::Packet packet = endpoints_[index].read_packet();
+      if (packet.content.empty() || !advance_network()) return;
+      network_.send_packet(now_ns_, index / 2, index % 2, packet.size_bytes, packet.content);
+    }
+  }
+
+  const Scenario scenario_;
+  /// By `2 * flow + direction`.
+  std::vector<KernelEndpoint> endpoints_;
+  std::chrono::steady_clock::time_point start_time_;
+  TimeNs now_ns_ = 0;
+  EmulatedNetwork network_{scenario_,
+                           [this](TimeNs, FlowId flow, unsigned direction, ByteView content) {
+                             endpoints_[2 * flow + direction].write_packet(content);
+                           }};
+};
+
+/// The flows of one scenario in OrbitWarp's TCP, in simulated time.
+class ModelRun {
+ public:
+  explicit ModelRun(const char* scenario_file) : scenario_(load_scenario(scenario_file).scenario) {
+    for (std::uint32_t index = 0; index < 2 * scenario_.flows.size(); ++index) {
+      endpoints_.emplace_back(scenario_, index / 2, index % 2);
+    }
+  }
+
+  nlohmann::json run_flows() {
+    for (std::uint32_t index = 0; index < endpoints_.size(); ++index) run_endpoint(0, index, {});
+    network_.run_through(scenario_.duration_ns - 1);
+    nlohmann::json flows;
+    for (const std::uint64_t bytes : goodput_bytes_) flows.push_back({{"goodput_bytes", bytes}});
+    return {{"flows", flows}};
+  }
+
+ private:
+  /// `content` is a packet, or empty for a timer.
+  void run_endpoint(TimeNs now_ns, std::uint32_t index, ByteView content) {
+    TcpEndpoint& endpoint = endpoints_[index];
+    TcpOutput output;
+    if (!content.empty()) {
+      endpoint.receive_packet(now_ns, ByteReader(content).read_value<TcpPacket>(), output);
+    } else if (scheduled_timers_ns_[index] == now_ns) {
+      scheduled_timers_ns_[index] = kInfiniteTime;
+      if (endpoint.get_timer_ns() == now_ns) endpoint.expire_timer(now_ns, output);
+    }
+    for (const TcpPacket& packet : output.packets) {
+      network_.send_packet(now_ns, index / 2, index % 2, packet.size_bytes, view_bytes(packet));
+    }
+    goodput_bytes_[index / 2] += output.goodput_bytes;
+    if (endpoint.get_timer_ns() >= scheduled_timers_ns_[index]) return;
+    scheduled_timers_ns_[index] = endpoint.get_timer_ns();
+    network_.schedule_timer(endpoint.get_timer_ns(), index / 2, index % 2);
+  }
+
+  const Scenario scenario_;
+  /// By `2 * flow + direction`.
+  std::vector<TcpEndpoint> endpoints_;
+  std::vector<std::uint64_t> goodput_bytes_ = std::vector<std::uint64_t>(scenario_.flows.size());
+  std::vector<TimeNs> scheduled_timers_ns_ = std::vector<TimeNs>(2 * scenario_.flows.size());
+  EmulatedNetwork network_{
+      scenario_, [this](TimeNs now_ns, FlowId flow, unsigned direction, ByteView content) {
+        run_endpoint(now_ns, 2 * flow + direction, content);
+      }};
+};
+
+}  // namespace
+}  // namespace orbitwarp
+
+int main(int argument_count, char** arguments) try {
+  const std::string_view mode = argument_count == 3 ? arguments[1] : "";
+  if (mode != "kernel" && mode != "model") {
+    throw orbitwarp::Error("usage: tcp_relay kernel|model SCENARIO");
+  }
+  const nlohmann::json result = mode == "kernel" ? orbitwarp::KernelRun(arguments[2]).run_flows()
+                                                 : orbitwarp::ModelRun(arguments[2]).run_flows();
+  fmt::print("{}\n", result.dump());
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}
