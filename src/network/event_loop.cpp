@@ -18,6 +18,10 @@ bool is_delivery(const Event& event) {
   return event.kind == EventKind::kArrival && event.node == event.destination;
 }
 
+bool reaches_endpoint(const Event& event) {
+  return is_delivery(event) || event.kind == EventKind::kTcpTimer;
+}
+
 }  // namespace
 
 void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
@@ -64,8 +68,9 @@ void EventLoop::preload_event(const Event& event) const {
     state_.transmitters.prefetch_first(event.destination);
   } else if (is_routable(event)) {
     state_.next_hops.prefetch_route(event);
-  } else if (is_delivery(event)) {
-    state_.endpoints.prefetch_endpoint_index(event);
+  } else if (reaches_endpoint(event) && state_.endpoints.is_tcp(event)) {
+    state_.endpoints.prefetch_tcp_location(event);
+    state_.transmitters.prefetch_first(event.node);
   }
 }
 
@@ -74,7 +79,11 @@ Transmitter* EventLoop::resolve_event(const Event& event) {
     return state_.transmitters.follow_source_route(event);
   }
   if (!is_routable(event)) {
-    if (is_delivery(event)) state_.endpoints.prefetch_endpoint(event);
+    if (reaches_endpoint(event) && state_.endpoints.is_tcp(event)) {
+      state_.endpoints.prefetch_tcp_endpoint(event);
+      // A terminal responds over this transmitter.
+      prefetch(state_.transmitters.get_first(event.node));
+    }
     return nullptr;
   }
   if (model_.forwarder != nullptr) {

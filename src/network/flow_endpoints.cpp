@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <bit>
 
-#include "tcp/wire_fields.h"
-
 namespace orbitwarp {
 namespace {
 
 // The meaning of Event::payload outside TCP packets.
 constexpr std::size_t kEchoRequestCreatedNs = 0;
-constexpr std::size_t kTimerEndpointIndex = 0;
+constexpr std::size_t kTimerDirection = 0;
+
+/// `2 * flow + direction` of the endpoint that handles a delivery or a timer.
+std::size_t get_endpoint_id(const Event& event) {
+  const bool is_timer = event.kind == EventKind::kTcpTimer;
+  return 2 * event.get_flow() + (is_timer ? event.payload[kTimerDirection] : 1 - event.key % 2);
+}
 
 }  // namespace
 
@@ -24,7 +28,9 @@ FlowEndpoints::FlowEndpoints(const NetworkModel& model, const NextHopSelector& n
       has_tcp_(std::ranges::count(model.scenario.traffic, Protocol::kTcp, &TrafficTable::protocol) >
                0),
       first_indices_(
-          std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())) {}
+          std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())),
+      location_arena_(count_tcp_locations() * sizeof(TcpLocation) + kCacheLineBytes),
+      tcp_locations_(location_arena_.allocate<TcpLocation>(count_tcp_locations())) {}
 
 void FlowEndpoints::begin_epoch(TimeNs start_ns, TimeNs end_ns) {
   start_ns_ = start_ns;
@@ -59,7 +65,9 @@ void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
       slot.packet_count = state->read_value<std::uint64_t>();
       slot.endpoint.emplace(model_.scenario, info.flow, info.direction, *state);
     }
-    schedule_timer(tcp_slots_.size() - 1, site);
+    const std::uint32_t index = tcp_slots_.size() - 1;
+    tcp_locations_[2 * info.flow + info.direction] = {slot.endpoint->get_heap_state(), index};
+    schedule_timer(index, site);
   }
 }
 
@@ -75,6 +83,21 @@ void FlowEndpoints::save_snapshots(SnapshotWriter& writer) const {
       }
     });
   }
+}
+
+void FlowEndpoints::prefetch_tcp_location(const Event& event) const {
+  prefetch(&tcp_locations_[get_endpoint_id(event)]);
+}
+
+void FlowEndpoints::prefetch_tcp_endpoint(const Event& event) const {
+  const std::size_t id = get_endpoint_id(event);
+  const auto [heap_state, index] = tcp_locations_[id];
+  prefetch_bytes({reinterpret_cast<const char*>(&tcp_slots_[index]), sizeof(TcpSlot)});
+  prefetch_bytes(view_bytes(responders_[index]));
+  if (heap_state.object == nullptr) return;
+  prefetch(heap_state.entry);
+  prefetch_bytes(
+      {static_cast<const char*>(heap_state.object), TcpEndpoint::get_heap_state_bytes(id % 2)});
 }
 
 void FlowEndpoints::count_deliveries(std::span<const PacketRecord> packets) {
@@ -121,12 +144,13 @@ std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
 std::span<const Event> FlowEndpoints::respond_to_packet(const Event& packet) {
   responses_.clear();
   const PacketId id = packet.get_packet();
-  const std::uint32_t index = get_receiver_index(packet.node, packet.get_flow(), id);
   if (get_protocol(packet.traffic_table) == Protocol::kTcp) {
     const TcpPacket segment{std::bit_cast<TcpHeader>(packet.payload), packet.size_bytes};
-    tcp_slots_[index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
-    consume_tcp_output(index, packet);
+    TcpLocation& location = tcp_locations_[get_endpoint_id(packet)];
+    tcp_slots_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
+    consume_tcp_output(location, packet);
   } else if (id % 2 == 0) {
+    const std::uint32_t index = get_receiver_index(packet.node, packet.get_flow(), id);
     add_response(index, packet, id / 2).payload[kEchoRequestCreatedNs] = packet.created_ns;
   } else if (records_output_) {
     const TimeNs sent_ns = packet.payload[kEchoRequestCreatedNs];
@@ -137,13 +161,13 @@ std::span<const Event> FlowEndpoints::respond_to_packet(const Event& packet) {
 
 std::span<const Event> FlowEndpoints::expire_timer(const Event& timer) {
   responses_.clear();
-  const auto index = static_cast<std::uint32_t>(timer.payload[kTimerEndpointIndex]);
-  TcpSlot& slot = tcp_slots_[index];
+  TcpLocation& location = tcp_locations_[get_endpoint_id(timer)];
+  TcpSlot& slot = tcp_slots_[location.index];
   if (slot.scheduled_timer_ns == timer.time_ns) slot.scheduled_timer_ns = kInfiniteTime;
   if (slot.endpoint->get_timer_ns() == timer.time_ns) {
     slot.endpoint->expire_timer(timer.time_ns, tcp_output_);
   }
-  consume_tcp_output(index, timer);
+  consume_tcp_output(location, timer);
   return responses_;
 }
 
@@ -159,8 +183,10 @@ Event& FlowEndpoints::add_response(std::uint32_t index, const Event& cause, std:
   return response;
 }
 
-void FlowEndpoints::consume_tcp_output(std::uint32_t index, const Event& cause) {
+void FlowEndpoints::consume_tcp_output(TcpLocation& location, const Event& cause) {
+  const std::uint32_t index = location.index;
   TcpSlot& slot = tcp_slots_[index];
+  location.heap_state = slot.endpoint->get_heap_state();
   for (const TcpPacket& segment : tcp_output_.packets) {
     Event& packet = add_response(index, cause, slot.packet_count++);
     packet.size_bytes = segment.size_bytes;
@@ -189,17 +215,19 @@ void FlowEndpoints::schedule_timer(std::uint32_t index, NodeId site) {
   // A timer of a later epoch is scheduled when the endpoint is restored.
   if (timer_ns >= std::min(slot.scheduled_timer_ns, end_ns_)) return;
   slot.scheduled_timer_ns = timer_ns;
+  const EndpointInfo& info = responders_[index].info;
   Event timer{.time_ns = timer_ns,
-              .key = make_event_key(responders_[index].info.flow, kTimerPacketId),
+              .key = make_event_key(info.flow, kTimerPacketId),
               .node = site,
-              .kind = EventKind::kTcpTimer};
-  timer.payload[kTimerEndpointIndex] = index;
+              .kind = EventKind::kTcpTimer,
+              .traffic_table = info.traffic_table};
+  timer.payload[kTimerDirection] = info.direction;
   queue_.schedule(queue_.store(timer));
 }
 
 void FlowEndpoints::record_tcp_header(const Event& packet) const {
-  const auto fields = get_tcp_wire_fields(model_.scenario, packet.get_flow(),
-                                          std::bit_cast<TcpHeader>(packet.payload));
+  const auto fields = wire_encoder_.encode_header(packet.traffic_table, packet.get_flow(),
+                                                  std::bit_cast<TcpHeader>(packet.payload));
   recorder_.record_tcp_header(packet.get_flow(), packet.get_packet(), fields.sequence_number,
                               fields.acknowledgment_number, fields.flags);
 }

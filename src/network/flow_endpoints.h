@@ -9,6 +9,7 @@
 #include "network/next_hop_selector.h"
 #include "network/packet_factory.h"
 #include "tcp/tcp_endpoint.h"
+#include "tcp/wire_fields.h"
 
 namespace orbitwarp {
 
@@ -24,17 +25,13 @@ class FlowEndpoints {
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
-  // These two load, in this order, the TCP endpoint that will receive a packet at its destination.
-  void prefetch_endpoint_index(const Event& packet) const {
-    if (has_tcp_) prefetch_receiver_index(packet.node, packet.get_flow(), packet.get_packet());
+  /// True for a TCP timer, and for a packet of a TCP flow.
+  bool is_tcp(const Event& event) const {
+    return has_tcp_ && get_protocol(event.traffic_table) == Protocol::kTcp;
   }
-  void prefetch_endpoint(const Event& packet) const {
-    if (!has_tcp_) return;
-    const std::uint32_t index =
-        get_receiver_index(packet.node, packet.get_flow(), packet.get_packet());
-    prefetch(&tcp_slots_[index]);
-    prefetch(&responders_[index]);
-  }
+  // These two load, in this order, all that the TCP endpoint of a delivery or a timer will access.
+  void prefetch_tcp_location(const Event& event) const;
+  void prefetch_tcp_endpoint(const Event& event) const;
 
   // These two return the packets created in response, which stay valid until the next call.
   std::span<const Event> deliver_packet(const Event& packet) {
@@ -45,7 +42,7 @@ class FlowEndpoints {
 
   /// Records the transport header of a packet that ends, at any node.
   void record_header(const Event& packet) const {
-    if (has_tcp_ && get_protocol(packet.traffic_table) == Protocol::kTcp) record_tcp_header(packet);
+    if (is_tcp(packet)) record_tcp_header(packet);
   }
 
   /// Updates the statistics of the receivers. Takes all packets, in the order in which they ended.
@@ -66,6 +63,12 @@ class FlowEndpoints {
     std::uint64_t goodput_bytes = 0;
   };
 
+  /// All addresses are one load away from an event, so that two stages of prefetches suffice.
+  struct alignas(32) TcpLocation {
+    HeapStateHint heap_state;
+    std::uint32_t index;
+  };
+
   /// The fields of an endpoint that a UDP delivery does not need.
   struct Responder {
     EndpointInfo info;
@@ -76,6 +79,10 @@ class FlowEndpoints {
 
   Protocol get_protocol(std::uint16_t traffic_table) const {
     return model_.scenario.traffic[traffic_table].protocol;
+  }
+
+  std::size_t count_tcp_locations() const {
+    return has_tcp_ ? 2 * model_.scenario.flows.size() : 0;
   }
 
   const std::uint32_t& get_receiver_ordinal(FlowId flow, PacketId packet) const {
@@ -93,7 +100,7 @@ class FlowEndpoints {
   void add_site(NodeId site, ByteReader* state);
   std::span<const Event> respond_to_packet(const Event& packet);
   Event& add_response(std::uint32_t index, const Event& cause, std::uint64_t counter);
-  void consume_tcp_output(std::uint32_t index, const Event& cause);
+  void consume_tcp_output(TcpLocation& location, const Event& cause);
   void schedule_timer(std::uint32_t index, NodeId site);
   void record_tcp_header(const Event& packet) const;
 
@@ -113,7 +120,11 @@ class FlowEndpoints {
   LargeVector<FlowReceiver> receivers_;
   LargeVector<Responder> responders_;
   LargeVector<TcpSlot> tcp_slots_;
+  Arena location_arena_;
+  /// By `2 * flow + direction`. Only the entries of this worker's TCP endpoints are written.
+  std::span<TcpLocation> tcp_locations_;
 
+  TcpWireEncoder wire_encoder_{model_.scenario};
   TcpOutput tcp_output_;
   std::vector<Event> responses_;
 };

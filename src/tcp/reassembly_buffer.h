@@ -2,16 +2,18 @@
 
 #include <array>
 
+#include "tcp/pooled_state.h"
 #include "tcp/segment_window.h"
 
 namespace orbitwarp {
 
 /// The segments that a receiver holds beyond a gap, and their SACK blocks (RFC 2018). An insertion
 /// takes amortized constant time.
-class ReassemblyBuffer {
+class ReassemblyBuffer : public PooledState {
  public:
   SegmentNumber get_next_expected() const { return run_lengths_.get_begin(); }
   bool is_empty() const { return run_lengths_.get_size() == 0; }
+  HeapStateHint get_hint() const { return {this, &run_lengths_[run_lengths_.get_end()]}; }
 
   /// Moves an empty buffer to `next_expected`, and keeps its memory.
   void restart_at(SegmentNumber next_expected) { run_lengths_.erase_before(next_expected); }

@@ -52,6 +52,9 @@ class Scoreboard {
   /// The latest transmission of the first unacknowledged segment, which must exist.
   TimeNs get_first_sent_ns() const { return segments_[get_first_unacked()].get_sent_ns(); }
 
+  /// For prefetching: the entry of the segment that the next ACK will probably report.
+  const void* get_expected_entry() const { return &segments_[highest_delivered_ + 1]; }
+
   /// Requires that `ack` covers only segments that were sent, and all that earlier ACKs covered
   /// cumulatively. RACK ignores a retransmitted segment that was sent after `ambiguous_after_ns`,
   /// because the ACK may answer its earlier transmission.

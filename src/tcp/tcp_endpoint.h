@@ -28,6 +28,14 @@ class TcpEndpoint {
     return std::visit([](const auto& role) { return role.get_timer_ns(); }, role_);
   }
 
+  /// Any call may change it. The object has get_heap_state_bytes bytes.
+  HeapStateHint get_heap_state() const {
+    return std::visit([](const auto& role) { return role.get_heap_state(); }, role_);
+  }
+  static constexpr std::size_t get_heap_state_bytes(unsigned direction) {
+    return direction == 0 ? sizeof(TcpTransfer) : sizeof(ReassemblyBuffer);
+  }
+
   /// Requires `now_ns == get_timer_ns()`.
   void expire_timer(TimeNs now_ns, TcpOutput& output) {
     std::visit([&](auto& role) { role.expire_timer(now_ns, output); }, role_);

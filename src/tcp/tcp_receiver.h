@@ -16,6 +16,7 @@ class TcpReceiver {
   explicit TcpReceiver(TcpStateArchive& archive) { serialize_state(archive); }
 
   TimeNs get_timer_ns() const { return ack_timer_ns_; }
+  HeapStateHint get_heap_state() const { return buffer_ ? buffer_->get_hint() : HeapStateHint{}; }
   void expire_timer(TimeNs /*now_ns*/, TcpOutput& output) { send_ack(output); }
   void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
   void serialize_state(TcpStateArchive& archive);

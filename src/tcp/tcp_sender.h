@@ -14,6 +14,9 @@ class TcpSender {
   TcpSender(const Scenario& scenario, FlowId flow, TcpStateArchive& archive);
 
   TimeNs get_timer_ns() const { return timer_ns_; }
+  HeapStateHint get_heap_state() const {
+    return transfer_ ? transfer_->get_hint() : HeapStateHint{};
+  }
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
   void serialize_state(TcpStateArchive& archive);

@@ -7,6 +7,7 @@
 #include "tcp/cubic.h"
 #include "tcp/loss_recovery.h"
 #include "tcp/new_reno.h"
+#include "tcp/pooled_state.h"
 #include "tcp/tcp_output.h"
 
 namespace orbitwarp {
@@ -14,7 +15,7 @@ namespace orbitwarp {
 /// The sending side of one connection, from its SYN until its last segment is acknowledged: the
 /// handshake, the application's data, the receive window and pacing. With a small window, all of
 /// its state is in this one object.
-class TcpTransfer {
+class TcpTransfer : public PooledState {
  public:
   /// `index` numbers the transfers of `flow`. Call `send_first_syn` or restore a state next.
   TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t index);
@@ -24,6 +25,7 @@ class TcpTransfer {
   }
   bool is_finished() const { return get_scoreboard().get_first_unacked() == segment_count_; }
 
+  HeapStateHint get_hint() const { return {this, get_scoreboard().get_expected_entry()}; }
   TimeNs get_started_ns() const { return started_ns_; }
   TimeNs get_smoothed_rtt_ns() const { return recovery_.get_rtt().get_smoothed_rtt_ns(); }
   std::uint64_t get_window_bytes() const {

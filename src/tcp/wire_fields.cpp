@@ -1,12 +1,29 @@
 #include "tcp/wire_fields.h"
 
+#include <algorithm>
+#include <functional>
+#include <span>
+
 #include "tcp/flow_settings.h"
 
 namespace orbitwarp {
 
-TcpWireFields get_tcp_wire_fields(const Scenario& scenario, FlowId flow, const TcpHeader& header) {
-  const auto transfer_bytes = get_traffic_table(scenario, flow).tcp.transfer_bytes;
-  std::int64_t offset_bytes = header.get_segment() * get_segment_bytes(scenario.flows[flow]);
+TcpWireEncoder::TcpWireEncoder(const Scenario& scenario) : scenario_(scenario) {
+  for (const TrafficTable& table : scenario.traffic) {
+    const auto flows = std::span(scenario.flows).subspan(table.first_flow, table.flow_count);
+    const bool is_shared =
+        table.protocol == Protocol::kTcp && !flows.empty() &&
+        std::ranges::adjacent_find(flows, std::not_equal_to(), &Flow::packet_bytes) == flows.end();
+    shared_segment_bytes_.push_back(is_shared ? get_segment_bytes(flows[0]) : 0);
+  }
+}
+
+TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
+                                            const TcpHeader& header) const {
+  const auto transfer_bytes = scenario_.traffic[table].tcp.transfer_bytes;
+  std::int64_t segment_bytes = shared_segment_bytes_[table];
+  if (segment_bytes == 0) segment_bytes = get_segment_bytes(scenario_.flows[flow]);
+  std::int64_t offset_bytes = header.get_segment() * segment_bytes;
   // The last ACK also covers the FIN.
   if (transfer_bytes && offset_bytes >= *transfer_bytes) offset_bytes = *transfer_bytes + 1;
 

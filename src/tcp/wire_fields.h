@@ -1,6 +1,8 @@
 // The fields that a TCP packet would carry on a real wire, for packet captures.
 #pragma once
 
+#include <vector>
+
 #include "scenario/scenario.h"
 #include "tcp/tcp_header.h"
 
@@ -18,7 +20,19 @@ struct TcpWireFields {
   std::uint8_t flags = 0;
 };
 
-/// Each transfer of `flow` is a connection whose sequence numbers continue those of the last one.
-TcpWireFields get_tcp_wire_fields(const Scenario& scenario, FlowId flow, const TcpHeader& header);
+/// Each transfer of a flow is a connection whose sequence numbers continue those of the last one.
+class TcpWireEncoder {
+ public:
+  /// The scenario must outlive the encoder.
+  explicit TcpWireEncoder(const Scenario& scenario);
+
+  /// `table` is the traffic table of `flow`.
+  TcpWireFields encode_header(std::uint16_t table, FlowId flow, const TcpHeader& header) const;
+
+ private:
+  const Scenario& scenario_;
+  /// By table: the segment size that all its flows share, or 0. Reading a flow misses the cache.
+  std::vector<std::int64_t> shared_segment_bytes_;
+};
 
 }  // namespace orbitwarp

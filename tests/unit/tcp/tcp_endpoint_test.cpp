@@ -212,12 +212,21 @@ TEST(TcpWireFields, CountBytesWithSynAndFin) {
   network.run_until(2 * kRttNs + kMillisecond);
   std::vector<TcpWireFields> fields;
   for (const SentPacket& packet : network.get_trace()) {
-    fields.push_back(get_tcp_wire_fields(network.get_scenario(), 0, packet.header));
+    fields.push_back(TcpWireEncoder(network.get_scenario()).encode_header(0, 0, packet.header));
   }
   EXPECT_THAT(fields,
               ElementsAre(FieldsAre(0, 0, 0x02), FieldsAre(0, 1, 0x12), FieldsAre(1, 1, 0x10),
                           FieldsAre(1001, 1, 0x11), FieldsAre(1, 1001, 0x10),
                           FieldsAre(1, 1502, 0x10), FieldsAre(1502, 0, 0x02)));
+}
+
+TEST(TcpWireFields, UseTheSegmentSizeOfEachFlow) {
+  Scenario scenario = make_tcp_scenario({});
+  scenario.traffic[0].flow_count = 2;
+  scenario.flows.push_back({.packet_bytes = 500 + kTcpHeaderBytes});
+  const TcpHeader header{.kind = TcpPacketKind::kData, .segment = 3};
+  EXPECT_EQ(TcpWireEncoder(scenario).encode_header(0, 0, header).sequence_number, 3001U);
+  EXPECT_EQ(TcpWireEncoder(scenario).encode_header(0, 1, header).sequence_number, 1501U);
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+
+namespace orbitwarp {
+
+/// Allocates objects of the derived class from a pool whose large chunks are on huge pages. Packets
+/// reach endpoints in random order, so on the ordinary heap each of them would miss the TLB.
+struct PooledState {
+  static void* operator new(std::size_t size_bytes);
+  static void operator delete(void* memory, std::size_t size_bytes);
+};
+
+/// The addresses that the next call to an endpoint will probably read. Only for prefetching.
+struct HeapStateHint {
+  /// A PooledState, or null.
+  const void* object;
+  /// An entry of that object's window of segments.
+  const void* entry;
+};
+
+}  // namespace orbitwarp
