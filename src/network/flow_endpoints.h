@@ -25,6 +25,7 @@ class FlowEndpoints {
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
+  bool has_tcp() const { return has_tcp_; }
   /// True for a TCP timer, and for a packet of a TCP flow.
   bool is_tcp(const Event& event) const {
     return has_tcp_ && get_protocol(event.traffic_table) == Protocol::kTcp;

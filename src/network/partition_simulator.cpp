@@ -1,15 +1,30 @@
 #include "network/partition_simulator.h"
 
+#include <algorithm>
+
 #include "plan/routes/route_target.h"
 
 namespace orbitwarp {
+namespace {
+
+/// The event rate for which the calendar's buckets are sized. TCP fills the queues, which spreads
+/// arrivals over so many narrow buckets that appending to one misses the cache.
+double choose_calendar_rate(double events_per_second, bool has_tcp) {
+  constexpr double kTcpEventsPerSecond = 2e6;
+  constexpr double kMaxWidening = 32;
+  if (!has_tcp) return events_per_second;
+  return std::clamp(kTcpEventsPerSecond, events_per_second / kMaxWidening, events_per_second);
+}
+
+}  // namespace
 
 void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   epoch_ = epoch;
   state_.start_ns = epoch.plan->start_ns;
   state_.end_ns = epoch.plan->end_ns;
   state_.load.begin_epoch(epoch.nodes, epoch.host_routers);
-  state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second);
+  state_.queue.reset(state_.start_ns, choose_calendar_rate(epoch.predicted_events_per_second,
+                                                           state_.endpoints.has_tcp()));
   state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, epoch.list_receivers,
                                   state_.queue.get_bucket_ns());
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
