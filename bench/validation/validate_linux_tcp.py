@@ -39,7 +39,7 @@ DURATION_S = 60
 SEGMENT_BYTES = 1160
 MIN_RTO_NS = 200_000_000
 
-SHELLS = {
+SHELLS: dict[str, dict[str, float]] = {
     "starlink": dict(
         altitude_km=550, inclination_deg=53, planes=72, satellites_per_plane=22, phasing=17
     ),
@@ -57,8 +57,8 @@ CAPACITIES = {
     "routing": dict(laser_mbps=20, uplink_mbps=50, downlink_mbps=50, queue_bytes=150_000),
     "handover": dict(laser_mbps=100, uplink_mbps=100, downlink_mbps=50, queue_bytes=150_000),
 }
-# Competing flows load both directions, so half the capacity gives the relay the same work.
-CAPACITY_DIVISORS = {"alone": 1, "competing": 2, "lossy": 1}
+# Several flows get half the capacity, so that the relay keeps up with real time.
+CAPACITY_DIVISORS = {"alone": 1, "competing": 2, "two_way": 2, "lossy": 1}
 # On each ground link, of ACKs too.
 LOSS_PROBABILITIES = {"lossy": 0.002}
 EPOCHS_S = {"routing": 15, "handover": 7.5}
@@ -68,7 +68,7 @@ SCHEME_KINDS = dict.fromkeys(ROUTING_SCHEMES.split(), "routing") | dict.fromkeys
     HANDOVER_SCHEMES.split(), "handover"
 )
 ALGORITHMS = ["cubic", "bbr"]
-LOADS = ["alone", "competing"]
+LOADS = ["alone", "competing", "two_way"]
 
 
 class Case(NamedTuple):
@@ -77,7 +77,7 @@ class Case(NamedTuple):
     load: str
 
     def get_own_flow_count(self) -> int:
-        return 2 if self.load == "competing" else 1
+        return 2 if self.load in ("competing", "two_way") else 1
 
 
 class FlowResult(NamedTuple):
@@ -142,8 +142,10 @@ def write_scenarios(arguments: Namespace, case: Case) -> list[Path]:
     paths = []
     for (source, destination), (other_source, _) in zip(pairs, pairs[1:] + pairs[:1]):
         flows = [[source, destination]] * case.get_own_flow_count()
-        if case.load == "competing":
-            flows += [[other_source, destination], [destination, source]]
+        if len(flows) > 1:
+            flows.append([other_source, destination])
+        if case.load == "two_way":
+            flows.append([destination, source])
         paths.append(directory / f"{source}-{destination}.toml")
         paths[-1].write_text(
             template.substitute(variables, algorithm=case.algorithm, pairs=json.dumps(flows))
@@ -152,10 +154,11 @@ def write_scenarios(arguments: Namespace, case: Case) -> list[Path]:
 
 
 def count_timeouts(samples: list[dict[str, str]]) -> int:
-    """A timeout leaves a sample with a window of one segment, long after the latest ACK."""
+    """A timeout leaves a sample with a window of one segment, at least one RTO after the last."""
     return sum(
         int(sample["cwnd_bytes"]) == SEGMENT_BYTES
-        and int(sample["time_ns"]) - int(previous["time_ns"]) >= MIN_RTO_NS
+        and int(sample["time_ns"]) - int(previous["time_ns"])
+        >= int(sample["smoothed_rtt_ns"]) + MIN_RTO_NS
         for previous, sample in itertools.pairwise(samples)
     )
 

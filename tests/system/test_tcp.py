@@ -1,7 +1,10 @@
 """TCP flows keep making progress through every kind of disruption."""
 
+import json
+
 import pytest
 from equatorial_ring import PAIR, SECOND, TARGET, RingRun
+from program import run_orbitwarp
 
 ALGORITHMS = ["newreno", "cubic", "bbr"]
 DOWNTIME = "start_s = 3\nstop_s = 6"
@@ -14,6 +17,20 @@ DISRUPTIONS = {
     "receiver_failure": ("node_failed", [], f"[[failures]]\nnodes = [{TARGET}]\n{DOWNTIME}"),
 }
 UPLINK_PAYLOAD_BYTES_PER_S = 2e6 / 8 * 1160 / 1200
+CITY_PAIR_SCENARIO = """
+duration_s = 30
+lasers.rate_mbps = 20
+terminals = { file = "sites.csv", setup_ms = 50, uplink_mbps = 50, downlink_mbps = 50 }
+routing = { scheme = "multipath", multipath.per_packet = true }
+output = { packet_sample = 0, hop_sample = 0 }
+traffic = [{ name = "bulk", protocol = "tcp", pattern = "pairs", pairs = [["Madrid", "Delhi"]] }]
+[[shells]]
+altitude_km = 550
+inclination_deg = 53
+planes = 72
+satellites_per_plane = 22
+phasing = 17
+"""
 
 
 def run_tcp(directory, algorithm, *settings, tables=""):
@@ -52,3 +69,14 @@ def test_every_transfer_finishes_under_loss_and_an_outage(tmp_path, algorithm, o
     assert 25 * SECOND < transfers.started_ns.max() < 30 * SECOND
     assert run.read_summary()["total"]["goodput_bytes"] == transfers.bytes.sum()
     assert run.export_table("packets").ended_ns.max() < transfers.finished_ns.max() + SECOND
+
+
+def test_reordering_by_per_packet_multipath_does_not_throttle_cubic(tmp_path):
+    (tmp_path / "sites.csv").write_text(
+        "name,latitude_deg,longitude_deg\nMadrid,40.4,-3.7\nDelhi,28.6,77.2\n"
+    )
+    (tmp_path / "pair.toml").write_text(CITY_PAIR_SCENARIO)
+    run_orbitwarp("run", tmp_path / "pair.toml", "--processes=1", "--output", tmp_path / "run")
+    summary = json.loads((tmp_path / "run/stats/summary.json").read_text())
+    # Linux nearly fills one laser on this path.
+    assert summary["total"]["goodput_bps"] > 15e6

@@ -1,5 +1,7 @@
 # Tracing the differences from ns-3's TCP
 
+This concerns the first sender. `tcp-like-linux.md` describes its replacement, and commit 1867633 has the programs.
+
 ## Problem
 
 Without random loss, 17 of 18 settings agreed with ns-3 3.37 at once. With it, our NewReno was up to 19% slower, CUBIC between a third
