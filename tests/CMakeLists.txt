@@ -37,7 +37,8 @@ target_link_libraries(test_simulation PRIVATE orbitwarp_cluster GTest::gmock_mai
 add_test(NAME simulation COMMAND test_simulation)
 add_dependencies(test_programs test_simulation)
 
-add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_network.cpp
+add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.cpp
+                                                    reference/reference_network.cpp
                                                     reference/reference_simulator.cpp)
 target_link_libraries(reference_simulator PRIVATE orbitwarp_schemes orbitwarp_tcp)
 add_dependencies(test_programs reference_simulator)

@@ -74,14 +74,21 @@ using LinkDrops = std::map<NodeId, std::map<NodeId, std::uint64_t>>;
 
 class EpochDropLocator {
  public:
-  EpochDropLocator(const RunReader& reader, Epoch epoch, FlowRange flows)
-      : reader_(reader), epoch_(epoch), groups_(read_drop_groups(reader, epoch, flows)) {}
+  EpochDropLocator(const RunReader& reader, Epoch epoch, FlowRange flows,
+                   const LinkFailures& link_failures)
+      : reader_(reader),
+        link_failures_(link_failures),
+        epoch_(epoch),
+        groups_(read_drop_groups(reader, epoch, flows)) {}
 
   DropsByLocation locate_groups() {
     if (groups_.empty()) return {};
     links_ = read_link_drops(epoch_);
     if (epoch_ > 0) previous_links_ = read_link_drops(epoch_ - 1);
-    for (DropGroup& group : groups_) group.candidates = list_candidates(group);
+    for (DropGroup& group : groups_) {
+      group.candidates = list_candidates(group);
+      if (group.reason == Outcome::kLinkDown) add_failed_links(group);
+    }
     read_next_nodes(epoch_);
     if (epoch_ > 0) read_next_nodes(epoch_ - 1);
 
@@ -128,6 +135,19 @@ class EpochDropLocator {
       if (can_receive && is_possible_cause(neighbor, drop_count)) candidates.push_back(neighbor);
     }
     return candidates;
+  }
+
+  /// Adds the links that exist, but have been failed since the previous epoch, to the candidates.
+  void add_failed_links(DropGroup& group) {
+    if (epoch_ > 0 && !group.routing_epoch) return;
+    const TimeNs from_ns = catalog_.get_boundary_ns(group.routing_epoch.value_or(0));
+    if (group.candidates.empty()) group.routing_epoch = epoch_;
+    const NodeId node = group.origin.node;
+    for (const auto& [neighbor, drop_count] : links_[node]) {
+      if (link_failures_.is_failed_during(node, neighbor, from_ns, group.totals.last_ns))
+        group.candidates.push_back(neighbor);
+    }
+    std::ranges::sort(group.candidates);
   }
 
   /// Fills `next_nodes` of the groups with several candidates.
@@ -180,6 +200,7 @@ class EpochDropLocator {
   }
 
   const RunReader& reader_;
+  const LinkFailures& link_failures_;
   const Scenario& catalog_ = reader_.get_catalog();
   Epoch epoch_;
   std::vector<DropGroup> groups_;
@@ -202,12 +223,14 @@ bool is_transmitter_drop(Outcome reason) {
 }
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
-                                                              FlowRange flows) {
+                                                              FlowRange flows,
+                                                              const LinkFailures& link_failures) {
   DropsByLocation drops;
   std::mutex mutex;
   run_in_parallel(reader.get_epoch_count(), count_available_cores(),
                   [&](std::size_t epoch, unsigned /*thread_index*/) {
-                    const auto epoch_drops = EpochDropLocator(reader, epoch, flows).locate_groups();
+                    const auto epoch_drops =
+                        EpochDropLocator(reader, epoch, flows, link_failures).locate_groups();
                     const std::scoped_lock lock(mutex);
                     for (const auto& [location, totals] : epoch_drops)
                       drops[location].merge(totals);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/transmitters.h"
+#include "scenario/link_failures.h"
 
 namespace orbitwarp {
 
@@ -37,6 +38,7 @@ bool is_transmitter_drop(Outcome reason);
 
 /// Covers the dropped packets of `flows` that have a record. Sorted by decreasing count.
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
-                                                              FlowRange flows);
+                                                              FlowRange flows,
+                                                              const LinkFailures& link_failures);
 
 }  // namespace orbitwarp

@@ -9,6 +9,7 @@
 #include "analysis/export.h"
 #include "analysis/flow_waits.h"
 #include "analysis/node_names.h"
+#include "scenario/model_changes.h"
 
 namespace orbitwarp {
 namespace {
@@ -143,9 +144,20 @@ class Explainer {
     json_["packets_dropped"] = sums.packets_dropped;
   }
 
+  /// The catalog has no failures, so they come from the inputs if a link can have failed.
+  Scenario load_scenario_with_failures() const {
+    const int model_version = reader_.get_manifest().model_version;
+    if (model_version == 1 ||
+        count_all_drops_by_reason()[static_cast<std::size_t>(Outcome::kLinkDown)] == 0)
+      return {};
+    return load_stored_inputs(reader_.get_run_directory() / kInputDirectoryName, model_version)
+        .scenario;
+  }
+
   void add_drops() {
-    const std::vector drops =
-        locate_drops(reader_, ExportFilter{.flow = options_.flow}.get_flows());
+    const Scenario scenario = load_scenario_with_failures();
+    const std::vector drops = locate_drops(reader_, ExportFilter{.flow = options_.flow}.get_flows(),
+                                           LinkFailures(scenario));
     TableCounts::DropCounts reason_counts{};
     std::uint64_t saved_count = 0;
     for (const auto& [location, totals] : drops) {

@@ -139,6 +139,9 @@ inline void PathChecker::check_propagation(const HopRecord& hop, CachedLink& lin
 
 inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& link) const {
   check_rule(hop.enqueue_ns >= link.usable_ns, hop, "the link is not usable from enqueue_ns on");
+  check_rule(
+      !link_failures_.is_failed_during(hop.from_node, hop.to_node, hop.enqueue_ns, hop.send_ns),
+      hop, "the link is failed between enqueue_ns and send_ns");
   if (std::exchange(link.size_bytes, hop.size_bytes) != hop.size_bytes) {
     link.serialization_ns = compute_serialization_ns(hop.size_bytes, link.rate_bps);
   }

@@ -3,6 +3,7 @@
 #include "analysis/distance_interpolator.h"
 #include "analysis/link_history.h"
 #include "analysis/verify_checks.h"
+#include "scenario/link_failures.h"
 
 namespace orbitwarp {
 
@@ -65,6 +66,7 @@ class PathChecker {
   /// Only the nodes below this may relay.
   NodeId relay_count_;
   LinkHistory links_;
+  LinkFailures link_failures_{scenario_};
   /// Direct-mapped. The packets of a flow mostly repeat one path.
   std::vector<CachedLink> link_cache_;
   TimeNs epoch_start_ns_ = 0;

@@ -4,6 +4,7 @@
 #include "analysis/derived_tables.h"
 #include "analysis/verify_checks.h"
 #include "base/parallel.h"
+#include "scenario/link_failures.h"
 
 namespace orbitwarp {
 namespace {
@@ -145,6 +146,15 @@ void verify_degrees(const Scenario& scenario, Epoch epoch, std::span<const LinkR
   }
 }
 
+void verify_failed_links(const Scenario& scenario, Epoch epoch, std::span<const LinkRecord> links) {
+  const LinkFailures failures(scenario);
+  for (const LinkRecord& link : links) {
+    if (!failures.is_detected(link.node_a, link.node_b, epoch * scenario.epoch_ns)) continue;
+    throw Error("the link between nodes {} and {} exists in epoch {} despite a detected failure",
+                link.node_a, link.node_b, epoch);
+  }
+}
+
 void verify_topology_counts(const VerificationContext& context, Epoch epoch,
                             std::span<const LinkRecord> links) {
   std::vector<LinkRecord> previous_links;
@@ -180,6 +190,7 @@ void verify_links(const VerificationContext& context) {
                     const auto links = context.reader.read_links_without_counters(epoch);
                     verify_geometry(context, epoch, links);
                     verify_degrees(context.scenario, epoch, links);
+                    verify_failed_links(context.scenario, epoch, links);
                     verify_topology_counts(context, epoch, links);
                   });
 }

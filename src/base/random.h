@@ -26,6 +26,9 @@ enum class RandomPurpose : std::uint32_t {
   kRouting = 14,
   kPartition = 15,
   kTerminalOrder = 16,
+  kLaserFailures = 20,
+  kControlLoss = 21,
+  kRouterAgents = 22,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

@@ -39,6 +39,8 @@ class CalendarQueue {
 
   Event& store(const Event& event) { return allocate() = event; }
 
+  std::uint32_t get_slot(const Event& event) const { return &event - pool_; }
+
   void release(const Event& event) { free_slots_.push_back(get_slot(event)); }
 
   /// Throws Error if `event`, which is in the pool, is earlier than the clock.
@@ -86,7 +88,6 @@ class CalendarQueue {
     std::vector<const Event*> events;
   };
 
-  std::uint32_t get_slot(const Event& event) const { return &event - pool_; }
   Event& get_event(Entry entry) const { return pool_[static_cast<std::uint32_t>(entry)]; }
 
   void grow_pool();

@@ -19,6 +19,13 @@ enum class EventKind : std::uint8_t {
   kDrop,
   kTcpTimer,
   kNodeFailure,
+  /// A control packet is offered to its transmitter, or is queued there at an epoch boundary.
+  kControlOffer,
+  kControlArrival,
+  /// A timer of a router's agent may expire, or the status of the router or of a link may change.
+  kAgentWakeup,
+  /// `size_bytes` bytes of an attachment, on their way to another partition.
+  kFragment,
 };
 
 inline constexpr int kPacketIdBits = 38;
@@ -29,6 +36,13 @@ inline constexpr std::uint32_t kUnroutableColumn = (1U << 24) - 1;
 
 constexpr std::uint64_t make_event_key(FlowId flow, PacketId packet) {
   return std::uint64_t{flow} << kPacketIdBits | packet;
+}
+
+/// The key of a control packet has this plus its sender as the flow, so it follows all flows.
+inline constexpr FlowId kFirstControlFlow = 1U << 25;
+
+constexpr std::uint64_t make_control_key(NodeId sender, std::uint64_t ordinal) {
+  return make_event_key(kFirstControlFlow + sender, ordinal & kTimerPacketId);
 }
 
 /// A packet or a timer. It carries all that a hop needs, so forwarding reads no flow table.
@@ -51,8 +65,12 @@ struct alignas(kCacheLineBytes) Event {
   std::uint16_t traffic_table : 10;
   /// `route` applies.
   bool is_source_routed : 1;
+  /// The PacketHeader is not zero. It is attached if `has_payload`, and otherwise in `payload`.
+  bool has_routing_header : 1;
+  /// See AttachmentTable.
+  bool has_attachment : 1;
   /// Explicit, so that the bytes of equal events are equal.
-  std::uint16_t padding : 5;
+  std::uint16_t padding : 3;
   union {
     /// The header of the packet's protocol.
     std::array<std::int64_t, 3> payload;
@@ -62,6 +80,7 @@ struct alignas(kCacheLineBytes) Event {
 
   FlowId get_flow() const { return key >> kPacketIdBits; }
   PacketId get_packet() const { return key & kTimerPacketId; }
+  NodeId get_control_sender() const { return get_flow() - kFirstControlFlow; }
 };
 static_assert(sizeof(Event) == kCacheLineBytes);
 

@@ -16,6 +16,8 @@ enum class SnapshotKind : std::uint8_t {
   kTransmitter,
   kForwardingState,
   kPacket,
+  kControlPacket,
+  kRouterAgent,
 };
 
 struct SnapshotHeader {

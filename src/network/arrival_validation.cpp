@@ -30,9 +30,18 @@ void validate_source_route(const EpochPlan& plan, const Event& packet) {
   }
 }
 
+void validate_control_arrival(const Scenario& scenario, const Event& packet) {
+  check_index("receiving router", packet.node, scenario.get_router_count());
+  check_index("sending router", packet.get_control_sender(), scenario.get_router_count());
+  if (packet.is_source_routed || !packet.has_attachment)
+    throw Error("a control packet from another machine has a source route, or no content");
+}
+
 }  // namespace
 
 void validate_arrival(const Scenario& scenario, const EpochPlan& plan, const Event& packet) {
+  if (packet.kind == EventKind::kFragment && packet.has_attachment) return;
+  if (packet.kind == EventKind::kControlArrival) return validate_control_arrival(scenario, packet);
   if (packet.kind != EventKind::kArrival)
     throw Error("an event from another machine is no arrival");
   check_index("node", packet.node, scenario.get_node_count());

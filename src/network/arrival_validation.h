@@ -6,8 +6,8 @@
 
 namespace orbitwarp {
 
-/// Throws Error unless `packet`, which another machine sent, is an arrival whose nodes,
-/// ports and other indices all exist.
+/// Throws Error unless `packet`, which another machine sent, is a fragment, or an arrival whose
+/// nodes, ports and other indices all exist.
 void validate_arrival(const Scenario& scenario, const EpochPlan& plan, const Event& packet);
 
 }  // namespace orbitwarp

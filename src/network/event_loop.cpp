@@ -31,6 +31,8 @@ void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
       std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
   const bool has_failure = model_.failures.has_failure_during(state_.start_ns, state_.end_ns);
   planned_route_start_ns_ = has_failure ? kInfiniteTime : state_.next_hops.get_convergence_ns();
+  if (agents_ != nullptr)
+    redirection_start_ns_ = std::exchange(planned_route_start_ns_, kInfiniteTime);
   fast_path_start_ns_ = std::max(planned_route_start_ns_, setup_end_ns);
   if (has_failure) schedule_failures(nodes);
 }
@@ -107,6 +109,9 @@ void EventLoop::execute_event(Event& event, Transmitter* planned) {
   if (event.time_ns >= planned_route_start_ns_) {
     if (is_delivery(event)) return deliver_packet(event);
     if (planned != nullptr) return offer_packet(event, *planned);
+  } else if (event.time_ns >= redirection_start_ns_) {
+    if (is_delivery(event)) return deliver_packet(event);
+    if (planned != nullptr) return redirect_packet(event, *planned);
   }
   switch (event.kind) {
     case EventKind::kArrival:
@@ -120,7 +125,21 @@ void EventLoop::execute_event(Event& event, Transmitter* planned) {
     case EventKind::kNodeFailure:
       state_.transmitters.clear_queues(event.node);
       return state_.queue.release(event);
+    case EventKind::kControlOffer:
+    case EventKind::kControlArrival:
+    case EventKind::kAgentWakeup:
+      if (agents_ != nullptr) return agents_->execute_event(event);
+      [[fallthrough]];
+    case EventKind::kFragment:
+      throw Error("node {} cannot execute an event of kind {}", NodeId{event.node},
+                  static_cast<int>(event.kind));
   }
+}
+
+[[gnu::noinline]] void EventLoop::redirect_packet(Event& packet, Transmitter& planned) {
+  Transmitter* const transmitter = agents_->redirect_packet(packet, planned);
+  if (transmitter == nullptr) return packet_ends_.end_packet(packet, Outcome::kNoRoute);
+  offer_packet(packet, *transmitter);
 }
 
 void EventLoop::process_packet(Event& packet) {
@@ -132,7 +151,8 @@ void EventLoop::process_packet(Event& packet) {
   packet.is_source_routed = false;
   if (packet.hop_count == kMaxHopCount)
     return packet_ends_.end_packet(packet, Outcome::kTtlExpired);
-  const NextHop next_hop = state_.next_hops.select_next_hop(packet);
+  const NextHop next_hop = agents_ != nullptr ? agents_->select_next_hop(packet)
+                                              : state_.next_hops.select_next_hop(packet);
   if (next_hop.transmitter == nullptr) return packet_ends_.end_packet(packet, next_hop.drop_reason);
   offer_packet(packet, *next_hop.transmitter);
 }

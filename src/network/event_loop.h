@@ -2,6 +2,7 @@
 
 #include "network/link_propagator.h"
 #include "network/packet_end_buffer.h"
+#include "network/router_agents.h"
 
 namespace orbitwarp {
 
@@ -9,13 +10,15 @@ namespace orbitwarp {
 /// queue of a transmitter.
 class EventLoop {
  public:
+  /// `agents` is null unless the routing scheme is distributed.
   EventLoop(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator,
-            PacketEndBuffer& packet_ends)
+            PacketEndBuffer& packet_ends, RouterAgents* agents)
       : model_(state.model),
         state_(state),
         scheduler_(scheduler),
         propagator_(propagator),
-        packet_ends_(packet_ends) {}
+        packet_ends_(packet_ends),
+        agents_(agents) {}
 
   /// Follows begin_epoch of the members of PartitionState.
   void begin_epoch(std::span<const NodeId> nodes);
@@ -31,6 +34,7 @@ class EventLoop {
   // Each function that takes a mutable event schedules or releases it.
   void execute_event(Event& event, Transmitter* planned);
   void dispatch_event(Event& event, Transmitter* planned);
+  void redirect_packet(Event& packet, Transmitter& planned);
   void process_packet(Event& packet);
   void deliver_packet(Event& packet);
   void route_responses(std::span<const Event> responses);
@@ -43,10 +47,13 @@ class EventLoop {
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
   PacketEndBuffer& packet_ends_;
+  RouterAgents* agents_;
   /// From this time on, no rule precedes the planned route of a packet in transit.
   TimeNs planned_route_start_ns_ = 0;
   /// From this time on, such a packet also needs nothing but enqueue_packet.
   TimeNs fast_path_start_ns_ = 0;
+  /// Replaces `planned_route_start_ns_` if there are agents.
+  TimeNs redirection_start_ns_ = kInfiniteTime;
   std::uint64_t route_lookup_count_ = 0;
 };
 

@@ -4,14 +4,14 @@
 #include <span>
 #include <vector>
 
-#include "scenario/scenario.h"
+#include "scenario/link_failures.h"
 
 namespace orbitwarp {
 
-/// The unplanned failures of a scenario, by node.
+/// The unplanned failures of a scenario.
 class FailureSchedule {
  public:
-  explicit FailureSchedule(const Scenario& scenario) : scenario_(scenario) {
+  explicit FailureSchedule(const Scenario& scenario) : scenario_(scenario), links_(scenario) {
     if (!scenario.failures.empty()) failures_by_node_.resize(scenario.get_node_count());
     for (const Downtime& failure : scenario.failures) {
       if (failure.start_ns == failure.stop_ns) continue;
@@ -24,7 +24,16 @@ class FailureSchedule {
     return failures_by_node_[node];
   }
 
-  /// True if some node is failed at some time in [from_ns, to_ns).
+  const LinkFailures& get_links() const { return links_; }
+
+  /// The failures that `router` detects at its port to `neighbor`.
+  std::vector<const Downtime*> list_port_failures(NodeId router, NodeId neighbor) const {
+    std::vector failures = links_.list_failures(router, neighbor);
+    std::ranges::copy(get_failures(neighbor), std::back_inserter(failures));
+    return failures;
+  }
+
+  /// True if some node or link is failed at some time in [from_ns, to_ns).
   bool has_failure_during(TimeNs from_ns, TimeNs to_ns) const {
     return std::ranges::any_of(scenario_.failures, [&](const Downtime& failure) {
       return failure.start_ns < to_ns && from_ns < failure.stop_ns;
@@ -48,6 +57,7 @@ class FailureSchedule {
 
  private:
   const Scenario& scenario_;
+  LinkFailures links_;
   std::vector<std::vector<const Downtime*>> failures_by_node_;
 };
 

@@ -29,6 +29,10 @@ void LinkPropagator::send_packet(Event& packet, Transmitter& transmitter, TimeNs
     return scheduler_.defer_packet(
         packet, {enqueue_ns, send_ns, transmitter.receiver, PacketPhase::kQueued});
   }
+  if (state_.model.failures.get_links().is_failed_during(packet.node, transmitter.receiver,
+                                                         enqueue_ns, send_ns)) {
+    return scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkDown);
+  }
   const double loss_probability =
       state_.model.link_classes[transmitter.link_class].loss_probability;
   if (loss_probability > 0 && is_lost(packet, loss_probability)) {
@@ -117,10 +121,18 @@ void LinkPropagator::resume_propagation(Event& packet, const Transmission& trans
   state_.queue.schedule(packet);
 }
 
+void LinkPropagator::import_attachment(const Event& event) {
+  if (event.kind == EventKind::kFragment) return state_.attachments.import_fragment(event);
+  state_.attachments.attach_fragments(schedule_imported_packet(event));
+}
+
 void LinkPropagator::export_packet(Event& packet, const Transmitter& transmitter) {
   earliest_export_ns_ = std::min(earliest_export_ns_, packet.time_ns);
   for (const ReceiverIndex receiver : state_.transmitters.get_receivers(transmitter)) {
     if (receiver == kOwnPartition) return state_.queue.schedule(packet);
+    if (packet.has_attachment) [[unlikely]] {
+      state_.attachments.export_fragments(packet, receiver, outbox_);
+    }
     outbox_.add(receiver, view_bytes(packet));
   }
   transfer_balance_ += hash_arrival(packet);

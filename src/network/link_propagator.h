@@ -40,10 +40,15 @@ class LinkPropagator {
   /// Takes a packet that was on a link at the start of the epoch.
   void resume_propagation(Event& packet, const Transmission& transmission);
 
+  /// Passes an arrival to all partitions that need the packets of `transmitter`.
+  void export_packet(Event& packet, const Transmitter& transmitter);
+
   /// Schedules an arrival that another partition exported.
   void import_packet(const Event& packet) {
-    transfer_balance_ -= hash_arrival(packet);
-    state_.queue.schedule(state_.queue.store(packet));
+    if (packet.has_attachment) [[unlikely]] {
+      return import_attachment(packet);
+    }
+    schedule_imported_packet(packet);
   }
 
   /// The hops recorded in this generation.
@@ -73,7 +78,13 @@ class LinkPropagator {
   std::span<SentPacket> compute_arrivals(std::span<SentPacket> packets);
   void record_hops(std::span<const SentPacket> packets);
   void schedule_arrivals(std::span<const SentPacket> packets);
-  void export_packet(Event& packet, const Transmitter& transmitter);
+  Event& schedule_imported_packet(const Event& packet) {
+    transfer_balance_ -= hash_arrival(packet);
+    Event& stored = state_.queue.store(packet);
+    state_.queue.schedule(stored);
+    return stored;
+  }
+  void import_attachment(const Event& event);
 
   PartitionState& state_;
   PacketScheduler& scheduler_;

@@ -31,10 +31,11 @@ bool is_receiver(Protocol protocol, unsigned direction) {
 }  // namespace
 
 NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
-                           const Forwarder* forwarder)
+                           const Planner& planner)
     : scenario(scenario),
       ephemeris(ephemeris),
-      forwarder(forwarder),
+      forwarder(planner.get_forwarder()),
+      distributed_scheme(planner.get_distributed_scheme()),
       link_classes(make_link_classes(scenario)),
       failures(scenario),
       sources(group_endpoints(scenario, is_source)),

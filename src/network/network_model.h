@@ -6,7 +6,7 @@
 #include "base/large_vector.h"
 #include "network/failure_schedule.h"
 #include "network/link_class.h"
-#include "plan/routes/forwarder.h"
+#include "plan/planner.h"
 
 namespace orbitwarp {
 
@@ -23,12 +23,14 @@ struct EndpointInfo {
 
 /// What all workers read and none writes during a run. Built once, before they are forked.
 struct NetworkModel {
-  NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Forwarder* forwarder);
+  NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Planner& planner);
 
   const Scenario& scenario;
   const Ephemeris& ephemeris;
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* forwarder;
+  /// Null if the routing scheme has no agents.
+  const DistributedScheme* distributed_scheme;
   LinkClasses link_classes;
   FailureSchedule failures;
   /// By node: the sources of UDP and ping flows.

@@ -1,6 +1,7 @@
 #include "network/next_hop_selector.h"
 
 #include "base/random.h"
+#include "orbitwarp/distributed.h"
 #include "plan/routes/route_target.h"
 
 namespace orbitwarp {
@@ -36,7 +37,7 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
                         : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
   convergence_ns_ = plan.epoch == 0 ? 0 : std::max(plan.start_ns + transition_ns, standby_end_ns_);
 
-  if (model_.forwarder == nullptr) return;
+  if (model_.forwarder == nullptr && model_.distributed_scheme == nullptr) return;
   for (NodeId router = 0; router < routes_.router_count; ++router) {
     const std::uint32_t column = routes_.columns[router];
     if (column == kNoColumn) continue;
@@ -76,6 +77,8 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
 }
 
 TimeNs NextHopSelector::get_route_update_ns(NodeId router) const {
+  const DistributedScheme* const scheme = model_.distributed_scheme;
+  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
   const Scenario& scenario = model_.scenario;
   const std::uint64_t bits =
       draw_random_bits(scenario.seed, RandomPurpose::kRouteUpdateJitter, router, plan_->epoch)[0];
@@ -121,6 +124,10 @@ NextHop NextHopSelector::follow_routes_to(const Event& packet, NodeId target) {
 
 NextHop NextHopSelector::follow_column(const Event& packet) {
   if (packet.column == kUnroutableColumn) return {};
+  if (model_.distributed_scheme != nullptr && is_in_transit(packet)) {
+    return {.transmitter = get_planned_transmitter(packet),
+            .agent_target = targets_[packet.column]};
+  }
   const bool asks_forwarder = model_.forwarder != nullptr && is_in_transit(packet);
   return {asks_forwarder ? call_forwarder(packet) : get_planned_transmitter(packet)};
 }

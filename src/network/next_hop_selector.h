@@ -15,6 +15,8 @@ namespace orbitwarp {
 struct NextHop {
   Transmitter* transmitter = nullptr;
   Outcome drop_reason = Outcome::kNoRoute;
+  /// The packet's target if the agent of the router decides. `transmitter` is then the planned one.
+  NodeId agent_target = kNoNode;
 };
 
 /// Implements "Next hop" of docs/packet-rules.md for the nodes of one worker.
@@ -28,6 +30,9 @@ class NextHopSelector {
 
   /// The Event::column of a packet at `node` for `destination`.
   std::uint32_t find_column(NodeId node, NodeId destination) const;
+
+  /// Only for a forwarder or a distributed scheme.
+  NodeId get_target(std::uint32_t column) const { return targets_[column]; }
 
   /// From this time on, select_next_hop is get_planned_transmitter, unless a forwarder decides.
   TimeNs get_convergence_ns() const { return convergence_ns_; }
@@ -132,7 +137,7 @@ class NextHopSelector {
   /// The forwarding state by router. Only the pages of this worker's routers are touched.
   Arena state_arena_;
   std::span<std::byte> forwarding_states_;
-  /// By column; filled only for a forwarder.
+  /// By column.
   std::vector<NodeId> targets_;
   std::vector<TimeNs> queue_delays_ns_;
 };

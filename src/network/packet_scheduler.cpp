@@ -26,20 +26,25 @@ bool PacketScheduler::drop_at_failure(Event& packet, TimeNs until_ns) {
 void PacketScheduler::defer_packet(Event& packet, const Transmission& transmission) {
   // Routes end with the epoch.
   packet.is_source_routed = false;
-  if (!packet.has_payload) packet.payload = {};
+  if (!packet.has_payload && !packet.has_routing_header) packet.payload = {};
+  if (packet.has_attachment)
+    deferred_attachments_.push_back(state_.attachments.get_attachment(packet));
   deferred_packets_.emplace_back(packet, transmission);
   state_.queue.release(packet);
 }
 
 std::uint64_t PacketScheduler::save_snapshots(SnapshotWriter& writer) {
+  auto attachment = deferred_attachments_.begin();
   for (const auto& deferred : deferred_packets_) {
     writer.write_record(deferred.first.node, SnapshotKind::kPacket, [&](Bytes& payload) {
       append_value(payload, deferred.first);
       append_value(payload, deferred.second);
+      if (deferred.first.has_attachment) payload += *attachment++;
     });
   }
   const std::uint64_t packet_count = deferred_packets_.size();
   deferred_packets_.clear();
+  deferred_attachments_.clear();
   return packet_count;
 }
 

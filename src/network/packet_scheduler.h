@@ -16,7 +16,7 @@ enum class PacketPhase : std::uint32_t {
   kPropagating,
 };
 
-/// Follows the Event in a snapshot record of kind kPacket.
+/// Follows the Event in a snapshot record of kind kPacket, and precedes its attachment.
 struct Transmission {
   TimeNs enqueue_ns = 0;
   TimeNs send_ns = 0;
@@ -42,6 +42,8 @@ class PacketScheduler {
  private:
   PartitionState& state_;
   std::vector<std::pair<Event, Transmission>> deferred_packets_;
+  /// Those of `deferred_packets_`, in the same order.
+  std::vector<Bytes> deferred_attachments_;
 };
 
 }  // namespace orbitwarp

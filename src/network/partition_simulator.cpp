@@ -32,6 +32,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   state_.endpoints.begin_epoch(state_.start_ns, state_.end_ns);
   propagator_.take_earliest_export_ns();
   event_loop_.begin_epoch(epoch.nodes);
+  if (agents_ != nullptr) agents_->begin_epoch(*epoch.plan, epoch.nodes);
 }
 
 bool PartitionSimulator::run_idle_task() {
@@ -50,6 +51,7 @@ bool PartitionSimulator::run_idle_task() {
 }
 
 TimeNs PartitionSimulator::take_earliest_time_ns() {
+  if (has_suspended_agents()) return state_.start_ns;
   return std::min({state_.queue.get_next_time_ns(), state_.sources.get_next_time_ns(),
                    propagator_.take_earliest_export_ns()});
 }
@@ -75,6 +77,9 @@ void PartitionSimulator::restore_snapshots(ByteView records) {
         return state_.next_hops.restore_snapshot(record.node, payload);
       case SnapshotKind::kPacket:
         return restore_packet(payload);
+      case SnapshotKind::kRouterAgent:
+      case SnapshotKind::kControlPacket:
+        if (agents_ != nullptr) return agents_->restore_snapshot(record);
     }
     throw Error("the snapshot of node {} has a record of unknown kind {}", record.node,
                 static_cast<int>(record.kind));
@@ -87,6 +92,12 @@ void PartitionSimulator::restore_packet(ByteReader& payload) {
   const auto transmission = payload.read_value<Transmission>();
   packet.column = state_.next_hops.find_column(packet.node, packet.destination);
   packet.is_forwarded = false;
+  if (agents_ == nullptr) {
+    // Checkpoints of model version 1 have indeterminate padding in these bits.
+    packet.has_routing_header = packet.has_attachment = false;
+  } else if (packet.has_attachment) {
+    state_.attachments.get_attachment(packet) = payload.get_remaining();
+  }
   if (transmission.phase == PacketPhase::kScheduled) {
     scheduler_.schedule_packet(packet, packet.time_ns, packet.kind);
   } else if (transmission.phase == PacketPhase::kPropagating) {

@@ -37,7 +37,10 @@ class PartitionSimulator {
 
   /// Throws Error if `event` is in the past.
   void receive_event(const Event& event) { propagator_.import_packet(event); }
-  void execute_until(TimeNs bound_ns) { event_loop_.execute_until(bound_ns); }
+  void execute_until(TimeNs bound_ns) {
+    if (has_suspended_agents()) agents_->resume_agents();
+    event_loop_.execute_until(bound_ns);
+  }
   /// Does a few microseconds of the work that later calls of execute_until would do, and returns
   /// false if there is none.
   bool run_idle_task();
@@ -57,6 +60,7 @@ class PartitionSimulator {
   std::uint64_t take_transfer_balance() { return propagator_.take_transfer_balance(); }
 
  private:
+  bool has_suspended_agents() const { return agents_ != nullptr && agents_->is_suspended(); }
   void restore_packet(ByteReader& payload);
   void resume_queued_packet(Event& packet, Transmission transmission);
 
@@ -65,7 +69,11 @@ class PartitionSimulator {
   PacketScheduler scheduler_{state_};
   PacketEndBuffer packet_ends_{state_};
   LinkPropagator propagator_;
-  EventLoop event_loop_{state_, scheduler_, propagator_, packet_ends_};
+  /// Null unless the routing scheme is distributed.
+  std::unique_ptr<RouterAgents> agents_ = state_.model.distributed_scheme == nullptr
+                                              ? nullptr
+                                              : std::make_unique<RouterAgents>(state_, propagator_);
+  EventLoop event_loop_{state_, scheduler_, propagator_, packet_ends_, agents_.get()};
 };
 
 }  // namespace orbitwarp

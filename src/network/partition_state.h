@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/calendar_queue.h"
+#include "network/attachment_table.h"
 #include "network/flow_endpoints.h"
 #include "network/load_sampler.h"
 #include "network/packet_sources.h"
@@ -43,6 +44,7 @@ struct PartitionState {
   PacketSources sources;
   FlowEndpoints endpoints;
   LoadSampler load;
+  AttachmentTable attachments{queue};
 };
 
 }  // namespace orbitwarp

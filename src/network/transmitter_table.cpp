@@ -42,6 +42,8 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
       .is_new = link.previous_index == kNoLink && plan_->epoch > 0,
       .is_local = true,
       .needs_checks = !model_.failures.get_failures(sender).empty() ||
+                      model_.failures.get_links().is_failed_during(
+                          link.node_a, link.node_b, plan_->start_ns, plan_->end_ns) ||
                       model_.link_classes[link_class].loss_probability > 0 ||
                       !link.curve.is_certainly_above(bucket_ns_, plan_->end_ns - plan_->start_ns),
       .receiver = is_from_node_b ? link.node_a : link.node_b,

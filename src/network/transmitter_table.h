@@ -25,16 +25,21 @@ struct alignas(kCacheLineBytes) Transmitter {
   std::uint64_t bytes_sent = 0;
   TimeNs max_queue_ns = 0;
   /// The index of the transmitter whose `busy_until_ns` applies: this one, or the shared downlink.
-  std::uint32_t queue_index : 29 = 0;
+  std::uint32_t queue_index : 28 = 0;
+  /// The agent of the sender has the bypass limit kNoBypass here.
+  bool needs_agent : 1 = false;
   /// The link did not exist in the previous epoch.
   bool is_new : 1 = false;
   /// The receiver runs in this worker, and no other partition needs the packets.
   bool is_local : 1 = false;
-  /// The sender may fail, the link may lose packets or has no fitted curve, or a packet may arrive
-  /// within the calendar bucket in which it is sent.
+  /// The sender or the link may fail, the link may lose packets or has no fitted curve, or a packet
+  /// may arrive within the calendar bucket in which it is sent.
   bool needs_checks : 1 = false;
   NodeId receiver : 24 = 0;
   LinkClassIndex link_class = 0;
+
+  /// How long a packet offered at `now_ns` waits. Not for a downlink to a terminal.
+  TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 

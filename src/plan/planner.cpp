@@ -36,6 +36,10 @@ const Forwarder* Planner::get_forwarder() const {
   return implementation_->route_planner.get_forwarder();
 }
 
+const DistributedScheme* Planner::get_distributed_scheme() const {
+  return implementation_->route_planner.get_distributed_scheme();
+}
+
 EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
   const LinkPlan links = implementation_->link_planner.plan_next_epoch(arena, counters);
   const RouteTable routes = implementation_->route_planner.plan_routes(links, arena, counters);

@@ -10,6 +10,8 @@
 
 namespace orbitwarp {
 
+class DistributedScheme;
+
 /// Loads the scenario's plugins, and checks its scheme names and options. Throws InputError.
 void validate_schemes(const Scenario& scenario);
 
@@ -25,6 +27,8 @@ class Planner {
 
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* get_forwarder() const;
+  /// The instance that creates the routers' agents, or null if the routing scheme has none.
+  const DistributedScheme* get_distributed_scheme() const;
 
   /// Plans the next epoch `k` into `arena`, and keeps no pointer into it. If needs_counters() and
   /// k >= 2, `counters` are those of epoch k - 2, two per link of that epoch; otherwise empty.

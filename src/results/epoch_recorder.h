@@ -71,6 +71,16 @@ class EpochRecorder {
   /// Unless it is empty, record_endpoint stores the packets of each TCP sender in it, by flow.
   void set_tcp_packet_counts(std::span<std::uint32_t> counts) { tcp_packet_counts_ = counts; }
 
+  void record_control_packet(std::size_t size_bytes) {
+    ++totals_.control_packets;
+    totals_.control_bytes += size_bytes;
+  }
+  /// Takes the result of hash_control_arrival.
+  void record_control_arrival(std::uint64_t hash) {
+    ++totals_.control_packets_received;
+    totals_.control_digest += hash;
+  }
+
   // See DelayEnds. `direction` is 0 for packets from the flow's source.
   void record_first_delay(FlowId flow, unsigned direction, TimeNs delay_ns) {
     if (!is_warmup_) statistics_.add_delay_ends(2 * flow + direction, {.first_ns = delay_ns});

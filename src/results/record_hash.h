@@ -43,6 +43,11 @@ inline std::uint64_t hash_record(const PacketRecord& packet) {
                     ~static_cast<std::uint64_t>(packet.outcome));
 }
 
+inline std::uint64_t hash_control_arrival(NodeId sender, NodeId receiver, std::size_t size_bytes,
+                                          TimeNs arrive_ns) {
+  return hash_words(sender, receiver, size_bytes, arrive_ns, 0, 0);
+}
+
 /// Keeps one packet in `period`, or none if that is 0, and every packet of the sorted
 /// `traced_flows`, which must outlive it. A longer period keeps a subset.
 class PacketSampler {

@@ -26,6 +26,7 @@ class RunReader {
   /// Throws InputError if `run_directory` has no manifest.
   explicit RunReader(std::filesystem::path run_directory);
 
+  const std::filesystem::path& get_run_directory() const { return directory_; }
   const Manifest& get_manifest() const { return manifest_; }
   /// The part of the scenario that decode_catalog_block restores.
   const Scenario& get_catalog() const { return catalog_; }

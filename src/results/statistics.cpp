@@ -74,6 +74,10 @@ void EpochStatistics::merge(const EpochStatistics& other) {
   bytes_delivered += other.bytes_delivered;
   acks_delivered += other.acks_delivered;
   acks_dropped += other.acks_dropped;
+  control_packets += other.control_packets;
+  control_bytes += other.control_bytes;
+  control_packets_received += other.control_packets_received;
+  control_digest += other.control_digest;
 }
 
 void EpochProfile::merge(const EpochProfile& other) {

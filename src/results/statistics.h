@@ -101,6 +101,10 @@ struct EpochStatistics {
   std::uint64_t bytes_delivered = 0;
   std::uint64_t acks_delivered = 0;
   std::uint64_t acks_dropped = 0;
+  std::uint64_t control_packets = 0;
+  std::uint64_t control_bytes = 0;
+  std::uint64_t control_packets_received = 0;
+  std::uint64_t control_digest = 0;
 
   std::uint64_t get_digest() const { return hop_digest + packet_digest; }
   void merge(const EpochStatistics& other);

@@ -150,6 +150,20 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
           {"peak_link_utilization", peak_utilization}};
 }
 
+Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,
+                              Epoch end_epoch) {
+  const EpochStatistics all = statistics.sum_epochs(0, end_epoch);
+  const EpochStatistics measured =
+      statistics.sum_epochs(catalog.get_warmup_epoch_count(), end_epoch);
+  const double measured_ns = catalog.get_boundary_ns(end_epoch) - catalog.output.warmup_ns;
+  return {{"control_packets", all.control_packets},
+          {"control_bytes", all.control_bytes},
+          {"control_packets_received", all.control_packets_received},
+          {"control_digest", format_digest(all.control_digest)},
+          {"measured_control_packets", measured.control_packets},
+          {"control_bps", describe_ratio(8.0 * measured.control_bytes, measured_ns / kSecond)}};
+}
+
 /// The values that add up over epochs.
 Json describe_profile_sums(const EpochProfile& profile) {
   Json json = {{"migrated_satellites", profile.migrated_satellites},
@@ -230,6 +244,7 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
       statistics.sum_epochs(catalog.get_warmup_epoch_count(), links.size()).handovers;
   json["digest"] = format_digest(epoch_sums.get_digest());
   json.update(describe_links(catalog, links));
+  json.update(describe_control_packets(catalog, statistics, links.size()));
   json["traffic"] = std::move(tables);
   json["total"] = describe_traffic(catalog, all_traffic, simulated_ns);
   return json.dump(2) + '\n';

@@ -130,6 +130,7 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   scenario.servers.sites = generate_sites(servers, scenario.seed);
   read_terrestrial_links(root, scenario);
   validate_link_class_count(root, scenario);
+  validate_failed_links(root, scenario);
   draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
   read_traced_flows(root.read_table("output"), scenario);

@@ -192,8 +192,15 @@ struct Downtime {
   std::vector<NodeId> nodes;
   TimeNs start_ns = 0;
   TimeNs stop_ns = kInfiniteTime;
-  /// Failures only.
+  // The remaining members are for failures only.
   TimeNs detection_ns = 0;
+  /// Sorted, each with its lower end first. See LinkFailures.
+  std::vector<std::array<NodeId, 2>> links{};
+  double laser_fraction = 0;
+
+  bool is_detected(TimeNs time_ns) const {
+    return start_ns + detection_ns <= time_ns && time_ns < stop_ns;
+  }
 };
 
 struct OutputSettings {

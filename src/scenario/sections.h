@@ -50,6 +50,9 @@ struct SatelliteFractions {
 /// `[[outages]]` and `[[failures]]`, without the drawn satellites.
 SatelliteFractions read_downtimes(const TableReader& root, NodeId node_count, Scenario& scenario);
 
+/// Rejects `links` of `[[failures]]` that can never exist. Needs the terrestrial links.
+void validate_failed_links(const TableReader& root, const Scenario& scenario);
+
 /// Completes the tables of read_downtimes(). Needs the seed and the satellites.
 void draw_downtime_satellites(const SatelliteFractions& fractions, Scenario& scenario);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "base/hash.h"
 #include "base/suggestion.h"
@@ -79,6 +80,17 @@ std::string_view TableReader::select_key(std::string_view first_key,
     reject_key(second_key, "cannot be combined with {}{}", prefix_, first_key);
   }
   return first->is_override() ? first_key : second_key;
+}
+
+std::string_view TableReader::select_key(Keys keys) const {
+  std::vector<std::string_view> given_keys;
+  std::ranges::copy_if(keys, std::back_inserter(given_keys),
+                       [&](std::string_view key) { return has_key(key); });
+  if (given_keys.empty()) reject_key(*keys.begin(), "one of {} is required", fmt::join(keys, ", "));
+  std::string_view selected_key = given_keys.front();
+  for (const std::string_view key : std::span(given_keys).subspan(1))
+    selected_key = select_key(selected_key, key);
+  return selected_key;
 }
 
 void TableReader::warn_unused(Keys keys, std::string_view condition) const {
@@ -242,6 +254,21 @@ std::vector<std::int64_t> TableReader::read_integers(std::string_view key,
     values.push_back(convert_integer(element, key, range));
   }
   return values;
+}
+
+std::vector<Located<std::array<std::int64_t, 2>>> TableReader::read_integer_pairs(
+    std::string_view key, ValueRange<std::int64_t> range) const {
+  record_setting(key, format_node(*find_value(key, false)));
+  std::vector<Located<std::array<std::int64_t, 2>>> pairs;
+  for (const DocumentNode& pair : get_elements(key, "a list of pairs, such as [[0, 1]]")) {
+    if (pair.kind != Kind::kArray || pair.children.size() != 2) {
+      reject_value(pair, key, "a pair of integers, such as [0, 1]");
+    }
+    pairs.push_back({{convert_integer(pair.children[0], key, range),
+                      convert_integer(pair.children[1], key, range)},
+                     locate_node(pair, key)});
+  }
+  return pairs;
 }
 
 std::vector<Located<std::array<std::string, 2>>> TableReader::read_string_pairs(

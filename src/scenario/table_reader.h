@@ -50,6 +50,8 @@ class TableReader {
   bool is_absent() const;
   /// Exactly one of the two keys must be given. An override takes precedence over the file.
   std::string_view select_key(std::string_view first_key, std::string_view second_key) const;
+  /// The same for more keys.
+  std::string_view select_key(Keys keys) const;
   /// Warns about each of `keys` that is present, with the text "has no effect `condition`".
   void warn_unused(Keys keys, std::string_view condition) const;
 
@@ -76,6 +78,8 @@ class TableReader {
       std::string_view key, const std::function<bool()>& is_declared_as_file) const;
   std::vector<std::int64_t> read_integers(std::string_view key,
                                           ValueRange<std::int64_t> range) const;
+  std::vector<Located<std::array<std::int64_t, 2>>> read_integer_pairs(
+      std::string_view key, ValueRange<std::int64_t> range) const;
   std::vector<Located<std::array<std::string, 2>>> read_string_pairs(std::string_view key) const;
 
   /// Records the effective value of an absent key whose default the caller derives.

@@ -32,11 +32,8 @@ std::vector<TrafficSamples> collect_samples(const std::vector<Variant>& variants
   return samples;
 }
 
-/// True for a loss reason that occurs in no run, and for the transfers of traffic that has none.
 bool is_omitted(const Metric& metric, const std::vector<SeedValues>& variant_values) {
-  if (metric.group != MetricGroup::kLossReason && metric.group != MetricGroup::kTransfer) {
-    return false;
-  }
+  if (!metric.is_optional) return false;
   return std::ranges::all_of(variant_values, [](const SeedValues& values) {
     return std::ranges::all_of(values, [](const auto& entry) { return entry.second == 0; });
   });

@@ -56,6 +56,7 @@ std::vector<Metric> make_metrics() {
   using enum MetricGroup;
   constexpr bool kHeadline = true;
   constexpr bool kHigherIsBetter = true;
+  constexpr bool kOptional = true;
   const std::vector<Bias> unbiased;
   const std::vector by_load = {Bias::kReducedLoad};
   const std::vector by_in_flight = {Bias::kInFlight};
@@ -107,7 +108,12 @@ std::vector<Metric> make_metrics() {
        {"time_in_setup_s", "Time in link set-up", "s", kNetwork, read_number("/time_in_setup_s"),
         by_service},
        {"peak_link_utilization_percent", "Peak link utilization", "%", kNetwork,
-        read_percent("/peak_link_utilization"), by_load}});
+        read_percent("/peak_link_utilization"), by_load},
+       {"control_packets", "Control packets", "", kNetwork,
+        read_number("/measured_control_packets"), unbiased, kHeadline, !kHigherIsBetter, kOptional},
+       {"control_mbps", "Control traffic", "Mbit/s", kNetwork,
+        make_scaled_reader("/control_bps", 1e-6), unbiased, kHeadline, !kHigherIsBetter,
+        kOptional}});
   return metrics;
 }
 

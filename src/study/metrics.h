@@ -53,6 +53,8 @@ struct Metric {
   /// True if the report's summary lists the metric.
   bool is_headline = false;
   bool is_higher_better = false;
+  /// True if a comparison omits the metric where it is 0 in all runs.
+  bool is_optional = group == MetricGroup::kLossReason || group == MetricGroup::kTransfer;
 };
 
 /// All metrics, in the order of presentation.

@@ -31,7 +31,7 @@ MachineContext::MachineContext(const MachineJob& job)
       settings(job, scenario),
       ephemeris(scenario),
       planner(scenario, ephemeris, settings.core_count),
-      model(scenario, ephemeris, planner.get_forwarder()),
+      model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
       slots(scenario) {}
 

@@ -111,6 +111,43 @@ TimeNs Network::get_next_failure_ns(NodeId node, TimeNs time_ns) const {
   return next_ns;
 }
 
+bool Network::includes_link(const Downtime& failure, NodeId from, NodeId to) const {
+  const std::array ends = {std::min(from, to), std::max(from, to)};
+  const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kLaserFailures, ends[0],
+                                     ends[1], &failure - scenario_.failures.data());
+  return std::ranges::count(failure.links, ends) > 0 ||
+         (ends[1] < scenario_.get_satellite_count() &&
+          to_unit_interval(bits[0]) < failure.laser_fraction);
+}
+
+bool Network::has_link_since(NodeId from, NodeId to, TimeNs time_ns) const {
+  const LinkState* link = find_link(from, to);
+  return link != nullptr && link->first_epoch <= time_ns / scenario_.epoch_ns;
+}
+
+bool Network::has_link_failed(NodeId from, NodeId to, TimeNs from_ns, TimeNs to_ns) const {
+  return std::ranges::any_of(scenario_.failures, [&](const Downtime& failure) {
+    return std::max(failure.start_ns, from_ns) < std::min(failure.stop_ns, to_ns + 1) &&
+           includes_link(failure, from, to);
+  });
+}
+
+std::vector<RouterPort> Network::list_router_ports(NodeId router, TimeNs now_ns) const {
+  const EpochPlan& plan = epochs_.back().plan;
+  std::vector<RouterPort> ports;
+  for (const Port& port : plan.get_ports(router)) {
+    const bool is_up = std::ranges::none_of(scenario_.failures, [&](const Downtime& failure) {
+      return now_ns - failure.start_ns >= failure.detection_ns && now_ns < failure.stop_ns &&
+             (std::ranges::count(failure.nodes, port.neighbor) > 0 ||
+              includes_link(failure, router, port.neighbor));
+    });
+    const LinkRate rate = get_link_rate(router, port.neighbor);
+    ports.push_back({port.neighbor, is_up, plan.links[port.link].midpoint_delay_ns, rate.rate_bps,
+                     rate.get_serialization_ns(rate.queue_bytes)});
+  }
+  return ports;
+}
+
 Network::Transmitter& Network::get_transmitter(NodeId from, NodeId to) {
   if (is_terminal(to)) return transmitters_[{from, kNoNode, 0}];
   return transmitters_[{from, to, find_link(from, to)->first_epoch}];
@@ -136,29 +173,41 @@ std::int64_t Network::scale_by_elevation(__int128_t value, NodeId from, NodeId t
   return value * rate_ppm.value_or(1'000'000) / 1'000'000;
 }
 
-std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
+Network::LinkRate Network::get_link_rate(NodeId from, NodeId to) const {
   const LinkSettings settings = get_link_settings(from, to);
   std::int64_t rate_bps = settings.rate_bps;
   std::optional<std::int64_t> queue_bytes = settings.queue_bytes;
   queue_bytes = queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
   rate_bps = scale_by_elevation(rate_bps, from, to);
   if (is_terminal(to)) queue_bytes = scale_by_elevation(*queue_bytes, from, to);
-  const auto get_serialization_ns = [&](__int128_t bytes) {
-    return static_cast<TimeNs>((8 * bytes * kSecond + rate_bps - 1) / rate_bps);
-  };
+  return {rate_bps, *queue_bytes};
+}
+
+std::optional<TimeNs> Network::enqueue_packet(NodeId from, NodeId to, int size_bytes,
+                                              TimeNs now_ns) {
+  const LinkRate rate = get_link_rate(from, to);
   const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
-  LinkCounters& counters = get_counters(from, to);
-  if (queue_ns > get_serialization_ns(*queue_bytes)) {
-    ++counters.drops;
-    return std::nullopt;
-  }
-  counters.max_queue_ns = std::max(counters.max_queue_ns, queue_ns);
-  const TimeNs send_ns = now_ns + queue_ns + get_serialization_ns(size_bytes);
+  if (queue_ns > rate.get_serialization_ns(rate.queue_bytes)) return std::nullopt;
+  const TimeNs send_ns = now_ns + queue_ns + rate.get_serialization_ns(size_bytes);
   get_transmitter(from, to) = {now_ns, send_ns};
   return send_ns;
 }
 
+std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
+  const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
+  const std::optional<TimeNs> send_ns = enqueue_packet(from, to, size_bytes, now_ns);
+  LinkCounters& counters = get_counters(from, to);
+  if (send_ns) {
+    counters.max_queue_ns = std::max(counters.max_queue_ns, queue_ns);
+  } else {
+    ++counters.drops;
+  }
+  return send_ns;
+}
+
 bool Network::has_previous_routes(NodeId router, TimeNs now_ns) const {
+  const DistributedScheme* const scheme = get_distributed_scheme();
+  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return false;
   const RoutingSettings& routing = scenario_.routing;
   const auto bits =
       draw_random_bits(scenario_.seed, RandomPurpose::kRouteUpdateJitter, router, get_epoch());
@@ -186,7 +235,8 @@ NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_n
   return port == kNoPort ? kNoNode : plan.get_ports(router)[port].neighbor;
 }
 
-std::variant<NodeId, Outcome> Network::choose_next_hop(Packet& packet, TimeNs now_ns) {
+std::variant<NodeId, Outcome> Network::choose_next_hop(
+    Packet& packet, TimeNs now_ns, const std::function<NodeId(NodeId target)>& ask_agent) {
   const Epoch epoch = get_epoch();
   const NodeId node = packet.last_node;
   const NodeId destination = get_packet_destination(scenario_.flows[packet.flow], packet.packet);
@@ -218,12 +268,13 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(Packet& packet, TimeNs no
     if (find_link(node, destination) != nullptr) return destination;
     if (!scenario_.handover.forward) return Outcome::kStaleRoute;
     packet.forwarded_epoch = epoch;
-    return choose_next_hop(packet, now_ns);
+    return choose_next_hop(packet, now_ns, ask_agent);
   }
   NodeId next_hop = get_planned_next_hop(node, target, route_epoch);
   if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder() != nullptr) {
     next_hop = call_forwarder(packet, target, now_ns);
   }
+  if (route_epoch == epoch && get_distributed_scheme() != nullptr) next_hop = ask_agent(target);
   if (next_hop == kNoNode) return Outcome::kNoRoute;
   if (find_link(node, next_hop) == nullptr) return Outcome::kStaleRoute;
   return next_hop;

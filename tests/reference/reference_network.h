@@ -2,9 +2,11 @@
 // them. It shares the planner with the product, and nothing of the engine.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <variant>
 
+#include "orbitwarp/distributed.h"
 #include "plan/planner.h"
 #include "results/records.h"
 
@@ -13,6 +15,7 @@ namespace orbitwarp::reference {
 struct Packet : PacketRecord {
   /// The epoch in which the packet was last marked as forwarded.
   std::optional<Epoch> forwarded_epoch;
+  PacketHeader header{};
 };
 
 struct LinkState {
@@ -59,11 +62,25 @@ class Network {
   /// The first start of a failure of `node` after `time_ns`, or kInfiniteTime.
   TimeNs get_next_failure_ns(NodeId node, TimeNs time_ns) const;
 
+  /// True if the link has existed without a break since `time_ns`.
+  bool has_link_since(NodeId from, NodeId to, TimeNs time_ns) const;
+  /// True if the link is failed at some time in [from_ns, to_ns].
+  bool has_link_failed(NodeId from, NodeId to, TimeNs from_ns, TimeNs to_ns) const;
+  std::vector<RouterPort> list_router_ports(NodeId router, TimeNs now_ns) const;
+  TimeNs get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns);
+
   /// Returns `send_ns`, or nothing if the transmitter is full.
+  std::optional<TimeNs> enqueue_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
+  /// Also updates the link's counters.
   std::optional<TimeNs> offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
 
+  const DistributedScheme* get_distributed_scheme() const {
+    return planner_.get_distributed_scheme();
+  }
+  NodeId get_planned_next_hop(NodeId router, NodeId target, Epoch epoch) const;
   /// The next hop from `packet.last_node`, or why there is none.
-  std::variant<NodeId, Outcome> choose_next_hop(Packet& packet, TimeNs now_ns);
+  std::variant<NodeId, Outcome> choose_next_hop(
+      Packet& packet, TimeNs now_ns, const std::function<NodeId(NodeId target)>& ask_agent);
 
  private:
   struct Transmitter {
@@ -71,16 +88,25 @@ class Network {
     TimeNs busy_until_ns = 0;
   };
 
+  struct LinkRate {
+    std::int64_t rate_bps;
+    std::int64_t queue_bytes;
+
+    TimeNs get_serialization_ns(__int128_t bytes) const {
+      return static_cast<TimeNs>((8 * bytes * kSecond + rate_bps - 1) / rate_bps);
+    }
+  };
+
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
   std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
   Transmitter& get_transmitter(NodeId from, NodeId to);
-  TimeNs get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns);
+  LinkRate get_link_rate(NodeId from, NodeId to) const;
+  bool includes_link(const Downtime& failure, NodeId from, NodeId to) const;
   /// The other satellite of a terminal with a handover if that link is from an earlier epoch, or
   /// kNoNode.
   NodeId get_standby_satellite(NodeId site) const;
   NodeId get_serving_target(NodeId site, TimeNs now_ns) const;
   bool has_previous_routes(NodeId router, TimeNs now_ns) const;
-  NodeId get_planned_next_hop(NodeId router, NodeId target, Epoch epoch) const;
   NodeId call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns);
 
   const Scenario& scenario_;

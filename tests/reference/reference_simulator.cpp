@@ -2,13 +2,13 @@
 //
 // A sequential simulator with one ordered map of events, to compare the engine with. It writes the
 // rows of the tables packets, hops, rtt and links as `orbitwarp export` does, without headers or
-// sampling, and the number of created packets.
+// sampling, the number of created packets, and the totals of control packets.
 #include <fmt/os.h>
 
 #include <functional>
 
 #include "base/random.h"
-#include "reference_network.h"
+#include "reference_agents.h"
 #include "scenario/arrivals.h"
 #include "scenario/loader.h"
 #include "tcp/tcp_endpoint.h"
@@ -35,6 +35,7 @@ class Simulator {
   void run_simulation() {
     for (Epoch epoch = 0; epoch < scenario_.get_epoch_count(); ++epoch) {
       network_.start_next_epoch();
+      agents_.start_epoch();
       while (!events_.empty() &&
              std::get<0>(events_.begin()->first) < scenario_.get_boundary_ns(epoch + 1)) {
         const auto event = events_.extract(events_.begin());
@@ -60,6 +61,10 @@ class Simulator {
       }
     }
     fmt::output_file((directory / "packets_created").string()).print("{}", created_count_);
+    const ControlTotals& control = agents_.get_totals();
+    fmt::output_file((directory / "control").string())
+        .print("{} {} {} {:016x}", control.packets, control.bytes, control.received_packets,
+               control.digest);
   }
 
  private:
@@ -125,7 +130,9 @@ class Simulator {
       return deliver_packet(packet);
     }
     if (packet.hop_count == 255) return end_packet(packet, Outcome::kTtlExpired);
-    const auto choice = network_.choose_next_hop(packet, now_ns_);
+    const auto choice = network_.choose_next_hop(packet, now_ns_, [&](NodeId target) {
+      return agents_.choose_next_hop(packet, target, now_ns_);
+    });
     if (const auto* outcome = std::get_if<Outcome>(&choice)) return end_packet(packet, *outcome);
 
     const NodeId next_hop = std::get<NodeId>(choice);
@@ -151,14 +158,16 @@ class Simulator {
 
   void send_packet(Packet packet, NodeId to, TimeNs enqueue_ns) {
     const NodeId from = packet.last_node;
-    const LinkState* link = network_.find_link(from, to);
-    if (link == nullptr || link->first_epoch > enqueue_ns / scenario_.epoch_ns) {
+    if (!network_.has_link_since(from, to, enqueue_ns)) {
       if (!scenario_.handover.forward || scenario_.get_node_kind(to) != NodeKind::kTerminal ||
           network_.get_target(to, network_.get_epoch()) == kNoNode) {
         return end_packet(packet, Outcome::kLinkDown);
       }
       packet.forwarded_epoch = network_.get_epoch();
       return route_packet(packet);
+    }
+    if (network_.has_link_failed(from, to, enqueue_ns, now_ns_)) {
+      return end_packet(packet, Outcome::kLinkDown);
     }
     const double loss_probability = network_.get_link_settings(from, to).loss_probability;
     const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kLinkLoss, packet.flow,
@@ -212,6 +221,7 @@ class Simulator {
   Network network_;
   TimeNs now_ns_ = 0;
   std::multimap<std::tuple<TimeNs, FlowId, PacketId>, std::function<void()>> events_;
+  Agents agents_{scenario_, network_, std::bind_front(&Simulator::schedule_event, this)};
   /// By flow and direction.
   std::map<std::pair<FlowId, unsigned>, TcpSite> tcp_sites_;
   std::map<PacketKey, TcpPacket> tcp_packets_;

@@ -256,6 +256,24 @@ def add_ground_segment(scenario, generator):
         scenario["lasers"] |= {"topology": "mesh", "mesh": {"across_shells": True}}
 
 
+def add_link_failures(scenario, generator):
+    """Fails a share of the lasers, and many ground links of the first sites."""
+    satellite_count = count_satellites(scenario["shells"])
+    links = [
+        [satellite_count + generator.randrange(4), generator.randrange(satellite_count)]
+        for _ in range(satellite_count)
+    ]
+    if "terrestrial_links" in scenario:
+        links.append([satellite_count, satellite_count + 1])
+    unit_s = scenario["epoch_s"] / 4
+    for subject in ({"links": links}, {"laser_fraction": 0.1}, {"laser_fraction": 0.3}):
+        start_s, stop_s = sorted(unit_s * generator.randrange(20) for _ in range(2))
+        times = {"start_s": start_s, "stop_s": stop_s}
+        scenario["failures"].append(
+            {**subject, **times, "detection_s": unit_s * generator.choice([0, 0.1, 1, 6])}
+        )
+
+
 def write_random_scenario(
     directory, seed, is_dense=False, varies_ground_links=False, has_servers=False
 ):

@@ -111,6 +111,9 @@ def compare_with_reference(scenario, output):
     assert summary["packets_created"] == created_count
     assert summary["packets_in_flight"] == created_count - len(tables["packets"])
     assert summary["packet_events"] == len(tables["hops"])
+    control_keys = "control_packets control_bytes control_packets_received control_digest".split()
+    control_totals = (directory / "control").read_text().split()
+    assert [str(summary[key]) for key in control_keys] == control_totals
     run_orbitwarp("verify", output)
     return tables
 

@@ -26,6 +26,14 @@ SCHEME_SETTINGS = {
         "lasers.acquisition_s=0.5",
     ],
 }
+FAILURES = (
+    "failures=[{satellite_fraction=0.1, start_s=1.7, stop_s=2.8, detection_s=0.2},"
+    "{laser_fraction=0.1, start_s=0.6, stop_s=1.3, detection_s=0.05}]"
+)
+DISTRIBUTED_SETTINGS = {
+    scheme: [f"routing.scheme={scheme}", FAILURES]
+    for scheme in ("elb", "fast_reroute", "geographic", "link_state")
+}
 
 
 class Baseline:
@@ -37,7 +45,8 @@ class Baseline:
             scenario = build_example_plugins(directory / "examples")
             plugins = 'plugins = ["build/libminimum_dwell.so", "build/libround_robin.so"]\n'
             scenario.write_text(plugins + SCENARIO.read_text())
-        self.arguments = [scenario, *(f"--set={setting}" for setting in SCHEME_SETTINGS[schemes])]
+        settings = (SCHEME_SETTINGS | DISTRIBUTED_SETTINGS)[schemes]
+        self.arguments = [scenario, *(f"--set={setting}" for setting in settings)]
         run_orbitwarp("run", *self.arguments, "--output", directory / "run", "--processes=1")
         self.results = read_results(directory / "run")
         for table in TABLES:
@@ -126,6 +135,17 @@ def test_results_do_not_depend_on_changes_of_halo_or_restart_with_replicas(tmp_p
             epochs = json.loads((output / "run.json").read_text())["epochs"]
             has_halo = [epoch["halo_events"] > 0 for epoch in epochs]
             assert has_halo == [True, True, False, True, False, True, True]
+
+
+@pytest.mark.parametrize("baseline", DISTRIBUTED_SETTINGS, indirect=True)
+def test_distributed_schemes_do_not_depend_on_layout_or_restart(tmp_path, baseline):
+    arguments = [*baseline.arguments, "--processes=5", "--partition=random"]
+    run_orbitwarp("run", *arguments, "--halo-ms=100", "--output", tmp_path / "replicated")
+    baseline.assert_identical(tmp_path / "replicated")
+    arguments += ["--machines=3", "--halo-ms=0", "--checkpoint-interval-s=0"]
+    with FailpointCluster(tmp_path) as cluster:
+        run_on_cluster(cluster, arguments, [], 3, tmp_path / "partitioned")
+    baseline.assert_identical(tmp_path / "partitioned")
 
 
 def test_udp_traffic_does_not_depend_on_schemes(tmp_path):

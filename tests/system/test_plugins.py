@@ -23,6 +23,7 @@ def run_and_read_summary(scenario, output_directory, *arguments):
 def test_schemes_lists_built_in_schemes_with_options():
     listing = run_orbitwarp("schemes").stdout
     assert re.findall(r"^routing (\w+)", listing, re.MULTILINE) == [
+        "elb", "fast_reroute", "geographic", "link_state",
         "load_aware", "min_hop", "multipath", "queue_aware", "replay", "shortest_delay"
     ]
     assert "handover hysteresis (version 1, built-in)" in listing

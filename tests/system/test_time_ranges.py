@@ -66,6 +66,11 @@ def test_results_do_not_depend_on_time_ranges(tmp_path, expected_results, layout
         # Several epochs per segment, and a short last one.
         "epoch_s=0.1 duration_s=10.05",
         "routing.scheme=round_robin handover.scheme=minimum_dwell",
+        # Agents, with their messages and packet headers.
+        "routing.scheme=elb",
+        "routing.scheme=geographic",
+        "routing.scheme=fast_reroute failures=[{laser_fraction=0.1,start_s=11.1}]",
+        "routing.scheme=link_state duration_s=12",
     ],
 )
 def test_results_are_exact_where_states_converge_late_or_never(tmp_path, settings):

@@ -41,6 +41,15 @@ class GroupSearch {
     return {{candidates_.data(), candidates_end}, {highest_candidates_.data(), highest_end}};
   }
 
+  /// Takes the result of find_site_candidates.
+  Candidates remove_failed_links(NodeId site, const Candidates& candidates) {
+    const auto removed = std::ranges::remove_if(
+        std::span(candidates_).first(candidates.all.size()),
+        [&](NodeId satellite) { return !geometry_.is_link_available(satellite, site); });
+    const std::span remaining = candidates.all.first(candidates.all.size() - removed.size());
+    return {remaining, remaining};
+  }
+
  private:
   const EpochGeometry& geometry_;
   const GroundConditions& conditions_;
@@ -63,7 +72,9 @@ void find_candidates(const EpochGeometry& geometry, const GroundConditions& cond
     search.set_group(group, region_blocks);
     for (const IndexedSite& site : group.sites) {
       if (!geometry.is_available(site.site)) continue;
-      const Candidates candidates = search.find_site_candidates(site.track);
+      Candidates candidates = search.find_site_candidates(site.track);
+      if (geometry.has_failed_link(site.site))
+        candidates = search.remove_failed_links(site.site, candidates);
       if (!candidates.all.empty()) visit_site(site, candidates);
     }
   }

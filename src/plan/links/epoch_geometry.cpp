@@ -51,8 +51,11 @@ void EpochGeometry::update_availability() {
   for (const Downtime& outage : scenario_.outages) {
     if (outage.start_ns < get_end_ns()) remove_nodes(outage);
   }
+  sites_with_failed_links_.clear();
   for (const Downtime& failure : scenario_.failures) {
-    if (failure.start_ns + failure.detection_ns <= get_start_ns()) remove_nodes(failure);
+    if (!failure.is_detected(get_start_ns())) continue;
+    remove_nodes(failure);
+    for (const auto& [node_a, node_b] : failure.links) sites_with_failed_links_.insert(node_b);
   }
   available_satellites_.clear();
   for (NodeId satellite = 0; satellite < samples_.size(); ++satellite) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "orbit/epoch_link_class.h"
 #include "plan/links/thread_budget.h"
+#include "scenario/link_failures.h"
 
 namespace orbitwarp {
 
@@ -49,6 +51,12 @@ class EpochGeometry {
 
   /// False during an outage or a detected failure.
   bool is_available(NodeId node) const { return is_available_[node] != 0; }
+  /// False during a detected failure of the link itself.
+  bool is_link_available(NodeId node, NodeId other_node) const {
+    return !link_failures_.is_detected(node, other_node, get_start_ns());
+  }
+  /// True if a detected failure lists a link of `site`.
+  bool has_failed_link(NodeId site) const { return sites_with_failed_links_.contains(site); }
   /// In ascending order.
   std::span<const NodeId> get_available_satellites() const { return available_satellites_; }
 
@@ -67,6 +75,8 @@ class EpochGeometry {
   std::vector<Vector3> end_positions_;
   std::vector<std::uint8_t> is_available_;
   std::vector<NodeId> available_satellites_;
+  LinkFailures link_failures_{scenario_};
+  std::set<NodeId> sites_with_failed_links_;
 };
 
 }  // namespace orbitwarp

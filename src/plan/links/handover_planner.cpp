@@ -261,7 +261,7 @@ std::string_view HandoverPlanner::describe_non_candidate(NodeId node) const {
   if (!geometry_.is_available(node)) return "it is in an outage or a detected failure";
   if (max_sites_per_satellite_ && site_counts_[node] >= *max_sites_per_satellite_)
     return "it has reached handover.max_terminals_per_satellite";
-  return "it is not visible throughout the epoch";
+  return "it is not visible throughout the epoch, or its link is in a detected failure";
 }
 
 Bytes HandoverPlanner::save_state() const {

@@ -47,6 +47,7 @@ std::optional<std::string_view> LaserConditions::find_violation(NodeId satellite
   if (!geometry_.is_available(satellite_a) || !geometry_.is_available(satellite_b)) {
     return "an end is in an outage or a detected failure";
   }
+  if (!geometry_.is_link_available(satellite_a, satellite_b)) return "it is in a detected failure";
   if (is_cross_plane(satellite_a, satellite_b) &&
       !(is_within_latitude_limit(satellite_a) && is_within_latitude_limit(satellite_b))) {
     return "an end exceeds lasers.max_latitude_deg";

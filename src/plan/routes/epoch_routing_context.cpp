@@ -53,7 +53,7 @@ void EpochRoutingContext::plan_shortest_paths(
   }
   routes_ = find_shortest_paths(
       graph_, inputs_.targets,
-      {.keep_distances = inputs_.has_forwarder, .thread_count = inputs_.thread_count}, arena_);
+      {.keep_distances = inputs_.needs_distances, .thread_count = inputs_.thread_count}, arena_);
 }
 
 NodeId EpochRoutingContext::get_next_hop(NodeId router, NodeId target) const {

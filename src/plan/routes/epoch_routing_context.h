@@ -19,7 +19,7 @@ class EpochRoutingContext final : public RoutingContext {
     std::span<const LinkCounters> counters;
     /// By link of epoch k - 1: its index in epoch k - 2. Read only if there are counters.
     std::span<const LinkIndex> counted_links;
-    bool has_forwarder = false;
+    bool needs_distances = false;
     unsigned thread_count = 1;
   };
 

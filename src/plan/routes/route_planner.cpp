@@ -39,10 +39,21 @@ RoutePlanner::RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris,
       ephemeris_(ephemeris),
       thread_count_(thread_count),
       receivers_(find_receivers(scenario)),
-      instance_(create_routing_scheme(scenario, registry)),
-      // Worker processes never plan. With its own instance, the forwarder behaves the same in all.
-      forwarder_(create_forwarder(create_routing_scheme(scenario, registry),
-                                  scenario.get_relay_count() == scenario.get_router_count())) {}
+      instance_(create_routing_scheme(scenario, registry)) {
+  // Worker processes never plan. With its own instance, the scheme behaves the same in all.
+  SchemeInstance worker_instance = create_routing_scheme(scenario, registry);
+  if (dynamic_cast<DistributedScheme*>(worker_instance.scheme.get()) != nullptr) {
+    distributed_scheme_.reset(static_cast<DistributedScheme*>(worker_instance.scheme.release()));
+  } else {
+    forwarder_ = create_forwarder(std::move(worker_instance),
+                                  scenario.get_relay_count() == scenario.get_router_count());
+  }
+}
+
+bool RoutePlanner::needs_distances() const {
+  return forwarder_ != nullptr || (distributed_scheme_ != nullptr &&
+                                   distributed_scheme_->get_plan_use() == PlanUse::kDistances);
+}
 
 RouteTable RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
                                      std::span<const LinkCounters> counters) {
@@ -53,7 +64,7 @@ RouteTable RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
                                .targets = targets,
                                .counters = needs_counters() ? counters : counters.first(0),
                                .counted_links = counted_links_,
-                               .has_forwarder = forwarder_ != nullptr,
+                               .needs_distances = needs_distances(),
                                .thread_count = thread_count_},
                               arena);
   instance_.call_with_error_context(links.epoch, [&] { instance_.scheme->plan_routes(context); });

@@ -5,6 +5,7 @@
 
 #include "base/arena.h"
 #include "base/bytes.h"
+#include "orbitwarp/distributed.h"
 #include "plan/registry/scheme_registry.h"
 #include "plan/routes/forwarder.h"
 
@@ -22,6 +23,8 @@ class RoutePlanner {
 
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* get_forwarder() const { return forwarder_.get(); }
+  /// Null if the routing scheme has no agents.
+  const DistributedScheme* get_distributed_scheme() const { return distributed_scheme_.get(); }
 
   /// Plans the routes of `links`, and their hash, into `arena`. Keeps no pointer into either.
   /// `counters` are those of epoch `links.epoch - 2`, two per link of that epoch, or empty.
@@ -34,6 +37,7 @@ class RoutePlanner {
 
  private:
   std::vector<NodeId> find_targets(const LinkPlan& links) const;
+  bool needs_distances() const;
 
   const Scenario& scenario_;
   const Ephemeris& ephemeris_;
@@ -41,6 +45,7 @@ class RoutePlanner {
   std::vector<NodeId> receivers_;
   SchemeInstance<RoutingScheme> instance_;
   std::unique_ptr<Forwarder> forwarder_;
+  std::unique_ptr<const DistributedScheme> distributed_scheme_;
   /// By link of the last planned epoch: its previous_index. Empty unless needs_counters().
   std::vector<LinkIndex> counted_links_;
 };

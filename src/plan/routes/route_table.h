@@ -31,13 +31,20 @@ struct RouteTable {
   /// Parallel to LinkPlan::ports.
   std::span<const ForwardingPort> forwarding_ports;
   /// By `column * router_count + router`: the weight of the shortest path. Empty unless the scheme
-  /// has a per-packet half. The high words are also empty if every weight fits 32 bits.
+  /// reads them per packet. The high words are also empty if every weight fits 32 bits.
   std::span<const std::uint32_t> distance_low_words;
   std::span<const std::uint32_t> distance_high_words;
 
   std::size_t get_entry(NodeId router, std::uint32_t column) const {
     return (std::size_t{column / kBatchColumns} * router_count + router) * kBatchColumns +
            column % kBatchColumns;
+  }
+
+  TargetDistances get_distances(std::size_t column) const {
+    const auto get_words = [&](std::span<const std::uint32_t> words) {
+      return words.empty() ? nullptr : &words[column * router_count];
+    };
+    return {get_words(distance_low_words), get_words(distance_high_words)};
   }
 
   /// Returns kNoPort if there is no next hop.

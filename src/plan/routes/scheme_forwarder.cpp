@@ -10,12 +10,6 @@ std::span<const ForwardingPort> get_forwarding_ports(const EpochPlan& plan, Node
   return plan.routes.forwarding_ports.subspan(first_port, plan.first_port[router + 1] - first_port);
 }
 
-/// The words of one column of a distance table, or null if the table is empty.
-const std::uint32_t* get_column_words(const RouteTable& routes,
-                                      std::span<const std::uint32_t> words, std::size_t column) {
-  return words.empty() ? nullptr : &words[column * routes.router_count];
-}
-
 [[noreturn]] void throw_invalid_port(const ForwardingContext& context, PortIndex port) {
   if (port >= context.ports.size()) {
     throw Error("the next hop of node {} toward node {} is not a neighbor: port {} of {} ports",
@@ -50,8 +44,7 @@ class SchemeForwarder final : public Forwarder {
     context.time_ns = request.time_ns;
     context.ports = get_forwarding_ports(plan, request.router);
     context.queue_delays_ns = request.queue_delays_ns.first(context.ports.size());
-    context.distances = {get_column_words(routes, routes.distance_low_words, column),
-                         get_column_words(routes, routes.distance_high_words, column)};
+    context.distances = routes.get_distances(column);
     load_route(plan, column, context);
     if (context.planned_port == kNoPort) return kNoPort;
     return instance_.call_with_error_context(plan.epoch, [&] {

@@ -141,6 +141,16 @@ TEST_F(VerifyTest, RejectsHopWithoutLink) {
   expect_violation("link does not exist");
 }
 
+TEST_F(VerifyTest, RejectsHopOnFailedLink) {
+  loaded_ = load_scenario(path_ / "scenario.toml", {"failures=[{links=[[3,0]], detection_s=1}]"});
+  expect_violation("the link is failed");
+}
+
+TEST_F(VerifyTest, RejectsLinkWithDetectedFailure) {
+  loaded_ = load_scenario(path_ / "scenario.toml", {"failures=[{links=[[3,0]]}]"});
+  expect_violation("despite a detected failure");
+}
+
 TEST_F(VerifyTest, RejectsShortSerialization) {
   replace_last_hop(0, kSerializationNs - 1);
   expect_violation("serialization time");
