@@ -138,6 +138,7 @@ std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer) {
   state_.next_hops.save_snapshots(epoch_.nodes, writer);
   state_.sources.save_snapshots(writer);
   state_.endpoints.save_snapshots(writer);
+  if (agents_ != nullptr) agents_->save_snapshots(writer);
   return scheduler_.save_snapshots(writer);
 }
 

@@ -252,5 +252,5 @@ def test_comparison_shows_control_overhead_only_where_there_is_some(tmp_path, ba
 
     run = GridRun(tmp_path, "link_state")
     assert run.summary["control_bps"] == pytest.approx(8 * run.summary["control_bytes"] / 4.01)
-    assert all("Control traffic" in text for text in compare_with_baseline(run))
-    assert "Control traffic" not in compare_with_baseline(GridRun(tmp_path, "min_hop"))[0]
+    assert all("control_mbps" in text for text in compare_with_baseline(run))
+    assert "control_mbps" not in compare_with_baseline(GridRun(tmp_path, "min_hop"))[0]

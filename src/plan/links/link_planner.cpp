@@ -55,6 +55,7 @@ std::vector<NodePair> LinkPlanner::collect_links() const {
   std::vector<NodePair> links(next_link.back());
   visit_links([&](NodeId node_a, NodeId node_b) { links[next_link[node_a]++] = {node_a, node_b}; });
   for (const TerrestrialLink& link : geometry_.get_scenario().terrestrial_links) {
+    if (!geometry_.is_link_available(link.node_a, link.node_b)) continue;
     if (geometry_.is_available(link.node_a) && geometry_.is_available(link.node_b)) {
       links.push_back({link.node_a, link.node_b});
     }
