@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "orbitwarp/distributed.h"
 #include "plan/fluid_model.h"
 #include "plan/plan_capacity.h"
 #include "plan/planner.h"
@@ -48,6 +49,10 @@ RouteProfile measure_route_profile(const Scenario& scenario) {
   RouteProfile profile = solve_fluid_model(scenario, plan);
   profile.target_count = count_route_targets(plan.routes);
   profile.has_forwarder = planner.get_forwarder() != nullptr;
+  if (const DistributedScheme* scheme = planner.get_distributed_scheme()) {
+    profile.has_forwarder = scheme->get_plan_use() == PlanUse::kDistances;
+    profile.agent_state_bytes = scheme->estimate_state_bytes(scenario.get_router_count());
+  }
   return profile;
 }
 

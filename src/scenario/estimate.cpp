@@ -82,7 +82,9 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
   const double queue_bytes =
       (scenario.get_epoch_count() > 1 ? 300 : 80) * routes.queued_packet_count;
-  return 10e6 + node_bytes + route_bytes + flow_bytes + event_bytes + queue_bytes;
+  // The agents themselves, and their snapshots in inboxes and checkpoints.
+  const double agent_bytes = 6.0 * scenario.get_router_count() * routes.agent_state_bytes;
+  return 10e6 + node_bytes + agent_bytes + route_bytes + flow_bytes + event_bytes + queue_bytes;
 }
 
 }  // namespace

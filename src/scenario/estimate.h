@@ -31,8 +31,10 @@ struct RouteProfile {
   double queued_packet_count = 0;
   /// The sum of the lengths of the flows' routes.
   std::size_t path_hop_count = 0;
-  /// The routing scheme has a per-packet half.
+  /// The routing scheme reads distances per packet.
   bool has_forwarder = false;
+  /// The state of one router's agent.
+  std::size_t agent_state_bytes = 0;
   /// The routers at which routes end.
   std::size_t target_count = 0;
 };
