@@ -42,3 +42,8 @@ add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.c
                                                     reference/reference_simulator.cpp)
 target_link_libraries(reference_simulator PRIVATE orbitwarp_schemes orbitwarp_tcp)
 add_dependencies(test_programs reference_simulator)
+
+# ThreadSanitizer cannot be combined with AddressSanitizer.
+if(NOT ORBITWARP_SANITIZE)
+  add_subdirectory(races)
+endif()
