@@ -75,8 +75,7 @@ void RangeExecution::discard_halted_ranges() {
       halt_reasons[range] = status.reason;
   }
   // If most ranges seem halted, this process was probably paused or cut off itself.
-  const bool is_minority =
-      lost_executor_count_ + 2 * halt_reasons.size() <= scheduler_.count_executors();
+  const bool is_minority = 2 * halt_reasons.size() <= scheduler_.count_executors();
   if (halt_reasons.empty() || !is_minority) return halt_time_.reset();
   if (!halt_time_) halt_time_ = SteadyClock::now();
   if (!has_elapsed(*halt_time_, kHaltConfirmationDelay)) return;
