@@ -77,7 +77,9 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
     ],
     "lost-disk": [partial(FaultInjector.empty_disk, role="worker")],
     "preemption": [
-        partial(FaultInjector.preempt_runs, killed_role=role) for role in ("worker", "coordinator")
+        FaultInjector.kill_worker,
+        partial(FaultInjector.preempt_runs, killed_role="worker"),
+        partial(FaultInjector.preempt_runs, killed_role="coordinator"),
     ],
     "mixed": [
         FaultInjector.kill_worker,
