@@ -127,6 +127,12 @@ void CalendarQueue::sort_current_bucket() {
   sorted_.resize(std::max(sorted_.size(), bucket.size() + 3 * kStageDistance));
   sort_uniform_keys(bucket, sorted_.data(), bin_offsets_, is_entry_before);
   std::fill_n(&sorted_[bucket.size()], 3 * kStageDistance, kSentinel);
+  // The storage is in the cache now, so it moves to a bucket that is about to fill.
+  constexpr TimeNs kReuseDistanceNs = 6 * kMillisecond;
+  std::vector<Entry>& later =
+      ring_[(current_bucket_ + (kReuseDistanceNs >> bucket_bits_)) & ring_mask_];
+  bucket.assign(later.begin(), later.end());
+  bucket.swap(later);
   bucket.clear();
 }
 
