@@ -13,6 +13,10 @@ namespace {
 /// With fewer events per simulated second and core, a slow machine hardly delays the others.
 constexpr double kMinWeightedEventRate = 8e6;
 
+/// A machine counts as slow below this share of the median speed. Smaller differences are mostly
+/// noise.
+constexpr double kSpeedTolerance = 0.9;
+
 unsigned count_busy_cores(const RunSettings& settings) {
   return std::min(settings.layout.owner_count, settings.core_count);
 }
@@ -81,9 +85,12 @@ std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   for (const auto& [machine, values] :
        relay_->exchange_values<double>(FrameKind::kSpeed, epoch, {&speed_, 1}))
     speeds[machine] = values.front();
-  // A machine with almost no load could never show that it has recovered.
-  const double min_speed = std::ranges::max(speeds) / 8;
-  for (double& speed : speeds) speed = std::max(speed, min_speed);
+  std::vector<double> sorted = speeds;
+  std::ranges::sort(sorted);
+  // A fast machine may soon be slower again, and one with almost no load could never show that it
+  // has recovered.
+  const double typical_speed = kSpeedTolerance * sorted[sorted.size() / 2];
+  for (double& speed : speeds) speed = std::clamp(speed, typical_speed / 8, typical_speed);
   return speeds;
 }
 
