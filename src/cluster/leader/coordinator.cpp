@@ -124,8 +124,14 @@ std::unique_ptr<Execution> Coordinator::start_execution(
   if (range_count > 1 && !adopted_job_ && divide_machines(job.machines, range_count).size() > 1) {
     TimeRangePlan plan = record_.demand.time_ranges.value();
     plan.range_count = range_count;
+    // The first range also carries the commits, so it gets a node without etcd if there is one.
+    MachineJob range_job = job;
+    std::ranges::stable_partition(range_job.machines, [&](const MachineInfo& machine) {
+      return leader_.nodes.get_node(machine.name).report.value().etcd_pid == 0;
+    });
     return std::make_unique<RangeExecution>(
-        job, plan, std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
+        range_job, plan,
+        std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
   }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
   if (!adopted_job_) generation->prepare_machines(record_.input_bundle, objects);

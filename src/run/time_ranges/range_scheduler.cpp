@@ -41,12 +41,24 @@ void RangeScheduler::enter_stage(Stage stage, std::uint32_t range_count) {
   // The front keeps running if its executor is unchanged.
   const auto old_executor = std::ranges::find(previous, front, &Executor::range);
   if (old_executor != previous.end() &&
+      old_executor->machine.name == executors_.front().machine.name &&
       old_executor->machine.process_count == executors_.front().machine.process_count)
     executors_.front() = *old_executor;
 }
 
 void RangeScheduler::abandon_later_ranges() {
   if (stage_ == Stage::kFrontOnly) return;
+  for (Executor& executor : executors_) {
+    if (executor.range != graph_.find_front()) executor.range.reset();
+  }
+  const Executor* const fastest = find_idle_executor();
+  const auto owner = std::ranges::find(executors_, graph_.find_front(), &Executor::range);
+  const double remaining = to_segments(end_epoch_ - graph_[graph_.find_front()].end_epoch);
+  if (fastest != nullptr && owner != executors_.end() &&
+      is_worth_moving(*owner, *fastest, remaining))
+    std::erase_if(machines_, [&](const MachineInfo& machine) {
+      return machine.name != fastest->machine.name;
+    });
   enter_stage(Stage::kFrontOnly, 1);
   machines_.resize(executors_.size());
 }
@@ -162,18 +174,23 @@ double RangeScheduler::predict_end_segment(std::span<const RangeGraph::Chain> ch
                   to_segments(end_epoch_));
 }
 
+bool RangeScheduler::is_worth_moving(const Executor& from, const Executor& to,
+                                     double segment_count) {
+  return to.segment_wall_s > 0 &&
+         to.segment_wall_s * (segment_count + kStartSegments + kMinSplitSegments) <
+             from.segment_wall_s * segment_count;
+}
+
 void RangeScheduler::move_slow_chains() {
   const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
   for (const RangeGraph::Chain& chain : chains) {
     Executor* const helper = find_idle_executor();
     const auto owner = std::ranges::find(executors_, chain.head, &Executor::range);
     const TimeRange& head = graph_[chain.head];
-    if (helper == nullptr || helper->segment_wall_s == 0) return;
+    if (helper == nullptr) return;
     if (owner == executors_.end() || head.segments.empty()) continue;
     const double remaining = predict_end_segment(chains, chain) - to_segments(head.end_epoch);
-    if (helper->segment_wall_s * (remaining + kStartSegments + kMinSplitSegments) >=
-        owner->segment_wall_s * remaining)
-      continue;
+    if (!is_worth_moving(*owner, *helper, remaining)) continue;
     owner->range.reset();
     start_range(*helper, head.end_epoch, chain.head);
   }

@@ -71,6 +71,7 @@ class RangeScheduler {
   /// Lets `executor` take over part of the chain that would end last. Returns false if that gains
   /// nothing.
   bool split_longest_chain(Executor& executor);
+  static bool is_worth_moving(const Executor& from, const Executor& to, double segment_count);
   /// Moves the chains that an idle executor would finish much sooner.
   void move_slow_chains();
   void release_idle_executors();
