@@ -12,6 +12,7 @@ import os
 import shutil
 import signal
 import sqlite3
+import statistics
 import tempfile
 import time
 from collections.abc import Iterator
@@ -61,9 +62,10 @@ def time_operations(directory: Path, run_id: str) -> dict[str, float]:
     start_s = time.monotonic()
     with start_cluster(directory):
         times_s = {"restart": time.monotonic() - start_s}
-        queries = {"status": [], "status RUN": [run_id], "status --label": ["--label=study-0"]}
+        queries = {"status": "", "status RUN": run_id, "status --label": "--label=study-0"}
         for name, arguments in queries.items():
-            times_s[name] = sorted(time_command(PROGRAM, "status", *arguments) for _ in range(9))[4]
+            samples_s = [time_command(PROGRAM, "status", *arguments.split()) for _ in range(9)]
+            times_s[name] = statistics.median(samples_s)
         cluster = json.loads(run_command(PROGRAM, "cluster", "status", "--json"))
         (leader,) = (node for node in cluster["nodes"] if node["name"] == cluster["leader"])
         os.kill(leader["pid"], signal.SIGKILL)

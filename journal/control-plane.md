@@ -48,7 +48,8 @@ discount its own suspension, but a poll of a silent node takes 1.6 s.
 
 Letting a new leader adopt running generations was considered again and not built. A node discards the reports that the old leader has
 received, and a takeover would be a second way to start a generation, without the fence that the first has. It would save little:
-execution blocks after 8 uncommitted segments, which is about the length of the failover.
+execution blocks after 8 uncommitted segments, which is about the length of the failover. It was built later:
+see [fault-isolation.md](fault-isolation.md).
 
 ## Changing the nodes
 

@@ -37,7 +37,7 @@ record corrupted a write that, on a slow machine, had already reached etcd's dat
 
 ## Three campaigns on eight real machines
 
-Each had a new seed, and the workloads in `docs/guarantees.md`, whose table covers the last two.
+Each had a new seed. Clients kept submitting 360 s of the reference (256 processes on 8 machines), 120 s of `feedback.toml` and a plugin with state.
 
 | commit | faults | submissions, statuses, fetches | outcome |
 |---|---|---|---|
@@ -62,7 +62,7 @@ Each had a new seed, and the workloads in `docs/guarantees.md`, whose table cove
   waits for the hand-off of every process, so this one had already passed 180 s, probably for lack of
   nodes. The next commit waited for it. The checker cannot judge this, since `status` lists only owners.
 - **The etcd quorum was never lost without a cause.** But in two of three rejoins, the promoted member
-  itself did not answer for 5.9 s, while the other two did. The cause is unknown.
+  itself did not answer for 5.9 s, while the other two did. [metadata-recovery.md](metadata-recovery.md) has the cause.
 
 Three documented promises had no test: paired traffic, the refusal of another plugin API, and `--resume` after a
 full disk. All three held once tested.
@@ -75,3 +75,25 @@ It found no violation in 67 submissions, 2,835 statuses and 120 fetches. Runs ha
 
 CI then hit a rare order: the last other node died between a commit's swap and its markers. The commit waited, as it must, but `status` and `fetch` waited for the commit and
 failed. With fewer than two nodes up, they now answer from the record before it. Garbage collection and `cancel` still wait.
+
+## Committed time seemed to pass a stopped worker
+
+The `workers` campaign once failed with "1320000000 is after 1280000000": one more epoch was committed 3.4 s into the pause of a node.
+That run was not reproduced; the cause comes from reading the code, and a unit test has the same order of reports. `simulated_ns` was the
+last heartbeat, which is up to 100 ms old, while an epoch of that workload takes milliseconds. The node had reported the segment, and its
+partner had copied it, before the pause. The commit then waited 3.4 s, which is the time until a paused node counts as down, to store a
+manifest there. So the commit was right and the progress was wrong. The same could follow a crash, after which heartbeats carry time 0.
+A machine's simulated time is now the maximum over its heartbeats and segments. The test is unchanged.
+
+## Reaction times of version 0.1.0 on eight real machines
+
+From the last two of the three campaigns above, for the slowest run. They predate [fault-isolation.md](fault-isolation.md).
+
+| fault | until `halted` | until events ran again |
+|---|---|---|
+| a worker is killed | 0.2 to 0.4 s | 2.2 to 2.7 s |
+| a machine is paused for 16 s | 1.4 to 1.6 s | 12.4 to 16.1 s |
+| a machine other than the leader loses power | 0.7 to 1.2 s | 2.9 to 4.3 s |
+| the leader's machine is destroyed | 1.3 s | 11.6 s |
+| all machines lose power for 3 s | no answer for 4.7 to 5.1 s | 6.4 to 6.9 s |
+| a partition of 16 s | 1.5 to 1.8 s | 12.0 to 13.6 s |

@@ -67,3 +67,30 @@ A read takes 2.5 ms and a compare-and-swap 3.9 ms (medians of 500). With one mem
 read took at most 1.5 s in nine trials, where etcd's own request timeout is 7 s. The client gives a
 member 400 ms at first, and sends the `hasleader` header so that a member without a leader refuses
 at once.
+
+## A member that did not answer for 5.9 s after it rejoined
+
+Killing one member's etcd six times gave rejoins of 1.9, 2.3 and 2.3 s, and of 8.7, 8.9 and 9.0 s. Each slow one, and no other, logged
+"failed to publish local member to cluster through raft" with a timeout of 7 s. etcd opens its client port only after it has applied a
+proposal with its own name (`publish` in `etcdserver/server.go`). The first guess was that this proposal is dropped. But in three further
+slow rejoins the other members already listed the new one as started, so it had been committed. The member must therefore have received it
+within its first snapshot, where it completes no waiting request, and it repeats the proposal after 7 s: 5.9 s after its promotion.
+
+The member votes meanwhile, and clients use the other two, so only the message was changed: "starting as a voter" instead of "voter
+without a quorum". The timeout is 5 s plus two election timeouts, and has no flag of its own.
+
+## The quorum that was lost for a minute under load
+
+The original logs are gone, so three kinds of starvation were tried on the program of version 0.1.0.
+
+| all three etcd processes | result |
+|---|---|
+| `SCHED_IDLE` on one core beside a busy loop | no effect |
+| run for 10 ms, then stopped for 0.2 to 0.8 s | `status` took up to 14 s but never failed. The supervisors logged "voter without a quorum" 7 to 15 times, since their probe has 1 s |
+| run for 10 ms, then stopped for 0.6 to 1.6 s | 20 probes in a row failed, and after 32 s **the supervisors stopped three live members** and restored them |
+
+So a supervisor turned a slow quorum into none, and on a loaded machine the restore is slow too. Timeouts feed this: each one closes its
+connection, and the next attempt needs a TLS handshake within the same limit. A probe after a failed one now has 4 s, voters are stopped
+only after 60 failures, and the client's first timeout follows the recent answer times. In 70 s of the third experiment,
+no member was then stopped, but two of four `status` commands still failed. With a load average of 75 to 100 on 8 cores,
+before that last change, leaders still lost their lease about every 20 s, and their successors adopted the runs.

@@ -8,7 +8,7 @@
 namespace orbitwarp {
 
 /// `status` shows this many of the latest runs, and all earlier ones that have not ended.
-inline constexpr std::uint32_t kRecentRunCount = 100;
+inline constexpr std::uint32_t kRecentRunCount = 50;
 
 /// Selects the runs that meet all conditions. An empty member is no condition.
 struct RunFilter {

@@ -145,7 +145,10 @@ EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, c
   const std::vector<MemberAddress> members = get_members_();
   const std::size_t first_index = preferred_index_;
   const Clock::time_point deadline = Clock::now() + kCallTimeout;
-  std::chrono::milliseconds timeout = is_idempotent ? kFirstAttemptTimeout : kMaxAttemptTimeout;
+  std::chrono::milliseconds timeout =
+      is_idempotent ? std::clamp<std::chrono::milliseconds>(
+                          8 * answer_time_.load(), kFirstAttemptTimeout, kMaxAttemptTimeout)
+                    : kMaxAttemptTimeout;
   CallResult result;
   for (std::size_t attempt = 0; Clock::now() < deadline; ++attempt) {
     if (attempt > 0 && attempt % members.size() == 0) {
@@ -159,7 +162,9 @@ EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, c
       throw Error("etcd refused {}: {}", method, result.reply.error_message);
     }
     if (is_answer(result.reply)) {
-      preferred_index_ = index + (Clock::now() - start_time > kSlowAnswerTime ? 1 : 0);
+      const auto elapsed = std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - start_time);
+      answer_time_ = (3 * answer_time_.load() + elapsed) / 4;
+      preferred_index_ = index + (elapsed > kSlowAnswerTime ? 1 : 0);
       break;
     }
     if (result.reply.status == Status::kUnknown) {

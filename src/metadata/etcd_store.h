@@ -47,6 +47,9 @@ class EtcdStore final : public MetadataStore {
   const MemberProvider get_members_;
   /// The index of the member that answered last, or of the next one if that answer was slow.
   std::atomic<std::size_t> preferred_index_ = 0;
+  /// A moving average, which extends the timeouts under load. An attempt that times out costs a new
+  /// TLS handshake, and so adds to that load.
+  std::atomic<std::chrono::milliseconds> answer_time_{};
 
   std::mutex mutex_;
   /// By etcd cluster id. A lower revision in a later read proves that etcd lost writes.

@@ -19,7 +19,7 @@ constexpr int kMaxPromotionAttempts = 600;
 constexpr int kMaxProbeFailures = 20;
 /// Voters that are short of CPU time regain their quorum by themselves, long before a restore on
 /// the same machines would end.
-constexpr int kMaxVoterProbeFailures = 120;
+constexpr int kMaxVoterProbeFailures = 60;
 
 std::vector<std::uint64_t> list_sessions(const MemberStates& states) {
   std::vector<std::uint64_t> sessions;

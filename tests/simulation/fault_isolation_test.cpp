@@ -159,7 +159,7 @@ TEST_F(FaultIsolationTest, CancelDoesNotWaitForACommitThatLacksItsMarkers) {
   EXPECT_LT(status.committed_ns, cluster_.get_record(id).committed_ns);
 }
 
-TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnce) {
+TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnlyToRecomputeAndToContinue) {
   const std::string id = start_run(10);
   sleep_for(2s);
   const std::size_t index = list_nodes_of(id).at(0);
@@ -167,7 +167,7 @@ TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnce) {
   cluster_.crash_node(index ^ 1);
   const RunStatus status = wait_for_end(cluster_, id);
   EXPECT_EQ(status.state, RunState::kFinished);
-  EXPECT_EQ(status.restarts, 1U);
+  EXPECT_EQ(status.restarts, 2U);
 }
 
 TEST_F(FaultIsolationTest, RunWithLostOutputIsNotReportedAsFinished) {
@@ -226,6 +226,24 @@ TEST_F(FaultIsolationTest, OldDisksDoNotRestoreARunThatWasDeletedFromTheHistory)
   EXPECT_THAT(cluster_.call_leader(RunStatusRequest()), testing::IsEmpty());
   wait_until("its files are removed",
              [&] { return cluster_.get_machine(2).disk.objects[id].empty(); });
+}
+
+TEST_F(FaultIsolationTest, StatusPagesMergeTheHistoryWithResidentRuns) {
+  std::vector<std::string> ids = {start_run(kLongRunEpochs)};
+  for (int count = 0; count < 5; ++count) ids.push_back(start_run(1));
+  wait_until("the history has the ended runs",
+             [&] { return !cluster_.get_etcd().entries.contains(kRunKeyPrefix + ids.back()); });
+  cluster_.call_leader(CancelRunRequest{.run_id = ids[4], .deletes_data = true});
+  const auto list_ids = [&](const RunStatusRequest& request) {
+    std::vector<std::string> listed_ids;
+    for (const RunStatus& status : cluster_.call_leader(request)) listed_ids.push_back(status.id);
+    return listed_ids;
+  };
+  EXPECT_THAT(list_ids({.max_count = 2}), testing::ElementsAre(ids[0], ids[3], ids[5]));
+  EXPECT_THAT(list_ids({.max_count = 2, .end_run_id = ids[3], .includes_unfinished = false}),
+              testing::ElementsAre(ids[1], ids[2]));
+  EXPECT_THAT(list_ids({.run_ids = {ids[4], ids[1], ids[0]}}),
+              testing::ElementsAre(ids[0], ids[1]));
 }
 
 TEST_F(FaultIsolationTest, CopiesOfARunInTheHistoryAreRebuilt) {

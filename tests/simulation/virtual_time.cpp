@@ -26,6 +26,7 @@ struct Coroutine {
   ucontext_t context{};
   const void* stack_bottom = nullptr;
   std::size_t stack_bytes = 0;
+  void* sanitizer_state = nullptr;
   /// The C++ ABI's __cxa_eh_globals: the exceptions that are being handled.
   std::array<char, sizeof(void*) + sizeof(unsigned)> exception_state{};
   ThreadGroup* group = nullptr;
@@ -67,7 +68,8 @@ Coroutine& take_next_coroutine() {
 
 void finish_switch() {
 #ifdef __SANITIZE_ADDRESS__
-  __sanitizer_finish_switch_fiber(nullptr, &previous->stack_bottom, &previous->stack_bytes);
+  __sanitizer_finish_switch_fiber(current->sanitizer_state, &previous->stack_bottom,
+                                  &previous->stack_bytes);
 #endif
   std::memcpy(abi::__cxa_get_globals(), &current->exception_state, sizeof current->exception_state);
 }
@@ -78,7 +80,9 @@ void yield_to_next() {
   std::memcpy(&current->exception_state, abi::__cxa_get_globals(), sizeof current->exception_state);
   previous = std::exchange(current, &next);
 #ifdef __SANITIZE_ADDRESS__
-  __sanitizer_start_switch_fiber(nullptr, next.stack_bottom, next.stack_bytes);
+  __sanitizer_start_switch_fiber(
+      previous == &main_coroutine || previous->body ? &previous->sanitizer_state : nullptr,
+      next.stack_bottom, next.stack_bytes);
 #endif
   swapcontext(&previous->context, &next.context);
   finish_switch();

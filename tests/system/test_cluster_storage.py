@@ -8,10 +8,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from inspection import is_running
-from loopback_cluster import LONG_RUN, LoopbackCluster, SavedRun
+from inspection import is_running, read_files
+from loopback_cluster import LONG_RUN, SHORT_RUN, FailpointCluster, LoopbackCluster, SavedRun
 from plugin_projects import build_forwarding_plugin
-from program import PROGRAM, wait_until
+from program import PROGRAM, run_orbitwarp, wait_until
 
 
 def test_corrupt_and_missing_copies_are_rebuilt(tmp_path):
@@ -113,3 +113,18 @@ def test_run_continues_after_cluster_down_and_up(tmp_path):
         committed_ns = cluster.get_run_status(run_id)["committed_ns"]
         assert committed_ns >= status["committed_ns"]
         cluster.wait_for_commit(run_id, committed_ns)
+
+
+def test_new_leader_adopts_a_run_with_the_same_result(tmp_path):
+    with FailpointCluster(tmp_path, 5) as cluster:
+        cluster.set_failpoints(["before_epoch_2"])
+        options = ["--processes=2", "--machines=2", "--checkpoint-interval-s=0"]
+        run_id = cluster.submit_run(*SHORT_RUN, *options)
+        cluster.wait_for_commit(run_id)
+        cluster.kill_nodes(cluster.get_cluster_status()["leader"])
+        cluster.set_failpoints([])
+        cluster.wait_for_state(run_id, "finished")
+        assert cluster.get_run_status(run_id)["restarts"] == 0
+        cluster.run_command("fetch", run_id, "--output", tmp_path / "fetched")
+    run_orbitwarp("run", *SHORT_RUN, "--processes=1", "--output", tmp_path / "local")
+    assert read_files(tmp_path / "fetched/stats") == read_files(tmp_path / "local/stats")

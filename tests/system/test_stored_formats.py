@@ -10,7 +10,7 @@ import tarfile
 import pytest
 from inspection import read_files, read_json
 from loopback_cluster import LoopbackCluster
-from program import REPOSITORY, run_orbitwarp
+from program import REPOSITORY, run_orbitwarp, wait_until
 from studies import compare_as_json, read_summary
 
 import orbitwarp
@@ -162,3 +162,21 @@ def test_node_data_opens_and_unaffected_runs_continue(tmp_path):
     udp_table, tcp_table = summaries["finished-tcp"]["traffic"]
     assert tcp_table["includes_acks"] and tcp_table["transfers_unfinished"] is None
     assert "includes_acks" not in udp_table
+
+
+def test_runs_of_version_1_move_to_the_history_and_outlast_etcd(tmp_path):
+    with extract_cluster(tmp_path, has_markers=True) as cluster:
+        run_ids = get_run_ids_by_name(cluster)
+        cluster.run_command("cancel", *run_ids.values())
+        cluster.run_command("delete", run_ids.pop("finished-tcp"))
+        wait_until(lambda: not list(cluster.directory.glob("*/markers/*.json")))
+        cluster.stop_nodes()
+        for directory in [*cluster.directory.glob("*/metadata"), cluster.directory / "local-0"]:
+            shutil.rmtree(directory)
+        cluster.start_nodes()
+        statuses = json.loads(cluster.run_command("status", "--all", "--json").stdout)
+        assert [status["id"] for status in statuses] == list(run_ids.values())
+        summary = fetch_verified_summary(cluster, run_ids["finished"], tmp_path / "run")
+        assert summary["digest"] == UDP_DIGEST
+        cluster.run_command("delete", run_ids["finished"])
+        wait_until(lambda: not cluster.list_copies(run_ids["finished"]))

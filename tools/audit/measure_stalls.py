@@ -30,6 +30,25 @@ LOCAL_NODE_COUNT = 6
 QUEUED_RUN_COUNT = 4
 
 
+class Observation:
+    def __init__(self, status: Any) -> None:
+        self.first_status = self.last_status = status
+        self.commit_s = time.monotonic()
+        self.stall_s = 0.0
+        self.state_counts: Counter[str] = Counter()
+
+    def add_status(self, status: Any) -> None:
+        self.stall_s = max(self.stall_s, time.monotonic() - self.commit_s)
+        if status["committed_ns"] > self.last_status["committed_ns"]:
+            self.commit_s = time.monotonic()
+        self.state_counts[status["state"]] += 1
+        self.last_status = status
+
+    def __str__(self) -> str:
+        restart_count = self.last_status["restarts"] - self.first_status["restarts"]
+        return f"{self.stall_s:.1f} s, {restart_count} restarts, {dict(self.state_counts)}"
+
+
 class Client:
     def __init__(self, program: Path, cluster_file: Path) -> None:
         self.program = program
@@ -50,29 +69,27 @@ class Client:
     def start_run(self, *arguments: str) -> tuple[str, list[str]]:
         """Returns its id and its nodes, after its first commit."""
         run_id = self.submit_run(*arguments)
-        wait_until("a commit", lambda: self.query_json("status", run_id)["committed_ns"])
-        workers = self.query_json("status", run_id)["workers"]
-        return run_id, sorted({worker["node"] for worker in workers})
+
+        def list_nodes() -> list[str]:
+            status = self.query_json("status", run_id)
+            workers = status["workers"] if status["committed_ns"] else []
+            return sorted({worker["node"] for worker in workers})
+
+        return run_id, wait_until("a commit", list_nodes)
 
     def find_leader_and_partner(self) -> list[str]:
         status = self.query_json("cluster", "status")
         names = [node["name"] for node in status["nodes"]]
         return [status["leader"], names[(names.index(status["leader"]) ^ 1) % len(names)]]
 
-    def observe_run(self, run_id: str, duration_s: float) -> str:
-        first = last = self.query_json("status", run_id)
-        start_s = commit_s = time.monotonic()
-        stall_s = 0.0
-        states: Counter[str] = Counter()
-        while time.monotonic() < start_s + duration_s:
-            time.sleep(0.2)
-            status = self.query_json("status", run_id)
-            stall_s = max(stall_s, time.monotonic() - commit_s)
-            if status["committed_ns"] > last["committed_ns"]:
-                commit_s = time.monotonic()
-            states[status["state"]] += 1
-            last = status
-        return f"{stall_s:.1f} s, {last['restarts'] - first['restarts']} restarts, {dict(states)}"
+    def observe_runs(self, duration_s: float) -> dict[str, Observation]:
+        end_s = time.monotonic() + duration_s
+        observations = {status["id"]: Observation(status) for status in self.query_json("status")}
+        while time.monotonic() < end_s:
+            time.sleep(0.1)
+            for status in self.query_json("status"):
+                observations.setdefault(status["id"], Observation(status)).add_status(status)
+        return observations
 
 
 class LocalFaults:
@@ -146,12 +163,12 @@ def measure_stalls(
     print("etcd members:", *(node["name"] for node in nodes if node["etcd_pid"]))
     print("run on two machines:", *runs[0][1])
     print("measuring", flush=True)
-    with ThreadPoolExecutor(len(runs)) as executor:
-        results = executor.map(lambda run: client.observe_run(run[0], options.duration_s), runs)
+    with ThreadPoolExecutor() as executor:
+        observations = executor.submit(client.observe_runs, options.duration_s)
         time.sleep(2)
         inject_fault(runs[0][1])
-        for run, result in zip(runs, results):
-            print(f"run on {' and '.join(run[1])}: {result}")
+    for run_id, names in runs:
+        print(f"run on {' and '.join(names)}: {observations.result()[run_id]}")
     start_s = time.monotonic()
     client.run_command("cancel", runs[-1][0])
     print(f"cancel of the last one: {time.monotonic() - start_s:.2f} s")

@@ -82,9 +82,9 @@ def list_statuses(
     label: str | None = None,
     state: str | None = None,
 ) -> list[dict[str, Any]]:
-    """Returns the output of ``status --json`` for the runs that match all given filters."""
+    """Returns the output of ``status --all --json`` for the runs that match all given filters."""
     options = format_options(cluster=cluster, user=user, label=label, state=state)
-    return list(json.loads(call_program("status", "--json", *options)))
+    return list(json.loads(call_program("status", "--all", "--json", *options)))
 
 
 def wait(submission: Submission, *, timeout_s: float = math.inf) -> dict[str, Any]:

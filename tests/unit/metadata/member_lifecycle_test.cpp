@@ -1,4 +1,5 @@
 #include "base/files.h"
+#include "metadata/etcd_gateway.h"
 #include "unit/metadata/test_cluster.h"
 
 namespace orbitwarp {
@@ -105,6 +106,27 @@ TEST_F(MemberLifecycleTest, RestoresALogOfSeveralFilesWithATornTail) {
   write_file_durably(*files.rbegin(), content);
   start_voters({0});
   EXPECT_EQ(read_value(0, "key"), "complete");
+}
+
+TEST_F(MemberLifecycleTest, DatabaseShrinksAfterItsKeysAreDeleted) {
+  initial_members_ = {0};
+  start_voters({0});
+  for (int index = 0; index < 8; ++index) write_value(0, "key", Bytes(1'000'000, 'x'));
+  const fs::path database = get_data_directory(0) / "etcd/1/member/snap/db";
+  wait_until("the database has grown", [&] { return fs::file_size(database) > 8'000'000; });
+  write_value(0, "key", "value");
+  // Periodic compaction would take a minute.
+  const nlohmann::json compaction = {{"revision", get_store(0).get_entry("key")->revision}};
+  ASSERT_TRUE(
+      EtcdGateway(get_credentials_directory())
+          .post_request(get_address(0), "kv/compaction", compaction, std::chrono::seconds(30))
+          .is_ok());
+  wait_until("the database has shrunk", [&] {
+    // etcd counts the freed pages at its next write.
+    write_value(0, "other", "value");
+    return fs::file_size(database) < 1'000'000;
+  });
+  EXPECT_EQ(read_value(0, "key"), "value");
 }
 
 TEST_F(MemberLifecycleTest, AnotherNodeReplacesADestroyedMember) {

@@ -1,0 +1,75 @@
+# A fault delays only the runs that it touches
+
+## Problem
+
+A campaign of 39 faults on six machines found no wrong byte, but one fault often stalled every run. Reading the commit path showed why.
+
+| fault | stall | cause |
+|---|---|---|
+| the leader is lost | all runs, 14 s | a lease of 7 s, 3 s of waiting for the dead node, and then a replay of every run |
+| its partner's disk has 10 IOPS | all runs, 17 to 36 s | every manifest and marker went to the leader and its partner, one after the other, and a node synced all markers under one mutex |
+| both are in a minority | all runs, until it healed | they held every manifest |
+| a cut link | one run, until it healed | the scheduler knew nodes, not links |
+| a machine is lost | its runs, 12 to 16 s | one timeout of 10 s for a silent daemon and for a starved worker |
+| `cancel` without a second node | until one returned | the record stayed locked while its markers were retried |
+
+## Decisions
+
+Only the chosen options were built, so the last column is reasoning.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| how to replace a leader sooner | a node that cannot reach it writes a *challenge* to etcd, and takes over if that is still there after 1.5 s | a lease of 3 s: etcd extends leases after its own election, which the loss of the same machine often causes. Taking over after a failed probe alone: one cut link would move the leadership back and forth. A heartbeat key: two synced writes a second on an idle cluster |
+| what happens to running generations | the new leader adopts them. A node keeps each report until its segment is committed, so the successor just polls from the start | a coordinator on the run's own machine: a second writer to etcd, and a second fence |
+| who may stop a process | only the leader that claimed it last | anyone: a paused leader that resumes would stop what its successor has adopted |
+| where manifests go | to the run's first machine and its partner | to five nodes: more disks on every commit's path |
+| a slow disk | a write is hedged: after 300 ms, plus twice the last copy's duration, the next node gets it too. A node that is overtaken ranks last for 60 s | a timeout: no value suits both a marker and a gigabyte. Always three copies: half as much traffic again |
+| a cut link | a silent peer makes the leader ask one node to probe the other. After two failures, one end takes no runs on several machines until a probe succeeds | a list of bad nodes per run: every run would find the cut for itself, and none would notice the repair. Probing all pairs all the time: quadratic |
+| when a machine is lost | after 4 s without an answer of its daemon. A silent process under a daemon that answers keeps 10 s | 4 s for both: workers run at a lower priority, so they are the ones that load delays |
+| which failures count toward the limit of five | every one that no change of a node, link or disk explains | a list of fatal errors: the unknown ones would still loop |
+
+The earlier objection to adoption was that it would be a second way to start a generation, without a fence. It needs none: the generation
+stays the same, and commits were always fenced by the leader's revision.
+
+## Results
+
+Six nodes in network namespaces on one 8-core machine with a load average of 25 to 50, an unoptimized Clang build, a tiny workload that
+commits once a second, and one trial each (`tools/audit/measure_stalls.py --fault`). The earlier figures are from real machines, so they
+are not a like-for-like baseline. Each row depends on one change, apart from the third, which needs two.
+
+| fault | change | longest time without a commit |
+|---|---|---|
+| the leader is lost | challenge and adoption | 5.1 to 5.8 s, with no replay |
+| slow partner | hedged writes | 1.2 to 1.3 s |
+| minority | manifests near the run, and adoption | 7.4 to 7.7 s. The new leader waits 1.5 s for the old one's partner |
+| cut link | link probes | 7.3 s; other runs 1.2 s |
+| lost machine | 4 s timeout | 6.2 s; other runs 1.5 s |
+| `cancel` | markers outside the lock | 0.14 s |
+
+A first attempt measured 11 to 27 s for everything. It ran two clusters at once and started one `status` process per run five times a
+second, at a load average of 75 to 100, and etcd timed out. The tool now polls all runs with one process.
+
+The local slow disk delays the program's `fsync`, but not etcd's. The transfer of etcd's leadership away from a slow disk is
+therefore reasoned, and its gain was not measured.
+
+## Both copies lost
+
+A coordinator counted a restart before it looked for its checkpoint, so a run without one restarted twice a second. The replicator found the
+loss only between its copies, on the same thread, which is why the stall could last minutes. Now the lookup comes first, and checks have a thread
+of their own. In the minority trial, the two runs whose copies were all on the other side began to recompute 17 s after the cut, with one
+restart for that and one to continue. A last commit checks the whole manifest if any node has changed since the generation started, so
+the common case costs nothing.
+
+## Simulating the leader
+
+The leader is blocking code on many threads. Rewriting it as state machines would have made it simulable and unreadable. Instead it uses
+four primitives (`run/concurrency.h`), which the test program replaces at link time by coroutines and a virtual clock. Interposing the
+pthread functions would have needed no such header, but AddressSanitizer interposes them too. Real threads that pass a baton would
+cost a context switch of the kernel per message.
+
+1,000 schedules take 30 CPU seconds with GCC and `-O2`, which misses the aim of thousands in seconds on one core. Every request is still built as
+JSON, and every idle poll is executed.
+
+Schedule 237 found a fault that was already in version 0.1.0. A forwarded `submit` waited behind a cut link, the client retried elsewhere,
+the user deleted the run, and the healed link then delivered the first request, which created a new run. A key that the client generated
+is now never reused. With `--key`, such a request cannot be told from a deliberate resubmission.
