@@ -22,6 +22,11 @@ The compiler was the smaller part:
 - `close_range` is missing from the kernel of RHEL 8. A child now reads `/proc/self/fd`.
 - The plugin build called `nm --just-symbols`, which older binutils lack.
 
+**Tried.** The build takes about 24 CPU minutes, so `scripts/test-tarball` is not part of CI. In a root with nothing but the
+sysroot's glibc 2.28, `small.toml`, 2 s of `feedback.toml` and a plugin on a three-node cluster gave the statistics of a build
+with Debian's libraries. The oldest distribution that could be installed was Debian 11 (glibc 2.31), where plugins built with
+its GCC 10 ran. No old kernel was tried.
+
 ## Address space
 
 Each worker reserved 16 GiB for its pool of events, because an event is addressed by its index from a fixed base.
