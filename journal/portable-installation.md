@@ -24,8 +24,9 @@ The compiler was the smaller part:
 
 **Tried.** The build takes about 24 CPU minutes, so `scripts/test-tarball` is not part of CI. In a root with nothing but the
 sysroot's glibc 2.28, `small.toml`, 2 s of `feedback.toml` and a plugin on a three-node cluster gave the statistics of a build
-with Debian's libraries. The oldest distribution that could be installed was Debian 11 (glibc 2.31), where plugins built with
-its GCC 10 ran. No old kernel was tried.
+with Debian's libraries. The oldest distribution that could be installed was Debian 11 (glibc 2.31). There, a handover
+plugin built with GCC 10 crashed, because GCC 11 swapped the members of `std::span`. The headers now refuse that compiler. No old
+kernel was tried.
 
 ## Address space
 

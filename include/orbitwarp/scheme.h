@@ -18,6 +18,11 @@
 #include "orbitwarp/state_archive.h"
 #include "orbitwarp/types.h"
 
+// The interface passes std::span, whose members have the opposite order in GCC 10.
+#if _GLIBCXX_RELEASE < 11
+#error "A scheme must be compiled with the C++ library of GCC 11 or later."
+#endif
+
 namespace orbitwarp {
 
 /// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
