@@ -14,7 +14,7 @@ void LocalRoutes::begin_epoch(const RouteTable& routes, std::span<const NodeId> 
   escapes.fill(kEscapeCode | kEscapeCode << 4);
   batches_.assign(routes.low_bytes.size() / routes.router_count / RouteTable::kBatchColumns,
                   escapes);
-  constexpr std::uint64_t kBatchesPerLookup = 32;
+  constexpr std::uint64_t kBatchesPerLookup = 4;
   copy_threshold_ = 1 + routers_.size() * batches_.size() / kBatchesPerLookup;
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "plan/routes/route_walk.h"
 
 namespace orbitwarp {
@@ -61,7 +62,10 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   }
   // All routes advance by one hop at a time, so that their cache misses overlap.
   while (!traces.empty()) {
-    for (Trace& trace : traces) trace.port = trace.get_planned_port(plan);
+    for (Trace& trace : traces) {
+      trace.port = trace.get_planned_port(plan);
+      prefetch(plan.get_ports(trace.router).data());
+    }
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;
     for (Trace trace : traces) {

@@ -60,7 +60,8 @@ struct LinkPlan {
   std::span<const LinkIndex> terminal_links;
   /// By terminal index: its secondary link, or kNoLink. Empty if terminals have one antenna.
   std::span<const LinkIndex> secondary_links;
-  /// By terminal index: its primary satellite in the previous epoch, or kNoNode.
+  /// By terminal index: its primary satellite in this epoch and in the previous one, or kNoNode.
+  std::span<const NodeId> primary_satellites;
   std::span<const NodeId> previous_satellites;
 
   std::uint32_t links_added = 0;
@@ -80,7 +81,7 @@ struct LinkPlan {
     const LinkIndex link = get_secondary_link(terminal_index);
     const bool is_standby =
         link != kNoLink && links[link].previous_index != kNoLink &&
-        links[terminal_links[terminal_index]].node_a != previous_satellites[terminal_index];
+        primary_satellites[terminal_index] != previous_satellites[terminal_index];
     return is_standby ? links[link].node_a : kNoNode;
   }
 

@@ -110,14 +110,17 @@ struct LinkPlanBuilder {
 
   void count_handovers() {
     const NodeId router_count = scenario.get_router_count();
+    const auto primary_satellites = arena.allocate<NodeId>(plan.terminal_links.size());
     const auto previous_satellites = arena.allocate<NodeId>(plan.terminal_links.size());
     for (NodeId index = 0; index < previous_satellites.size(); ++index) {
       const NodeId before =
           terminals.get_previous_assignment().get_first_satellite(router_count + index);
       const NodeId after = terminals.get_assignment().get_first_satellite(router_count + index);
+      primary_satellites[index] = after;
       previous_satellites[index] = before;
       plan.handovers += (before != kNoNode) & (after != kNoNode) & (before != after);
     }
+    plan.primary_satellites = primary_satellites;
     plan.previous_satellites = previous_satellites;
   }
 };

@@ -8,9 +8,7 @@ namespace orbitwarp {
 /// primary satellite. kNoNode for a terminal without a link.
 inline NodeId get_access_router(const EpochPlan& plan, NodeId node) {
   const NodeId router_count = plan.routes.router_count;
-  if (node < router_count) return node;
-  const LinkIndex link = plan.terminal_links[node - router_count];
-  return link == kNoLink ? kNoNode : plan.links[link].node_a;
+  return node < router_count ? node : plan.primary_satellites[node - router_count];
 }
 
 }  // namespace orbitwarp

@@ -71,6 +71,7 @@ LinkIndex RoutingTestNetwork::find_link(NodeId node_a, NodeId node_b) const {
 void RoutingTestNetwork::set_links(const LinkDelays& delays) {
   std::vector<Link> links;
   std::vector<LinkIndex> terminal_links;
+  std::vector<NodeId> primary_satellites;
   std::vector<std::vector<Port>> ports_by_router(scenario.get_router_count());
   for (const auto& [ends, delay_ns] : delays) {
     const auto [node_a, node_b] = ends;
@@ -83,6 +84,7 @@ void RoutingTestNetwork::set_links(const LinkDelays& delays) {
                      .midpoint_delay_ns = delay_ns});
     if (node_b >= scenario.get_router_count()) {
       terminal_links.push_back(index);
+      primary_satellites.push_back(node_a);
     } else {
       ports_by_router[node_a].push_back({node_b, index});
       ports_by_router[node_b].push_back({node_a, index});
@@ -99,6 +101,7 @@ void RoutingTestNetwork::set_links(const LinkDelays& delays) {
   plan_.first_port = arena_.copy(first_port);
   plan_.ports = arena_.copy(ports);
   plan_.terminal_links = arena_.copy(terminal_links);
+  plan_.primary_satellites = arena_.copy(primary_satellites);
   plan_.previous_satellites = arena_.construct<NodeId>(terminal_links.size(), 0);
 }
 
