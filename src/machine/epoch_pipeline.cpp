@@ -12,6 +12,14 @@ namespace {
 /// The number of epochs that are planned before the first one is retired.
 constexpr Epoch kPipelineDepth = 2;
 
+/// A commit rewrites the manifest and the statistics of all earlier epochs. This interval grows
+/// with that cost, so that commits take a bounded share of the time. See journal/long-runs.md.
+double get_min_checkpoint_interval_s(Epoch epoch) {
+  constexpr Epoch kUnlimitedEpochCount = 500;
+  constexpr double kSecondsPerEpoch = 10e-6;
+  return (epoch - std::min(epoch, kUnlimitedEpochCount)) * kSecondsPerEpoch;
+}
+
 Bytes encode_links(const EpochPlan& plan) {
   std::vector<LinkEnds> ends;
   ends.reserve(plan.links.size());
@@ -130,8 +138,10 @@ bool EpochPipeline::decide_segment_end(Epoch epoch) {
   if (job_.is_episode()) return false;
   if (job_.is_time_range()) return (epoch + 1) % job_.range_segment_epochs == 0;
   // The first epoch is a segment of its own, so that committed time moves at once.
-  const bool is_due = epoch == job_.first_epoch ||
-                      time_since_segment_end_.get_elapsed_s() >= job_.options.checkpoint_interval_s;
+  const bool is_due =
+      epoch == job_.first_epoch ||
+      time_since_segment_end_.get_elapsed_s() >=
+          std::max(job_.options.checkpoint_interval_s, get_min_checkpoint_interval_s(epoch));
   if (is_due) time_since_segment_end_.restart();
   return is_due;
 }
