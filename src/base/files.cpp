@@ -100,11 +100,17 @@ void sync_directory_tree(const std::filesystem::path& directory) {
 }
 
 void write_file_durably(const std::filesystem::path& path, ByteView content, mode_t mode) {
+  stream_file_durably(
+      path, [&](const ByteSink& sink) { sink(content); }, mode);
+}
+
+void stream_file_durably(const std::filesystem::path& path,
+                         const std::function<void(const ByteSink&)>& write_content, mode_t mode) {
   const std::filesystem::path temporary_path =
       fmt::format("{}.{}.tmp", path.string(), syscall(SYS_gettid));
   try {
     const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
-    write_all(file.get(), content, path.string());
+    write_content([&](ByteView bytes) { write_all(file.get(), bytes, path.native()); });
     sync_file(file, path);
     rename_durably(temporary_path, path);
   } catch (...) {

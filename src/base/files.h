@@ -5,11 +5,14 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <utility>
 
 #include "base/bytes.h"
 
 namespace orbitwarp {
+
+using ByteSink = std::function<void(ByteView)>;
 
 /// Owns a file descriptor.
 class FileDescriptor {
@@ -66,5 +69,9 @@ void sync_directory_tree(const std::filesystem::path& directory);
 
 /// Replaces `path` atomically. The content survives a power loss once this returns.
 void write_file_durably(const std::filesystem::path& path, ByteView content, mode_t mode = 0644);
+/// The same for content that `write_content` passes to its sink in pieces.
+void stream_file_durably(const std::filesystem::path& path,
+                         const std::function<void(const ByteSink&)>& write_content,
+                         mode_t mode = 0644);
 
 }  // namespace orbitwarp

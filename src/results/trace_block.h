@@ -15,8 +15,6 @@
 
 namespace orbitwarp {
 
-using ByteSink = std::function<void(ByteView)>;
-
 /// The numeric values are stored.
 enum class BlockKind : std::uint16_t {
   kCatalog,
