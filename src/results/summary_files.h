@@ -36,8 +36,8 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links);
 
 /// run.json. `profiles` has an element per committed epoch.
-Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
-                      std::uint64_t packet_events);
+void write_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
+                    std::uint64_t packet_events, const ByteSink& sink);
 
 std::string format_digest(std::uint64_t digest);
 

@@ -250,14 +250,10 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
   return json.dump(2) + '\n';
 }
 
-Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
-                      std::uint64_t packet_events) {
-  // Each epoch is formatted by itself, on one line: a tree of 100,000 epochs would take 200 MB.
-  Bytes epochs;
+void write_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
+                    std::uint64_t packet_events, const ByteSink& sink) {
   EpochProfile sums;
-  for (Epoch epoch = 0; epoch < profiles.size(); ++epoch) {
-    EpochProfile profile = profiles[epoch];
-    epochs += (epoch == 0 ? "\n    " : ",\n    ") + describe_profile(epoch, profile).dump();
+  for (EpochProfile profile : profiles) {
     // merge() keeps the greater round counts.
     profile.rounds += sums.rounds;
     profile.machine_rounds += sums.machine_rounds;
@@ -277,8 +273,13 @@ Bytes format_run_json(const RunInfo& info, std::span<const EpochProfile> profile
                {"restarts", info.restarts}};
   json.update(describe_profile_sums(sums));
   json["epochs"] = Json::array();
-  Bytes text = json.dump(2) + '\n';
-  return text.insert(text.rfind(']'), epochs);
+  const Bytes text = json.dump(2) + '\n';
+  const std::size_t epochs_offset = text.rfind(']');
+  sink(ByteView(text).substr(0, epochs_offset));
+  // Each epoch is formatted by itself, on one line: a tree of 100,000 epochs would take 200 MB.
+  for (Epoch epoch = 0; epoch < profiles.size(); ++epoch)
+    sink((epoch == 0 ? "\n    " : ",\n    ") + describe_profile(epoch, profiles[epoch]).dump());
+  sink(ByteView(text).substr(epochs_offset));
 }
 
 }  // namespace orbitwarp
