@@ -158,6 +158,9 @@ SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTra
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
+    for (const SiteCluster& group : region.groups) {
+      for (const IndexedSite& site : group.sites) previous_assignment_.prefetch_site(site.site);
+    }
     std::vector<NodeId> selected;
     find_candidates(geometry_, conditions_, available_satellites_, region,
                     [&](const IndexedSite& site, const Candidates& candidates) {

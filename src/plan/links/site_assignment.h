@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "orbitwarp/link_context.h"
 #include "plan/links/ground_conditions.h"
 
@@ -21,6 +22,8 @@ class SiteAssignment {
     const auto slots = std::span(slots_).subspan(get_first_slot(site), stride_);
     return {slots.begin(), std::ranges::find(slots, kNoNode)};
   }
+
+  void prefetch_site(NodeId site) const { prefetch(slots_.data() + get_first_slot(site)); }
 
   /// kNoNode if `site` has none.
   NodeId get_first_satellite(NodeId site) const { return slots_[get_first_slot(site)]; }

@@ -83,8 +83,8 @@ std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {
       is_target[receiver] = 1;
       continue;
     }
-    const LinkIndex link = links.terminal_links[receiver - router_count];
-    if (link != kNoLink) is_target[links.links[link].node_a] = 1;
+    const NodeId primary_satellite = links.primary_satellites[receiver - router_count];
+    if (primary_satellite != kNoNode) is_target[primary_satellite] = 1;
     const NodeId standby_satellite = links.get_standby_satellite(receiver - router_count);
     if (standby_satellite != kNoNode) is_target[standby_satellite] = 1;
     if (scenario_.handover.location_update_ns == 0) continue;
