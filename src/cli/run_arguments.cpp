@@ -90,8 +90,9 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
                   "(default: automatic)")
       ->check(create_range_validator(1000));
   command
-      .add_option("--checkpoint-interval-s", execution.checkpoint_interval_s,
-                  "Least wall time between checkpoints; 0 means every epoch (default: 1)")
+      .add_option(
+          "--checkpoint-interval-s", execution.checkpoint_interval_s,
+          "Least wall time between checkpoints; 0 means each of the first 500 epochs (default: 1)")
       ->check(create_range_validator(86'400));
 }
 
