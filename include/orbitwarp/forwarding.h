@@ -91,6 +91,10 @@ class ForwardingScheme : public RoutingScheme {
   /// True if choose_port reads neither `packet`, `size_bytes`, `time_ns`, `queue_delays_ns` nor
   /// `node_state`. The engine may then ask once per flow and epoch, which halves the time of a run.
   virtual bool is_constant_per_flow() const { return false; }
+
+  /// True if choose_port returns `planned_port` and leaves `node_state` unchanged whenever the
+  /// queue delay of that port is 0. The engine may then skip those calls, which are most of them.
+  virtual bool keeps_idle_planned_port() const { return false; }
 };
 
 /// A ForwardingScheme whose state at each router is one `NodeState`, with all bytes zero at time 0.

@@ -1,6 +1,7 @@
 #include "network/event_loop.h"
 
 #include "base/instruction_set.h"
+#include "network/busy_port_prefetcher.h"
 
 namespace orbitwarp {
 namespace {
@@ -30,9 +31,10 @@ void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
       state_.start_ns +
       std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
   const bool has_failure = model_.failures.has_failure_during(state_.start_ns, state_.end_ns);
-  planned_route_start_ns_ = has_failure ? kInfiniteTime : state_.next_hops.get_convergence_ns();
-  if (agents_ != nullptr)
-    redirection_start_ns_ = std::exchange(planned_route_start_ns_, kInfiniteTime);
+  const TimeNs convergence_ns = state_.next_hops.get_convergence_ns();
+  planned_route_start_ns_ = agents_ == nullptr ? convergence_ns : kInfiniteTime;
+  redirection_start_ns_ = agents_ == nullptr || has_failure ? kInfiniteTime : convergence_ns;
+  converging_loop_end_ns_ = agents_ == nullptr && model_.forwarder == nullptr ? convergence_ns : 0;
   fast_path_start_ns_ = std::max(planned_route_start_ns_, setup_end_ns);
   if (has_failure) schedule_failures(nodes);
 }
@@ -47,22 +49,69 @@ void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
   }
 }
 
-// The fast path is inlined into this loop. Functions off that path are marked noinline.
-ORBITWARP_HOT_LOOP void EventLoop::run_event_loop(TimeNs bound_ns) {
+void EventLoop::run_pipeline(TimeNs bound_ns, auto preload, auto resolve, auto execute) {
   for (TimeNs step_end_ns = 0; step_end_ns < bound_ns;) {
     // Each interruption of the queue drains its pipeline, so a step covers many blocks.
     step_end_ns = std::min(bound_ns, state_.sources.get_next_time_ns() + kMinSourceStepNs);
     while (state_.sources.get_next_time_ns() < step_end_ns) state_.sources.schedule_next_block();
     state_.next_hops.copy_routes_if_due(route_lookup_count_);
-    state_.queue.execute_until(
-        step_end_ns, [this](const Event& event) { preload_event(event); },
-        [this](const Event& event) { return resolve_event(event); },
-        [this](Event& event, Transmitter* planned) { execute_event(event, planned); },
-        [this] { propagator_.propagate_packets(); });
+    state_.queue.execute_until(step_end_ns, preload, resolve, execute,
+                               [this] { propagator_.propagate_packets(); });
   }
 }
 
-void EventLoop::execute_until(TimeNs bound_ns) { run_event_loop(bound_ns); }
+// The fast path is inlined into these loops. Functions off that path are marked noinline.
+ORBITWARP_HOT_LOOP void EventLoop::run_event_loop(TimeNs bound_ns) {
+  run_pipeline(
+      bound_ns, [this](const Event& event) { preload_event(event); },
+      [this](const Event& event) { return resolve_event(event); },
+      [this](Event& event, Transmitter* planned) { execute_event(event, planned); });
+}
+
+ORBITWARP_HOT_LOOP void EventLoop::run_converging_loop(TimeNs bound_ns) {
+  const auto preload = [this](const Event& event) {
+    if (!is_routable(event)) return preload_event(event);
+    state_.next_hops.prefetch_converging_route(event);
+  };
+  const auto resolve = [this](const Event& event) {
+    if (!is_routable(event)) return resolve_event(event);
+    ++route_lookup_count_;
+    Transmitter* const transmitter = state_.next_hops.find_converging_transmitter(event);
+    if (transmitter != nullptr) prefetch(transmitter);
+    return transmitter;
+  };
+  run_pipeline(bound_ns, preload, resolve, [this](Event& event, Transmitter* transmitter) {
+    if (transmitter == nullptr || is_sender_failed(event, *transmitter))
+      return dispatch_event(event, nullptr);
+    event.is_source_routed = false;
+    offer_packet(event, *transmitter);
+  });
+}
+
+ORBITWARP_HOT_LOOP void EventLoop::run_busy_port_loop(TimeNs bound_ns) {
+  const NodeId router_count = model_.scenario.get_router_count();
+  BusyPortPrefetcher prefetcher(state_.next_hops, router_count);
+  const auto preload = [this](const Event& event) { preload_event(event); };
+  const auto resolve = [&](const Event& event) {
+    Transmitter* const planned = resolve_event(event);
+    prefetcher.add_event(event, planned);
+    return planned;
+  };
+  run_pipeline(bound_ns, preload, resolve, [&](Event& event, Transmitter* planned) {
+    if (planned != nullptr && planned->busy_until_ns > event.time_ns && event.node < router_count)
+      return process_packet(event, planned);
+    execute_event(event, planned);
+  });
+}
+
+void EventLoop::execute_until(TimeNs bound_ns) {
+  if (state_.queue.get_clock_ns() < converging_loop_end_ns_) {
+    run_converging_loop(std::min(bound_ns, converging_loop_end_ns_));
+    if (bound_ns <= converging_loop_end_ns_) return;
+  }
+  if (model_.forwarder != model_.unconditional_forwarder) return run_busy_port_loop(bound_ns);
+  run_event_loop(bound_ns);
+}
 
 void EventLoop::preload_event(const Event& event) const {
   if (event.is_source_routed) [[likely]] {
@@ -88,7 +137,7 @@ Transmitter* EventLoop::resolve_event(const Event& event) {
     }
     return nullptr;
   }
-  if (model_.forwarder != nullptr) {
+  if (model_.unconditional_forwarder != nullptr) {
     state_.next_hops.prefetch_forwarder_input(event);
     return nullptr;
   }
@@ -98,15 +147,24 @@ Transmitter* EventLoop::resolve_event(const Event& event) {
   return planned;
 }
 
+bool EventLoop::is_sender_failed(const Event& packet, const Transmitter& transmitter) const {
+  if (!transmitter.needs_checks) [[likely]] {
+    return false;
+  }
+  return model_.failures.is_failed(packet.node, packet.time_ns);
+}
+
 void EventLoop::execute_event(Event& event, Transmitter* planned) {
-  if (planned == nullptr || event.time_ns < fast_path_start_ns_) [[unlikely]] {
+  if (planned == nullptr || event.time_ns < fast_path_start_ns_ ||
+      is_sender_failed(event, *planned)) [[unlikely]] {
     return dispatch_event(event, planned);
   }
   enqueue_packet(event, *planned);
 }
 
 [[gnu::noinline]] void EventLoop::dispatch_event(Event& event, Transmitter* planned) {
-  if (event.time_ns >= planned_route_start_ns_) {
+  if (event.time_ns >= planned_route_start_ns_ &&
+      !model_.failures.is_failed(event.node, event.time_ns)) {
     if (is_delivery(event)) return deliver_packet(event);
     if (planned != nullptr) return offer_packet(event, *planned);
   } else if (event.time_ns >= redirection_start_ns_) {
@@ -142,18 +200,19 @@ void EventLoop::execute_event(Event& event, Transmitter* planned) {
   offer_packet(packet, *transmitter);
 }
 
-void EventLoop::process_packet(Event& packet) {
+[[gnu::noinline]] void EventLoop::process_packet(Event& packet, const Transmitter* planned) {
   if (model_.failures.is_failed(packet.node, packet.time_ns)) {
     return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
   }
   if (packet.node == packet.destination) return deliver_packet(packet);
-  // The packet may now leave its planned route.
+  const bool was_source_routed = packet.is_source_routed;
   packet.is_source_routed = false;
   if (packet.hop_count == kMaxHopCount)
     return packet_ends_.end_packet(packet, Outcome::kTtlExpired);
   const NextHop next_hop = agents_ != nullptr ? agents_->select_next_hop(packet)
                                               : state_.next_hops.select_next_hop(packet);
   if (next_hop.transmitter == nullptr) return packet_ends_.end_packet(packet, next_hop.drop_reason);
+  if (next_hop.transmitter == planned) packet.is_source_routed = was_source_routed;
   offer_packet(packet, *next_hop.transmitter);
 }
 

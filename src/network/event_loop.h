@@ -26,7 +26,14 @@ class EventLoop {
 
  private:
   void schedule_failures(std::span<const NodeId> nodes);
+  /// The stages are those of CalendarQueue::execute_until.
+  void run_pipeline(TimeNs bound_ns, auto preload, auto resolve, auto execute);
   void run_event_loop(TimeNs bound_ns);
+  /// For the time in which routers may lack the updates of this epoch.
+  void run_converging_loop(TimeNs bound_ns);
+  /// For a forwarder that decides only at a planned port that is busy.
+  void run_busy_port_loop(TimeNs bound_ns);
+  bool is_sender_failed(const Event& packet, const Transmitter& transmitter) const;
   void preload_event(const Event& event) const;
   /// Returns the transmitter on the planned route of a packet, or null for any other event.
   Transmitter* resolve_event(const Event& event);
@@ -35,7 +42,8 @@ class EventLoop {
   void execute_event(Event& event, Transmitter* planned);
   void dispatch_event(Event& event, Transmitter* planned);
   void redirect_packet(Event& packet, Transmitter& planned);
-  void process_packet(Event& packet);
+  /// The packet keeps its source route only if it takes the transmitter `planned`.
+  void process_packet(Event& packet, const Transmitter* planned = nullptr);
   void deliver_packet(Event& packet);
   void route_responses(std::span<const Event> responses);
   void offer_packet(Event& packet, Transmitter& transmitter);
@@ -48,12 +56,13 @@ class EventLoop {
   LinkPropagator& propagator_;
   PacketEndBuffer& packet_ends_;
   RouterAgents* agents_;
-  /// From this time on, no rule precedes the planned route of a packet in transit.
+  /// From this time on, only the failure of its node precedes the planned route of a packet.
   TimeNs planned_route_start_ns_ = 0;
   /// From this time on, such a packet also needs nothing but enqueue_packet.
   TimeNs fast_path_start_ns_ = 0;
   /// Replaces `planned_route_start_ns_` if there are agents.
   TimeNs redirection_start_ns_ = kInfiniteTime;
+  TimeNs converging_loop_end_ns_ = 0;
   std::uint64_t route_lookup_count_ = 0;
 };
 

@@ -12,15 +12,20 @@ namespace orbitwarp {
 class FailureSchedule {
  public:
   explicit FailureSchedule(const Scenario& scenario) : scenario_(scenario), links_(scenario) {
-    if (!scenario.failures.empty()) failures_by_node_.resize(scenario.get_node_count());
+    if (scenario.failures.empty()) return;
+    failures_by_node_.resize(scenario.get_node_count());
+    has_failures_.resize(scenario.get_node_count());
     for (const Downtime& failure : scenario.failures) {
       if (failure.start_ns == failure.stop_ns) continue;
-      for (const NodeId node : failure.nodes) failures_by_node_[node].push_back(&failure);
+      for (const NodeId node : failure.nodes) {
+        failures_by_node_[node].push_back(&failure);
+        has_failures_[node] = true;
+      }
     }
   }
 
   std::span<const Downtime* const> get_failures(NodeId node) const {
-    if (failures_by_node_.empty()) return {};
+    if (failures_by_node_.empty() || !has_failures_[node]) return {};
     return failures_by_node_[node];
   }
 
@@ -59,6 +64,8 @@ class FailureSchedule {
   const Scenario& scenario_;
   LinkFailures links_;
   std::vector<std::vector<const Downtime*>> failures_by_node_;
+  /// By node. Unlike the lists, these bits stay in the cache.
+  std::vector<bool> has_failures_;
 };
 
 }  // namespace orbitwarp

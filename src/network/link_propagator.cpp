@@ -33,22 +33,32 @@ void LinkPropagator::send_packet(Event& packet, Transmitter& transmitter, TimeNs
                                                          enqueue_ns, send_ns)) {
     return scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkDown);
   }
-  const double loss_probability =
-      state_.model.link_classes[transmitter.link_class].loss_probability;
-  if (loss_probability > 0 && is_lost(packet, loss_probability)) {
-    state_.transmitters.count_drop(transmitter);
-    return scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkLoss);
-  }
   add_sent_packet(packet, transmitter, enqueue_ns, send_ns);
   if (send_ns + state_.transmitters.get_delay_ns(transmitter, send_ns) <
       state_.queue.get_bucket_end_ns())
     propagate_packets();
 }
 
-bool LinkPropagator::is_lost(const Event& packet, double loss_probability) const {
-  const auto bits = draw_random_bits(state_.model.scenario.seed, RandomPurpose::kLinkLoss,
-                                     packet.get_flow(), packet.get_packet(), packet.hop_count);
-  return to_unit_interval(bits[0]) < loss_probability;
+[[gnu::noinline]] std::span<LinkPropagator::SentPacket> LinkPropagator::drop_lost_packets(
+    std::span<SentPacket> packets) {
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const Event& packet = *packets[index].packet;
+    loss_draws_.set_counter(index, packet.get_flow(), packet.get_packet(), packet.hop_count);
+  }
+  loss_draws_.draw_bits(state_.model.scenario.seed, RandomPurpose::kLinkLoss, packets.size());
+  std::size_t kept_count = packets.size();
+  for (std::size_t index = packets.size(); index-- > 0;) {
+    SentPacket& sent = packets[index];
+    if (to_unit_interval(loss_draws_.get_bits(index)) <
+        state_.model.link_classes[sent.transmitter->link_class].loss_probability) [[unlikely]] {
+      // The end of a packet affects no other event, so it is recorded without waiting for its time.
+      state_.transmitters.count_drop(*sent.transmitter);
+      sent.packet->time_ns = sent.transmission.send_ns;
+      packet_ends_.end_packet(*sent.packet, Outcome::kLinkLoss);
+      sent = packets[--kept_count];
+    }
+  }
+  return packets.first(kept_count);
 }
 
 ORBITWARP_HOT_LOOP std::span<LinkPropagator::SentPacket> LinkPropagator::compute_arrivals(
@@ -106,8 +116,10 @@ ORBITWARP_HOT_LOOP void LinkPropagator::schedule_arrivals(std::span<const SentPa
 }
 
 void LinkPropagator::propagate_packets() {
-  const std::span packets =
-      compute_arrivals({sent_packets_.data(), std::exchange(sent_end_, sent_packets_.data())});
+  std::span<SentPacket> packets(sent_packets_.data(),
+                                std::exchange(sent_end_, sent_packets_.data()));
+  if (has_link_loss_) packets = drop_lost_packets(packets);
+  packets = compute_arrivals(packets);
   state_.load.count_events(packets, [](const SentPacket& sent) { return sent.transmission.peer; });
   if (state_.options.records_output) record_hops(packets);
   schedule_arrivals(packets);

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <span>
 #include <utility>
 
+#include "base/random_batch.h"
 #include "engine/outbox.h"
+#include "network/packet_end_buffer.h"
 #include "network/packet_scheduler.h"
 
 namespace orbitwarp {
@@ -16,13 +19,20 @@ namespace orbitwarp {
 class LinkPropagator {
  public:
   /// Events for other partitions go to `outbox`.
-  LinkPropagator(PartitionState& state, PacketScheduler& scheduler, Outbox& outbox)
-      : state_(state), scheduler_(scheduler), outbox_(outbox) {}
+  LinkPropagator(PartitionState& state, PacketScheduler& scheduler, PacketEndBuffer& packet_ends,
+                 Outbox& outbox)
+      : state_(state),
+        scheduler_(scheduler),
+        packet_ends_(packet_ends),
+        outbox_(outbox),
+        has_link_loss_(std::ranges::any_of(
+            state.model.link_classes,
+            [](const LinkClass& link_class) { return link_class.loss_probability > 0; })) {}
 
   /// Takes any packet that `transmitter` has accepted.
   void send_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns, TimeNs send_ns);
 
-  /// Takes a packet that leaves in this epoch and certainly crosses the link.
+  /// Takes a packet that leaves in this epoch and that no failure affects.
   void add_sent_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns, TimeNs send_ns) {
     SentPacket& sent = *sent_end_++;
     sent.packet = &packet;
@@ -65,7 +75,7 @@ class LinkPropagator {
     Transmitter* transmitter;
     Transmission transmission;
   };
-  static constexpr std::size_t kMaxSentPackets = 64;
+  static constexpr std::size_t kMaxSentPackets = RandomBatch::kLaneCount;
 
   static std::uint64_t hash_arrival(const Event& packet) {
     constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
@@ -73,7 +83,8 @@ class LinkPropagator {
            packet.key;
   }
 
-  bool is_lost(const Event& packet, double loss_probability) const;
+  /// Returns the packets that are not lost.
+  std::span<SentPacket> drop_lost_packets(std::span<SentPacket> packets);
   /// Turns the events into arrivals, and returns those of this epoch.
   std::span<SentPacket> compute_arrivals(std::span<SentPacket> packets);
   void record_hops(std::span<const SentPacket> packets);
@@ -88,7 +99,10 @@ class LinkPropagator {
 
   PartitionState& state_;
   PacketScheduler& scheduler_;
+  PacketEndBuffer& packet_ends_;
   Outbox& outbox_;
+  bool has_link_loss_;
+  RandomBatch loss_draws_;
   std::uint64_t packet_event_count_ = 0;
   std::uint64_t transfer_balance_ = 0;
   TimeNs earliest_export_ns_ = kInfiniteTime;

@@ -35,6 +35,8 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
     : scenario(scenario),
       ephemeris(ephemeris),
       forwarder(planner.get_forwarder()),
+      unconditional_forwarder(
+          forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder),
       distributed_scheme(planner.get_distributed_scheme()),
       link_classes(make_link_classes(scenario)),
       failures(scenario),

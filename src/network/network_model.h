@@ -29,6 +29,8 @@ struct NetworkModel {
   const Ephemeris& ephemeris;
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* forwarder;
+  /// `forwarder`, or null if that decides only at a planned port that is busy.
+  const Forwarder* unconditional_forwarder;
   /// Null if the routing scheme has no agents.
   const DistributedScheme* distributed_scheme;
   LinkClasses link_classes;

@@ -36,6 +36,13 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
                         ? 0
                         : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
   convergence_ns_ = plan.epoch == 0 ? 0 : std::max(plan.start_ns + transition_ns, standby_end_ns_);
+  if (convergence_ns_ > plan.start_ns) {
+    route_update_times_ns_.resize(routes_.router_count);
+    for (const NodeId node : nodes) {
+      if (node >= routes_.router_count) break;
+      route_update_times_ns_[node] = draw_route_update_ns(node);
+    }
+  }
 
   if (model_.forwarder == nullptr && model_.distributed_scheme == nullptr) return;
   for (NodeId router = 0; router < routes_.router_count; ++router) {
@@ -60,23 +67,54 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
   if (packet.time_ns < standby_end_ns_ && get_standby_satellite(destination) == node) {
     return {transmitters_.find_transmitter(node, destination)};
   }
-  if (packet.time_ns >= convergence_ns_ || node >= routes_.router_count || packet.is_forwarded) {
-    return follow_current_routes(packet);
-  }
-  if (packet.time_ns < get_route_update_ns(node)) {
-    const NodeId old_target = get_access_router(*previous_plan_, destination);
-    return old_target == node ? leave_old_target(packet) : follow_previous_routes(node, old_target);
-  }
-  if (packet.time_ns < plan_->start_ns + model_.scenario.handover.location_update_ns &&
-      destination >= routes_.router_count && packet.column != kUnroutableColumn) {
-    const NodeId old_target = plan_->previous_satellites[destination - routes_.router_count];
-    if (old_target == node) return leave_old_target(packet);
-    if (old_target != kNoNode) return follow_routes_to(packet, old_target);
-  }
-  return follow_current_routes(packet);
+  const std::optional<StaleRoute> stale = find_stale_route(packet);
+  if (!stale) return follow_current_routes(packet);
+  if (stale->target == node) return leave_old_target(packet);
+  return stale->uses_previous_routes ? follow_previous_routes(node, stale->target)
+                                     : follow_column(redirect_packet(packet, stale->target));
 }
 
-TimeNs NextHopSelector::get_route_update_ns(NodeId router) const {
+std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
+    const Event& packet) const {
+  const NodeId router_count = routes_.router_count;
+  if (packet.time_ns >= convergence_ns_ || packet.node >= router_count || packet.is_forwarded)
+    return std::nullopt;
+  if (packet.time_ns < route_update_times_ns_[packet.node])
+    return StaleRoute{get_access_router(*previous_plan_, packet.destination), true};
+  if (packet.time_ns < plan_->start_ns + model_.scenario.handover.location_update_ns &&
+      packet.destination >= router_count && packet.column != kUnroutableColumn) {
+    const NodeId old_target = plan_->previous_satellites[packet.destination - router_count];
+    if (old_target != kNoNode) return StaleRoute{old_target, false};
+  }
+  return std::nullopt;
+}
+
+[[gnu::flatten]] void NextHopSelector::prefetch_converging_route(const Event& packet) const {
+  const std::optional<StaleRoute> stale = find_stale_route(packet);
+  if (!stale) return prefetch_route(packet);
+  if (stale->target == kNoNode) return;
+  const NodeId router = packet.node;
+  if (stale->target == router) {
+    prefetch(&plan_->primary_satellites[packet.destination - routes_.router_count]);
+    return prefetch_route(packet);
+  }
+  if (!stale->uses_previous_routes) return prefetch_route(redirect_packet(packet, stale->target));
+  const RouteTable& routes = previous_plan_->routes;
+  prefetch(&routes.low_bytes[routes.get_entry(router, routes.columns[stale->target])]);
+  prefetch(previous_plan_->get_ports(router).data());
+  prefetch(plan_->get_ports(router).data());
+  transmitters_.prefetch_first(router);
+}
+
+[[gnu::flatten]] Transmitter* NextHopSelector::find_converging_transmitter(const Event& packet) {
+  Event copy = packet;
+  Transmitter* const transmitter = select_next_hop(copy).transmitter;
+  const bool is_unchanged =
+      copy.is_forwarded == packet.is_forwarded && copy.column == packet.column;
+  return is_unchanged ? transmitter : nullptr;
+}
+
+TimeNs NextHopSelector::draw_route_update_ns(NodeId router) const {
   const DistributedScheme* const scheme = model_.distributed_scheme;
   if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
   const Scenario& scenario = model_.scenario;
@@ -109,17 +147,17 @@ NextHop NextHopSelector::follow_serving_links(Event& packet) {
   const NodeId target = get_serving_router(packet.destination, packet.time_ns);
   if (router == kNoNode || target == kNoNode) return {};
   if (packet.node == target) return {transmitters_.find_transmitter(target, packet.destination)};
-  if (packet.node == router) return follow_routes_to(packet, target);
+  if (packet.node == router) return follow_column(redirect_packet(packet, target));
   if (!has_route(router, target)) return {};
   // The column was unroutable if there is no route between the primary satellites.
   packet.column = find_column(router, packet.destination);
   return {transmitters_.find_transmitter(packet.node, router)};
 }
 
-NextHop NextHopSelector::follow_routes_to(const Event& packet, NodeId target) {
+Event NextHopSelector::redirect_packet(const Event& packet, NodeId target) const {
   Event redirected = packet;
   redirected.column = routes_.columns[target];
-  return follow_column(redirected);
+  return redirected;
 }
 
 NextHop NextHopSelector::follow_column(const Event& packet) {
@@ -138,6 +176,9 @@ NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target) {
   const PortIndex port = routes.get_next_port(router, routes.columns[target]);
   if (port == kNoPort) return {};
   const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
+  const std::span<const Port> ports = plan_->get_ports(router);
+  if (port < ports.size() && ports[port].neighbor == neighbor)
+    return {transmitters_.get_first(router) + port};
   return {transmitters_.find_transmitter(router, neighbor), Outcome::kStaleRoute};
 }
 
@@ -151,10 +192,13 @@ NextHop NextHopSelector::leave_old_target(Event& packet) {
 
 void NextHopSelector::prefetch_forwarder_input(const Event& packet) const {
   if (!is_in_transit(packet)) return prefetch(get_planned_transmitter(packet));
-  model_.forwarder->prefetch_route(*plan_, packet.node, packet.column);
-  const std::size_t port_count = plan_->get_ports(packet.node).size();
-  for (const Transmitter& transmitter :
-       std::span(transmitters_.get_first(packet.node), port_count)) {
+  prefetch_forwarder_input(packet.node, packet.column);
+}
+
+void NextHopSelector::prefetch_forwarder_input(NodeId router, std::uint32_t column) const {
+  model_.forwarder->prefetch_route(*plan_, router, column);
+  const std::size_t port_count = plan_->get_ports(router).size();
+  for (const Transmitter& transmitter : std::span(transmitters_.get_first(router), port_count)) {
     prefetch(&transmitter);
   }
 }

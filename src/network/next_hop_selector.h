@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -50,7 +51,7 @@ class NextHopSelector {
   /// Starts loading what get_planned_transmitter will read.
   void prefetch_route(const Event& packet) const {
     if (!local_routes_.has_copy()) {
-      if (model_.forwarder == nullptr && packet.node < routes_.router_count)
+      if (model_.unconditional_forwarder == nullptr && packet.node < routes_.router_count)
         local_routes_.prefetch_shared_entry(packet.node, packet.column);
       transmitters_.prefetch_first(packet.node);
       return transmitters_.prefetch_first(packet.destination);
@@ -68,6 +69,12 @@ class NextHopSelector {
 
   /// Starts loading what select_next_hop will read if there is a forwarder.
   void prefetch_forwarder_input(const Event& packet) const;
+  void prefetch_forwarder_input(NodeId router, std::uint32_t column) const;
+
+  /// Like prefetch_route and get_planned_transmitter, but also valid before convergence. Only for
+  /// schemes that decide nothing per packet. Null leaves the decision to select_next_hop.
+  void prefetch_converging_route(const Event& packet) const;
+  Transmitter* find_converging_transmitter(const Event& packet);
 
   /// The general case, for a packet that is not at its destination. May mark it as forwarded.
   NextHop select_next_hop(Event& packet);
@@ -90,6 +97,13 @@ class NextHopSelector {
     NodeId transmitter_node;
   };
 
+  /// How a router that lacks an update of this epoch treats a packet.
+  struct StaleRoute {
+    /// The target in the previous epoch.
+    NodeId target;
+    bool uses_previous_routes;
+  };
+
   RouteLookup classify_node(const Event& packet) const {
     const NodeId node = packet.node;
     const std::uint32_t column = packet.column;
@@ -109,15 +123,16 @@ class NextHopSelector {
   bool has_route(NodeId router, NodeId target) const {
     return router == target || routes_.get_next_port(router, routes_.columns[target]) != kNoPort;
   }
-  TimeNs get_route_update_ns(NodeId router) const;
+  TimeNs draw_route_update_ns(NodeId router) const;
+  std::optional<StaleRoute> find_stale_route(const Event& packet) const;
   NodeId get_standby_satellite(NodeId node) const;
   /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
   NodeId get_serving_router(NodeId node, TimeNs time_ns) const;
   NextHop follow_current_routes(Event& packet);
   NextHop follow_serving_links(Event& packet);
   NextHop follow_column(const Event& packet);
-  /// For a packet at a router other than `target`.
-  NextHop follow_routes_to(const Event& packet, NodeId target);
+  /// A copy of `packet` with the column of `target`.
+  Event redirect_packet(const Event& packet, NodeId target) const;
   NextHop follow_previous_routes(NodeId router, NodeId target);
   NextHop leave_old_target(Event& packet);
   Transmitter* call_forwarder(const Event& packet);
@@ -132,6 +147,8 @@ class NextHopSelector {
   TimeNs convergence_ns_ = 0;
   /// From this time on, no packet is routed onto a secondary link.
   TimeNs standby_end_ns_ = 0;
+  /// By router of this worker. Valid before `convergence_ns_`.
+  std::vector<TimeNs> route_update_times_ns_;
 
   std::size_t state_bytes_per_router_;
   /// The forwarding state by router. Only the pages of this worker's routers are touched.

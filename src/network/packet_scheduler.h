@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/large_vector.h"
 #include "network/partition_state.h"
 
 namespace orbitwarp {
@@ -41,7 +42,7 @@ class PacketScheduler {
 
  private:
   PartitionState& state_;
-  std::vector<std::pair<Event, Transmission>> deferred_packets_;
+  LargeVector<std::pair<Event, Transmission>> deferred_packets_;
   /// Those of `deferred_packets_`, in the same order.
   std::vector<Bytes> deferred_attachments_;
 };

@@ -109,7 +109,7 @@ void PacketSources::find_routes(std::span<const std::uint32_t> indices) {
   for (Event* prototype : prototypes) {
     prototype->column = next_hops_.find_column(prototype->node, prototype->destination);
   }
-  if (count > 0) trace_routes(*plan_, model_.forwarder, prototypes);
+  if (count > 0) trace_routes(*plan_, model_.unconditional_forwarder, prototypes);
 }
 
 void PacketSources::schedule_packets(std::span<const std::uint32_t> indices) {

@@ -28,7 +28,7 @@ class PartitionSimulator {
   /// Events for other partitions go to `outbox`.
   PartitionSimulator(const NetworkModel& model, const PartitionOptions& options, Outbox& outbox,
                      EpochRecorder& recorder)
-      : state_(model, options, recorder), propagator_(state_, scheduler_, outbox) {}
+      : state_(model, options, recorder), propagator_(state_, scheduler_, packet_ends_, outbox) {}
 
   void begin_epoch(const PartitionEpoch& epoch);
   /// Starts from an empty network. At time 0, that is the true state.

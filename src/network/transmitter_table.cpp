@@ -22,12 +22,19 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   receivers_.values.clear();
   first_indices_[0] = 1;
   // `nodes` is sorted, so each satellite precedes its terminals.
-  for (const NodeId node : nodes) {
-    if (node < plan.routes.router_count) {
-      add_router(node, list_receivers);
-    } else {
-      add_terminal(node, list_receivers);
+  const std::span terminals(std::ranges::lower_bound(nodes, plan.routes.router_count), nodes.end());
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
+    add_router(router, list_receivers);
+  for (std::size_t index = 0; index < terminals.size(); ++index) {
+    constexpr std::size_t kPrefetchDistance = 16;
+    const NodeId later_terminal =
+        terminals[std::min(index + kPrefetchDistance, terminals.size() - 1)];
+    const LinkIndex link = plan.terminal_links[later_terminal - plan.routes.router_count];
+    if (link != kNoLink) {
+      prefetch(&plan.links[link]);
+      prefetch(&view_bytes(plan.links[link]).back());
     }
+    add_terminal(terminals[index], list_receivers);
   }
 }
 
@@ -44,7 +51,6 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
       .needs_checks = !model_.failures.get_failures(sender).empty() ||
                       model_.failures.get_links().is_failed_during(
                           link.node_a, link.node_b, plan_->start_ns, plan_->end_ns) ||
-                      model_.link_classes[link_class].loss_probability > 0 ||
                       !link.curve.is_certainly_above(bucket_ns_, plan_->end_ns - plan_->start_ns),
       .receiver = is_from_node_b ? link.node_a : link.node_b,
       .link_class = link_class});

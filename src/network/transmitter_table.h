@@ -32,7 +32,7 @@ struct alignas(kCacheLineBytes) Transmitter {
   bool is_new : 1 = false;
   /// The receiver runs in this worker, and no other partition needs the packets.
   bool is_local : 1 = false;
-  /// The sender or the link may fail, the link may lose packets or has no fitted curve, or a packet
+  /// The sender or the link may fail, the link has no fitted curve, or a packet
   /// may arrive within the calendar bucket in which it is sent.
   bool needs_checks : 1 = false;
   NodeId receiver : 24 = 0;

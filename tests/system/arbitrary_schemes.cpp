@@ -83,6 +83,17 @@ class ArbitraryPerPacket : public StatefulForwardingScheme<std::uint32_t> {
   }
 };
 
+class ArbitraryAtBusyPorts : public ArbitraryPerPacket {
+ public:
+  static SchemeDescription describe_scheme() { return {.name = "arbitrary_at_busy_ports"}; }
+  bool keeps_idle_planned_port() const override { return true; }
+  PortIndex choose_port_with_state(const ForwardingContext& context,
+                                   std::uint32_t& packet_count) const override {
+    if (context.queue_delays_ns[context.planned_port] == 0) return context.planned_port;
+    return ArbitraryPerPacket::choose_port_with_state(context, packet_count);
+  }
+};
+
 class ArbitraryHandover : public HandoverScheme {
  public:
   static SchemeDescription describe_scheme() { return {.name = "arbitrary"}; }
@@ -123,6 +134,7 @@ class ArbitraryTopology : public TopologyScheme {
 ORBITWARP_REGISTER_SCHEME(ArbitraryRoutes);
 ORBITWARP_REGISTER_SCHEME(ArbitraryPerFlow);
 ORBITWARP_REGISTER_SCHEME(ArbitraryPerPacket);
+ORBITWARP_REGISTER_SCHEME(ArbitraryAtBusyPorts);
 ORBITWARP_REGISTER_SCHEME(ArbitraryHandover);
 ORBITWARP_REGISTER_SCHEME(ArbitraryTopology);
 

@@ -8,7 +8,12 @@ from plugin_projects import build_library
 from random_scenarios import format_assignments, write_random_scenario
 from reference_comparison import compare_with_reference, run_locally
 
-ROUTING_SCHEMES = ["arbitrary_routes", "arbitrary_per_flow", "arbitrary_per_packet"]
+ROUTING_SCHEMES = [
+    "arbitrary_routes",
+    "arbitrary_per_flow",
+    "arbitrary_per_packet",
+    "arbitrary_at_busy_ports",
+]
 LINK_SCHEME_KEYS = [("handover", "scheme"), ("gateways", "handover"), ("lasers", "topology")]
 SCENARIOS_PER_SCHEME = 5
 # The epochs of these scenarios are long enough for a packet in a loop to reach the hop limit.

@@ -29,6 +29,8 @@ class Forwarder {
   virtual std::size_t get_node_state_bytes() const = 0;
   /// True if choose_port depends only on the plan, `router`, `target` and `flow`.
   virtual bool is_constant_per_flow() const = 0;
+  /// True if choose_port need not be called while the queue delay of the planned port is 0.
+  virtual bool keeps_idle_planned_port() const = 0;
 
   /// Returns a validated port, or kNoPort to drop the packet as `no_route`.
   virtual PortIndex choose_port(const EpochPlan& plan, const ForwardingRequest& request) const = 0;

@@ -31,6 +31,11 @@ class SchemeForwarder final : public Forwarder {
     return scheme_.is_constant_per_flow() && get_node_state_bytes() == 0;
   }
 
+  // A route that is traced once per flow needs no call at all.
+  bool keeps_idle_planned_port() const override {
+    return scheme_.keeps_idle_planned_port() && !is_constant_per_flow();
+  }
+
   PortIndex choose_port(const EpochPlan& plan, const ForwardingRequest& request) const override {
     const RouteTable& routes = plan.routes;
     const std::uint32_t column = routes.columns[request.target];

@@ -27,6 +27,9 @@ class QueueAware : public ForwardingScheme {
     }
     return best_port;
   }
+
+  // The planned port is the lowest one of least path delay.
+  bool keeps_idle_planned_port() const override { return true; }
 };
 
 ORBITWARP_REGISTER_SCHEME(QueueAware);
