@@ -120,7 +120,7 @@ void CalendarQueue::open_next_bucket() {
 
 void CalendarQueue::sort_current_bucket() {
   const auto is_entry_before = [this](Entry left, Entry right) {
-    return (left ^ right) >> 32 != 0 ? left < right : get_event(left).key < get_event(right).key;
+    return (left ^ right) >> 32 != 0 ? left < right : is_before(get_event(left), get_event(right));
   };
   std::vector<Entry>& bucket = ring_[current_bucket_ & ring_mask_];
   cursor_ = 0;

@@ -49,8 +49,9 @@ class CalendarQueue {
     if (bucket - current_bucket_ - 1 >= ring_mask_) [[unlikely]] {
       return schedule_outside_ring(event);
     }
-    const Entry offset = static_cast<Entry>(event.time_ns) << (64 - bucket_bits_);
-    const Entry& entry = ring_[bucket & ring_mask_].emplace_back(offset | get_slot(event));
+    const Entry rank =
+        (static_cast<Entry>(event.time_ns) << 31 | hash_node(event.node) >> 1) >> bucket_bits_;
+    const Entry& entry = ring_[bucket & ring_mask_].emplace_back(rank << 33 | get_slot(event));
     prefetch(&entry + kCacheLineBytes / sizeof entry);
   }
 
@@ -78,7 +79,8 @@ class CalendarQueue {
   /// The number of events between two stages of the pipeline.
   static constexpr std::size_t kStageDistance = 24;
 
-  /// The time within the bucket in the high bits, and the slot in the low 32.
+  /// The time within the bucket in the high bits, then a prefix of hash_node, a 0, and the slot in
+  /// the low 32 bits. So ordering the events of one nanosecond rarely reads them.
   using Entry = std::uint64_t;
   /// Follows every real entry, and refers to the dummy event in slot 0.
   static constexpr Entry kSentinel = ~Entry{0} << 32;

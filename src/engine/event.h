@@ -48,7 +48,7 @@ constexpr std::uint64_t make_control_key(NodeId sender, std::uint64_t ordinal) {
 /// A packet or a timer. It carries all that a hop needs, so forwarding reads no flow table.
 struct alignas(kCacheLineBytes) Event {
   TimeNs time_ns;
-  /// Flow and packet id. It orders the events of one nanosecond.
+  /// Flow and packet id. It orders the events of one node and nanosecond.
   std::uint64_t key;
   TimeNs created_ns;
   NodeId node : 24;
@@ -84,9 +84,14 @@ struct alignas(kCacheLineBytes) Event {
 };
 static_assert(sizeof(Event) == kCacheLineBytes);
 
-/// The execution order. It depends only on the content of the events.
+/// A bijection with uniform high bits.
+constexpr std::uint32_t hash_node(NodeId node) { return node * 0x9E3779B1U; }
+
+/// The execution order. It depends only on the content of the events. Simultaneous events of
+/// different nodes are independent, so they take the order that is cheapest to sort.
 inline bool is_before(const Event& left, const Event& right) {
-  return std::tie(left.time_ns, left.key) < std::tie(right.time_ns, right.key);
+  return std::tuple(left.time_ns, hash_node(left.node), left.key) <
+         std::tuple(right.time_ns, hash_node(right.node), right.key);
 }
 
 }  // namespace orbitwarp

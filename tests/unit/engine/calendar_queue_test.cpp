@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <algorithm>
 #include <random>
 #include <set>
 
@@ -14,6 +15,11 @@ namespace {
 void preload_nothing(const Event& /*event*/) {}
 std::uint64_t get_key(const Event& event) { return event.key; }
 
+using EventOrder = std::tuple<TimeNs, std::uint32_t, std::uint64_t>;
+EventOrder get_order(const Event& event) {
+  return {event.time_ns, hash_node(event.node), event.key};
+}
+
 RC_GTEST_PROP(CalendarQueue, ExecutesInTheOrderOfAnOrderedSet, (std::uint32_t seed)) {
   std::mt19937_64 random(seed);
   // Delays from 1 ns to beyond the ring, so that ties, late events and distant events all occur.
@@ -23,30 +29,43 @@ RC_GTEST_PROP(CalendarQueue, ExecutesInTheOrderOfAnOrderedSet, (std::uint32_t se
   CalendarQueue queue;
   TimeNs clock_ns = draw_delay_ns();
   queue.reset(clock_ns, 1 << random() % 28);
-  std::set<std::pair<TimeNs, std::uint64_t>> expected;
+  std::set<EventOrder> expected;
   const auto add_event = [&](TimeNs time_ns) {
-    const Event event{.time_ns = time_ns, .key = random()};
-    expected.emplace(event.time_ns, event.key);
+    const Event event{
+        .time_ns = time_ns, .key = random(), .node = static_cast<NodeId>(random() % 4)};
+    expected.insert(get_order(event));
     queue.schedule(queue.store(event));
   };
 
   for (int round = 0; round < 10; ++round) {
     for (int count = 0; count < 200; ++count) add_event(clock_ns + draw_delay_ns() - 1);
-    RC_ASSERT(queue.get_next_time_ns() == expected.begin()->first);
+    RC_ASSERT(queue.get_next_time_ns() == std::get<TimeNs>(*expected.begin()));
     clock_ns += draw_delay_ns();
     queue.execute_until(
         clock_ns, preload_nothing, get_key,
         [&](Event& event, std::uint64_t resolved_key) {
           RC_ASSERT(resolved_key == event.key);
-          RC_ASSERT(std::pair(event.time_ns, event.key) ==
-                    expected.extract(expected.begin()).value());
+          RC_ASSERT(get_order(event) == expected.extract(expected.begin()).value());
           RC_ASSERT(event.time_ns < clock_ns);
           if (random() % 2 == 0) add_event(event.time_ns + draw_delay_ns());
           queue.release(event);
         },
         [] {});
-    RC_ASSERT(expected.lower_bound({clock_ns, 0}) == expected.begin());
+    RC_ASSERT(expected.lower_bound({clock_ns, 0, 0}) == expected.begin());
   }
+}
+
+TEST(CalendarQueue, ExecutesEveryNodeAtTheLastNanosecondOfABucket) {
+  constexpr NodeId kNodeCount = 20000;
+  CalendarQueue queue;
+  for (NodeId node = 0; node < kNodeCount; ++node)
+    queue.schedule(queue.store({.time_ns = 2 * queue.get_bucket_ns() - 1, .node = node}));
+  std::vector<EventOrder> executed;
+  queue.execute_until(
+      kSecond, preload_nothing, get_key,
+      [&](Event& event, std::uint64_t) { executed.push_back(get_order(event)); }, [] {});
+  EXPECT_EQ(executed.size(), kNodeCount);
+  EXPECT_TRUE(std::ranges::is_sorted(executed));
 }
 
 TEST(CalendarQueue, RefusesAnEventBeforeTheClock) {
