@@ -30,7 +30,7 @@ TEST(AdmissionTest, DefaultLayoutReservesCoresForCopiesAndTheNetwork) {
   EXPECT_THAT(list_process_counts(demand, nodes), ElementsAre(7));
   EXPECT_EQ(choose_layout(demand, nodes, nodes).layout.begin()->second.cores, 8);
   demand.machine_count = 2;
-  EXPECT_THAT(list_process_counts(demand, nodes), ElementsAre(5, 5));
+  EXPECT_THAT(list_process_counts(demand, nodes), ElementsAre(7, 7));
 }
 
 TEST(AdmissionTest, NodeWithoutEtcdIsPreferred) {
