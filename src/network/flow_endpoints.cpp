@@ -199,9 +199,13 @@ void FlowEndpoints::consume_tcp_output(TcpLocation& location, const Event& cause
     const std::uint16_t table = responders_[index].info.traffic_table;
     if (tcp_output_.rtt_ns > 0) recorder_.record_rtt_sample(table, tcp_output_.rtt_ns);
     if (tcp_output_.has_started_transfer) recorder_.record_transfer_start(table);
+    if (tcp_output_.retransmission_count > 0)
+      recorder_.record_retransmissions(responders_[index].info.flow,
+                                       tcp_output_.retransmission_count);
   }
   slot.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
   tcp_output_.rtt_ns = 0;
+  tcp_output_.retransmission_count = 0;
   tcp_output_.has_started_transfer = false;
   tcp_output_.packets.clear();
   tcp_output_.samples.clear();

@@ -103,10 +103,10 @@ void EpochRecorder::save_series_row(const PacketRecord& packet) {
 void EpochRecorder::count_drop(const PacketRecord& packet) {
   Table& table = tables_[packet.traffic_table];
   TableCounts& counts = table.statistics.counts;
-  FlowDrops& drops = drops_by_flow_[packet.flow];
+  FlowLosses& losses = losses_by_flow_[packet.flow];
   const auto outcome = static_cast<std::size_t>(packet.outcome);
   ++counts.packets_dropped[outcome];
-  ++drops.count;
+  ++losses.drops;
   ++totals_.packets_dropped;
   const bool is_dropped_ack = is_ack(table.protocol, packet.packet % 2);
   if (is_dropped_ack) {
@@ -115,7 +115,7 @@ void EpochRecorder::count_drop(const PacketRecord& packet) {
   }
   if (is_dropped_ack || is_warmup_) {
     ++counts.unmeasured_drops[outcome];
-    ++drops.unmeasured_count;
+    ++losses.unmeasured_drops;
   }
 }
 
@@ -159,6 +159,10 @@ void EpochRecorder::record_transfer_start(std::uint16_t table) {
     ++tables_[table].statistics.counts.sized_transfers_started;
 }
 
+void EpochRecorder::record_retransmissions(FlowId flow, std::uint32_t count) {
+  losses_by_flow_[flow].retransmissions += count;
+}
+
 void EpochRecorder::record_tcp_sample(const TcpSampleRecord& sample) {
   save_row(tcp_samples_, sample);
 }
@@ -172,7 +176,6 @@ void EpochRecorder::record_transfer(const TransferRecord& transfer) {
   } else {
     ++table.statistics.counts.unmeasured_transfers;
   }
-  statistics_.add_flow(transfer.flow, {.retransmissions = transfer.retransmissions});
   save_row(transfers_, transfer);
 }
 
@@ -254,9 +257,10 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
 
   totals_.packets_in_flight = packets_in_flight;
   statistics_.add_epoch(epoch_, totals_);
-  for (const auto& [flow, drops] : std::exchange(drops_by_flow_, {})) {
-    statistics_.add_flow(
-        flow, {.packets_dropped = drops.count, .unmeasured_drops = drops.unmeasured_count});
+  for (const auto& [flow, losses] : std::exchange(losses_by_flow_, {})) {
+    statistics_.add_flow(flow, {.packets_dropped = losses.drops,
+                                .retransmissions = losses.retransmissions,
+                                .unmeasured_drops = losses.unmeasured_drops});
   }
   for (std::size_t table = 0; table < tables_.size(); ++table) {
     statistics_.add_table(table, std::exchange(tables_[table].statistics, {}));

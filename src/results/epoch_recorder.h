@@ -60,6 +60,7 @@ class EpochRecorder {
   /// Adds to the statistics of a traffic table, and saves no row.
   void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
   void record_transfer_start(std::uint16_t table);
+  void record_retransmissions(FlowId flow, std::uint32_t count);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
   /// Called at the end of the epoch for each endpoint that created or received a packet in it.
@@ -108,9 +109,10 @@ class EpochRecorder {
     std::uint64_t end_series_flow = 0;
   };
 
-  struct FlowDrops {
-    std::uint64_t count = 0;
-    std::uint64_t unmeasured_count = 0;
+  struct FlowLosses {
+    std::uint64_t drops = 0;
+    std::uint64_t unmeasured_drops = 0;
+    std::uint64_t retransmissions = 0;
   };
 
   /// What check_deliveries needs besides the histograms and the epoch's totals.
@@ -150,7 +152,7 @@ class EpochRecorder {
   BlockSink sink_;
   const Scenario& scenario_;
   std::vector<Table> tables_;
-  tsl::robin_map<FlowId, FlowDrops, FlowHash> drops_by_flow_;
+  tsl::robin_map<FlowId, FlowLosses, FlowHash> losses_by_flow_;
   std::span<std::uint32_t> tcp_packet_counts_;
   StatisticsEncoder statistics_;
   RowBuffer<PacketRecord> packets_;

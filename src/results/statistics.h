@@ -29,7 +29,6 @@ struct FlowStatistics {
   std::uint64_t packets_reordered = 0;
   std::uint64_t bytes_delivered = 0;
   std::uint64_t tcp_goodput_bytes = 0;
-  /// In finished transfers.
   std::uint64_t retransmissions = 0;
   std::array<std::uint64_t, 2> unmeasured_deliveries{};
   std::uint64_t unmeasured_drops = 0;

@@ -23,6 +23,8 @@ struct TcpOutput {
   std::uint64_t goodput_bytes = 0;
   /// The round-trip time that the sender measured with the received ACK, or 0.
   TimeNs rtt_ns = 0;
+  /// The elements of `packets` that were sent before.
+  std::uint32_t retransmission_count = 0;
   bool has_started_transfer = false;
 
   /// Builds the packet in place: copying bit fields that were just written stalls the processor.

@@ -25,7 +25,10 @@ bool TcpTransfer::send_segment(TimeNs now_ns, TcpOutput& output, TakeSegment tak
   const SegmentNumber next_unsent = get_scoreboard().get_next_unsent();
   const SegmentNumber segment = take_segment();
   if (segment == kNoSegment) return false;
-  if (segment < next_unsent) ++retransmission_count_;
+  if (segment < next_unsent) {
+    ++retransmission_count_;
+    ++output.retransmission_count;
+  }
   next_send_ns_ = congestion_.handle_transmission(now_ns, segment);
 
   const std::int64_t remaining_bytes = size_bytes_ - segment * segment_bytes_;
@@ -48,6 +51,7 @@ void TcpTransfer::expire_timer(TimeNs now_ns, TcpOutput& output) {
   if (is_finished()) return;
   if (!is_established_) {
     ++retransmission_count_;
+    ++output.retransmission_count;
     return send_syn(now_ns, output);
   }
   if (now_ns >= recovery_.get_timer_ns()) {

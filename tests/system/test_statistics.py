@@ -166,6 +166,12 @@ def test_round_trips_and_transfers(runs, warmup_s):
     assert bulk["rtt_ns"]["mean"] == pytest.approx(2 * bulk["delay_ns"]["mean"], rel=0.1)
 
 
+def test_unfinished_transfer_counts_its_retransmissions(tmp_path):
+    web = get_tables(run_scenario(tmp_path, {"terminals.loss_probability": 1}))["web"]
+    assert (web["transfers"], web["transfers_unfinished"]) == (0, 8)
+    assert web["retransmissions"] == web["packets_created"] - 8 > 0
+
+
 def test_mean_delays_of_epochs_and_series_leave_out_acks(runs):
     delivered = read_data_packets(runs[0]).query("outcome == 'delivered'")
     delays = delivered.groupby(delivered.ended_ns // (2 * SECOND)).delay_ns
