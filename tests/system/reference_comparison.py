@@ -45,13 +45,14 @@ def run_with_failpoints(failpoints, *arguments):
 
 def draw_layout(generator, settings, machine_count=1):
     satellite_count = count_satellites(settings["shells"])
-    # Only the window protocol skips idle time. The others take a round per microsecond if a
-    # partition separates satellites that coincide, as in a formation or an equatorial shell.
-    may_coincide = any(not shell.get("inclination_deg") for shell in settings["shells"])
-    protocols = ["window"]
-    if not may_coincide or (settings["duration_s"] < 0.2 and machine_count == 1):
-        protocols += ["auto", "null-message"]
     halo_ms = generator.choice([None, None, 0, 0, 100, 100])
+    # Between machines or replicas, null messages take a round per microsecond if a partition
+    # separates satellites that coincide, as in a formation or an equatorial shell.
+    may_coincide = any(not shell.get("inclination_deg") for shell in settings["shells"])
+    is_quick = machine_count == 1 and (not halo_ms or settings["duration_s"] < 0.2)
+    protocols = ["window"]
+    if not may_coincide or is_quick:
+        protocols += ["auto", "null-message"]
     return [
         f"--processes={min(satellite_count, max(machine_count, generator.choice([1, 2, 3, 7])))}",
         f"--sync={generator.choice(protocols)}",
@@ -133,12 +134,12 @@ def compare_random_scenario(directory, seed, is_dense=False, cluster=None, **fea
     return compare_with_reference(scenario, output)
 
 
-def check_seed(seed, is_dense, cluster):
+def check_seed(compare_scenario, seed, is_dense, cluster):
     """Returns False, and keeps the files, if the comparison fails."""
     directory = Path(tempfile.mkdtemp(prefix=f"orbitwarp-seed{seed}-"))
     try:
         features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
-        compare_random_scenario(directory, seed, is_dense, cluster, **features)
+        compare_scenario(directory, seed, is_dense, cluster, **features)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)
         return False
@@ -146,14 +147,14 @@ def check_seed(seed, is_dense, cluster):
     return True
 
 
-def count_passing_seeds(options, seeds):
+def count_passing_seeds(compare_scenario, options, seeds):
     with tempfile.TemporaryDirectory() as directory:
         with FailpointCluster(Path(directory)) if options.cluster else nullcontext() as cluster:
-            return sum(check_seed(seed, options.dense, cluster) for seed in seeds)
+            return sum(check_seed(compare_scenario, seed, options.dense, cluster) for seed in seeds)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(compare_scenario=compare_random_scenario, description=__doc__):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("count", type=int, help="the number of scenarios")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=2)
@@ -163,7 +164,8 @@ def main():
     seeds = range(options.first_seed, options.first_seed + options.count)
     shares = [range(first, seeds.stop, options.jobs) for first in seeds[: options.jobs]]
     with ProcessPoolExecutor(options.jobs) as executor:
-        passed_count = sum(executor.map(partial(count_passing_seeds, options), shares))
+        check_share = partial(count_passing_seeds, compare_scenario, options)
+        passed_count = sum(executor.map(check_share, shares))
     print(f"{passed_count} of {options.count} scenarios agree")
     return 0 if passed_count == options.count else 1
 

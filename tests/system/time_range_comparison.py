@@ -9,13 +9,14 @@ import random
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 from inspection import read_json, read_results
 from program import FAILPOINT_PROGRAM, run_orbitwarp, wait_until
 from random_scenarios import count_satellites, format_assignments, write_random_scenario
-from reference_comparison import compare_with_reference, draw_halo_failpoints, draw_layout
+from reference_comparison import compare_with_reference, draw_halo_failpoints, draw_layout, main
 
 SCHEMES_WITHOUT_COUNTERS = {"load_aware": "multipath", "least_loaded": "highest_elevation"}
 PROTOCOL_INDEPENDENT_KEYS = "name pattern pairs flows packet_bytes start_s stop_s".split()
@@ -162,3 +163,12 @@ def compare_time_ranges(directory, seed, is_dense=False, cluster=None, **feature
     different_names = {name for name, _ in differences}
     assert not different_names, f"{different_names} differ from those of a normal run"
     return has_joined(output, object_paths)
+
+
+def compare_and_print_join(directory, seed, *arguments, **features):
+    if compare_time_ranges(directory, seed, *arguments, **features):
+        print(f"seed {seed} agrees after a join", flush=True)
+
+
+if __name__ == "__main__":
+    sys.exit(main(compare_and_print_join, __doc__))
