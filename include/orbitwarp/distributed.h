@@ -181,7 +181,8 @@ class DistributedScheme : public RoutingScheme {
 
   virtual PlanUse get_plan_use() const { return PlanUse::kDistances; }
 
-  /// The approximate size of one agent's declared state, for the memory estimate of a run.
+  /// The approximate size of one agent's declared state, from which the engine predicts memory and
+  /// load.
   virtual std::size_t estimate_state_bytes(NodeId /*router_count*/) const { return 0; }
 };
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "orbitwarp/topology.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -52,11 +54,12 @@ void RouterAgents::begin_epoch(const EpochPlan& plan, std::span<const NodeId> no
            .rate_bps = plan.get_rate_bps(port.link, router),
            .max_queue_delay_ns = state_.model.link_classes[link.get_class(router)].max_wait_ns});
     }
-    host_indices_[router] = hosts_.size();
     hosts_.push_back({.ports = std::span(ports_).subspan(first_port),
                       .transmitters = state_.transmitters.get_first(router),
                       .router = router});
   }
+  for (AgentHost& host : hosts_)
+    addresses_[host.router] = {&host, nullptr, host.ports.data(), host.transmitters};
 }
 
 void RouterAgents::restore_snapshot(const SnapshotRecord& record) {
@@ -142,6 +145,7 @@ void RouterAgents::update_status(AgentHost& host, bool is_resumed) {
       host.agent = state_.model.distributed_scheme->create_agent();
       host.agent->start_router(context_);
     }
+    addresses_[host.router].agent = host.agent.get();
     host.agent->begin_epoch(context_);
   }
   report_link_changes(host);
@@ -211,7 +215,18 @@ inline void RouterAgents::write_header(Event& packet, const PacketHeader& header
   }
 }
 
+inline void RouterAgents::prefetch_router(NodeId router) const {
+  const RouterAddresses& addresses = addresses_[router];
+  prefetch(addresses.agent);
+  // Most routers have this many ports.
+  for (std::size_t port = 0; port < kMaxLasersPerSatellite; ++port) {
+    prefetch(addresses.ports + port);
+    prefetch(addresses.transmitters + port);
+  }
+}
+
 Transmitter* RouterAgents::choose_transmitter(Event& packet, Transmitter* planned, NodeId target) {
+  if (planned != nullptr && planned->needs_agent) prefetch_router(packet.node);
   AgentHost& host = get_host(packet.node);
   const PortIndex planned_port = planned == nullptr ? kNoPort : planned - host.transmitters;
   if (planned != nullptr && !planned->needs_agent && !packet.has_routing_header &&

@@ -42,7 +42,16 @@ class RouterAgents {
   }
 
  private:
-  AgentHost& get_host(NodeId router) { return hosts_[host_indices_[router]]; }
+  /// What choose_transmitter reads of a router. With these addresses, its cache misses overlap.
+  struct RouterAddresses {
+    AgentHost* host = nullptr;
+    const RouterAgent* agent = nullptr;
+    const RouterPort* ports = nullptr;
+    const Transmitter* transmitters = nullptr;
+  };
+
+  AgentHost& get_host(NodeId router) { return *addresses_[router].host; }
+  void prefetch_router(NodeId router) const;
 
   /// Runs `call_agent` with the context at `host`, and then schedules the host's next wakeup.
   void run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent);
@@ -61,10 +70,10 @@ class RouterAgents {
   ControlPackets control_packets_;
   AgentContext context_{state_.model, control_packets_};
   bool is_suspended_ = false;
-  std::vector<AgentHost> hosts_;
+  LargeVector<AgentHost> hosts_;
   /// By router. Only the entries of this partition's routers are used.
-  std::vector<std::uint32_t> host_indices_ = std::vector<std::uint32_t>(router_count_);
-  std::vector<RouterPort> ports_;
+  LargeVector<RouterAddresses> addresses_ = LargeVector<RouterAddresses>(router_count_);
+  LargeVector<RouterPort> ports_;
 };
 
 }  // namespace orbitwarp

@@ -160,7 +160,8 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
       find_accepted_shares(batches, 2 * plan.links.size() + router_count);
   // An idle router still costs its share of each hand-off.
   constexpr double kIdleEventsPerSecond = 1;
-  PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond),
+  const double agent_events_per_second = 1.0 * plan.agent_events * kSecond / scenario.epoch_ns;
+  PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond + agent_events_per_second),
                      std::vector<float>(plan.links.size())};
   for (const SampledFlow& sample : samples) {
     const NodeId router = get_access_router(plan, sample.flow->source);

@@ -11,6 +11,8 @@ struct EpochPlan : LinkPlan {
   RouteTable routes;
   /// Covers the links, their curves and the routes. Machines compare it.
   std::uint64_t hash = 0;
+  /// The predicted work of one router's agent in this epoch, in packet events.
+  std::uint64_t agent_events = 0;
 };
 
 }  // namespace orbitwarp

@@ -43,7 +43,11 @@ const DistributedScheme* Planner::get_distributed_scheme() const {
 EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
   const LinkPlan links = implementation_->link_planner.plan_next_epoch(arena, counters);
   const RouteTable routes = implementation_->route_planner.plan_routes(links, arena, counters);
-  return {links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
+  EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
+  // Flooding and saving one byte of state costs about one event: journal/router-agents.md.
+  if (const DistributedScheme* scheme = get_distributed_scheme())
+    plan.agent_events = scheme->estimate_state_bytes(routes.router_count);
+  return plan;
 }
 
 void Planner::skip_epoch(Arena& scratch) {
