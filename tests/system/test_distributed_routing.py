@@ -157,7 +157,8 @@ def test_plan_leaves_out_a_failed_link_from_the_next_boundary(tmp_path, link):
     assert drops.ended_ns.between(2250 * MILLISECOND, 3001 * MILLISECOND).all()
     run_orbitwarp("verify", run.output_directory)
     explanation = json.loads(run_orbitwarp("explain", run.output_directory, "--json").stdout)
-    assert explanation["drop_locations"][0]["transmitter"]["to_node"] == (1 if link == (0, 1) else None)
+    transmitter = explanation["drop_locations"][0]["transmitter"]
+    assert transmitter["to_node"] == (1 if link == (0, 1) else None)
 
 
 def test_fast_reroute_delivers_exactly_where_a_loop_free_alternate_exists(tmp_path, baseline):

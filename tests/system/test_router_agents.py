@@ -1,4 +1,4 @@
-"""The engine runs router agents as the reference simulator does, and refuses their invalid calls."""
+"""The engine runs router agents as the reference simulator does, and refuses invalid calls."""
 
 import random
 from pathlib import Path
