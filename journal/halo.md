@@ -77,3 +77,18 @@ A lookahead takes about 6.5 ms against the 4 to 5 of the test program. The relay
 
 The refitted model then chose 5 ms on one cluster, and took 70 s for 15 s of `heavy` where the complete halo took 52 s. Layers have never won, so they are no longer a candidate
 (commit 56174db has that model). That also removed 16 idle processes per machine.
+
+## Layers deleted
+
+On the new transport ([event-streams.md](event-streams.md)), with 8 machines and one run each:
+
+| depth | `heavy`, 2 s | `terabit`, 0.5 s | `reference`, 2 s |
+|---|---|---|---|
+| 0 | 5.25 s | 5.20 s | 4.1 s |
+| 3 ms | 5.23 s | 8.19 s | |
+| 4 ms | 6.17 s | | |
+| 6 ms | 8.05 s | | |
+| 12 ms | | | 2.0 s |
+| complete | 8.19 s | | 1.1 s |
+
+Layers tied once and never won, so they are gone; commit 36b6931 has them. The complete halo is now called the replicated mode, and its feeders replicas.

@@ -1,0 +1,19 @@
+# The model that chooses a layout
+
+It decides between the partitioned and the replicated mode, and how many machines an idle cluster gives a run. Wall seconds per simulated second, on 8-core machines about 2 ms apart,
+start-up included:
+
+| scenario | machines | measured | model |
+|---|---|---|---|
+| `reference` | 1 | 0.035 to 0.043 | 0.038 |
+| `heavy` | 1 | 2.7 to 3.5 | 3.8 |
+| `terabit` | 1 | 44 | 37 |
+| `reference` | 8 | 2.0 to 2.8 | 1.6 |
+| `heavy` | 8 | 2.5 to 3.1 | 2.3 |
+| `terabit` | 8 | 9.1 to 9.7 | 8.4 |
+| `reference` | 32 | 5.2 to 7.0 | 3.1 |
+| `terabit` | 32 | 7.7 to 11.5 | 4.8 |
+
+The earlier model added computing and waiting in quadrature and had a term for bytes. A plain sum fits as well now that bytes are few. The model is optimistic for 32 machines, where the
+network's limit was twice its earlier value on the day of these runs; the least round trip, which is all that it measures, did not show that. For `heavy` it chose five machines, which took 5.6 s for 2 s
+against 5.1 to 6.2 s on eight and about 6 to 7 s on one.
