@@ -13,6 +13,8 @@ constexpr double kStartSegments = 1.5;
 constexpr double kMinSplitSegments = 2;
 /// Without any join, later ranges are abandoned after this overlap with the front.
 constexpr double kMaxOverlapSegments = 24;
+/// The same limit after a join. A scenario may stop converging, as when its queues fill.
+constexpr double kMaxJoinGapSegments = 2 * kMaxOverlapSegments;
 /// The trial slows the front, so it ends sooner.
 constexpr double kMaxTrialSegments = 10;
 constexpr double kMaxTrialShare = 0.12;
@@ -66,10 +68,16 @@ void RangeScheduler::abandon_later_ranges() {
 void RangeScheduler::update_stage() {
   if (stage_ == Stage::kTrial && has_joined_)
     return enter_stage(Stage::kParallel, plan_.range_count);
-  if (has_joined_ || is_stage_new_) return;
+  if (is_stage_new_) return;
   const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
   const double front_segment = to_segments(graph_[chains.front().head].end_epoch);
-  if (stage_ == Stage::kTrial) {
+  if (has_joined_) {
+    if (!last_join_segment_) last_join_segment_ = front_segment;
+    if (chains.size() > 1 &&
+        front_segment >=
+            std::max(*last_join_segment_, to_segments(chains[1].first_epoch)) + kMaxJoinGapSegments)
+      abandon_later_ranges();
+  } else if (stage_ == Stage::kTrial) {
     const double limit = std::clamp(kMaxTrialShare * to_segments(end_epoch_), kMaxTrialSegments,
                                     kMaxOverlapSegments);
     if (front_segment >= to_segments(graph_[RangeGraph::kRoot].first_epoch) + limit)

@@ -30,7 +30,10 @@ class RangeScheduler {
   std::size_t count_executors() const { return executors_.size(); }
 
   /// A comparison found two states equal, which shows that this scenario forgets its past.
-  void record_join() { has_joined_ = true; }
+  void record_join() {
+    has_joined_ = true;
+    last_join_segment_.reset();
+  }
   void record_segment_time(RangeId range, double wall_s);
   /// The process of `range` has ended.
   void free_executor(RangeId range);
@@ -83,6 +86,8 @@ class RangeScheduler {
   Stage stage_ = Stage::kParallel;
   bool is_stage_new_ = true;
   bool has_joined_ = false;
+  /// Where the front was at the first update after the latest join.
+  std::optional<double> last_join_segment_;
   std::vector<Executor> executors_;
   std::vector<RangeStart> starts_;
 };

@@ -111,6 +111,17 @@ TEST(RangeScheduler, ReleasesMachinesIfRangesNeverJoin) {
   EXPECT_EQ(simulation.tick_count, 80);
 }
 
+TEST(RangeScheduler, ReleasesMachinesIfRangesStopJoining) {
+  Simulation simulation(400, 2, 8);
+  // The trial succeeds, as it does if the traffic starts late.
+  simulation.advance_tick();
+  simulation.draw_convergence_length = [] { return 1000; };
+  while (simulation.tick_count < 120) simulation.advance_tick();
+  EXPECT_EQ(simulation.scheduler.list_used_machines().size(), 1);
+  EXPECT_EQ(simulation.process_counts[simulation.graph.find_front()], 4);
+  simulation.run_to_end();
+}
+
 TEST(RangeScheduler, GivesTheFrontItsWholeMachineAfterAFailedTrial) {
   Simulation simulation(80, 1, 4);
   simulation.draw_convergence_length = [] { return 1000; };
