@@ -27,6 +27,7 @@ The first 30 s of the reference on one process, all four side by side:
 |---|---|---|---|---|
 | first version | 9.4 | 12.0 | 12.4 | 51.0 |
 | huge pages, and a table of addresses so that a router's cache misses overlap | 10.7 | 13.4 | 14.9 | 44.5 |
+| an event loop of its own, whose pipeline prefetches those addresses | 11.9 | 14.7 | 15.9 | 30.3 |
 
 `fast_reroute` and `elb` are cheap because of bypass limits: most packets keep their source route and never reach the agent. The
 reference simulator ignores the limits, so it also checks them. `geographic` decides at every hop and makes 21% more hops. In its

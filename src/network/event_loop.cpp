@@ -104,7 +104,21 @@ ORBITWARP_HOT_LOOP void EventLoop::run_busy_port_loop(TimeNs bound_ns) {
   });
 }
 
+ORBITWARP_HOT_LOOP void EventLoop::run_agent_loop(TimeNs bound_ns) {
+  const auto preload = [this](const Event& event) {
+    agents_->prefetch_addresses(event.node);
+    preload_event(event);
+  };
+  const auto resolve = [this](const Event& event) {
+    agents_->prefetch_router(event.node);
+    return resolve_event(event);
+  };
+  run_pipeline(bound_ns, preload, resolve,
+               [this](Event& event, Transmitter* planned) { dispatch_event(event, planned); });
+}
+
 void EventLoop::execute_until(TimeNs bound_ns) {
+  if (agents_ != nullptr && !agents_->has_bypass()) return run_agent_loop(bound_ns);
   if (state_.queue.get_clock_ns() < converging_loop_end_ns_) {
     run_converging_loop(std::min(bound_ns, converging_loop_end_ns_));
     if (bound_ns <= converging_loop_end_ns_) return;

@@ -33,6 +33,8 @@ class EventLoop {
   void run_converging_loop(TimeNs bound_ns);
   /// For a forwarder that decides only at a planned port that is busy.
   void run_busy_port_loop(TimeNs bound_ns);
+  /// For agents that decide for every packet.
+  void run_agent_loop(TimeNs bound_ns);
   bool is_sender_failed(const Event& packet, const Transmitter& transmitter) const;
   void preload_event(const Event& event) const;
   /// Returns the transmitter on the planned route of a packet, or null for any other event.

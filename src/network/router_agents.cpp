@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "orbitwarp/topology.h"
-
 namespace orbitwarp {
 namespace {
 
@@ -75,6 +73,7 @@ void RouterAgents::restore_snapshot(const SnapshotRecord& record) {
 
 void RouterAgents::resume_agents() {
   is_suspended_ = false;
+  has_bypass_ = false;
   for (AgentHost& host : hosts_) {
     run_callbacks(host, state_.start_ns, [&] {
       if (const Bytes state = std::exchange(host.saved_state, {}); !state.empty()) {
@@ -84,6 +83,7 @@ void RouterAgents::resume_agents() {
       }
       update_status(host, /*is_resumed=*/true);
     });
+    for (const TimeNs limit_ns : host.bypass_limits_ns) has_bypass_ |= limit_ns >= 0;
   }
 }
 
@@ -215,18 +215,7 @@ inline void RouterAgents::write_header(Event& packet, const PacketHeader& header
   }
 }
 
-inline void RouterAgents::prefetch_router(NodeId router) const {
-  const RouterAddresses& addresses = addresses_[router];
-  prefetch(addresses.agent);
-  // Most routers have this many ports.
-  for (std::size_t port = 0; port < kMaxLasersPerSatellite; ++port) {
-    prefetch(addresses.ports + port);
-    prefetch(addresses.transmitters + port);
-  }
-}
-
 Transmitter* RouterAgents::choose_transmitter(Event& packet, Transmitter* planned, NodeId target) {
-  if (planned != nullptr && planned->needs_agent) prefetch_router(packet.node);
   AgentHost& host = get_host(packet.node);
   const PortIndex planned_port = planned == nullptr ? kNoPort : planned - host.transmitters;
   if (planned != nullptr && !planned->needs_agent && !packet.has_routing_header &&

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "network/agent_context.h"
+#include "orbitwarp/topology.h"
 
 namespace orbitwarp {
 
@@ -41,8 +42,27 @@ class RouterAgents {
     return choose_transmitter(packet, &planned, state_.next_hops.get_target(packet.column));
   }
 
+  /// False if the epoch started with every bypass limit at kNoBypass.
+  bool has_bypass() const { return has_bypass_; }
+
+  // The two stages of loading what the agent of `node` needs. Router 0 stands in for the terminals.
+  void prefetch_addresses(NodeId node) const {
+    prefetch(&addresses_[node * (node < router_count_)]);
+  }
+  void prefetch_router(NodeId node) const {
+    const RouterAddresses& addresses = addresses_[node * (node < router_count_)];
+    if (addresses.agent == nullptr) return;
+    prefetch(addresses.host);
+    prefetch(addresses.agent);
+    prefetch(addresses.ports);
+    prefetch(addresses.ports + kMaxLasersPerSatellite / 2);
+    prefetch(addresses.ports + kMaxLasersPerSatellite - 1);
+    for (std::size_t port = 0; port < kMaxLasersPerSatellite; ++port)
+      prefetch(addresses.transmitters + port);
+  }
+
  private:
-  /// What choose_transmitter reads of a router. With these addresses, its cache misses overlap.
+  /// What choose_transmitter reads of a router.
   struct RouterAddresses {
     AgentHost* host = nullptr;
     const RouterAgent* agent = nullptr;
@@ -51,7 +71,6 @@ class RouterAgents {
   };
 
   AgentHost& get_host(NodeId router) { return *addresses_[router].host; }
-  void prefetch_router(NodeId router) const;
 
   /// Runs `call_agent` with the context at `host`, and then schedules the host's next wakeup.
   void run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent);
@@ -70,6 +89,7 @@ class RouterAgents {
   ControlPackets control_packets_;
   AgentContext context_{state_.model, control_packets_};
   bool is_suspended_ = false;
+  bool has_bypass_ = false;
   LargeVector<AgentHost> hosts_;
   /// By router. Only the entries of this partition's routers are used.
   LargeVector<RouterAddresses> addresses_ = LargeVector<RouterAddresses>(router_count_);
