@@ -11,6 +11,8 @@ is 1 if the builds give different digests for a scenario without TCP.
 """
 
 import argparse
+import contextlib
+import ctypes
 import dataclasses
 import json
 import os
@@ -23,6 +25,7 @@ from pathlib import Path
 
 from read_table import measure_read_table
 
+PR_SET_CHILD_SUBREAPER = 36
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
 FAILURE_TABLE = "[[failures]]\nsatellite_fraction = 0.02\nstart_s = 10\ndetection_s = 1\n"
 MANY_CHECKPOINTS = "--set epoch_s=0.1 --checkpoint-interval-s 0"
@@ -79,12 +82,17 @@ def measure_command(command: list[str], uses_all_cores: bool) -> dict[str, float
         assert process.stdout is not None
         output = process.stdout.read()
         _, status, usage = os.wait4(process.pid, 0)
+    wall_s = time.monotonic() - start_s
     if status != 0:
         sys.exit(f"{' '.join(command)} failed:\n{output.decode()}")
+    usages = [usage]
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            usages.append(os.wait3(0)[2])
     return {
-        "wall s": time.monotonic() - start_s,
-        "CPU s": usage.ru_utime + usage.ru_stime,
-        "peak MB": usage.ru_maxrss * 1024 / 1e6,
+        "wall s": wall_s,
+        "CPU s": sum(usage.ru_utime + usage.ru_stime for usage in usages),
+        "peak MB": max(usage.ru_maxrss for usage in usages) * 1024 / 1e6,
     }
 
 
@@ -148,6 +156,8 @@ def main() -> None:
     if unknown_names := [name for name in names if name not in ROWS]:
         parser.error(f"unknown rows {unknown_names}, expected some of {list(ROWS)}")
 
+    # Otherwise the usage of a worker that outlives its parent would not be counted.
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
     print("| row | simulated s | unit | old | new | old / new | digests |")
     print("|---|---|---|---|---|---|---|", flush=True)
     results = [print_row(name, arguments) for name in names]
