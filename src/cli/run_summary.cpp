@@ -19,7 +19,12 @@ std::string format_scaled(const nlohmann::json& value, double factor) {
 
 void print_run_summary(const std::filesystem::path& run_directory) {
   auto summary = nlohmann::json::parse(read_file(run_directory / "stats/summary.json"));
-  const auto execution = nlohmann::json::parse(read_file(run_directory / "run.json"));
+  // The tree of the epochs would take 2 kB for each.
+  const auto execution = nlohmann::json::parse(
+      read_file(run_directory / "run.json"),
+      [](int depth, nlohmann::json::parse_event_t event, const nlohmann::json& value) {
+        return depth != 1 || event != nlohmann::json::parse_event_t::key || value != "epochs";
+      });
   fmt::print(
       "Simulated {} s in {:.2f} s with --processes {}: {} packet events, {} handovers, digest "
       "{}\nExecution mode: {}, with a work ratio of {:.2f}\n\n",
