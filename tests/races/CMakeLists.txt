@@ -9,12 +9,11 @@ list(FILTER sources EXCLUDE REGEX "/worker_pool\\.cpp$")
 add_executable(test_races EXCLUDE_FROM_ALL ${sources})
 # clang-tidy would check each source once per entry of the compilation database.
 set_target_properties(test_races PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
-target_compile_definitions(test_races PRIVATE ORBITWARP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 # Asio uses fences, about which GCC warns.
 target_compile_options(test_races PRIVATE -fsanitize=thread -Og -g1
                                           $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 target_link_options(test_races PRIVATE -fsanitize=thread)
 target_link_libraries(test_races PRIVATE orbitwarp_cluster GTest::gtest)
-add_test(NAME races COMMAND test_races)
+add_test(NAME races COMMAND test_races WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 set_tests_properties(races PROPERTIES FAIL_REGULAR_EXPRESSION ThreadSanitizer)
 add_dependencies(test_programs test_races)

@@ -1,5 +1,6 @@
 // Whole runs under ThreadSanitizer. This program is also its own machine process. A report of any
-// of its processes fails the test, through FAIL_REGULAR_EXPRESSION.
+// of its processes fails the test, through FAIL_REGULAR_EXPRESSION. Its working directory must be
+// the root of the repository.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -18,7 +19,7 @@ namespace {
 
 LoadedScenario load_test_scenario(const std::string& name,
                                   const std::vector<std::string>& overrides = {}) {
-  return load_scenario(ORBITWARP_SOURCE_DIRECTORY "/tests/system/" + name, overrides);
+  return load_scenario("tests/system/" + name, overrides);
 }
 
 std::uint64_t sum_digests(const Manifest& manifest) {
