@@ -95,7 +95,8 @@ TEST(LinkContextTest, InvalidGroundLinkNamesSchemeEpochAndNodes) {
   for (const auto& [answer, reason] : std::map<std::string, std::string>{
            {"1 2", "nodes 1, 2: its antenna count is 1"},
            {"6", "node 6: it is in an outage or a detected failure"},
-           {"7", "node 7: it is not visible throughout the epoch"},
+           {"7",
+            "node 7: it is not visible throughout the epoch, or its link is in a detected failure"},
            {"10", "node 10: it is not a satellite"},
            {"4294967295", "node 4294967295: it is not a satellite"}}) {
     expect_error_in_second_epoch(
