@@ -36,21 +36,20 @@ void submit_run(ClusterClient& client, const QueueArguments& arguments) {
     const std::size_t separator = setting.find('=');
     tags.settings[setting.substr(0, separator)] = setting.substr(separator + 1);
   }
-  const std::string run_id =
+  const SubmittedRun run =
       client.submit_run(loaded, arguments.run.options, tags, arguments.idempotency_key);
-  fmt::print("{}\n", run_id);
+  fmt::print("{}\n", run.id);
   std::fflush(stdout);
-  if (const auto note = client.check_layout(loaded.scenario, arguments.run.options))
-    fmt::print(stderr, "note: {}\n", *note);
+  if (const auto note = client.check_layout(run.demand)) fmt::print(stderr, "note: {}\n", *note);
   print_time_range_advice(loaded.scenario, arguments.run.options);
   if (!arguments.waits) return;
   ProgressPrinter printer(kDurability);
-  const RunStatus status = client.wait_for_run(run_id, [&](const RunStatus& progress) {
+  const RunStatus status = client.wait_for_run(run.id, [&](const RunStatus& progress) {
     printer.print_status(progress);
     return true;
   });
   if (status.state != RunState::kFinished)
-    throw Error("run {} is {}. {}", run_id, get_state_name(status.state), status.reason);
+    throw Error("run {} is {}. {}", run.id, get_state_name(status.state), status.reason);
 }
 
 /// The named runs, or else all runs, that match the filter.

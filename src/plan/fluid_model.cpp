@@ -10,8 +10,10 @@ namespace orbitwarp {
 namespace {
 
 constexpr int kMaxIterations = 20;
-/// The iteration ends when the event rate changes by less than this share.
-constexpr double kTolerance = 0.002;
+/// The iteration ends when the event rate changes by less than this share. TCP rates converge in
+/// small steps, and also determine the placement.
+constexpr double kTolerance = 0.05;
+constexpr double kTcpTolerance = 0.002;
 /// The time intervals that are solved separately, if flows start or stop at different times.
 constexpr int kIntervalCount = 8;
 
@@ -113,9 +115,11 @@ class FluidModel {
               plan_.terminal_links[flow.destination - router_count]);
     }
     FluidFlow& fluid = flows_.emplace_back(FluidFlow{paths_.size(), is_routed, flow.rate_pps});
-    if (is_routed && get_protocol(flow) == Protocol::kTcp)
+    if (is_routed && get_protocol(flow) == Protocol::kTcp) {
       fluid.demand_pps =
           estimate_tcp_demand(scenario_, flow, 2 * delay_s, loss_probability, bottleneck_bps);
+      tolerance_ = kTcpTolerance;
+    }
   }
 
   std::span<const std::uint32_t> get_path(FlowId id) const {
@@ -193,7 +197,7 @@ class FluidModel {
     double event_rate = 0;
     for (int iteration = 0; iteration < kMaxIterations; ++iteration) {
       const double previous_rate = std::exchange(event_rate, iterate_rates());
-      if (std::abs(event_rate - previous_rate) <= kTolerance * event_rate) break;
+      if (std::abs(event_rate - previous_rate) <= tolerance_ * event_rate) break;
     }
 
     const double length_s = length_ns / 1e9;
@@ -212,6 +216,7 @@ class FluidModel {
   std::vector<Transmitter> transmitters_;
   std::vector<FluidFlow> flows_;
   std::vector<std::uint32_t> paths_;
+  double tolerance_ = kTolerance;
 };
 
 }  // namespace

@@ -52,8 +52,8 @@ ClusterClient::ClusterClient(const std::filesystem::path& cluster_file)
 
 ClusterClient::~ClusterClient() = default;
 
-std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOptions& options,
-                                      RunTags tags, const std::string& idempotency_key) {
+SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOptions& options,
+                                       RunTags tags, const std::string& idempotency_key) {
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, options);
   const Bytes bundle = encode_input_bundle(loaded.bundle);
@@ -67,17 +67,17 @@ std::string ClusterClient::submit_run(const LoadedScenario& loaded, const RunOpt
   for (auto& [key, value] : tags.settings) {
     if (value.size() > kMaxSettingBytes) value.replace(kMaxSettingBytes, value.size(), "...");
   }
-  return leader_->call_leader(
+  std::string id = leader_->call_leader(
       SubmitRunRequest{idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
                        scenario.name, demand, options.execution, scenario.get_epoch_count(),
                        create_initial_manifest(loaded), std::move(tags),
                        /*is_key_reusable=*/!idempotency_key.empty()},
       bundle);
+  return {std::move(id), demand};
 }
 
-std::optional<std::string> ClusterClient::check_layout(const Scenario& scenario,
-                                                       const RunOptions& options) {
-  return leader_->call_leader(CheckLayoutRequest{create_demand(scenario, options)});
+std::optional<std::string> ClusterClient::check_layout(const RunDemand& demand) {
+  return leader_->call_leader(CheckLayoutRequest{demand});
 }
 
 RunStatus ClusterClient::get_run_status(const std::string& run_id) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/run_filter.h"
+#include "cluster/run_record.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
 #include "scenario/loader.h"
@@ -14,6 +15,11 @@ namespace orbitwarp {
 
 class LeaderConnection;
 
+struct SubmittedRun {
+  std::string id;
+  RunDemand demand;
+};
+
 /// Submits and manages the runs of a cluster. Each call retries through a change of the leader, and
 /// throws Error if the cluster stays unavailable. An unknown run id is an InputError. Thread-safe.
 class ClusterClient {
@@ -21,14 +27,14 @@ class ClusterClient {
   explicit ClusterClient(const std::filesystem::path& cluster_file);
   ~ClusterClient();
 
-  /// Returns the id of the run once it is durable. While a run with the same non-empty
+  /// Returns once the run is durable. While a run with the same non-empty
   /// `idempotency_key` exists, returns its id instead. Throws InputError if the run can never fit.
   /// The seed of `tags` is taken from the scenario.
-  std::string submit_run(const LoadedScenario& loaded, const RunOptions& options, RunTags tags,
-                         const std::string& idempotency_key = "");
+  SubmittedRun submit_run(const LoadedScenario& loaded, const RunOptions& options, RunTags tags,
+                          const std::string& idempotency_key = "");
 
-  /// A note, if the layout of `options` is predicted to be slower than one machine.
-  std::optional<std::string> check_layout(const Scenario& scenario, const RunOptions& options);
+  /// A note, if the layout of `demand` is predicted to be slower than one machine.
+  std::optional<std::string> check_layout(const RunDemand& demand);
 
   RunStatus get_run_status(const std::string& run_id);
 

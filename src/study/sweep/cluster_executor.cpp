@@ -56,7 +56,7 @@ class ClusterExecutor {
       std::string id;
       for (int attempt = 0; id.empty() || previously_failed_ids_.contains(id); ++attempt) {
         const std::string idempotency_key = fmt::format("{}-{}-{}", plan_.id, run.name, attempt);
-        id = client_.submit_run(loaded, request_.run_options, tags, idempotency_key);
+        id = client_.submit_run(loaded, request_.run_options, tags, idempotency_key).id;
       }
       active_runs_[id] = &run;
       plan_.run_ids[run.name] = id;
