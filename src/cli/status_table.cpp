@@ -37,7 +37,7 @@ std::vector<std::string> format_row(const RunStatus& status, std::string_view du
       status.queue_position ? std::to_string(*status.queue_position) : "",
       format_progress(status, durability)};
   for (std::string& cell : row) {
-    if (cell.empty()) cell = "-";
+    if (cell.empty()) cell += '-';
     // One user's text must not control another's terminal.
     std::ranges::replace_if(
         cell, [](unsigned char byte) { return std::iscntrl(byte) != 0; }, ' ');

@@ -21,7 +21,6 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
                            PartitionMode mode, unsigned core_count)
     : scenario_(scenario),
       layout_(layout),
-      core_count_(core_count),
       owner_partitioner_(mode, count_owners_by_part(layout), core_count),
       replica_partitioner_(PartitionMode::kDynamic,
                            std::vector<std::uint32_t>(layout.replica_count, 1), core_count) {

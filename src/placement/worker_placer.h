@@ -33,7 +33,6 @@ class WorkerPlacer {
 
   const Scenario& scenario_;
   MachineLayout layout_;
-  unsigned core_count_;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.
