@@ -15,6 +15,8 @@ install(FILES packaging/orbitwarp-node@.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME orbitwarp.conf)
 install(DIRECTORY scenarios DESTINATION share/orbitwarp)
 install(DIRECTORY examples/slurm DESTINATION share/orbitwarp/examples)
+install(FILES examples/handover_study.py examples/learn_handover.py
+        DESTINATION share/orbitwarp/examples)
 install(DIRECTORY docs/ DESTINATION share/doc/orbitwarp)
 install(FILES LICENSE DESTINATION share/doc/orbitwarp RENAME copyright)
 install(FILES data/README.md DESTINATION share/doc/orbitwarp/third-party RENAME cities.md)

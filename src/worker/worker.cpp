@@ -1,7 +1,6 @@
 #include "worker/worker.h"
 
 #include <map>
-#include <thread>
 
 #include "base/failpoint.h"
 #include "base/stopwatch.h"
@@ -89,8 +88,6 @@ class Worker final : private LogicalProcess {
   void run_epochs() {
     for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
       pause_at_failpoint("before_epoch_" + std::to_string(epoch_));
-      if (is_failpoint_active("slow_epochs"))
-        std::this_thread::sleep_for(std::chrono::milliseconds(60));
       using Role = ExecutionProfile::Role;
       profile_ = {.role = is_owner_ ? Role::kOwnerWorker : Role::kReplicaWorker};
       const EpochContext& context = wait_for_context(epoch_);

@@ -29,7 +29,7 @@ void crash_at_failpoint(std::string_view name) {
 }
 
 void pause_at_failpoint(std::string_view name) {
-  if (name.starts_with("before_epoch_") && is_failpoint_active("slow_epoch")) usleep(100'000);
+  if (name.starts_with("before_epoch_") && is_failpoint_active("slow_epochs")) usleep(60'000);
   while (is_failpoint_active(name)) usleep(10'000);
 }
 

@@ -202,7 +202,7 @@ def main() -> None:
     )
     # The workers then leave this machine's cores to the daemons.
     for node in cluster.nodes.values():
-        (node.failpoint_directory / "slow_epoch").touch()
+        (node.failpoint_directory / "slow_epochs").touch()
     cluster.wait_until_healthy()
     client = Client(cluster.program, cluster.cluster_file)
     faults = LocalFaults(cluster, client)

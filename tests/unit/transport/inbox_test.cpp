@@ -53,7 +53,7 @@ TEST(Frames, AreVisitedOnlyWhenComplete) {
 }
 
 TEST(Frames, HaveASizeLimit) {
-  const FrameHeader header{.payload_bytes = std::uint64_t{1} << 40};
+  const FrameHeader header{.payload_bytes = UINT32_MAX};
   EXPECT_THROW(for_each_frame(view_bytes(header), [](const Frame&) {}), Error);
 }
 
