@@ -36,8 +36,9 @@ void read_summary(const nlohmann::json& summary, RunMetrics& run) {
 /// The actions of one policy differ between seeds, so its name identifies the variant instead.
 void name_replay_by_policy(Settings& settings, const std::string& kind) {
   const auto policy = settings.extract(kind + ".replay.policy");
-  if (!policy || policy.mapped().empty() || settings.at(kind + ".scheme") != "replay") return;
-  settings[kind + ".scheme"] = "policy " + policy.mapped();
+  if (!policy || policy.mapped().empty()) return;
+  std::string& scheme = settings.at(kind + ".scheme");
+  if (scheme == "replay") scheme = "policy " + policy.mapped();
   settings.erase(kind + ".replay.actions");
 }
 
