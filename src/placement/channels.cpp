@@ -11,7 +11,9 @@ void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placemen
   const NodeMap& node_map = placement.node_map;
   const MachineLayout& layout = node_map.layout;
   const SliceGrid& slices = placement.slices;
-  const TimeNs overstatement_ns = is_failpoint_active("overstate_lookahead") ? kSecond : 0;
+  // Less than an epoch, so that the causality check fails before the transfer check does.
+  const TimeNs overstatement_ns =
+      is_failpoint_active("overstate_lookahead") ? 50 * kMillisecond : 0;
   std::vector<std::vector<Channel>> inputs(workers.size());
   std::vector<std::vector<PartitionIndex>> dependents(workers.size());
   placement.peers = arena.construct<PeerChannel>(layout.machine_count);
