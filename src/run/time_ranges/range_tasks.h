@@ -22,7 +22,7 @@ class RangeTasks {
   /// Calls `operation(RangeHost&)` on another thread, so it must capture by value. run_completions
   /// passes its result to `on_result`, or its exception to `on_failure`.
   template <typename Operation, typename ResultHandler>
-  void start_operation(const Operation& operation, ResultHandler on_result,
+  void start_operation(const Operation& operation, const ResultHandler& on_result,
                        const FailureHandler& on_failure) {
     shared_->host->start_task([=, shared = shared_] {
       std::function<void()> completion;
