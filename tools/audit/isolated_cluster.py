@@ -161,4 +161,10 @@ class IsolatedCluster:
             )
             return status if is_healthy else None
 
-        return wait_until("the cluster is healthy", get_healthy_status)
+        try:
+            return wait_until("the cluster is healthy", get_healthy_status)
+        except TimeoutError as error:
+            exit_statuses = {name: node.process.poll() for name, node in self.nodes.items()}
+            error.add_note(f"exit statuses of the daemons: {exit_statuses}")
+            error.add_note(f"cluster status: {self.query_json('cluster', 'status')}")
+            raise

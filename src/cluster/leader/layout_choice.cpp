@@ -38,8 +38,12 @@ RunDemand choose_machine_count(RunDemand demand, const NodeResources& capacities
   RunDemand chosen = demand;
   std::uint32_t machine_count = 1;
   if (demand.time_ranges) {
+    const TimeRangePlan& plan = *demand.time_ranges;
+    // Fewer machines than requested would be oversubscribed by a given number of processes.
+    const bool is_layout_given =
+        demand.machine_count && demand.process_count && plan.range_count == kAutomaticRangeCount;
     machine_count = std::min({demand.machine_count.value_or(capacities.size() / run_count),
-                              count_useful_machines(*demand.time_ranges),
+                              is_layout_given ? plan.count_segments() : count_useful_machines(plan),
                               demand.process_count.value_or(UINT32_MAX)});
   } else if (!demand.machine_count && !demand.process_count && run_count == 1 &&
              !capacities.empty()) {

@@ -39,6 +39,12 @@ TEST(LayoutChoice, GivesTimeRangesTheirShareOfTheMachines) {
   EXPECT_EQ(count_machines({.machine_count = 5, .time_ranges = plan}, 1), 3);
 }
 
+TEST(LayoutChoice, SpreadsGivenProcessesOverOneMachinePerSegment) {
+  const TimeRangePlan plan{.statistics_shape = {.epoch_count = 6}};
+  EXPECT_EQ(count_machines({.machine_count = 8, .time_ranges = plan}, 1), 3);
+  EXPECT_EQ(count_machines({.process_count = 24, .machine_count = 8, .time_ranges = plan}, 1), 6);
+}
+
 TEST(LayoutChoice, NamesALayoutThatLosesToOneMachine) {
   const auto is_slow = [](const RunDemand& demand) {
     return describe_slow_layout(demand, make_capacities(), kRoundTripS).has_value();
