@@ -48,6 +48,12 @@ One range of the reference on 8 cores, in seconds after the leader starts it:
 The overlap was 2 to 4 epochs in the traced runs. After the last join come the copy of the last trace, which took 0.15 to 0.8 s depending on the pair of
 machines, and a commit of 0.2 s. So the slowest machine with the longest overlap sets the time, and machines differ by 1.6 times.
 
+With 256 processes on 32 machines, three seeds first took 8.3, 7.5 and 9.5 s. The final build took 9.7 to 10.8 s, on machines of which half were others. About 0.6 s of the difference is
+the estimate, which now plans an epoch in the client; fewer iterations of its fluid model gained nothing measurable. Submitting with a rough estimate and correcting it afterwards was not built.
+In two traced runs, two thirds of the machines had finished after 6 s, and a single range ran for the last 1.3 and 3 s. The commit then took 0.6 s.
+
+On 125 machines, `auto` stopped at one machine per two segments, and so put 1,000 processes on 40 machines: 19.5 and 16.9 s, against 13.1 s with 80 ranges. A given layout now gets one machine per segment.
+
 ## Slow machines
 
 In the simulated scheduler, with 804 epochs on eight machines of which one is four times slower (416 ticks alone, 111 at best without overlap):
