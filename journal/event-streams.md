@@ -67,3 +67,7 @@ a busy loop on every core of one machine, 2 s of `terabit` took 18.4 s, against 
 
 A promise of the next event time still advances one lookahead per round around a cycle. Counting sent and received frames gives a safe global minimum without a barrier. A scenario with a
 lookahead of a microsecond fell from 10.3 s to 0.13 s; windows take 0.14 s.
+
+## A full run
+
+The whole reference on 1,000 processes and 8 machines took 66 minutes, with the right digest and no restart. The workers spent 0.4% of their time on events, in 1.04 million rounds between machines.

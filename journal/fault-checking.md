@@ -97,3 +97,13 @@ From the last two of the three campaigns above, for the slowest run. They predat
 | the leader's machine is destroyed | 1.3 s | 11.6 s |
 | all machines lose power for 3 s | no answer for 4.7 to 5.1 s | 6.4 to 6.9 s |
 | a partition of 16 s | 1.5 to 1.8 s | 12.0 to 13.6 s |
+
+## Version 0.2.0 on eight real machines
+
+Three clients kept runs going for ten minutes: the reference in four time ranges, half of it replicated, and `link_state` partitioned over two machines. The 45 faults were power losses, kills, emptied
+disks, pauses, cuts in one and both directions, and slow disks, each for 5 to 9 s. The checker found no violation in 92 submissions, 6,792 statuses and 379 fetches. The queue was not full, and no run was preempted.
+
+## Open: a paused node that did not return
+
+In one `workers` campaign, at a load average near 80, a node stayed down after SIGCONT for the 180 s that the campaign waited. Its log has no line after the pause, and the kernel logged no crash. The other
+nodes kept finishing runs. Another 462 pauses in 66 campaigns did not reproduce it, and reading the poll and the daemon's handler gave no cause. A campaign that times out now prints the daemons' exit statuses and the cluster's status.
