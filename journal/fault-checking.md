@@ -106,4 +106,7 @@ disks, pauses, cuts in one and both directions, and slow disks, each for 5 to 9 
 ## Open: a paused node that did not return
 
 In one `workers` campaign, at a load average near 80, a node stayed down after SIGCONT for the 180 s that the campaign waited. Its log has no line after the pause, and the kernel logged no crash. The other
-nodes kept finishing runs. Another 462 pauses in 66 campaigns did not reproduce it, and reading the poll and the daemon's handler gave no cause. A campaign that times out now prints the daemons' exit statuses and the cluster's status.
+nodes kept finishing runs. Another 462 pauses in 66 campaigns did not reproduce it.
+
+A `status` call tries that node first, and waits 250 ms for a stopped one. Calls were faster than that from 3 s before SIGCONT, so its listener had already closed, and only SIGKILL ends a stopped process.
+The sender is unknown: it was neither the injector nor the out-of-memory killer. Process ids wrapped about once a minute then, so a signal to a stale id is plausible. A campaign that times out now prints the daemons' exit statuses and the cluster's status.
