@@ -41,6 +41,18 @@ machine, with the observation code compiled at `-O0`.
   their arrays. Python's time for `reset` and five steps fell from 2.0 to 0.47 s.
 - One memory file per observation would be simpler, but Python's `mmap` keeps a descriptor open, and a replay buffer would exhaust them.
 
+With the optimized build, `reset` of `small.toml` takes 52 to 63 ms. It starts the program twice, and each start loads the scenario. In the profile, the kernel and the dynamic loader
+have over half of those processes' samples, and the largest function of the simulator is the parser of the city list. Medians of 30 resets, twice each on a fully loaded machine:
+
+| link | ms |
+|---|---|
+| as shipped | 75, 74 |
+| static SQLite | 79, 70 |
+| static SQLite and OpenSSL | 73, 71 |
+| not position-independent | 77, 69 |
+
+None stands out from the noise, so none was kept. A process that outlives its episode would avoid the starts; it was not built.
+
 ## The learning example
 
 After four episodes, the greedy policy lost 0.57% of the packets: better than `random` (2.58%), but worse than
