@@ -37,6 +37,9 @@ first profile, two dependent loads, of the host and of the agent's virtual table
 state and epoch, near the cost of one packet event. At one point its two workers had used 22 and 53 s, since the partition followed only
 the flows. The load prediction now adds one event per byte of estimated state. The gain of that was not measured.
 
+With no agents, second links or policies in use, 120 s of the reference cost 0.5% more CPU time than with version 0.1.0 (-0.5 to +1.1% over eight seeds). Both optimized builds ran
+one process at the same time on one core. That figure includes every other change between the versions.
+
 ## Geographic recovery
 
 Without recovery, 54% of the reference's packets of the first second end at a dead end. The target is one particular satellite, and
