@@ -36,6 +36,13 @@ WeightSummary summarize_weights(std::span<const ForwardingPort> ports) {
   return {std::ranges::max(ports, {}, &ForwardingPort::weight).weight, *median};
 }
 
+/// Given the links and the targets, the weights determine the next hops, and are far fewer.
+std::uint64_t hash_weights(std::span<const ForwardingPort> ports, std::uint64_t seed) {
+  std::vector<Weight> weights(ports.size());
+  std::ranges::transform(ports, weights.begin(), &ForwardingPort::weight);
+  return hash_bytes(view_range_bytes(weights), seed);
+}
+
 /// The incoming arcs of PathSearch, or nothing if they equal the outgoing ones.
 template <typename Distance>
 std::optional<ArcTable<Distance>> reverse_arcs(const PortGraph& graph) {
@@ -73,27 +80,19 @@ class TableSolver {
 
   /// Returns false if a distance is too great for `Distance`.
   bool fill_table() {
-    const std::size_t batch_bytes = kBatchColumns * graph_.get_router_count();
+    const std::size_t batch_count = (column_targets_.size() + kBatchColumns - 1) / kBatchColumns;
     const unsigned thread_count = std::clamp<std::size_t>(
         routes_.low_bytes.size() / kMinEntriesPerThread, 1, options_.thread_count);
     std::vector<std::optional<SearchWorkspace<Distance>>> workspaces(thread_count);
-    std::vector<std::uint64_t> hashes(routes_.low_bytes.size() / batch_bytes);
-    run_in_parallel(hashes.size(), thread_count, [&](std::size_t batch, unsigned thread_index) {
+    run_in_parallel(batch_count, thread_count, [&](std::size_t batch, unsigned thread_index) {
       auto& workspace = workspaces[thread_index];
       if (!workspace) workspace.emplace(graph_.get_router_count());
       for (std::size_t lane = 0; lane < kBatchColumns; lane += kLaneCount<Distance>) {
         if (has_overflowed_) return;
         fill_columns(batch * kBatchColumns + lane, *workspace);
       }
-      for (const auto bytes : {routes_.low_bytes, routes_.high_bytes}) {
-        if (bytes.empty()) continue;
-        hashes[batch] = hash_bytes(
-            view_range_bytes(bytes.subspan(batch * batch_bytes, batch_bytes)), hashes[batch]);
-      }
     });
-    if (has_overflowed_) return false;
-    routes_.table.hash = hash_bytes(view_range_bytes(hashes), routes_.table.hash);
-    return true;
+    return !has_overflowed_;
   }
 
  private:
@@ -154,10 +153,12 @@ class TableSolver {
 
 MutableRouteTable find_shortest_paths(const PortGraph& graph, std::span<const NodeId> targets,
                                       const ShortestPathOptions& options, Arena& arena) {
-  const std::vector<NodeId> column_targets = order_targets_in_batches(graph, targets);
   const WeightSummary weights = summarize_weights(graph.ports);
+  const std::vector<NodeId> column_targets =
+      order_targets_in_batches(graph, targets, weights.typical, options.thread_count);
   MutableRouteTable routes(graph, column_targets, arena);
   if (targets.empty()) return routes;
+  routes.table.hash = hash_weights(graph.ports, routes.table.hash);
   const std::size_t word_count = options.keep_distances ? routes.low_bytes.size() : 0;
 
   routes.table.distance_low_words = routes.distance_low_words =

@@ -1,70 +1,147 @@
+// Targets with similar distances to a few landmarks have similar trees. The targets are bisected
+// recursively by those distances. journal/shortest-paths.md has the measurements.
 #include "plan/routes/target_batches.h"
 
-#include <utility>
+#include <algorithm>
+#include <array>
 
+#include "plan/links/thread_budget.h"
 #include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 namespace {
 
-/// Breadth-first searches that share their memory.
-class BreadthFirstSearch {
- public:
-  explicit BreadthFirstSearch(const PortGraph& graph)
-      : graph_(graph), last_search_(graph.get_router_count()), queue_(last_search_.size() + 1) {}
+constexpr std::size_t kBatchColumns = RouteTable::kBatchColumns;
+constexpr std::size_t kLandmarkCount = 8;
+/// Weights are rounded to whole steps, of which a typical one has this many.
+constexpr double kTypicalStepCount = 8;
+constexpr std::uint32_t kMaxStepCount = 63;
+constexpr std::uint32_t kUnreachedSteps = 1 << 16;
 
-  /// Calls `visit_router` for routers in order of hops from `root`, while it returns true.
-  template <typename Visitor>
-  void visit_routers(NodeId root, const Visitor& visit_router) {
-    const std::uint32_t search = ++search_count_;
-    last_search_[root] = search;
-    queue_[0] = root;
-    for (std::size_t head = 0, size = 1; head < size && visit_router(queue_[head]); ++head) {
-      if (head > 0 && queue_[head] >= graph_.relay_count) continue;
-      for (const ForwardingPort& port : graph_.get_ports(queue_[head])) {
-        queue_[size] = port.neighbor;
-        size += std::exchange(last_search_[port.neighbor], search) != search;
+using Coordinates = std::array<float, kLandmarkCount>;
+
+struct TargetPoint {
+  Coordinates coordinates{};
+  NodeId target = 0;
+  float projection = 0;
+};
+
+/// By router: its distance from `landmark`, at most kUnreachedSteps. This is Dial's algorithm.
+std::vector<std::uint32_t> measure_distances(const PortGraph& graph,
+                                             std::span<const std::uint8_t> port_steps,
+                                             NodeId landmark) {
+  std::vector distances(graph.get_router_count(), kUnreachedSteps);
+  std::array<std::vector<NodeId>, kMaxStepCount + 1> buckets{{{landmark}}};
+  distances[landmark] = 0;
+  for (std::uint32_t distance = 0, max_distance = 0; distance <= max_distance; ++distance) {
+    std::vector<NodeId>& bucket = buckets[distance % buckets.size()];
+    for (const NodeId router : bucket) {
+      if (distances[router] < distance || (router >= graph.relay_count && distance > 0)) continue;
+      for (std::size_t port = graph.first_port[router]; port < graph.first_port[router + 1];
+           ++port) {
+        const NodeId neighbor = graph.ports[port].neighbor;
+        const std::uint32_t candidate = distance + port_steps[port];
+        if (candidate >= distances[neighbor]) continue;
+        distances[neighbor] = candidate;
+        max_distance = std::max(max_distance, candidate);
+        buckets[candidate % buckets.size()].push_back(neighbor);
       }
     }
+    bucket.clear();
   }
+  return distances;
+}
 
- private:
-  const PortGraph& graph_;
-  /// By router: the number of the last search that reached it.
-  std::vector<std::uint32_t> last_search_;
-  std::vector<NodeId> queue_;
-  std::uint32_t search_count_ = 0;
-};
+float multiply_coordinates(const Coordinates& left, const Coordinates& right) {
+  float sum = 0;
+#pragma GCC unroll 8
+  for (std::size_t axis = 0; axis < kLandmarkCount; ++axis) sum += left[axis] * right[axis];
+  return sum;
+}
+
+Coordinates subtract_coordinates(Coordinates left, const Coordinates& right) {
+  for (std::size_t axis = 0; axis < kLandmarkCount; ++axis) left[axis] -= right[axis];
+  return left;
+}
+
+Coordinates compute_centroid(std::span<const TargetPoint> points) {
+  Coordinates sum{};
+  for (const TargetPoint& point : points) {
+#pragma GCC unroll 8
+    for (std::size_t axis = 0; axis < kLandmarkCount; ++axis) sum[axis] += point.coordinates[axis];
+  }
+  for (float& coordinate : sum) coordinate /= static_cast<float>(points.size());
+  return sum;
+}
+
+/// Splits `points` by 2-means, with a whole number of batches in the first part.
+void bisect_points(std::span<TargetPoint> points) {
+  constexpr int kIterationCount = 3;
+  if (points.size() <= kBatchColumns) return;
+  Coordinates second_center = compute_centroid(points);
+  Coordinates first_center = std::ranges::max(points, {}, [&](const TargetPoint& point) {
+                               const auto offset =
+                                   subtract_coordinates(point.coordinates, second_center);
+                               return multiply_coordinates(offset, offset);
+                             }).coordinates;
+  std::size_t first_size = 0;
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const Coordinates axis = subtract_coordinates(second_center, first_center);
+    // The first boundary passes through the centroid, so that an outlier is not left alone.
+    const float boundary =
+        (multiply_coordinates(axis, iteration == 0 ? second_center : first_center) +
+         multiply_coordinates(axis, second_center)) /
+        2;
+    for (TargetPoint& point : points)
+      point.projection = multiply_coordinates(axis, point.coordinates);
+    first_size = points.size() - std::ranges::partition(points, [&](const TargetPoint& point) {
+                                   return point.projection < boundary;
+                                 }).size();
+    if (first_size == 0 || first_size == points.size()) {
+      first_size = points.size() / 2;
+      break;
+    }
+    first_center = compute_centroid(points.first(first_size));
+    second_center = compute_centroid(points.subspan(first_size));
+  }
+  first_size =
+      kBatchColumns * std::clamp<std::size_t>((first_size + kBatchColumns / 2) / kBatchColumns, 1,
+                                              (points.size() - 1) / kBatchColumns);
+  std::ranges::nth_element(points, points.begin() + first_size, {}, &TargetPoint::projection);
+  bisect_points(points.first(first_size));
+  bisect_points(points.subspan(first_size));
+}
 
 }  // namespace
 
 std::vector<NodeId> order_targets_in_batches(const PortGraph& graph,
-                                             std::span<const NodeId> targets) {
-  if (targets.size() <= RouteTable::kBatchColumns) return {targets.begin(), targets.end()};
-  BreadthFirstSearch search(graph);
+                                             std::span<const NodeId> targets, Weight typical_weight,
+                                             unsigned thread_count) {
+  std::vector ordered_targets(targets.begin(), targets.end());
+  if (targets.size() <= kBatchColumns) return ordered_targets;
 
-  // Growing batches from the far side of each component inward leaves few isolated targets.
-  std::vector<NodeId> roots;
-  std::vector<std::uint8_t> is_root(graph.get_router_count());
+  std::vector<std::uint8_t> port_steps(graph.ports.size());
+  const double steps_per_weight = kTypicalStepCount / static_cast<double>(typical_weight);
+  std::ranges::transform(graph.ports, port_steps.begin(), [&](const ForwardingPort& port) {
+    return std::clamp<double>(port.weight * steps_per_weight + 0.5, 1, kMaxStepCount);
+  });
+  constexpr std::size_t kRouterCostNs = 20;
+  std::array<std::vector<std::uint32_t>, kLandmarkCount> distances;
+  ThreadBudget(thread_count)
+      .run_tasks(kLandmarkCount, kLandmarkCount * graph.get_router_count() * kRouterCostNs,
+                 [&](std::size_t index) {
+                   distances[index] = measure_distances(
+                       graph, port_steps, targets[index * targets.size() / kLandmarkCount]);
+                 });
+
+  std::vector<TargetPoint> points;
   for (const NodeId target : targets) {
-    if (is_root[target] != 0) continue;
-    search.visit_routers(target, [&](NodeId router) {
-      roots.push_back(router);
-      is_root[router] = 1;
-      return true;
-    });
+    TargetPoint& point = points.emplace_back(TargetPoint{.target = target});
+    for (std::size_t axis = 0; axis < kLandmarkCount; ++axis)
+      point.coordinates[axis] = static_cast<float>(distances[axis][target]);
   }
-
-  std::vector<std::uint8_t> is_pending(graph.get_router_count());
-  for (const NodeId target : targets) is_pending[target] = 1;
-  std::vector<NodeId> ordered_targets;
-  for (auto root = roots.rbegin(); root != roots.rend(); ++root) {
-    if (is_pending[*root] == 0) continue;
-    search.visit_routers(*root, [&](NodeId router) {
-      if (std::exchange(is_pending[router], 0) != 0) ordered_targets.push_back(router);
-      return ordered_targets.size() % RouteTable::kBatchColumns != 0;
-    });
-  }
+  bisect_points(points);
+  std::ranges::transform(points, ordered_targets.begin(), &TargetPoint::target);
   return ordered_targets;
 }
 

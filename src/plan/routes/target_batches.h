@@ -6,9 +6,10 @@
 
 namespace orbitwarp {
 
-/// Orders `targets` so that those of each batch of RouteTable::kBatchColumns are few hops apart.
-/// Their shortest-path trees are then alike, and one search serves them all.
+/// Orders the distinct `targets` so that each run of RouteTable::kBatchColumns has similar trees of
+/// shortest paths. `typical_weight` is that of a port. The order does not depend on `thread_count`.
 std::vector<NodeId> order_targets_in_batches(const PortGraph& graph,
-                                             std::span<const NodeId> targets);
+                                             std::span<const NodeId> targets, Weight typical_weight,
+                                             unsigned thread_count);
 
 }  // namespace orbitwarp
