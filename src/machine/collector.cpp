@@ -17,12 +17,14 @@ Collector::Collector(const MachineContext& machine, ControlChannel& control)
 
 void Collector::open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode) {
   mode_ = mode;
-  if (!job_.is_time_range()) {
-    std::unique_lock lock(segment_mutex_);
-    segments_changed_.wait(
-        lock, [&] { return uncommitted_end_epochs_.size() < kMaxUncommittedSegments; });
-  }
-  const std::scoped_lock lock(mutex_);
+  // The pipeline itself keeps up to three epochs open.
+  constexpr std::size_t kMaxOpenEpochs = 4;
+  std::unique_lock lock(mutex_);
+  backlog_reduced_.wait(lock, [&] {
+    return open_epochs_.size() < kMaxOpenEpochs &&
+           (job_.is_time_range() || uncommitted_end_epochs_.size() < kMaxUncommittedSegments);
+  });
+  lock.unlock();
   if (!growing_segment_) {
     growing_segment_ = std::make_shared<SegmentFiles>();
     growing_segment_->report.first_epoch = epoch;
@@ -30,17 +32,18 @@ void Collector::open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode) {
     growing_segment_->trace.emplace(job_.object_directory, growing_segment_->name + ".trace");
   }
   growing_segment_->report.mode = std::max(growing_segment_->report.mode, mode);
+  lock.lock();
   open_epochs_[epoch] = {growing_segment_, ends_segment};
   if (ends_segment) growing_segment_.reset();
 }
 
 void Collector::add_machine_output(Epoch epoch, MachineEpochOutput output) {
+  append_trace_blocks(epoch, output.trace_blocks);
+  if (!output.checkpoint_chunks.empty()) append_checkpoint_chunks(epoch, output.checkpoint_chunks);
   const std::scoped_lock lock(mutex_);
   OpenEpoch& state = open_epochs_.at(epoch);
-  state.segment->trace->append(output.trace_blocks);
-  if (!output.checkpoint_chunks.empty()) append_checkpoint_chunks(epoch, output.checkpoint_chunks);
   state.machine_output = std::move(output);
-  merge_complete_epochs();
+  if (is_complete(state)) epoch_completed_.notify_one();
 }
 
 Statistics Collector::wait_for_statistics(Epoch epoch) {
@@ -57,9 +60,9 @@ Statistics Collector::wait_for_statistics(Epoch epoch) {
 }
 
 void Collector::acknowledge_commit(Epoch end_epoch) {
-  const std::scoped_lock lock(segment_mutex_);
+  const std::scoped_lock lock(mutex_);
   std::erase_if(uncommitted_end_epochs_, [&](Epoch epoch) { return epoch <= end_epoch; });
-  segments_changed_.notify_all();
+  backlog_reduced_.notify_one();
 }
 
 void Collector::receive_frames() {
@@ -68,49 +71,62 @@ void Collector::receive_frames() {
     machine_.bus.get_collector_notifier().sleep_unless(kCollectorTopic,
                                                        [&] { return !inbox.is_empty(); });
     inbox.receive([&](const Frame& frame) {
-      const std::scoped_lock lock(mutex_);
-      OpenEpoch& state = open_epochs_.at(frame.epoch);
       if (frame.kind == FrameKind::kTraceBlock) {
-        state.segment->trace->append(frame.payload);
+        append_trace_blocks(frame.epoch, frame.payload);
       } else if (frame.kind == FrameKind::kCheckpointChunk) {
         append_checkpoint_chunks(frame.epoch, frame.payload);
       } else {
+        const std::scoped_lock lock(mutex_);
+        OpenEpoch& state = open_epochs_.at(frame.epoch);
         state.worker_reports.emplace_back(frame.payload);
         report_added_.notify_one();
-        merge_complete_epochs();
+        if (is_complete(state)) epoch_completed_.notify_one();
       }
     });
   }
 }
 
-void Collector::append_checkpoint_chunks(Epoch epoch, ByteView chunks) {
-  SegmentFiles& segment = *open_epochs_.at(epoch).segment;
-  if (!segment.checkpoint) {
-    segment.checkpoint.emplace(job_.object_directory, segment.name + ".checkpoint");
-    segment.checkpoint->append(encode_checkpoint_header(epoch + 1));
-  }
-  segment.checkpoint->append(chunks);
+std::shared_ptr<Collector::SegmentFiles> Collector::get_segment(Epoch epoch) {
+  const std::scoped_lock lock(mutex_);
+  return open_epochs_.at(epoch).segment;
 }
 
-void Collector::merge_complete_epochs() {
-  while (!open_epochs_.empty()) {
-    const auto& [epoch, state] = *open_epochs_.begin();
-    if (!state.machine_output ||
-        state.worker_reports.size() < machine_.settings.layout.get_worker_count()) {
-      return;
-    }
+void Collector::append_trace_blocks(Epoch epoch, ByteView blocks) {
+  const std::shared_ptr<SegmentFiles> segment = get_segment(epoch);
+  const std::scoped_lock lock(segment->mutex);
+  segment->trace->append(blocks);
+}
+
+void Collector::append_checkpoint_chunks(Epoch epoch, ByteView chunks) {
+  const std::shared_ptr<SegmentFiles> segment = get_segment(epoch);
+  const std::scoped_lock lock(segment->mutex);
+  if (!segment->checkpoint) {
+    segment->checkpoint.emplace(job_.object_directory, segment->name + ".checkpoint");
+    segment->checkpoint->append(encode_checkpoint_header(epoch + 1));
+  }
+  segment->checkpoint->append(chunks);
+}
+
+bool Collector::is_complete(const OpenEpoch& state) const {
+  return state.machine_output &&
+         state.worker_reports.size() == machine_.settings.layout.get_worker_count();
+}
+
+void Collector::merge_epochs() {
+  for (Epoch epoch = job_.first_epoch; epoch < job_.end_epoch; ++epoch) {
+    std::unique_lock lock(mutex_);
+    epoch_completed_.wait(
+        lock, [&] { return open_epochs_.contains(epoch) && is_complete(open_epochs_.at(epoch)); });
+    const OpenEpoch state = std::move(open_epochs_.extract(epoch).mapped());
+    lock.unlock();
+    backlog_reduced_.notify_one();
     merge_epoch(epoch, state);
-    open_epochs_.erase(open_epochs_.begin());
   }
 }
 
 void Collector::merge_epoch(Epoch epoch, const OpenEpoch& state) {
   SegmentFiles& segment = *state.segment;
-  const auto add_statistics = [&](ByteView encoded) {
-    // Most segments of a short time range are discarded, so merging them would be wasted.
-    if (statistics_) return merge_encoded_statistics(encoded, *statistics_);
-    segment.statistics += encoded;
-  };
+  std::vector<ByteView> encoded_statistics;
   const MachineEpochOutput& output = *state.machine_output;
   std::vector profiles = {output.profile};
   segment.report.state_digest = output.state_digest;
@@ -124,24 +140,32 @@ void Collector::merge_epoch(Epoch epoch, const OpenEpoch& state) {
     if (reader.is_empty()) continue;
     const WorkerEpoch worker_epoch(reader.get_remaining());
     segment.report.digest += worker_epoch.digest;
-    add_statistics(worker_epoch.statistics);
+    encoded_statistics.push_back(worker_epoch.statistics);
   }
-  add_statistics(encode_machine_epoch(epoch, profiles, output.topology));
+  const Bytes machine_statistics = encode_machine_epoch(epoch, profiles, output.topology);
+  encoded_statistics.emplace_back(machine_statistics);
+  const unsigned thread_count = machine_.settings.core_count;
+  if (statistics_) {
+    merge_encoded_statistics(encoded_statistics, *statistics_, thread_count);
+  } else {
+    // Most segments of a short time range are discarded, so merging them would be wasted.
+    for (const ByteView encoded : encoded_statistics) segment.statistics += encoded;
+  }
   if (!state.ends_segment) return;
 
   segment.report.end_epoch = epoch + 1;
   segment.report.end_ns = machine_.scenario.get_boundary_ns(epoch + 1);
-  if (statistics_) segment.statistics = encode_statistics(*statistics_);
-  const std::scoped_lock lock(segment_mutex_);
+  if (statistics_) segment.statistics = encode_statistics(*statistics_, thread_count);
+  const std::scoped_lock lock(mutex_);
   complete_segments_.push_back(state.segment);
   uncommitted_end_epochs_.push_back(epoch + 1);
-  segments_changed_.notify_all();
+  segment_completed_.notify_one();
 }
 
 void Collector::finish_segments() {
   for (Epoch end_epoch = job_.first_epoch; end_epoch < job_.end_epoch;) {
-    std::unique_lock lock(segment_mutex_);
-    segments_changed_.wait(lock, [&] { return !complete_segments_.empty(); });
+    std::unique_lock lock(mutex_);
+    segment_completed_.wait(lock, [&] { return !complete_segments_.empty(); });
     const std::shared_ptr<SegmentFiles> segment = std::move(complete_segments_.front());
     complete_segments_.pop_front();
     lock.unlock();

@@ -29,7 +29,8 @@ class Collector {
  public:
   Collector(const MachineContext& machine, ControlChannel& control);
 
-  /// Must precede the publication of the epoch. Blocks while too many segments are uncommitted.
+  /// Must precede the publication of the epoch. Blocks while too many epochs are unmerged, or
+  /// too many segments uncommitted.
   void open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode);
   /// Of the last opened epoch.
   ExecutionMode get_mode() const { return mode_; }
@@ -41,6 +42,8 @@ class Collector {
 
   /// The body of the thread that empties the collector's inbox.
   [[noreturn]] void receive_frames();
+  /// The body of the thread that merges the statistics. Returns after the job's last epoch.
+  void merge_epochs();
   /// The body of the thread that waits for the disk. Returns after the job's last segment.
   void finish_segments();
 
@@ -49,6 +52,8 @@ class Collector {
     SegmentWritten report;
     /// The names of its objects without their extensions.
     std::string name;
+    /// Guards the two writers while an epoch of the segment is open.
+    std::mutex mutex;
     std::optional<ObjectWriter> trace;
     std::optional<ObjectWriter> checkpoint;
     Bytes statistics;
@@ -62,8 +67,10 @@ class Collector {
     std::optional<MachineEpochOutput> machine_output;
   };
 
+  std::shared_ptr<SegmentFiles> get_segment(Epoch epoch);
+  void append_trace_blocks(Epoch epoch, ByteView blocks);
   void append_checkpoint_chunks(Epoch epoch, ByteView chunks);
-  void merge_complete_epochs();
+  bool is_complete(const OpenEpoch& state) const;
   void merge_epoch(Epoch epoch, const OpenEpoch& state);
 
   const MachineContext& machine_;
@@ -71,17 +78,19 @@ class Collector {
   ControlChannel& control_;
   std::atomic<ExecutionMode> mode_ = ExecutionMode::kPartitioned;
 
-  std::mutex mutex_;
-  std::condition_variable report_added_;
-  /// From time 0. Absent in a time range.
+  /// From time 0. Absent in a time range. Only merge_epochs uses it.
   std::optional<Statistics> statistics_;
-  std::map<Epoch, OpenEpoch> open_epochs_;
-  /// The segment of the next epoch to open; null if that epoch starts one.
+  /// The segment of the next epoch to open; null if that epoch starts one. Only open_epoch uses it.
   std::shared_ptr<SegmentFiles> growing_segment_;
 
   /// Guards the members below. It is never held during I/O.
-  std::mutex segment_mutex_;
-  std::condition_variable segments_changed_;
+  std::mutex mutex_;
+  std::condition_variable report_added_;
+  std::condition_variable epoch_completed_;
+  std::condition_variable segment_completed_;
+  std::condition_variable backlog_reduced_;
+  /// Until they are merged.
+  std::map<Epoch, OpenEpoch> open_epochs_;
   std::deque<std::shared_ptr<SegmentFiles>> complete_segments_;
   std::deque<Epoch> uncommitted_end_epochs_;
 };

@@ -20,7 +20,7 @@ double get_min_checkpoint_interval_s(Epoch epoch) {
   return (epoch - std::min(epoch, kUnlimitedEpochCount)) * kSecondsPerEpoch;
 }
 
-Bytes encode_links(const EpochPlan& plan) {
+Bytes encode_links(const LinkPlan& plan) {
   std::vector<LinkEnds> ends;
   ends.reserve(plan.links.size());
   std::vector<LinkAttributes> attributes;
@@ -34,13 +34,14 @@ Bytes encode_links(const EpochPlan& plan) {
 
 }  // namespace
 
-EpochPipeline::EpochPipeline(MachineContext& machine, Collector& collector, Relay* relay)
+EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Collector& collector,
+                             Relay* relay)
     : machine_(machine),
       job_(machine.settings.job),
       scenario_(machine.scenario),
       collector_(collector),
       relay_(relay),
-      plans_(machine.planner),
+      plans_(plans),
       placer_(scenario_, machine.settings.layout, job_.options.partition,
               machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
@@ -54,6 +55,7 @@ void EpochPipeline::run_epochs() {
     if (policy_ && epoch <= job_.end_epoch) report_to_policy(epoch - 1);
     if (epoch < job_.end_epoch) prepare_epoch(epoch);
   }
+  output_task_.get();
 }
 
 void EpochPipeline::report_to_policy(Epoch epoch) {
@@ -75,7 +77,7 @@ void EpochPipeline::prepare_first_epoch() {
     Arena& arena = slots.get_arena(epoch - 1);
     if (checkpoints.empty()) machine_.planner.estimate_state(epoch - 1, arena);
     if (slots.get_previous_plan(epoch) != nullptr || plans_.needs_counters()) {
-      slots.get_context(epoch - 1).plan = plans_.plan_epoch(epoch - 1, arena, false);
+      slots.get_context(epoch - 1).plan = plans_.plan_epoch(epoch - 1, false);
     } else {
       machine_.planner.skip_epoch(arena);
     }
@@ -96,11 +98,11 @@ void EpochPipeline::prepare_first_epoch() {
 void EpochPipeline::prepare_epoch(Epoch epoch) {
   const Stopwatch stopwatch;
   EpochContext& context = machine_.slots.get_context(epoch);
-  Arena& arena = machine_.slots.get_arena(epoch);
+  Arena& arena = plans_.get_link_arena(epoch);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
   EpochDirective directive{.ends_segment = is_first_machine() && decide_segment_end(epoch)};
-  context.plan = plans_.plan_epoch(epoch, arena, directive.ends_segment && has_successor);
+  context.plan = plans_.plan_epoch(epoch, directive.ends_segment && has_successor);
   directive.plan_hash = context.plan.hash;
   const RouterGraph graph(scenario_, machine_.ephemeris, context.plan,
                           std::reduce(process_counts_.begin(), process_counts_.end()),
@@ -195,7 +197,6 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
   }
 
   const EpochContext& context = machine_.slots.get_context(epoch);
-  const EpochPlan& plan = context.plan;
   if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
   load_meter_.measure_epoch(context);
   MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
@@ -203,6 +204,17 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;
   output.profile.machine_lookahead_ns = context.placement.machine_lookahead_ns;
   if (relay_ != nullptr) output.profile.machine_rounds = relay_->take_round_count();
+  Bytes planner_state;
+  if (is_first_machine() && context.is_checkpointed) planner_state = plans_.take_checkpoint(epoch);
+  if (output_task_.valid()) output_task_.get();
+  output_task_ = std::async(std::launch::async, &EpochPipeline::send_output, this, context,
+                            std::move(output), std::move(planner_state));
+}
+
+void EpochPipeline::send_output(const EpochContext& context, MachineEpochOutput output,
+                                const Bytes& planner_state) const {
+  const LinkPlan& plan = context.plan;
+  const Epoch epoch = plan.epoch;
   output.trace_blocks = encode_link_counter_block(epoch, context.counters);
   if (is_first_machine()) {
     output.topology = {static_cast<std::uint32_t>(plan.links.size()), plan.links_added,
@@ -210,7 +222,6 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
     output.trace_blocks += encode_links(plan);
     if (epoch == 0) output.trace_blocks += encode_catalog_block(scenario_);
     if (context.is_checkpointed) {
-      const Bytes planner_state = plans_.take_checkpoint(epoch);
       output.state_digest = hash_bytes(planner_state);
       output.checkpoint_chunks =
           encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);

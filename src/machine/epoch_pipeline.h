@@ -12,12 +12,12 @@
 
 namespace orbitwarp {
 
-/// The planner thread of a machine process. While the workers execute epoch `k`, it collects the
-/// link counters of epoch `k - 1`, and plans and places epoch `k + 1`.
+/// The planner thread of a machine process. While the workers execute epoch `k`, it plans and
+/// places epoch `k + 1`, and another thread encodes the links and counters of epoch `k - 1`.
 class EpochPipeline {
  public:
   /// `relay` is null in a run on one machine.
-  EpochPipeline(MachineContext& machine, Collector& collector, Relay* relay);
+  EpochPipeline(MachineContext& machine, PlanSequence& plans, Collector& collector, Relay* relay);
 
   void run_epochs();
 
@@ -43,6 +43,9 @@ class EpochPipeline {
   void exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena);
   void report_to_policy(Epoch epoch);
   void retire_epoch(Epoch epoch);
+  /// Reads nothing of the slot of `context`, which the next plan overwrites meanwhile.
+  void send_output(const EpochContext& context, MachineEpochOutput output,
+                   const Bytes& planner_state) const;
   std::vector<LinkCounters> gather_counters(Epoch epoch,
                                             std::span<const LinkCounters> local_counters);
 
@@ -53,13 +56,15 @@ class EpochPipeline {
   Relay* relay_;
   std::vector<std::uint32_t> process_counts_;
   std::optional<PolicySession> policy_;
-  PlanSequence plans_;
+  PlanSequence& plans_;
   LoadMeter load_meter_{machine_, relay_};
   std::optional<MachineAssigner> assigner_;
   WorkerPlacer placer_;
   Stopwatch time_since_segment_end_;
   /// Of the epochs that are prepared and not yet retired.
   std::map<Epoch, MachineEpochOutput> outputs_;
+  /// send_output for the last retired epoch.
+  std::future<void> output_task_;
 };
 
 }  // namespace orbitwarp

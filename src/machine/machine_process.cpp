@@ -53,6 +53,7 @@ class MachineProcess {
   }
 
   void start_workers() {
+    plans_.emplace(*machine_);
     workers_.emplace(*machine_);
     for (std::uint32_t index = 0; index < machine_->settings.layout.get_worker_count(); ++index) {
       workers_->start_worker();
@@ -64,6 +65,7 @@ class MachineProcess {
   void start_threads() {
     collector_.emplace(*machine_, control_);
     start_thread([this] { collector_->receive_frames(); });
+    start_thread([this] { collector_->merge_epochs(); });
     start_thread([this] {
       collector_->finish_segments();
       is_job_complete_ = true;
@@ -73,7 +75,7 @@ class MachineProcess {
       start_thread([this] { relay_->forward_frames(); });
     }
     start_thread([this] {
-      EpochPipeline(*machine_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
+      EpochPipeline(*machine_, *plans_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
     });
   }
 
@@ -123,6 +125,7 @@ class MachineProcess {
 
   ControlChannel control_;
   std::unique_ptr<MachineContext> machine_;
+  std::optional<PlanSequence> plans_;
   std::optional<WorkerPool> workers_;
   std::optional<Collector> collector_;
   std::optional<Relay> relay_;

@@ -11,17 +11,46 @@ static void serialize(Archive& archive, LinkCounters& counters) {
   archive(counters.bytes, counters.drops, counters.max_queue_ns);
 }
 
+PlanSequence::PlanSequence(MachineContext& machine)
+    : planner_(machine.planner),
+      slots_(machine.slots),
+      end_epoch_(machine.settings.job.end_epoch),
+      // The schemes of a plugin may share data without a lock.
+      plans_links_ahead_(!needs_counters() && !machine.settings.job.is_episode() &&
+                         machine.scenario.plugins.empty()) {
+  constexpr std::size_t kLinkArenaCount = 4;
+  while (link_arenas_.size() < kLinkArenaCount) {
+    link_arenas_.emplace_back(get_link_capacity_bytes(machine.scenario),
+                              Arena::Sharing::kSharedWithChildren);
+  }
+}
+
 void PlanSequence::add_counters(Epoch epoch, std::vector<LinkCounters> counters) {
   counters_[epoch] = std::move(counters);
   if (epoch >= 3) counters_.erase(epoch - 3);
 }
 
-EpochPlan PlanSequence::plan_epoch(Epoch epoch, Arena& arena, bool keep_state) {
-  if (keep_state) kept_states_[epoch] = planner_.save_state();
-  std::span<const LinkCounters> counters;
-  if (needs_counters() && epoch >= 2) counters = counters_.at(epoch - 2);
+std::span<const LinkCounters> PlanSequence::get_counters(Epoch epoch) const {
+  if (!needs_counters() || epoch < 2) return {};
+  return counters_.at(epoch - 2);
+}
+
+PlanSequence::PlannedLinks PlanSequence::plan_links(Epoch epoch, bool keep_state) {
+  Arena& arena = get_link_arena(epoch);
   arena.reset();
-  return planner_.plan_next_epoch(arena, counters);
+  return {keep_state ? planner_.save_link_state() : Bytes(),
+          planner_.plan_next_links(arena, get_counters(epoch))};
+}
+
+EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
+  const PlannedLinks links =
+      next_links_.valid() ? next_links_.get() : plan_links(epoch, keep_state);
+  if (plans_links_ahead_ && epoch + 1 < end_epoch_)
+    next_links_ = std::async(std::launch::async, &PlanSequence::plan_links, this, epoch + 1, true);
+  if (keep_state) kept_states_[epoch] = planner_.save_state(links.previous_state);
+  Arena& arena = slots_.get_arena(epoch);
+  arena.reset();
+  return planner_.plan_routes(links.plan, arena, get_counters(epoch));
 }
 
 Bytes PlanSequence::take_checkpoint(Epoch epoch) {

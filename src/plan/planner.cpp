@@ -41,7 +41,15 @@ const DistributedScheme* Planner::get_distributed_scheme() const {
 }
 
 EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
-  const LinkPlan links = implementation_->link_planner.plan_next_epoch(arena, counters);
+  return plan_routes(plan_next_links(arena, counters), arena, counters);
+}
+
+LinkPlan Planner::plan_next_links(Arena& arena, std::span<const LinkCounters> counters) {
+  return implementation_->link_planner.plan_next_epoch(arena, counters);
+}
+
+EpochPlan Planner::plan_routes(const LinkPlan& links, Arena& arena,
+                               std::span<const LinkCounters> counters) {
   const RouteTable routes = implementation_->route_planner.plan_routes(links, arena, counters);
   EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
   // Flooding and saving one byte of state costs about one event: journal/router-agents.md.
@@ -76,9 +84,10 @@ void Planner::estimate_state(Epoch epoch, Arena& scratch) {
   plan_from(0);
 }
 
-Bytes Planner::save_state() const {
-  return serialize_values(implementation_->link_planner.save_state(),
-                          implementation_->route_planner.save_state());
+Bytes Planner::save_link_state() const { return implementation_->link_planner.save_state(); }
+
+Bytes Planner::save_state(const Bytes& link_state) const {
+  return serialize_values(link_state, implementation_->route_planner.save_state());
 }
 
 void Planner::restore_state(ByteView state) {

@@ -34,6 +34,11 @@ class Planner {
   /// k >= 2, `counters` are those of epoch k - 2, two per link of that epoch; otherwise empty.
   /// Throws Error with the scheme's name, the epoch and the nodes if a scheme's answer is invalid.
   EpochPlan plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters);
+  // The two halves of plan_next_epoch. With built-in schemes they may run at the same time, for
+  // different epochs and arenas.
+  LinkPlan plan_next_links(Arena& arena, std::span<const LinkCounters> counters);
+  EpochPlan plan_routes(const LinkPlan& links, Arena& arena,
+                        std::span<const LinkCounters> counters);
 
   // These two require that no scheme needs counters. They may reset and use `scratch`.
   /// Has the effect of plan_next_epoch on the state.
@@ -43,7 +48,11 @@ class Planner {
   void estimate_state(Epoch epoch, Arena& scratch);
 
   /// All that later plans depend on, including the number of the next epoch.
-  Bytes save_state() const;
+  Bytes save_state() const { return save_state(save_link_state()); }
+  /// The part of the state that plan_next_links changes.
+  Bytes save_link_state() const;
+  /// `link_state` was saved before the epoch whose routes are planned next.
+  Bytes save_state(const Bytes& link_state) const;
   void restore_state(ByteView state);
 
  private:

@@ -1,6 +1,7 @@
 #include "results/run_statistics.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "base/byte_stream.h"
 #include "base/parallel.h"
@@ -54,14 +55,12 @@ Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profil
   return encoder.finish_object();
 }
 
-Bytes encode_statistics(const Statistics& statistics) {
+/// Encodes all but `statistics.flows`.
+static Bytes encode_other_sections(const Statistics& statistics) {
   StatisticsEncoder encoder;
   for (Epoch epoch = 0; epoch < statistics.epochs.size(); ++epoch) {
     encoder.add_epoch(epoch, statistics.epochs[epoch]);
     encoder.add_profile(epoch, statistics.profiles[epoch]);
-  }
-  for (FlowId flow = 0; flow < statistics.flows.size(); ++flow) {
-    encoder.add_flow(flow, statistics.flows[flow]);
   }
   for (std::size_t table = 0; table < statistics.tables.size(); ++table) {
     encoder.add_table(table, statistics.tables[table]);
@@ -70,6 +69,26 @@ Bytes encode_statistics(const Statistics& statistics) {
     encoder.add_delay_ends(index, statistics.delay_ends[index]);
   }
   return encoder.finish_object();
+}
+
+Bytes encode_statistics(const Statistics& statistics, unsigned thread_count) {
+  // The columns of one part fit the second-level cache.
+  constexpr std::size_t kFlowsPerPart = 8192;
+  const std::size_t flow_count = statistics.flows.size();
+  std::vector<Bytes> parts(2 + flow_count / kFlowsPerPart);
+  run_in_parallel(parts.size(), std::min<std::size_t>(thread_count, parts.size() - 1),
+                  [&](std::size_t part, unsigned) {
+                    if (part == 0) {
+                      parts[part] = encode_other_sections(statistics);
+                      return;
+                    }
+                    StatisticsEncoder encoder;
+                    for (FlowId flow = (part - 1) * kFlowsPerPart;
+                         flow < std::min(part * kFlowsPerPart, flow_count); ++flow)
+                      encoder.add_flow(flow, statistics.flows[flow]);
+                    parts[part] = encoder.finish_object();
+                  });
+  return std::accumulate(parts.begin(), parts.end(), Bytes());
 }
 
 Statistics read_statistics_objects(const std::filesystem::path& directory,
@@ -95,7 +114,8 @@ ObjectInfo merge_statistics_objects(const std::filesystem::path& directory,
                                     const StatisticsMerge& merge) {
   return write_object(
       directory, merge.name,
-      encode_statistics(read_statistics_objects(directory, merge.shape, merge.objects)));
+      encode_statistics(read_statistics_objects(directory, merge.shape, merge.objects),
+                        count_available_cores()));
 }
 
 }  // namespace orbitwarp

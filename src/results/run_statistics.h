@@ -60,7 +60,7 @@ Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profil
                            const TopologyCounts& topology);
 
 /// The content of a statistics object.
-Bytes encode_statistics(const Statistics& statistics);
+Bytes encode_statistics(const Statistics& statistics, unsigned thread_count = 1);
 
 /// The merge of `objects`, which are in `directory` and in the order of time.
 Statistics read_statistics_objects(const std::filesystem::path& directory,

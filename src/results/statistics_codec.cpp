@@ -2,7 +2,10 @@
 // their defaults, and those words.
 #include "results/statistics_codec.h"
 
+#include <mutex>
+
 #include "base/byte_stream.h"
+#include "base/parallel.h"
 #include "base/prefetch.h"
 
 namespace orbitwarp {
@@ -87,14 +90,21 @@ void append_row(ColumnEncoder& section, std::size_t index, const Row& row) {
   section.append_value(kMaskColumn, mask);
 }
 
+/// Reads the next row into `row`, which holds the defaults, and returns its index.
 template <typename Row>
-Row read_row(ColumnDecoder& section, std::size_t word_count) {
-  auto words = std::bit_cast<Words<Row>>(Row{});
-  const std::uint64_t mask = section.read_value(kMaskColumn) & ((1ULL << word_count) - 1);
-  for (std::size_t word = 0; word < words.size(); ++word) {
-    if ((mask >> word & 1) != 0) words[word] = section.read_value(kFirstWordColumn + word);
+std::size_t read_row(ColumnDecoder& section, std::size_t word_count, std::size_t index_count,
+                     Row& row) {
+  const std::size_t index = section.read_value(kIndexColumn);
+  if (index >= index_count) {
+    throw Error("the statistics have index {}, expected one below {}", index, index_count);
   }
-  return std::bit_cast<Row>(words);
+  for (std::uint64_t mask = section.read_value(kMaskColumn) & ((1ULL << word_count) - 1); mask != 0;
+       mask &= mask - 1) {
+    const std::size_t word = std::countr_zero(mask);
+    const std::uint64_t value = section.read_value(kFirstWordColumn + word);
+    std::memcpy(reinterpret_cast<char*>(&row) + word * sizeof value, &value, sizeof value);
+  }
+  return index;
 }
 
 /// Calls `merge_row(index, row)` for each row of the next section.
@@ -102,30 +112,26 @@ template <typename Row>
 void read_section(SectionReader& reader, std::size_t index_count, auto merge_row) {
   auto [section, word_count] = reader.read_page();
   while (section.count_remaining_values(kIndexColumn) > 0) {
-    const std::size_t index = section.read_value(kIndexColumn);
-    if (index >= index_count) {
-      throw Error("the statistics have index {}, expected one below {}", index, index_count);
-    }
-    merge_row(index, read_row<Row>(section, word_count));
+    Row row{};
+    const std::size_t index = read_row(section, word_count, index_count, row);
+    merge_row(index, row);
   }
 }
 
+/// Holds `mutex` only to add a batch of decoded rows, whose totals are prefetched.
 template <typename Row, typename Allocator>
-void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals) {
-  // The indices are in no order, so each row is merged a little after its total is prefetched.
-  constexpr std::size_t kPrefetchDistance = 8;
-  std::array<std::pair<std::size_t, Row>, kPrefetchDistance> pending{};
-  std::size_t row_count = 0;
-  read_section<Row>(reader, totals.size(), [&](std::size_t index, const Row& row) {
-    prefetch(&totals[index]);
-    prefetch(&view_bytes(totals[index])[sizeof row / 2]);
-    prefetch(&view_bytes(totals[index]).back());
-    auto& oldest = pending[row_count % pending.size()];
-    if (row_count++ >= pending.size()) totals[oldest.first].merge(oldest.second);
-    oldest = {index, row};
-  });
-  for (const auto& [index, row] : std::span(pending).first(std::min(row_count, pending.size()))) {
-    totals[index].merge(row);
+void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals, std::mutex& mutex) {
+  constexpr std::size_t kBatchSize = 512;
+  auto [section, word_count] = reader.read_page();
+  std::vector<std::pair<std::size_t, Row>> batch;
+  while (const std::size_t row_count = section.count_remaining_values(kIndexColumn)) {
+    batch.assign(std::min(row_count, kBatchSize), {});
+    for (auto& [index, row] : batch) {
+      index = read_row(section, word_count, totals.size(), row);
+      prefetch_bytes(view_bytes(totals[index]));
+    }
+    const std::scoped_lock lock(mutex);
+    for (const auto& [index, row] : batch) totals[index].merge(row);
   }
 }
 
@@ -201,14 +207,16 @@ Bytes StatisticsEncoder::finish_object() {
   return encoded;
 }
 
-void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
+/// `mutex` guards `statistics`.
+static void merge_objects(ByteView encoded, Statistics& statistics, std::mutex& mutex) {
   ByteReader bytes(encoded);
   do {
     SectionReader reader(bytes);
     if (reader.get_version() == 1) statistics.has_tcp_counts = false;
-    merge_section(reader, statistics.epochs);
-    merge_section(reader, statistics.profiles);
-    merge_section(reader, statistics.flows);
+    merge_section(reader, statistics.epochs, mutex);
+    merge_section(reader, statistics.profiles, mutex);
+    merge_section(reader, statistics.flows, mutex);
+    const std::scoped_lock lock(mutex);
     merge_table_sections(reader, statistics.tables);
     if (reader.get_version() == 1) continue;
     read_section<DelayEnds>(reader, 2 * statistics.flows.size(),
@@ -216,6 +224,22 @@ void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
                               statistics.append_delay_ends(index, ends);
                             });
   } while (!bytes.is_empty());
+}
+
+void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
+  merge_encoded_statistics({&encoded, 1}, statistics, 1);
+}
+
+void merge_encoded_statistics(std::span<const ByteView> parts, Statistics& statistics,
+                              unsigned thread_count) {
+  // About half a millisecond of work, which outweighs starting a thread.
+  constexpr std::size_t kMinBytesPerThread = 1 << 17;
+  std::size_t total_bytes = 0;
+  for (const ByteView part : parts) total_bytes += part.size();
+  std::mutex mutex;
+  run_in_parallel(
+      parts.size(), std::min<std::size_t>(thread_count, 1 + total_bytes / kMinBytesPerThread),
+      [&](std::size_t index, unsigned) { merge_objects(parts[index], statistics, mutex); });
 }
 
 }  // namespace orbitwarp

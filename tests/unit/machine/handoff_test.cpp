@@ -40,12 +40,13 @@ TEST(Handoff, AWorkerExecutesTheNextEpochWhileADistantOneIsDelayed) {
                           .input_directory = directory.get_path(),
                           .object_directory = directory.get_path(),
                           .end_epoch = 2});
+  PlanSequence plans(machine);
   ControlChannel control;
   Collector collector(machine, control);
 
   std::latch resume_latch(1);
   std::vector<std::jthread> threads;
-  threads.emplace_back([&] { EpochPipeline(machine, collector, nullptr).run_epochs(); });
+  threads.emplace_back([&] { EpochPipeline(machine, plans, collector, nullptr).run_epochs(); });
   for (PartitionIndex worker = 0; worker < kWorkerCount; ++worker) {
     threads.emplace_back([&, worker] {
       if (worker == kDelayedWorker) handoff_latch = &resume_latch;
