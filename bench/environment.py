@@ -35,7 +35,7 @@ def compare_once(options: argparse.Namespace, directory: Path) -> None:
         processes=options.processes,
     ) as environment:
         start_s = time.perf_counter()
-        observation, info = environment.reset()
+        observation, info = environment.reset(seed=1)
         reset_s = time.perf_counter() - start_s
         step_times_s = []
         for _ in range(environment.epoch_count):

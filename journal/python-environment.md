@@ -58,3 +58,25 @@ None stands out from the noise, so none was kept. A process that outlives its ep
 After four episodes, the greedy policy lost 0.57% of the packets: better than `random` (2.58%), but worse than
 the untrained one, which takes the highest satellite (0.26%). So "beats `random`" alone cannot fail, and the test also requires beating
 `highest_elevation`. Thirty episodes reach 0.0007%. The whole example took 19 s of CPU.
+
+## Warm-ups and vector environments
+
+**Delays in the warm-up.** The statistics keep no delay by flow in a warm-up, so `info["flows"]` had delays of 0 there, which a
+reward reads as perfect. A further sum per flow would change the stored statistics of every run. NaN would be true, but would still
+break a reward. A warm-up changes no packet, so the policy now steps through a run without one. An episode that is saved and has a
+warm-up is replayed for its output. Only that case costs a second simulation, and training saves nothing.
+
+**Seeds.** An unseeded `reset` took the scenario's seed, so eight copies gave one episode eight times. A counter of instances would
+keep unseeded programs reproducible, but forked copies all see the same count. The seed is now random, as Gymnasium specifies.
+
+**A shared `output`.** Each copy chose the first free name at `reset`, and all but one failed at the end. Reserving the name with
+an empty directory would leave it behind after a kill. The final `rename` cannot replace a run, so it now also chooses the name.
+
+**Sampling.** Gymnasium batches a `MultiDiscrete` as a `Box`, which lost the rule that a sample is valid in every state. The space
+now registers its own batch. The new test also showed that a masked sample could give both antennas one satellite.
+
+**`memfd_create`.** conda-forge's Python lacks the wrapper. A file in `/dev/shm` would work there, but Docker limits that to 64 MB
+by default, and one observation of the reference has 168 MB. The package calls libc through `ctypes`.
+
+stable-baselines3's PPO was tried on conda-forge's Python 3.12, with two antennas and with routing. It is too large for CI, whose test
+checks only that the wrapped action space has one dimension.

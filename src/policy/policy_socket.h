@@ -4,6 +4,7 @@
 // The policy first sends the padded length of its arrays, with the descriptor of a shared memory
 // file. In each epoch it sends the offset there at which the largest arrays may be written,
 // receives an observation, sends the bytes of an action, and receives the results of the epoch.
+// Once an episode is saved, it receives the suffix of the directory's name.
 #pragma once
 
 #include <unistd.h>

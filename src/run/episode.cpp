@@ -7,6 +7,7 @@
 #include "base/temporary_directory.h"
 #include "policy/handover_observation.h"
 #include "policy/policy_schemes.h"
+#include "policy/policy_socket.h"
 #include "policy/routing_observation.h"
 #include "run/local_run.h"
 #include "run/run_directory.h"
@@ -19,13 +20,14 @@ namespace {
 
 constexpr const char* kActionFileName = "actions.bin";
 
-LoadedScenario load_episode_scenario(const EpisodeRequest& request) {
+/// Without `has_output`, the run keeps no rows, and measures the delays of every epoch.
+LoadedScenario load_episode_scenario(const EpisodeRequest& request, bool has_output) {
   register_policy_schemes();
   std::vector<std::string> overrides = request.overrides;
   overrides.push_back(fmt::format("{}.scheme={}", request.control, kPolicySchemeName));
-  if (request.output_directory.empty()) {
-    overrides.insert(overrides.end(),
-                     {"output.packet_sample=0", "output.hop_sample=0", "output.series_flows=0"});
+  if (!has_output) {
+    overrides.insert(overrides.end(), {"output.packet_sample=0", "output.hop_sample=0",
+                                       "output.series_flows=0", "output.warmup_s=0"});
   }
   return load_scenario(request.scenario_file, overrides);
 }
@@ -52,29 +54,51 @@ void check_action_file_size(const LoadedScenario& loaded, std::size_t bytes_per_
       action_bytes, kMaxInputBytes);
 }
 
-/// Replaces the inputs of the finished run in `run_directory` by those of its replay.
-void store_actions(const EpisodeRequest& request, const std::filesystem::path& run_directory,
-                   const std::filesystem::path& action_file) {
-  const std::filesystem::path input_directory = run_directory / kInputDirectoryName;
+/// Moves `action_file` into the inputs of an episode, and loads them with the scheme `replay`.
+LoadedScenario load_replay(const EpisodeRequest& request,
+                           const std::filesystem::path& input_directory,
+                           const std::filesystem::path& action_file) {
   const std::string key = request.control + ".replay.actions";
   InputBundle bundle;
   std::filesystem::rename(action_file,
                           InputFiles(input_directory, InputFiles::Layout::kBundled, bundle)
                               .get_source_path(kActionFileName, key));
-  const LoadedScenario replay = load_input_directory(
+  return load_input_directory(
       input_directory,
       {request.control + ".scheme=replay", fmt::format("{}={}", key, kActionFileName),
        fmt::format("{}.replay.policy={}", request.control, quote_string(request.policy_name))});
-  write_input_files(input_directory, replay.bundle);
+}
+
+void replace_inputs(const std::filesystem::path& run_directory, const LoadedScenario& loaded) {
+  write_input_files(run_directory / kInputDirectoryName, loaded.bundle);
   Manifest manifest = read_manifest(run_directory);
-  manifest.inputs = create_initial_manifest(replay).inputs;
+  manifest.inputs = create_initial_manifest(loaded).inputs;
   write_manifest(run_directory, manifest);
+}
+
+/// Renames `run_directory` to the first free one of OUTPUT, OUTPUT-2 and so on, and returns that
+/// suffix. A rename never replaces a run, so concurrent episodes may share `output_directory`.
+std::string publish_run(const std::filesystem::path& run_directory,
+                        const std::filesystem::path& output_directory) {
+  sync_directory_tree(run_directory);
+  for (int number = 1;; ++number) {
+    std::string suffix = number == 1 ? "" : fmt::format("-{}", number);
+    try {
+      rename_durably(run_directory, output_directory.string() + suffix);
+      return suffix;
+    } catch (const std::filesystem::filesystem_error& error) {
+      const std::error_code code = error.code();
+      if (code != std::errc::directory_not_empty && code != std::errc::file_exists &&
+          code != std::errc::not_a_directory)
+        throw;
+    }
+  }
 }
 
 }  // namespace
 
 std::string describe_episode(const EpisodeRequest& request) {
-  const LoadedScenario loaded = load_episode_scenario(request);
+  const LoadedScenario loaded = load_episode_scenario(request, !request.output_directory.empty());
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, request.options);
   const bool is_handover = request.control == "handover";
@@ -102,13 +126,13 @@ std::string describe_episode(const EpisodeRequest& request) {
 }
 
 void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_stopped) {
-  const LoadedScenario loaded = load_episode_scenario(request);
+  const std::filesystem::path& output_directory = request.output_directory;
+  const bool is_saved = !output_directory.empty();
+  const LoadedScenario loaded = load_episode_scenario(request, is_saved);
   if (hash_input_files(loaded.bundle) != request.input_hash) {
     throw InputError("{} or a file that it names has changed since the environment was created",
                      request.scenario_file.string());
   }
-  const std::filesystem::path& output_directory = request.output_directory;
-  const bool is_saved = !output_directory.empty();
   // The inputs are complete only at the end, so the run gets its name then.
   const std::filesystem::path parent =
       is_saved ? absolute(output_directory).parent_path() : std::filesystem::temp_directory_path();
@@ -124,17 +148,37 @@ void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_
         request.control == "handover" ? sizeof(NodeId) : sizeof(Weight);
     write_file_durably(run.action_file, view_bytes(ActionFileHeader{.value_bytes = value_bytes}));
   }
-  run_locally(loaded, run, [&](const RunStatus& status) {
+  const auto check_status = [&](const RunStatus& status) {
     // A restart would ask the policy again for actions that it has already given.
     if (status.state == RunState::kRecovering) throw Error("the episode failed: {}", status.reason);
     if (is_stopped() || is_policy_socket_closed()) throw Error("the episode was stopped");
     return true;
-  });
+  };
+  // The statistics of a warm-up have no delays by flow. So the policy steps through a run without
+  // one, and a replay produces the output.
+  const bool has_warmup = loaded.scenario.output.warmup_ns > 0;
+  if (has_warmup) {
+    run_locally(load_episode_scenario(request, false), run, check_status);
+  } else {
+    run_locally(loaded, run, check_status);
+  }
   if (!is_saved) return;
-  store_actions(request, run.output_directory, run.action_file);
+
+  const std::filesystem::path input_directory = staging.get_path() / kInputDirectoryName;
+  create_directory(input_directory);
+  write_input_files(input_directory, loaded.bundle);
+  const LoadedScenario replay = load_replay(request, input_directory, run.action_file);
+  if (has_warmup) {
+    remove_all(run.output_directory);
+    run_locally(replay, {.output_directory = run.output_directory, .options = request.options},
+                check_status);
+  } else {
+    replace_inputs(run.output_directory, replay);
+  }
   sync_suspension.reset();
-  sync_directory_tree(run.output_directory);
-  rename_durably(run.output_directory, absolute(output_directory));
+  PolicyMessage message;
+  message.set_values({{"suffix", publish_run(run.output_directory, absolute(output_directory))}});
+  message.send_message();
 }
 
 }  // namespace orbitwarp

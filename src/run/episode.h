@@ -16,7 +16,8 @@ struct EpisodeRequest {
   std::vector<std::string> overrides;
   /// "handover" or "routing".
   std::string control;
-  /// If not empty, a finished episode is saved here, as a run of the scheme `replay`.
+  /// If not empty, a finished episode is saved here, as a run of the scheme `replay`. A suffix
+  /// such as "-2" is appended if the name is taken.
   std::filesystem::path output_directory;
   std::string policy_name;
   /// For run_episode: the `input_hash` that describe_episode returned.

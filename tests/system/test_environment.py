@@ -1,5 +1,6 @@
 """orbitwarp.Environment."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from orbitwarp import Environment, InputError, OrbitWarpError
 
 SCENARIO = SCENARIOS / "small.toml"
 SETTINGS = {
+    "seed": 1,
     "duration_s": 50,
     "terminals.count": 60,
     "traffic.download.flows": 30,
@@ -97,6 +99,53 @@ def test_gymnasium_accepts_the_environment(control, settings, options):
             assert action in environment.action_space
             observation = environment.step(action)[0]
             assert observation in environment.observation_space
+
+
+@pytest.mark.parametrize("vector_class", ["SyncVectorEnv", "AsyncVectorEnv"])
+def test_vector_environment_samples_valid_actions_and_shares_an_output(tmp_path, vector_class):
+    gymnasium = pytest.importorskip("gymnasium")
+    specification = gymnasium.envs.registration.EnvSpec("OrbitWarp-v0", "orbitwarp:Environment")
+    options = {"scenario": SCENARIO, "settings": SETTINGS | SOFT_HANDOVER, "processes": 1}
+    environments = getattr(gymnasium.vector, vector_class)(
+        [lambda: gymnasium.make(specification, output=tmp_path / "a", render_mode=None, **options)]
+        * 2
+    )
+    with contextlib.closing(environments):
+        observations, _ = environments.reset(seed=1)
+        for epoch in range(4):
+            actions = environments.action_space.sample(observations["mask"] if epoch % 2 else None)
+            observations, _, terminations, *_ = environments.step(actions)
+    assert terminations.all()
+    first, second = (orbitwarp.Run(tmp_path / name).read_summary() for name in ("a", "a-2"))
+    assert first["digest"] != second["digest"]
+
+
+def test_wrapped_action_of_two_antennas_may_be_flat():
+    environment = Environment(SCENARIO, settings=SETTINGS | SOFT_HANDOVER, wrap_actions=True)
+    flat, nested = (
+        run_episode(environment, lambda _: np.resize([2, 1, 0], shape), seed=1)[-1][1]["digest"]
+        for shape in (120, (60, 2))
+    )
+    assert flat == nested
+    pytest.importorskip("gymnasium")
+    assert environment.action_space.shape == (120,)
+
+
+def test_unseeded_environments_differ_and_need_no_memfd_function(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    assert len({Environment(SCENARIO, processes=1).reset()[1]["seed"] for _ in range(2)}) == 2
+
+
+def test_warmup_changes_no_step_and_applies_to_the_saved_run(tmp_path):
+    expected_steps = run_episode(Environment(SCENARIO, settings=SETTINGS), choose_highest)
+    assert expected_steps[0][1]["flows"]["mean_delay_ns"].max() > 0
+    settings = SETTINGS | {"output.warmup_s": 30}
+    for output in (None, tmp_path / "policy"):
+        steps = run_episode(Environment(SCENARIO, output=output, settings=settings), choose_highest)
+        np.testing.assert_equal(steps, expected_steps)
+    run_orbitwarp("verify", tmp_path / "policy")
+    orbitwarp.run(SCENARIO, tmp_path / "built-in", settings=settings, quiet=True)
+    assert read_files(tmp_path / "policy/stats") == read_files(tmp_path / "built-in/stats")
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """The observations and actions of each kind of control."""
 
+import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -94,13 +95,16 @@ class HandoverControl:
     ) -> NDArray[Any]:
         """Returns the satellite of each antenna. Raises InputError if ``action`` is invalid."""
         candidates, counts = identifiers["candidates"], identifiers["counts"]
-        columns = _convert_action(action, self.action_shape, "iu").reshape(len(candidates), -1)
+        is_flat = np.shape(action) == (math.prod(self.action_shape),)
+        shape = np.shape(action) if is_flat else self.action_shape
+        columns = _convert_action(action, shape, "iu").reshape(len(candidates), -1)
         if self.wrap_actions:
             self._check_range(columns, 0, np.full_like(counts, self.padded_length), "columns")
             is_optional = np.full(columns.shape, True)
             resolved = columns.astype(np.int64) % np.maximum(counts, 1)
         else:
-            self._check_range(columns, RANDOM_CANDIDATE, counts, "candidates")
+            advice = "a policy that ignores the mask needs wrap_actions=True"
+            self._check_range(columns, RANDOM_CANDIDATE, counts, f"candidates; {advice}")
             is_optional = columns == RANDOM_CANDIDATE
             resolved = columns.astype(np.int64)
             draw_counts = np.broadcast_to(np.maximum(counts, 1), columns.shape)[is_optional]
@@ -112,13 +116,13 @@ class HandoverControl:
         return satellites
 
     def _check_range(
-        self, columns: NDArray[Any], minimum: int, counts: NDArray[Any], count_name: str
+        self, columns: NDArray[Any], minimum: int, counts: NDArray[Any], suffix: str
     ) -> None:
         # Column 0 is valid without candidates, because argmax returns it for an empty row.
         for row, antenna in np.argwhere((columns < minimum) | (columns >= np.maximum(counts, 1))):
             raise InputError(
                 f"invalid action {columns[row, antenna]} for {self._format_terminal(row)}, "
-                f"which has {counts[row, 0]} {count_name}"
+                f"which has {counts[row, 0]} {suffix}"
             )
 
     def _remove_duplicates(self, satellites: NDArray[Any], is_optional: NDArray[Any]) -> None:

@@ -2,9 +2,9 @@
 
 import functools
 import importlib.util
-import itertools
 import json
 import os
+import secrets
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -61,8 +61,12 @@ class Environment(_BaseClass):  # type: ignore[misc]
         max_candidates: int | None = None,
         wrap_actions: bool = False,
         processes: int | None = None,
+        render_mode: str | None = None,
     ) -> None:
         self._episode: Episode | None = None
+        if render_mode is not None:
+            # Libraries such as stable-baselines3 ask for "rgb_array" even if they never render.
+            warnings.warn(f"render_mode={render_mode!r} is not supported", stacklevel=2)
         self._output = None if output is None else Path(os.path.abspath(output))
         if self._output is not None and _is_occupied(self._output):
             raise InputError(f"{output} already exists; choose another output")
@@ -91,9 +95,8 @@ class Environment(_BaseClass):  # type: ignore[misc]
         self._formats = self._control.formats | {
             "remaining_epochs": ArrayFormat((1,), np.int32, high=self.epoch_count)
         }
-        self._scenario_seed: int = description["seed"]
+        self._first_seed: int | None = description["seed"] if "seed" in (settings or {}) else None
         self._np_random: np.random.Generator | None = None
-        self._episode_output: Path | None = None
         self._identifiers: Arrays = {}
         self._memory = ObservationMemory(self._control.shared_bytes)
 
@@ -114,7 +117,8 @@ class Environment(_BaseClass):  # type: ignore[misc]
     ) -> tuple[Arrays, dict[str, Any]]:
         """Starts an episode whose scenario has ``seed``, and discards an unfinished one.
 
-        By default the first episode has the scenario's seed, and each later one a new seed.
+        By default the seed follows from the last one given here or in ``settings``. If none was
+        given, it is random, so that the copies in a vector environment differ.
         """
         if options:
             raise InputError(f"reset has no options, found {options}")
@@ -122,7 +126,8 @@ class Environment(_BaseClass):  # type: ignore[misc]
         if seed is None and self._np_random is not None:
             seed = int(self._np_random.integers(2**31))
         else:
-            seed = self._scenario_seed if seed is None else seed
+            if seed is None:
+                seed = secrets.randbits(31) if self._first_seed is None else self._first_seed
             if not 0 <= seed < 2**63:
                 raise InputError(f"seed: expected an integer from 0 to 2**63 - 1, found {seed}")
             self._np_random, self._np_random_seed = np.random.default_rng(seed), seed
@@ -130,8 +135,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
         self._action_generator = np.random.default_rng([seed, 1])
         if self._memory.is_forked:
             self._memory = ObservationMemory(self._control.shared_bytes)
-        self._episode_output = self._choose_output()
-        arguments = [*format_settings({"seed": seed}), *format_options(output=self._episode_output)]
+        arguments = [*format_settings({"seed": seed}), *format_options(output=self._output)]
         self._episode = Episode([*self._arguments, *arguments])
         with self._close_on_error():
             self._episode.send_descriptor(self._memory.descriptor, self._control.padded_length)
@@ -177,12 +181,6 @@ class Environment(_BaseClass):  # type: ignore[misc]
             self.close()
             raise
 
-    def _choose_output(self) -> Path | None:
-        if self._output is None:
-            return None
-        numbered = (Path(f"{self._output}-{number}") for number in itertools.count(2))
-        return next(itertools.filterfalse(_is_occupied, itertools.chain([self._output], numbered)))
-
     def _receive_observation(
         self, episode: Episode, remaining_epochs: int
     ) -> tuple[Arrays, dict[str, Any]]:
@@ -198,8 +196,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
 
     def _finish_episode(self, episode: Episode) -> Arrays:
         """Returns the final observation, which is all padding."""
-        if self._episode_output is not None:
-            episode.wait_until_saved()
-            self.runs.append(Run(self._episode_output))
+        if self._output is not None:
+            self.runs.append(Run(Path(f"{self._output}{episode.wait_until_saved()}")))
         self.close()
         return {name: array.create_padding() for name, array in self._formats.items()}

@@ -59,7 +59,7 @@ class Episode:
             if not line.endswith(b"\n"):
                 raise EOFError
             header = json.loads(line)
-            arrays = {name: np.empty(size, dtype) for name, dtype, size in header["arrays"]}
+            arrays = {name: np.empty(size, dtype) for name, dtype, size in header.get("arrays", [])}
             for array in arrays.values():
                 if self._reader.readinto(array.data) != array.nbytes:
                     raise EOFError
@@ -68,9 +68,12 @@ class Episode:
             arrays[name] = content.view(dtype)
         return header.get("values", {}), arrays
 
-    def wait_until_saved(self) -> None:
+    def wait_until_saved(self) -> str:
+        """Returns the suffix that the program appended to the name of the output directory."""
+        suffix: str = self.receive_message()[0]["suffix"]
         if self._process.wait() != 0:
             raise self._create_error()
+        return suffix
 
     @contextlib.contextmanager
     def _translate_disconnection(self) -> Iterator[None]:

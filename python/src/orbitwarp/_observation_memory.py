@@ -1,5 +1,6 @@
 """Shared memory, in which the simulator writes large observations without a copy."""
 
+import ctypes
 import mmap
 import os
 import weakref
@@ -9,6 +10,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 _SLOT_COUNT = 3
+_MFD_CLOEXEC = 1
+
+
+def _create_memory_file() -> int:
+    # An interpreter that was built for an old glibc, as conda-forge's is, lacks os.memfd_create.
+    libc = ctypes.CDLL(None, use_errno=True)
+    descriptor: int = libc.memfd_create(b"orbitwarp-observations", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "memfd_create failed for the observations")
+    return descriptor
 
 
 class Slot(NamedTuple):
@@ -23,7 +34,7 @@ class ObservationMemory:
 
     def __init__(self, slot_bytes: int) -> None:
         self._slot_bytes = (slot_bytes // mmap.PAGESIZE + 1) * mmap.PAGESIZE
-        self.descriptor = os.memfd_create("orbitwarp-observations")
+        self.descriptor = _create_memory_file()
         weakref.finalize(self, os.close, self.descriptor)
         os.ftruncate(self.descriptor, (_SLOT_COUNT + 1) * self._slot_bytes)
         self._mapping = mmap.mmap(self.descriptor, 0)

@@ -1,15 +1,19 @@
 """The Gymnasium spaces of an environment. Only this module requires Gymnasium."""
 
+import copy
+import math
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from gymnasium import spaces  # type: ignore[import]
+from gymnasium.vector.utils import batch_space  # type: ignore[import]
 from numpy.typing import NDArray
 
 from orbitwarp._controls import (
     MAX_WEIGHT,
     MIN_WEIGHT,
+    NO_LINK,
     RANDOM_CANDIDATE,
     ArrayFormat,
     HandoverControl,
@@ -26,11 +30,27 @@ class CandidateSpace(spaces.MultiDiscrete):  # type: ignore[misc]
         Without arguments it returns RANDOM_CANDIDATE for all, which is valid in every state.
         """
         if isinstance(mask, np.ndarray):
-            counts = np.maximum(np.count_nonzero(mask, axis=1), 1)
-            return np.asarray(self.np_random.integers(counts, size=self.shape[::-1]).T)
+            counts = np.maximum(np.count_nonzero(mask, axis=-1), 1)
+            primary = self.np_random.integers(counts)
+            if primary.shape == self.shape:
+                return np.asarray(primary)
+            secondary = (primary + self.np_random.integers(1, np.maximum(counts, 2))) % counts
+            return np.stack([primary, np.where(counts > 1, secondary, NO_LINK)], axis=-1)
         if mask is None and not any(options.values()):
             return np.full(self.shape, RANDOM_CANDIDATE, self.dtype)
         return np.asarray(super().sample(mask, **options))
+
+
+def _batch_candidate_space(space: CandidateSpace, n: int = 1) -> CandidateSpace:
+    """Gymnasium's own batch is a Box, whose samples include the columns of padding."""
+    return CandidateSpace(
+        np.stack([space.nvec] * n),
+        start=np.stack([space.start] * n),
+        seed=copy.deepcopy(space.np_random),
+    )
+
+
+batch_space.register(CandidateSpace, _batch_candidate_space)
 
 
 def create_observation_space(formats: Mapping[str, ArrayFormat]) -> Any:
@@ -47,7 +67,8 @@ def create_action_space(control: HandoverControl | RoutingControl) -> Any:
     if isinstance(control, RoutingControl):
         return spaces.Box(MIN_WEIGHT, MAX_WEIGHT, shape, np.float64)
     if control.wrap_actions:
-        return spaces.MultiDiscrete(np.full(shape, control.padded_length))
+        # stable-baselines3 accepts only one dimension.
+        return spaces.MultiDiscrete(np.full(math.prod(shape), control.padded_length))
     return CandidateSpace(
         np.full(shape, control.padded_length - RANDOM_CANDIDATE),
         start=np.full(shape, RANDOM_CANDIDATE),
