@@ -35,3 +35,18 @@ merge of peaks up to 10 km apart. About 9% of Starlink is left out.
 
 The rule cannot tell a small shell from a stop on the way: the catalog of 2026-11-14 gets shells of 26, 64 and 113 satellites at
 70 degrees that the later catalog no longer has.
+
+## What is left out
+
+**Old elements.** A fixed limit on the age would refuse all of Hypatia's and SNS3's synthetic catalogs, whose epoch is 1 January 2000,
+at any current `--time`. The limit is therefore 30 days beyond the median age, and the age of the median only gives a warning. No object
+of the four real catalogs in the manual is stale by that rule.
+
+**Direct-to-cell satellites.** The Starlink catalog of 2027-01-02 marks 636 objects `[DTC]`. They fly lower than the others, so `nearest` prefers
+them, although they serve no terminals. Without them 8,685 satellites are kept instead of 9,416.
+Making `[DTC]` the default value of `--exclude-name` was rejected, since any
+use of that option would then bring them back unnoticed.
+
+**TLE fields.** The checksum covers only digits and minus signs, and the compiled parser of `sgp4` reports no syntax errors. A non-breaking
+space thus passed every check, and the satellite was lost as "decayed". The reader now turns all white space into spaces, and checks
+the syntax of each field that SGP4 uses.

@@ -4,6 +4,7 @@ import io
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 
@@ -15,6 +16,8 @@ from inspection import read_files, read_json
 from program import REPOSITORY, run_orbitwarp
 from sgp4.api import Satrec, SatrecArray, jday
 from sgp4.io import fix_checksum
+
+from orbitwarp._catalog.reader import read_catalog
 
 pytestmark = pytest.mark.release_only
 
@@ -66,6 +69,12 @@ def format_omm_csv(records):
     return "\ufeff" + pd.DataFrame(records).to_csv(index=False)
 
 
+def format_omm_xml(records):
+    segments = ("".join(f"<{key}>{value}</{key}>" for key, value in row.items()) for row in records)
+    messages = (f"<omm><body><segment>{segment}</segment></body></omm>" for segment in segments)
+    return f'<?xml version="1.0"?><ndm xmlns="urn:ccsds:schema:ndmxml">{"".join(messages)}</ndm>'
+
+
 def import_catalog(output_directory, text, *options, expected_status=0):
     catalog = output_directory.with_suffix(".txt")
     catalog.write_text(text)
@@ -92,7 +101,8 @@ def export_table(run_directory, table):
 def test_all_formats_give_the_same_elements(tmp_path):
     records = make_shell(99_995, 12, 550, 53)
     tables = []
-    for index, format_catalog in enumerate([format_tle, format_omm_csv, json.dumps]):
+    formats = [format_tle, format_omm_csv, json.dumps, format_omm_xml]
+    for index, format_catalog in enumerate(formats):
         import_catalog(tmp_path / str(index), format_catalog(records))
         tables.append(pd.read_csv(tmp_path / str(index) / "53_0deg-550km.csv"))
         pd.testing.assert_frame_equal(tables[0], tables[-1], atol=1e-4, rtol=0)
@@ -118,18 +128,36 @@ def test_simulated_positions_follow_sgp4_for_a_day(tmp_path):
 
 def test_exclusions_are_listed_with_their_reasons(tmp_path):
     shells = make_shell(1000, 40, 550, 53) + make_shell(400_000, 12, 350, 53)
-    shells += make_shell(3000, 15, 550, 70)
+    metadata = {"REF_FRAME": "TEME", "EPHEMERIS_TYPE": 0, "DECAY_DATE": "2027-06-01"}
+    shells += make_shell(3000, 15, 550, 70, **metadata)
     excluded_records = {
         "below_shell": [make_record(1, 450, 53), *make_shell(10, 20, 300, 53, RA_OF_ASC_NODE=7)],
         "above_shell": [make_record(2, 600, 70)],
         "no_shell": [make_record(3, 550, 20, OBJECT_NAME='=HYPERLINK("a", "b")')],
-        "decayed": [make_record(4, 160, 53, BSTAR=0.01)],
-        "debris": [make_record(5, 550, 53, OBJECT_NAME="FALCON 9 DEB")],
+        "decayed": [
+            make_record(4, 160, 53, BSTAR=0.01),
+            make_record(40, 550, 53, DECAY_DATE="2027-01-02"),
+        ],
+        "debris": [
+            make_record(5, 550, 53, OBJECT_NAME="FALCON 9 DEB"),
+            make_record(41, 550, 53, OBJECT_TYPE="DEBRIS"),
+            make_record(42, 550, 53, OBJECT_TYPE="ROCKET BODY"),
+        ],
+        "stale": [make_record(43, 550, 53, EPOCH="2021-01-01T00:00:00")],
+        "not_sgp4": [
+            make_record(44, 550, 53, EPHEMERIS_TYPE=4),
+            make_record(45, 550, 53, MEAN_ELEMENT_THEORY="SGP4-XP", BSTAR=None),
+            make_record(46, 550, 53, REF_FRAME="GCRF"),
+        ],
+        "direct_to_cell": [make_record(47, 550, 53, OBJECT_NAME="STARLINK-11000 [DTC]")],
+        "excluded_name": [make_record(48, 550, 53), make_record(49, 550, 53, OBJECT_NAME="A TEST")],
         "duplicate": [make_record(1000, 550, 53, EPOCH="2026-12-30T00:00:00Z")],
         "too_high": [make_record(6, 70_000, 10, ECCENTRICITY=0.5)],
     }
     catalog = json.dumps(sum(excluded_records.values(), []) + shells)
-    assert "Left out 27" in import_catalog(tmp_path / "out", catalog).stdout
+    options = ["--exclude-name=-48$", "--exclude-name=TEST"]
+    summary = import_catalog(tmp_path / "out", catalog, *options).stdout
+    assert "Left out 37" in summary and "1  such as 'STARLINK-11000 [DTC]'" in summary
     tables = {path.stem: pd.read_csv(path) for path in (tmp_path / "out").glob("*.csv")}
     excluded = tables.pop("excluded")
     assert {name: len(table) for name, table in tables.items()} == {
@@ -143,7 +171,8 @@ def test_exclusions_are_listed_with_their_reasons(tmp_path):
     }
     assert """'=HYPERLINK("a", "b")""" in excluded.name.tolist()
 
-    import_catalog(tmp_path / "all", catalog, "--keep-all")
+    import_catalog(tmp_path / "all", catalog, "--keep-all", "--keep-direct-to-cell")
+    assert 47 in pd.read_csv(tmp_path / "all/53_0deg-550km.csv").catalog_number.tolist()
     assert len(pd.read_csv(tmp_path / "all/other.csv")) == 23
 
 
@@ -159,6 +188,40 @@ def test_scenario_without_regular_planes_delivers_its_traffic(tmp_path):
 
 RECORD = make_record(1, 550, 53)
 TLE = format_tle([RECORD])
+SHELL = make_shell(0, 3, 550, 53)
+
+
+def read_entries(directory, text):
+    (directory / "catalog").write_text(text)
+    return [
+        (entry.name, entry.model.mo, entry.model.nodeo, entry.defect)
+        for entry in read_catalog(directory / "catalog")
+    ]
+
+
+@pytest.mark.parametrize(
+    "format_catalog, convert_text",
+    [
+        (format_tle, lambda text: "3\n" + text),
+        (format_tle, lambda text: "1 3\n" + text),
+        (format_tle, lambda text: text.replace("SAT", "0 SAT")),
+        (format_tle, lambda text: "3\n" + re.sub(r"SAT-(\d)", r"\1 \g<0>", text)),
+        (format_tle, lambda text: text.replace(" ", "\u00a0")),
+        (format_omm_csv, lambda text: "Title\n" + text[1:].replace(",", ";") + ";;;\n"),
+    ],
+)
+def test_equivalent_form_gives_the_same_entries(tmp_path, format_catalog, convert_text):
+    text = format_catalog(SHELL)
+    assert read_entries(tmp_path, convert_text(text)) == read_entries(tmp_path, text)
+
+
+def test_metadata_of_tle_and_xml_marks_an_entry(tmp_path):
+    first, second = format_tle_lines(RECORD)
+    text = f"{fix_checksum(first[:62] + '4' + first[63:])}\n{second}"
+    assert read_entries(tmp_path, text)[0][-1][0] == "not_sgp4"
+    parameter = '<USER_DEFINED parameter="OBJECT_TYPE">DEBRIS</USER_DEFINED>'
+    text = format_omm_xml([RECORD | {"userDefinedParameters": parameter}])
+    assert read_entries(tmp_path, text)[0][-1][0] == "debris"
 
 
 @pytest.mark.parametrize(
@@ -167,13 +230,15 @@ TLE = format_tle([RECORD])
         ("", "--keep-all", "out.txt: the catalog is empty"),
         (TLE[:-20], "--keep-all", "out.txt:3: expected line 2 of a TLE"),
         (TLE.replace("53.0000", "54.0000"), "--keep-all", "out.txt:3: TLE line gives its checksum"),
+        (TLE.replace("53.0000", "53.OOOO"), "--keep-all", "out.txt:3: columns 9 to 16"),
+        (format_omm_xml([RECORD])[:-3], "--keep-all", "out.txt: unclosed token"),
         (json.dumps([RECORD, {}]), "--keep-all", "record 2: EPOCH is missing"),
         (format_omm_csv([RECORD | {"MEAN_MOTION": "inf"}]), "--keep-all", "txt:2: MEAN_MOTION"),
         (json.dumps(make_record(1, 160, 53, BSTAR=0.01)), "--keep-all", "usable at 2027-01-02T06"),
         (TLE, "--time=tomorrow", "expected an ISO 8601 time"),
         (TLE, "--duration-s=nan", "--duration-s must be above 0"),
     ],
-    ids=range(8),
+    ids=range(10),
 )
 def test_invalid_input_is_refused(tmp_path, text, option, expected):
     assert expected in import_catalog(tmp_path / "out", text, option, expected_status=2).stderr

@@ -1,6 +1,7 @@
 """The command line of the package: ``python3 -m orbitwarp``."""
 
 import argparse
+import re
 import sys
 from datetime import datetime
 from pathlib import Path
@@ -21,13 +22,20 @@ def _parse_time(text: str) -> datetime:
         ) from None
 
 
+def _parse_pattern(text: str) -> re.Pattern[str]:
+    try:
+        return re.compile(text)
+    except re.error as error:
+        raise argparse.ArgumentTypeError(f"invalid regular expression {text!r}: {error}") from None
+
+
 def _parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m orbitwarp")
     summary = "Write a scenario for the satellites of a TLE or OMM catalog"
     command = parser.add_subparsers(dest="command", required=True).add_parser(
         "import-catalog", help=summary, description=summary
     )
-    command.add_argument("file", type=Path, metavar="FILE", help="TLE, or OMM as CSV or JSON")
+    command.add_argument("file", type=Path, metavar="FILE", help="TLE, or OMM as CSV, JSON or XML")
     command.add_argument(
         "--time",
         type=_parse_time,
@@ -50,6 +58,19 @@ def _parse_arguments() -> argparse.Namespace:
         action="store_true",
         help='keep the satellites that belong to no shell, as the shell "other"',
     )
+    command.add_argument(
+        "--exclude-name",
+        type=_parse_pattern,
+        action="append",
+        default=[],
+        metavar="REGEX",
+        help="also leave out each object whose name contains a match; may be repeated",
+    )
+    command.add_argument(
+        "--keep-direct-to-cell",
+        action="store_true",
+        help="keep the satellites marked [DTC], which serve phones and not terminals",
+    )
     arguments = parser.parse_args()
     if not 0 < arguments.duration_s <= _MAX_DURATION_S:
         command.error(
@@ -68,6 +89,8 @@ def main() -> int:
             arguments.output,
             duration_s=arguments.duration_s,
             keep_all=arguments.keep_all,
+            keep_direct_to_cell=arguments.keep_direct_to_cell,
+            excluded_names=arguments.exclude_name,
         )
     except (InputError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)

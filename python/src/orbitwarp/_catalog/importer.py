@@ -1,6 +1,7 @@
 """The import-catalog command."""
 
 import collections
+import re
 import statistics
 import sys
 from collections.abc import Mapping, Sequence
@@ -9,7 +10,12 @@ from pathlib import Path
 
 from orbitwarp._catalog.output_files import EXCLUSIONS_FILE, SCENARIO_FILE, format_files
 from orbitwarp._catalog.reader import CatalogEntry, read_catalog
-from orbitwarp._catalog.satellites import Exclusion, fit_satellites, select_entries
+from orbitwarp._catalog.satellites import (
+    DIRECT_TO_CELL_NAME,
+    Exclusion,
+    fit_satellites,
+    select_entries,
+)
 from orbitwarp._catalog.shells import Shell, group_shells
 from orbitwarp._program import InputError
 
@@ -26,9 +32,15 @@ def _warn_about_catalog_age(entries: Sequence[CatalogEntry], start_time: datetim
         )
 
 
-def _format_reason_counts(exclusions: Sequence[Exclusion]) -> str:
-    counts = collections.Counter(exclusion.reason for exclusion in exclusions)
-    return ", ".join(f"{count} {reason}" for reason, count in counts.most_common())
+def _format_exclusions(exclusions: Sequence[Exclusion]) -> str:
+    """One line for each reason, with its count and an example."""
+    lines = []
+    for reason, count in collections.Counter(item.reason for item in exclusions).most_common():
+        example = next(item for item in exclusions if item.reason == reason)
+        lines.append(
+            f"  {reason:<20}{count:>6}  such as {example.entry.name!a:.62}: {example.detail}"
+        )
+    return "\n".join(lines)
 
 
 def _write_files(output_directory: Path, files: Mapping[str, str]) -> None:
@@ -51,7 +63,7 @@ def _print_summary(
         print(f"  {shell.name:<20}{len(shell.satellites):>6}")
     if exclusions:
         print(f"Left out {len(exclusions)}, listed in {output_directory / EXCLUSIONS_FILE}:")
-        print(f"  {_format_reason_counts(exclusions)}")
+        print(_format_exclusions(exclusions))
     print(
         f"Distance from SGP4 during the run: up to {statistics.median(errors_km):.1f} km for the "
         f"median satellite, and {max(errors_km):.1f} km for the worst."
@@ -59,18 +71,27 @@ def _print_summary(
 
 
 def import_catalog(
-    path: Path, start_time: datetime, output_directory: Path, *, duration_s: float, keep_all: bool
+    path: Path,
+    start_time: datetime,
+    output_directory: Path,
+    *,
+    duration_s: float,
+    keep_all: bool,
+    keep_direct_to_cell: bool = False,
+    excluded_names: Sequence[re.Pattern[str]] = (),
 ) -> None:
     """Writes a scenario that starts at ``start_time``, and prints a summary."""
     entries = read_catalog(path)
     _warn_about_catalog_age(entries, start_time)
     exclusions: list[Exclusion] = []
-    entries = select_entries(entries, start_time, exclusions)
+    if not keep_direct_to_cell:
+        excluded_names = [*excluded_names, DIRECT_TO_CELL_NAME]
+    entries = select_entries(entries, start_time, excluded_names, exclusions)
     satellites = fit_satellites(entries, start_time, duration_s, exclusions)
     if not satellites:
         raise InputError(
-            f"{path}: no satellite is usable at {start_time.isoformat()}: "
-            + _format_reason_counts(exclusions)
+            f"{path}: no satellite is usable at {start_time.isoformat()}:\n"
+            + _format_exclusions(exclusions)
         )
     shells = group_shells(satellites, keep_all, exclusions)
     files = format_files(path.stem, start_time, duration_s, shells, exclusions)

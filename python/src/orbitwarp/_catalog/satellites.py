@@ -4,7 +4,7 @@ import math
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import numpy as np
 from sgp4.api import SGP4_ERRORS, SatrecArray  # type: ignore[import]
@@ -21,7 +21,10 @@ _CHECK_FRACTIONS = np.linspace(0, 1, 5)
 _MIN_ALTITUDE_KM = 100
 _MAX_ALTITUDE_KM = 100_000
 _MAX_ALTITUDE_CHANGE_KM = 50
-_DEBRIS_NAME = re.compile(r"\b(DEB|R/B)\b")
+_DEBRIS_NAME = re.compile(r"\b(DEB|DEBRIS|R/B|AKM|PKM|COOLANT)\b", re.IGNORECASE)
+_MAX_EPOCH_LAG = timedelta(days=30)
+# Starlink's direct-to-cell satellites serve phones, not terminals.
+DIRECT_TO_CELL_NAME = re.compile(r"\[DTC\]")
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,18 +57,51 @@ class Exclusion:
     detail: str
 
 
-def select_entries(
+def _find_entry_exclusion(
+    entry: CatalogEntry, start_time: datetime, excluded_names: Sequence[re.Pattern[str]]
+) -> Exclusion | None:
+    if entry.defect:
+        return Exclusion(entry, *entry.defect)
+    if _DEBRIS_NAME.search(entry.name):
+        return Exclusion(entry, "debris", "named as debris or a rocket body")
+    if entry.decay_time and entry.decay_time <= start_time:
+        return Exclusion(entry, "decayed", f"DECAY_DATE is {entry.decay_time:%Y-%m-%d}")
+    for pattern in excluded_names:
+        if pattern.search(entry.name):
+            reason = "direct_to_cell" if pattern is DIRECT_TO_CELL_NAME else "excluded_name"
+            return Exclusion(entry, reason, f"the name matches {pattern.pattern}")
+    return None
+
+
+def _remove_stale_entries(
     entries: Sequence[CatalogEntry], start_time: datetime, exclusions: list[Exclusion]
 ) -> list[CatalogEntry]:
-    """Returns the entry of each payload that is nearest in time, and excludes the others."""
+    """The limit is relative to the median, since a synthetic catalog has an arbitrary epoch."""
+    ages = [abs(entry.epoch - start_time) for entry in entries]
+    max_age = sorted(ages)[(len(ages) - 1) // 2] + _MAX_EPOCH_LAG if ages else _MAX_EPOCH_LAG
+    exclusions += (
+        Exclusion(entry, "stale", f"its epoch is {entry.epoch:%Y-%m-%d}")
+        for entry, age in zip(entries, ages)
+        if age > max_age
+    )
+    return [entry for entry, age in zip(entries, ages) if age <= max_age]
+
+
+def select_entries(
+    entries: Sequence[CatalogEntry],
+    start_time: datetime,
+    excluded_names: Sequence[re.Pattern[str]],
+    exclusions: list[Exclusion],
+) -> list[CatalogEntry]:
+    """Returns the entry of each usable payload that is nearest in time, and excludes the others."""
     selected: dict[int, CatalogEntry] = {}
     for entry in sorted(entries, key=lambda entry: abs(entry.epoch - start_time)):
-        if _DEBRIS_NAME.search(entry.name):
-            exclusions.append(Exclusion(entry, "debris", "named as debris or a rocket body"))
+        if exclusion := _find_entry_exclusion(entry, start_time, excluded_names):
+            exclusions.append(exclusion)
         elif (nearest := selected.setdefault(entry.catalog_number, entry)) is not entry:
             detail = f"the elements of {nearest.epoch:%Y-%m-%dT%H:%M:%SZ} take precedence"
             exclusions.append(Exclusion(entry, "duplicate", detail))
-    return list(selected.values())
+    return _remove_stale_entries(list(selected.values()), start_time, exclusions)
 
 
 def _find_orbit_exclusion(satellite: Satellite) -> Exclusion | None:
