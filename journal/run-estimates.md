@@ -58,3 +58,23 @@ nine other runs of `reference.toml` and the small constellation.
 - One further run of that table, 1,000 CUBIC flows with 30 MB queues, had its memory overestimated 3.1 times. The model kept
   every flow in slow start until its queue was full, which only NewReno does. The factor of 0.2 for the others is fitted to
   that run, and the two TCP rows with deep queues were measured afterwards.
+
+## `link_state` with many servers
+
+The estimate assumed four links per router, but by default every server is linked to every gateway. Each database grows with the number
+of ports, and a flood puts a copy of it in flight on each port. Passing the port count to `estimate_state_bytes` would have broken every
+distributed plugin, so the engine scales that value instead. The first guess for the messages, 0.7 databases per additional port, was 44 to
+54% too low. The factor 2.3 is fitted to the first five rows: 31 s of `small.toml`, partitioned over two processes.
+
+| servers | measured, MB | 0.2.0's estimate | new estimate |
+|---|---|---|---|
+| 0 | 95 | 63 | 75 |
+| 20 | 212 | 69 | 169 |
+| 50 | 450 | 77 | 402 |
+| 100 | 1,026 | 93 | 1,031 |
+| 200 | 2,887 | 131 | 3,195 |
+| 40, with 60 gateways and seed 7 | 1,405 | 86 | 1,577 |
+
+An advertisement of more than 744 links exceeded a control packet, and from about 630 it could overflow a message with other records. Several
+independent advertisements per router, as in IS-IS, would have changed the saved state of every run. Fragments that are joined outside the
+declared state leave every earlier result and checkpoint as it was.

@@ -1,8 +1,9 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/available_memory.h"
 #include "base/parallel.h"
 #include "cli/commands.h"
 #include "cli/connectivity_output.h"
@@ -22,6 +23,14 @@ std::string format_magnitude(double value) {
   return fmt::format("{:.3g} P", value);
 }
 
+/// Empty if this machine has enough memory.
+std::string describe_memory_shortage(std::uint64_t memory_bytes) {
+  const std::uint64_t available_bytes = get_available_memory_bytes();
+  if (memory_bytes <= available_bytes) return "";
+  return fmt::format("the run needs about {}B of memory, while {}B is available on this machine",
+                     format_magnitude(memory_bytes), format_magnitude(available_bytes));
+}
+
 void check_scenario(const RunArguments& arguments, bool is_json) {
   const LoadedScenario loaded = load_scenario(arguments.scenario_file, arguments.overrides);
   const Scenario& scenario = loaded.scenario;
@@ -39,7 +48,9 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
       {"epochs", scenario.get_epoch_count()},         {"processes", process_count}};
   if (!scenario.servers.sites.empty()) sizes["servers"] = scenario.servers.sites.size();
   const Connectivity connectivity = measure_connectivity(scenario);
+  const std::string memory_shortage = describe_memory_shortage(memory_bytes);
   if (is_json) {
+    if (!memory_shortage.empty()) fmt::print(stderr, "warning: {}\n", memory_shortage);
     sizes.update({{"packets", std::round(estimate.packets)},
                   {"packet_events", std::round(estimate.packet_events)},
                   {"disk_bytes", estimate.disk_bytes},
@@ -48,13 +59,14 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
     fmt::print("{}\n", sizes.dump(2));
     return;
   }
-  if (connectivity.flows_without_route.empty()) {
-    fmt::print("{} is valid.\n", arguments.scenario_file);
-  } else {
-    fmt::print("{} is valid, but {} of {} flows have no route in the first epoch.\n",
-               arguments.scenario_file, connectivity.flows_without_route.size(),
-               scenario.flows.size());
+  std::vector<std::string> problems;
+  if (!connectivity.flows_without_route.empty()) {
+    problems.push_back(fmt::format("{} of {} flows have no route in the first epoch",
+                                   connectivity.flows_without_route.size(), scenario.flows.size()));
   }
+  if (!memory_shortage.empty()) problems.push_back(memory_shortage);
+  fmt::print("{} is valid{}{}.\n", arguments.scenario_file, problems.empty() ? "" : ", but ",
+             fmt::join(problems, ", and "));
   for (const auto& item : sizes.items())
     fmt::print("  {:<15}{}\n", item.key(), item.value().dump());
   print_connectivity(scenario, connectivity);

@@ -52,6 +52,7 @@ RouteProfile measure_route_profile(const Scenario& scenario) {
   if (const DistributedScheme* scheme = planner.get_distributed_scheme()) {
     profile.has_forwarder = scheme->get_plan_use() == PlanUse::kDistances;
     profile.agent_state_bytes = scheme->estimate_state_bytes(scenario.get_router_count());
+    profile.port_count = plan.ports.size();
   }
   return profile;
 }

@@ -66,6 +66,15 @@ double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
                      (700 + 0.7 * stable_link_count + 3 * ground_link_count + 5 * used_link_count);
 }
 
+double estimate_agent_bytes(const Scenario& scenario, const RouteProfile& routes) {
+  const double usual_port_count = 4.0 * scenario.get_router_count();
+  const double port_count = std::max<double>(routes.port_count, usual_port_count);
+  const double state_bytes = routes.agent_state_bytes * port_count / usual_port_count;
+  // The agents themselves, their snapshots in inboxes and checkpoints, and the messages that a
+  // flood has in flight on the additional ports.
+  return state_bytes * (6.0 * scenario.get_router_count() + 2.3 * (port_count - usual_port_count));
+}
+
 double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
                                      const RunEstimate& run) {
   const double node_bytes =
@@ -82,8 +91,7 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
   const double queue_bytes =
       (scenario.get_epoch_count() > 1 ? 300 : 80) * routes.queued_packet_count;
-  // The agents themselves, and their snapshots in inboxes and checkpoints.
-  const double agent_bytes = 6.0 * scenario.get_router_count() * routes.agent_state_bytes;
+  const double agent_bytes = estimate_agent_bytes(scenario, routes);
   return 10e6 + node_bytes + agent_bytes + route_bytes + flow_bytes + event_bytes + queue_bytes;
 }
 

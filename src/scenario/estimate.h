@@ -33,8 +33,10 @@ struct RouteProfile {
   std::size_t path_hop_count = 0;
   /// The routing scheme reads distances per packet.
   bool has_forwarder = false;
-  /// The state of one router's agent.
+  /// The state of one router's agent, if routers have four ports.
   std::size_t agent_state_bytes = 0;
+  /// Of all routers with an agent.
+  std::size_t port_count = 0;
   /// The routers at which routes end.
   std::size_t target_count = 0;
 };

@@ -106,3 +106,12 @@ def test_invalid_scenario_is_refused_with_its_location(tmp_path, old_line, new_l
 def test_invalid_override_is_refused(override, expected):
     result = run_orbitwarp("check", SCENARIOS / "small.toml", "--set", override, expected_status=2)
     assert expected in result.stderr
+
+
+def test_check_remarks_on_memory_that_the_machine_lacks():
+    assert "is valid.\n" in run_orbitwarp("check", SCENARIOS / "small.toml").stdout
+    settings = ["routing.scheme=link_state", "gateways.count=400"]
+    settings += ["servers={count=1000, placement='uniform'}"]
+    arguments = ["check", SCENARIOS / "small.toml", *(f"--set={setting}" for setting in settings)]
+    assert "is valid, but the run needs about" in run_orbitwarp(*arguments).stdout
+    assert "is available on this machine" in run_orbitwarp(*arguments, "--json").stderr

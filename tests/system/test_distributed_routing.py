@@ -255,3 +255,34 @@ def test_comparison_shows_control_overhead_only_where_there_is_some(tmp_path, ba
     assert run.summary["control_bps"] == pytest.approx(8 * run.summary["control_bytes"] / 4.01)
     assert all("control_mbps" in text for text in compare_with_baseline(run))
     assert "control_mbps" not in compare_with_baseline(GridRun(tmp_path, "min_hop"))[0]
+
+
+@pytest.mark.parametrize("server_count, loss_probability", [(740, 0), (760, 0.02)])
+def test_link_state_advertises_more_links_than_fit_in_a_message(
+    tmp_path, server_count, loss_probability
+):
+    (tmp_path / "star.toml").write_text(
+        f"""
+        duration_s = 2.5
+        routing = {{ scheme = "link_state", link_state.retransmission_ms = 50 }}
+        # Node 21 is server-0, which requests the whole database when it recovers.
+        failures = [{{ nodes = [21], start_s = 0.8, stop_s = 1 }}]
+        gateways = {{ count = 1, min_elevation_deg = 5 }}
+        servers = {{ count = {server_count}, placement = "uniform" }}
+        terrestrial_links = [{{ delay_ms = 1, loss_probability = {loss_probability} }}]
+        [[shells]]
+        planes = 1
+        satellites_per_plane = 20
+        altitude_km = 8000
+        inclination_deg = 0
+        [[traffic]]
+        name = "across"
+        pattern = "pairs"
+        pairs = [["server-0", "server-{server_count - 1}"]]
+        rate_pps = 200
+        start_s = 2
+        """
+    )
+    run_orbitwarp("run", tmp_path / "star.toml", "--processes=1", "--output", tmp_path / "run")
+    summary = read_json(tmp_path / "run/stats/summary.json")
+    assert summary["packets_delivered"] > 50 and summary["packets_dropped"]["no_route"] == 0

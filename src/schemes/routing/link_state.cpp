@@ -14,12 +14,20 @@ namespace {
 
 enum : TimerId { kAcknowledgmentTimer, kRetransmissionTimer };
 /// A message is a sequence of records, each after its kind.
-enum class RecordKind : std::uint8_t { kEnd, kAdvertisement, kAcknowledgment, kDatabaseRequest };
+enum class RecordKind : std::uint8_t {
+  kEnd,
+  kAdvertisement,
+  kAcknowledgment,
+  kDatabaseRequest,
+  kFragment
+};
 /// An advertisement that is still kPending at one retransmission timer is repeated at the next.
 enum class Delivery : std::uint8_t { kAcknowledged, kPending, kOverdue };
 
 /// A message takes no further record once it has this size.
 constexpr std::size_t kFullMessageBytes = 1400;
+/// The most links that fit in a message, at 12 bytes each after 30 for a fragment's other fields.
+constexpr std::uint32_t kMaxLinksPerRecord = (kMaxControlContentBytes - 30) / 12;
 constexpr TimeNs kNever = -1;
 
 struct LinkStateSettings {
@@ -30,11 +38,11 @@ struct LinkStateSettings {
 struct Advertisement {
   /// Serves as the sequence number, and needs no state that a failure would erase.
   TimeNs created_ns = kNever;
-  /// The neighbors whose link is up, each with the delay of that link.
+  /// The neighbors whose link is up, in ascending order, each with the delay of that link.
   std::vector<std::pair<NodeId, TimeNs>> links;
 
   bool has_neighbor(NodeId neighbor) const {
-    return std::ranges::any_of(links, [=](const auto& link) { return link.first == neighbor; });
+    return std::ranges::binary_search(links, neighbor, {}, &std::pair<NodeId, TimeNs>::first);
   }
   void declare_state(StateArchive& archive) { archive(created_ns, links); }
 };
@@ -48,28 +56,48 @@ struct Adjacency {
   void declare_state(StateArchive& archive) { archive(deliveries, origins_to_acknowledge); }
 };
 
+/// One record, or several fragments if the advertisement exceeds a message.
+std::vector<std::string> encode_records(NodeId origin, const Advertisement& advertisement) {
+  std::vector<std::string> records;
+  const std::uint32_t link_count = advertisement.links.size();
+  if (link_count <= kMaxLinksPerRecord) {
+    records.push_back(encode_message(RecordKind::kAdvertisement, origin, advertisement));
+    return records;
+  }
+  for (std::uint32_t first_link = 0; first_link < link_count; first_link += kMaxLinksPerRecord) {
+    const auto begin = advertisement.links.begin() + first_link;
+    const Advertisement fragment{
+        advertisement.created_ns,
+        {begin, begin + std::min(kMaxLinksPerRecord, link_count - first_link)}};
+    records.push_back(
+        encode_message(RecordKind::kFragment, origin, first_link, link_count, fragment));
+  }
+  return records;
+}
+
 /// Packs records into messages to one neighbor.
 class MessageWriter {
  public:
   MessageWriter(RouterContext& context, NodeId neighbor)
       : context_(context), port_(context.find_port(neighbor)) {}
 
-  void add_record(RecordKind kind, auto&... values) {
-    archive_(kind, values...);
-    if (archive_.get_saved_bytes().size() >= kFullMessageBytes) send_records();
+  void add_record(std::string_view record) {
+    if (records_.size() + record.size() + sizeof(RecordKind) > kMaxControlContentBytes)
+      send_records();
+    records_ += record;
+    if (records_.size() >= kFullMessageBytes) send_records();
   }
 
   void send_records() {
-    if (archive_.get_saved_bytes().empty()) return;
-    RecordKind end = RecordKind::kEnd;
-    archive_(end);
-    context_.send_message(port_, std::exchange(archive_, {}).get_saved_bytes());
+    if (records_.empty()) return;
+    context_.send_message(port_, records_ += encode_message(RecordKind::kEnd));
+    records_.clear();
   }
 
  private:
   RouterContext& context_;
   PortIndex port_;
-  StateArchive archive_;
+  std::string records_;
 };
 
 /// By target: the first port of the shortest path, ties to the lowest. A link counts only if both
@@ -125,6 +153,8 @@ class LinkStateAgent : public RouterAgent {
     for (message(kind); kind != RecordKind::kEnd; message(kind)) {
       if (kind == RecordKind::kAdvertisement) {
         receive_advertisement(context, sender, message);
+      } else if (kind == RecordKind::kFragment) {
+        receive_fragment(context, sender, message);
       } else if (kind == RecordKind::kAcknowledgment) {
         receive_acknowledgment(sender, message);
       } else {
@@ -198,11 +228,12 @@ class LinkStateAgent : public RouterAgent {
   }
 
   void flood_advertisement(RouterContext& context, NodeId origin, NodeId sender) {
-    const std::string content =
-        encode_message(RecordKind::kAdvertisement, origin, database_[origin], RecordKind::kEnd);
+    std::vector<std::string> messages = encode_records(origin, database_[origin]);
+    for (std::string& message : messages) message += encode_message(RecordKind::kEnd);
     for (auto& [neighbor, adjacency] : adjacencies_) {
       if (neighbor == sender) continue;
-      context.send_message(context.find_port(neighbor), content);
+      const PortIndex port = context.find_port(neighbor);
+      for (const std::string& message : messages) context.send_message(port, message);
       adjacency.deliveries[origin] = Delivery::kPending;
       start_timer(context, kRetransmissionTimer);
     }
@@ -211,6 +242,30 @@ class LinkStateAgent : public RouterAgent {
   void receive_advertisement(RouterContext& context, NodeId sender, StateArchive& message) {
     NodeId origin = 0;
     message(origin, received_);
+    process_advertisement(context, sender, origin);
+  }
+
+  /// Joins the fragments in their order. After a loss, the repeated advertisement fills the gap.
+  void receive_fragment(RouterContext& context, NodeId sender, StateArchive& message) {
+    NodeId origin = 0;
+    std::uint32_t first_link = 0;
+    std::uint32_t link_count = 0;
+    message(origin, first_link, link_count, received_);
+    if (received_.created_ns <= database_.at(origin).created_ns) {
+      if (first_link == 0) process_advertisement(context, sender, origin);
+      return;
+    }
+    Advertisement& partial = partial_advertisements_[origin];
+    if (received_.created_ns > partial.created_ns) partial = {received_.created_ns, {}};
+    if (received_.created_ns < partial.created_ns || first_link != partial.links.size()) return;
+    partial.links.insert(partial.links.end(), received_.links.begin(), received_.links.end());
+    if (partial.links.size() < link_count) return;
+    received_ = std::exchange(partial, {});
+    process_advertisement(context, sender, origin);
+  }
+
+  /// Acknowledges `received_`, and stores and floods it if it is new.
+  void process_advertisement(RouterContext& context, NodeId sender, NodeId origin) {
     const TimeNs known_ns = database_.at(origin).created_ns;
     Adjacency& adjacency = adjacencies_.at(sender);
     adjacency.origins_to_acknowledge.push_back(origin);
@@ -233,7 +288,8 @@ class LinkStateAgent : public RouterAgent {
   void send_acknowledgments(RouterContext& context, NodeId neighbor) {
     MessageWriter writer(context, neighbor);
     for (NodeId origin : std::exchange(adjacencies_.at(neighbor).origins_to_acknowledge, {})) {
-      writer.add_record(RecordKind::kAcknowledgment, origin, database_[origin].created_ns);
+      writer.add_record(
+          encode_message(RecordKind::kAcknowledgment, origin, database_[origin].created_ns));
     }
     writer.send_records();
   }
@@ -244,7 +300,8 @@ class LinkStateAgent : public RouterAgent {
     for (NodeId origin = 0; origin < deliveries.size(); ++origin) {
       if (deliveries[origin] == Delivery::kAcknowledged) continue;
       if (std::exchange(deliveries[origin], Delivery::kOverdue) == Delivery::kOverdue) {
-        writer.add_record(RecordKind::kAdvertisement, origin, database_[origin]);
+        for (const std::string& record : encode_records(origin, database_[origin]))
+          writer.add_record(record);
       }
       start_timer(context, kRetransmissionTimer);
     }
@@ -261,6 +318,8 @@ class LinkStateAgent : public RouterAgent {
   std::vector<PortIndex> routes_;
   bool are_routes_stale_ = false;
   TimeNs next_routes_ns_ = 0;
+  /// By origin. The flood of the next epoch supersedes them.
+  std::map<NodeId, Advertisement> partial_advertisements_;
   /// A buffer that keeps its capacity.
   Advertisement received_;
 };
