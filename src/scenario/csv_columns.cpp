@@ -33,7 +33,7 @@ const Names kMetadataWords = {"id", "name", "code", "type", "source", "accuracy"
 // clang-format off
 const std::map<std::string, Spellings> kSpellingsByColumn = {
     {"name", {{"name", "site", "station", "ground_station", "gateway", "terminal", "city", "label",
-               "id"}, {"", "name"}}},
+               "id", "location", "place", "town"}, {"", "name"}}},
     {"latitude_deg", {{"latitude", "lat"}, {"", "deg", "degree", "degrees", "dd", "n", "deg_n"}}},
     {"longitude_deg", {{"longitude", "lon", "lng", "long"},
                        {"", "deg", "degree", "degrees", "dd", "e", "deg_e"}}},
@@ -222,12 +222,15 @@ Names resolve_columns(const Names& titles, const CsvSchema& schema, const std::s
       validate_unknown_title(title, absent_columns, location);
     unused_titles.push_back(fmt::format("\"{:.80}\"", title));
   }
-  for (const std::string& column : schema.required_columns) {
+  const Names& required_columns =
+      schema.minimal_columns.empty() ? schema.required_columns : schema.minimal_columns;
+  for (const std::string& column : required_columns) {
     if (std::ranges::count(absent_columns, column) == 0) continue;
     throw InputError(
-        "{}: {}: the column is missing; expected a header row with {}, or the scenario key "
+        "{}: {}: the column is missing; expected a comma-separated header row with {}, or the "
+        "scenario key "
         "`columns` with the name of each column",
-        location, column, fmt::join(schema.required_columns, ", "));
+        location, column, fmt::join(required_columns, ", "));
   }
   if (!unused_titles.empty()) {
     warnings.push_back(

@@ -12,6 +12,11 @@ struct CsvSchema {
   std::vector<std::string> optional_columns{};
   /// Those of the above whose other spellings would be ambiguous in this kind of file.
   std::vector<std::string> exact_columns{};
+  /// If not empty, these of `required_columns` suffice, and a file of only these needs no header.
+  /// The others still identify the header row.
+  std::vector<std::string> minimal_columns{};
+  /// A sentence that ends each error in the header.
+  std::string header_advice{};
 };
 
 /// By title: the column that it spells, or an empty string. If several titles spell one column,

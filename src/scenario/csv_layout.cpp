@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/errors.h"
 #include "scenario/csv_tokenizer.h"
 #include "scenario/text.h"
 
@@ -53,17 +54,32 @@ Header find_header(const InputFile& file, const CsvSchema& schema,
   return best;
 }
 
+/// The first row that is neither empty nor a comment.
+std::vector<std::string> read_first_row(const InputFile& file, char delimiter,
+                                        std::size_t header_line_count) {
+  CsvTokenizer tokenizer(file.content, delimiter, header_line_count, true);
+  std::vector<std::string> fields;
+  for (std::size_t row = 0; row < kHeaderSearchLines && fields.empty(); ++row) {
+    fields = read_fields(tokenizer);
+  }
+  return fields;
+}
+
 /// The delimiter that splits the first row into `column_count` fields, or else into the most.
 char find_delimiter(const InputFile& file, std::size_t header_line_count,
                     std::size_t column_count) {
   return std::ranges::max(kDelimiters, {}, [&](char delimiter) {
-    CsvTokenizer tokenizer(file.content, delimiter, header_line_count, true);
-    std::size_t field_count = 0;
-    for (std::size_t row = 0; row < kHeaderSearchLines && field_count == 0; ++row) {
-      field_count = read_fields(tokenizer).size();
-    }
+    const std::size_t field_count = read_first_row(file, delimiter, header_line_count).size();
     return std::pair(field_count == column_count, field_count);
   });
+}
+
+/// True if the first row consists of `column_count` numbers.
+bool starts_with_numbers(const InputFile& file, std::size_t column_count) {
+  const std::vector fields = read_first_row(file, find_delimiter(file, 0, column_count), 0);
+  return fields.size() == column_count && std::ranges::all_of(fields, [](const std::string& field) {
+           return parse_decimal(field).has_value();
+         });
 }
 
 /// Sets `layout.has_comments`. Warns about comments with the fields of a row, since a value such as
@@ -94,9 +110,22 @@ void detect_comments(const InputFile& file, const CsvSchema& schema, CsvLayout& 
 CsvLayout detect_csv_layout(const InputFile& file, const CsvSchema& schema,
                             std::vector<std::string>& warnings) {
   const Header header = find_header(file, schema, match_columns);
+  const std::string location = fmt::format("{}:{}", file.path.string(), header.line);
   CsvLayout layout = header.layout;
-  layout.columns = resolve_columns(header.titles, schema,
-                                   fmt::format("{}:{}", file.path.string(), header.line), warnings);
+  if (!schema.minimal_columns.empty() && std::ranges::all_of(layout.columns, &std::string::empty) &&
+      starts_with_numbers(file, schema.minimal_columns.size())) {
+    warnings.push_back(
+        fmt::format("{}: without a header, the columns are read as {}; the scenario key `columns` "
+                    "states their order",
+                    location, fmt::join(schema.minimal_columns, ", ")));
+    return make_csv_layout(file, schema, {schema.minimal_columns, location}, 0, warnings);
+  }
+  try {
+    layout.columns = resolve_columns(header.titles, schema, location, warnings);
+  } catch (const InputError& error) {
+    if (schema.header_advice.empty()) throw;
+    throw InputError("{}\n{}", error.what(), schema.header_advice);
+  }
   detect_comments(file, schema, layout, warnings);
   return layout;
 }

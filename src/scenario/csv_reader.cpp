@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "scenario/limits.h"
 
@@ -18,17 +17,6 @@ bool can_be_thousands_separator(std::string_view text, std::size_t separator_ind
   return first_digit < separator_index && separator_index - first_digit <= 3 &&
          text[first_digit] != '0' && fraction.size() == 3 &&
          fraction.find_first_not_of(kDigits) == std::string_view::npos;
-}
-
-std::optional<double> parse_decimal(std::string text) {
-  constexpr std::string_view kMinusSign = "\u2212";
-  if (text.starts_with(kMinusSign)) text.replace(0, kMinusSign.size(), 1, '-');
-  std::ranges::replace(text, ',', '.');
-  const char* begin = text.data() + (text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
-  const char* end = text.data() + text.size();
-  double value = 0;
-  const std::from_chars_result result = std::from_chars(begin, end, value);
-  return result.ec == std::errc() && result.ptr == end ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace
@@ -75,8 +63,13 @@ double CsvReader::parse_number(std::string_view column, ValueRange<double> range
                                std::optional<double> default_value) {
   const std::string_view text = get_text(column);
   if (text.empty() && default_value) return *default_value;
-  if (text.empty())
-    throw InputError("{}: expected a number, but the field is empty", locate_field(column));
+  if (text.empty()) {
+    const bool has_only_spaces = fields_.size() == 1 && fields_[0].find(' ') != std::string::npos;
+    throw InputError("{}: expected a number, but the field is empty{}", locate_field(column),
+                     has_only_spaces
+                         ? "; separate the fields by commas, semicolons or tabs instead of spaces"
+                         : "");
+  }
   const std::optional<double> value = parse_decimal(std::string(text));
   if (!value) {
     throw InputError(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "scenario/limits.h"
 #include "scenario/text.h"
@@ -33,6 +34,17 @@ void complete_row(int /*terminator*/, void* builder) {
 }
 
 }  // namespace
+
+std::optional<double> parse_decimal(std::string text) {
+  constexpr std::string_view kMinusSign = "\u2212";
+  if (text.starts_with(kMinusSign)) text.replace(0, kMinusSign.size(), 1, '-');
+  std::ranges::replace(text, ',', '.');
+  const char* begin = text.data() + (text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
+  const char* end = text.data() + text.size();
+  double value = 0;
+  const std::from_chars_result result = std::from_chars(begin, end, value);
+  return result.ec == std::errc() && result.ptr == end ? std::optional(value) : std::nullopt;
+}
 
 bool is_csv_comment(std::string_view line) {
   constexpr std::array kErrorValues = {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!"};

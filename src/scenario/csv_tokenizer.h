@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,9 @@ namespace orbitwarp {
 
 /// True if `line` starts with '#', but not with a spreadsheet's error value such as "#N/A".
 bool is_csv_comment(std::string_view line);
+
+/// The number in a field, which may have a decimal comma.
+std::optional<double> parse_decimal(std::string text);
 
 class CsvTokenizer {
  public:

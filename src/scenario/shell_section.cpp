@@ -64,7 +64,9 @@ void append_file_satellites(const TableReader& table, Shell& shell, Scenario& sc
       "elements_file",
       {.required_columns = {"semi_major_axis_km", "eccentricity", "inclination_deg", "raan_deg",
                             "argument_of_perigee_deg", "mean_anomaly_deg"},
-       .optional_columns = {"name", "catalog_number"}});
+       .optional_columns = {"name", "catalog_number"},
+       .header_advice = "If the file is a TLE or OMM catalog, convert it with `python3 -m "
+                        "orbitwarp import-catalog`"});
   CsvReader reader(file);
   const std::int64_t expected_row_count = shell.planes * shell.satellites_per_plane;
   std::int64_t row_count = 0;
@@ -92,9 +94,6 @@ Shell read_shell(const TableReader& table, const Scenario& scenario) {
                     "laser_rate_mbps"});
   Shell shell;
   shell.name = table.read_name(fmt::format("shell-{}", scenario.shells.size()));
-  if (table.has_key("name") && std::ranges::count(scenario.shells, shell.name, &Shell::name) > 0) {
-    table.reject_key("name", "another shell is named \"{}\"", shell.name);
-  }
   shell.first_satellite = scenario.get_satellite_count();
   if (table.read_presence("elements_file") && !table.has_key("planes") &&
       !table.has_key("satellites_per_plane")) {

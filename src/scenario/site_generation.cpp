@@ -101,8 +101,11 @@ bool is_summary_label(const std::string& name) {
       [&](const char* label) { return strcasecmp(name.c_str(), label) == 0; });
 }
 
-Site parse_site(CsvReader& reader, NodeKind kind) {
-  std::string name(reader.get_text("name"));
+std::string format_default_name(NodeKind kind, std::size_t index) {
+  return fmt::format("{}-{}", get_kind_name(kind), index);
+}
+
+Site parse_site(CsvReader& reader, NodeKind kind, std::string name) {
   if (const auto error = find_name_error(name)) {
     throw InputError("{}: {}", reader.locate_field("name"), *error);
   }
@@ -126,12 +129,15 @@ Site parse_site(CsvReader& reader, NodeKind kind) {
 /// Calls `visit(site, reader)` for each row.
 void for_each_file_site(const CsvFile& file, NodeKind kind, const auto& visit) {
   CsvReader reader(file);
+  const bool has_names = std::ranges::count(file.layout.columns, "name") > 0;
   for (std::int64_t site_count = 0; reader.read_row(); ++site_count) {
     if (site_count == get_max_site_count(kind)) {
       throw InputError("{}: exceeds the limit of {} sites", reader.locate_field("name"),
                        site_count);
     }
-    visit(parse_site(reader, kind), reader);
+    std::string name =
+        has_names ? std::string(reader.get_text("name")) : format_default_name(kind, site_count);
+    visit(parse_site(reader, kind, std::move(name)), reader);
   }
 }
 
@@ -155,7 +161,9 @@ std::vector<Site> read_site_file(const CsvFile& file, NodeKind kind) {
 }  // namespace
 
 CsvSchema get_site_schema() {
-  return {{"name", "latitude_deg", "longitude_deg"}, {"altitude_m", "heading_deg", "speed_kmh"}};
+  return {.required_columns = {"name", "latitude_deg", "longitude_deg"},
+          .optional_columns = {"altitude_m", "heading_deg", "speed_kmh"},
+          .minimal_columns = {"latitude_deg", "longitude_deg"}};
 }
 
 std::int64_t get_max_site_count(NodeKind kind) {
@@ -173,11 +181,10 @@ std::uint32_t count_sites(const SiteSource& source) {
 
 std::vector<Site> generate_sites(const SiteSource& source, std::uint64_t seed) {
   if (source.file) return read_site_file(*source.file, source.kind);
-  const std::string_view prefix = get_kind_name(source.kind);
   std::vector<Site> sites;
   sites.reserve(source.count.value);
   for (const auto& [latitude_deg, longitude_deg] : generate_positions(source, seed)) {
-    sites.push_back({fmt::format("{}-{}", prefix, sites.size()), latitude_deg, longitude_deg});
+    sites.push_back({format_default_name(source.kind, sites.size()), latitude_deg, longitude_deg});
   }
   return sites;
 }

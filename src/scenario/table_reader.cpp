@@ -299,10 +299,19 @@ std::vector<TableReader> TableReader::read_tables(std::string_view key) const {
     reject_key(key, "{} tables exceed the limit of {}", elements.size(), kMaxTables);
   }
   std::vector<TableReader> tables;
+  std::map<std::string, std::size_t> index_by_label;
   for (const DocumentNode& element : elements) {
     if (element.kind != Kind::kTable) reject_value(element, key, expected);
     const std::string label = get_element_label(*table_->find_child(key), tables.size());
     tables.emplace_back(element, fmt::format("{}{}.{}.", prefix_, key, label), *context_);
+    const auto [entry, is_new] = index_by_label.emplace(label, tables.size() - 1);
+    // Version 0.2.0 stored runs with such labels, which must still open.
+    const bool was_accepted = key == "terrestrial_links" || !tables.back().has_key("name") ||
+                              !tables[entry->second].has_key("name");
+    if (is_new || (was_accepted && context_->files.is_bundled())) continue;
+    tables.back().reject_key(
+        "name", "\"{}\" identifies both table {} and table {} of [[{}]]; give each a unique name",
+        label, entry->second, tables.size() - 1, key);
   }
   return tables;
 }

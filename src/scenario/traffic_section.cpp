@@ -153,9 +153,6 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
         "delayed_ack", "sack"});
     // clang-format on
     TrafficTable traffic = read_traffic_table(table);
-    if (std::ranges::count(scenario.traffic, traffic.name, &TrafficTable::name) > 0) {
-      table.reject_key("name", "another traffic table is named \"{}\"", traffic.name);
-    }
     FlowSource& source = sources.emplace_back(read_flow_source(table, traffic.protocol));
     source.prototype.table = scenario.traffic.size();
     flow_count += source.flow_count;

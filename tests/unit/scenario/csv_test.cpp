@@ -38,6 +38,8 @@ TEST_F(CsvTest, SpreadsheetFormsGiveTheSameSite) {
       kHeader + "\r São Paulo\u00a0, \u221223.5 ,+3.1325E2,,\r",
       "name,lat,lon\nSão Paulo,-23.5,313.25",
       "Name,Latitude,Longitude\nSão Paulo,-23.5,313.25",
+      "Location,Latitude,Longitude\nSão Paulo,-23.5,313.25",
+      "# Sites: name, lat, lon\n" + kHeader + "\nSão Paulo,-23.5,313.25",
       "id,city,Lat (°N),lng\n7,São Paulo,-23.5,313.25",
       "city,siteName,latitude_degree,longitude_degree\nx,São Paulo,-23.5,313.25",
       "# name,lat,long\n# a \"comment\nSão Paulo,-23.5,313.25\n#Lima,-12,-77",
@@ -53,9 +55,36 @@ TEST_F(CsvTest, SpreadsheetFormsGiveTheSameSite) {
   }
 }
 
+TEST_F(CsvTest, SitesWithoutNamesAreNumbered) {
+  for (const auto& [content, warning_count] : {std::pair{"lon,lat\n4.5,50.5\n30,-20.25", 0},
+                                               {"50.5, 4.5\n-20.25, 30", 1},
+                                               {"\n50,5;4,5\n-20,25;30", 1}}) {
+    write_input("sites.csv", content);
+    const LoadedScenario loaded = load_inputs({"gateways={file='sites.csv'}"});
+    EXPECT_THAT(loaded.scenario.gateways.sites,
+                ElementsAre(FieldsAre("gateway-0", 50.5, 4.5, 0, 0, 0),
+                            FieldsAre("gateway-1", -20.25, 30, 0, 0, 0)));
+    EXPECT_EQ(std::ssize(loaded.warnings), warning_count) << content;
+  }
+  EXPECT_THAT(load_inputs({"gateways={file='sites.csv', columns=['lon', 'lat']}"})
+                  .scenario.gateways.sites.at(0),
+              FieldsAre("gateway-0", 4.5, 50.5, 0, 0, 0));
+}
+
+TEST_F(CsvTest, CatalogAsElementsFileNamesTheImporter) {
+  for (const char* content : {"SAT\n1 90001U 26001A", "OBJECT_NAME,MEAN_MOTION,INCLINATION",
+                              R"([{"MEAN_MOTION": 15}])"}) {
+    write_input("catalog", content);
+    EXPECT_THAT(get_load_error({"shells.0.elements_file=catalog"}), HasSubstr("import-catalog"));
+  }
+}
+
 TEST_F(CsvTest, ErrorsNameLineAndCause) {
   const std::map<std::string, std::string> cases = {
-      {"", ":1: name: the column is missing"},
+      {"", ":1: latitude_deg: the column is missing"},
+      {"1,2,3", ":1: latitude_deg: the column is missing"},
+      {kHeader + "\na 1 2",
+       ":2: latitude_deg: expected a number, but the field is empty; separate"},
       {"name,lat,lon,lng", ":1: longitude_deg: the column appears 2 times, as lon, lng"},
       {kHeader + "\n\"a,1,2\n\"b\",3,4", ":2: a quotation mark"},
       {"lat,lon,name\n#N/A,2,a", ":2: latitude_deg: expected a number"},

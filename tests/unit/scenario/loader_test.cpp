@@ -45,7 +45,7 @@ TEST_F(LoaderTest, ErrorsNameFileLineAndKey) {
       {"start_s = 2\nstop_s = 1", ":20: traffic.peer.stop_s: 1 is before start_s = 2"},
       {"arrivals = 1", ":19: traffic.peer.arrivals: expected a string"},
       {"[[traffic]]\nname = 'b'", ":19: traffic.b.pattern: this required key is missing"},
-      {"[[traffic]]\nname = 'peer'", ":20: traffic.peer.name: another traffic table"},
+      {"[[traffic]]\nname = 'peer'", ":20: traffic.peer.name: \"peer\" identifies both"},
       {"[[outages]]\nnodes = [\n67]", ":21: outages.0.nodes: expected an integer from 0 to 66"},
       {"[outages]", ":19: outages: expected [[outages]] tables"},
       {"sack = ", ":19: invalid TOML"},
@@ -143,6 +143,24 @@ TEST_F(LoaderTest, BundleLoadsWithoutTheOriginalFiles) {
   EXPECT_EQ(restored.scenario.gateways.sites.at(0).name, "g");
   EXPECT_EQ(restored.scenario.terminals.sites.at(1).name, "u");
   EXPECT_EQ(restored.scenario.plugins.at(0).value.parent_path(), bundle_directory.get_path());
+}
+
+TEST_F(LoaderTest, TablesOfAnArrayHaveUniqueLabels) {
+  for (const char* key : {"shells", "traffic", "terrestrial_links"}) {
+    for (const char* tables : {"[{name='a'}, {name='a'}]", "[{name='1'}, {}]"}) {
+      EXPECT_THAT(get_load_error({fmt::format("{}={}", key, tables)}),
+                  HasSubstr(fmt::format("identifies both table 0 and table 1 of [[{}]]", key)));
+    }
+  }
+}
+
+TEST_F(LoaderTest, StoredRunWithRepeatedTerrestrialNamesOpens) {
+  for (const auto& [name, content] : load_inputs().bundle) write_input("stored/" + name, content);
+  const std::string table = "[[terrestrial_links]]\nname = 'a'\n";
+  write_input("stored/scenario.toml", std::string(kBaseScenario) + table + table);
+  EXPECT_EQ(
+      load_input_directory(directory_.get_path() / "stored").scenario.terrestrial_tables.size(),
+      2U);
 }
 
 }  // namespace
