@@ -33,3 +33,9 @@ that cross a boundary, and those are the ones that a handover delays.
 
 **Result.** On 60 s of the reference as version 0.1.0 stored it, `explain` lists flow 11 first. It loses 46.9%, and the three
 largest locations, 79% of its drops, are uplinks of `gateway-0`, each 100% used.
+
+**Failures.** With 2% of the reference's lasers failed from 20 s of 45, `link_down` is 70% of the drops. They are spread over so many
+links that none was among the five largest locations. So drops are now also summed by the table that caused them. Requiring that every
+candidate link belongs to the failure attributed 266,399 of the 289,991 `link_down` drops: at the other nodes, the boundary at 15 s had also
+removed a link. Such a link is now ruled out once its longest queue must have drained, which gives 288,829.
+The same run without the failure has 288,804 fewer.

@@ -29,6 +29,8 @@ struct DropClass {
   Outcome reason = Outcome::kQueueFull;
   /// The epoch in which the packets chose their transmitter, if they did and it is known.
   std::optional<Epoch> routing_epoch;
+  /// Separates the drops before the start of a failure from those after it.
+  std::size_t started_failure_count = 0;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares with 0
   auto operator<=>(const DropClass&) const = default;
@@ -51,7 +53,8 @@ std::optional<Epoch> find_routing_epoch(const Scenario& catalog, const PacketRec
   return epoch - 1;
 }
 
-std::vector<DropGroup> read_drop_groups(const RunReader& reader, Epoch epoch, FlowRange flows) {
+std::vector<DropGroup> read_drop_groups(const RunReader& reader, Epoch epoch, FlowRange flows,
+                                        const DowntimeIndex& downtimes) {
   std::map<DropClass, DropTotals> classes;
   auto packets = reader.read_rows<PacketRecord>({epoch, epoch + 1}, flows);
   for (; packets.has_row(); packets.advance()) {
@@ -59,7 +62,8 @@ std::vector<DropGroup> read_drop_groups(const RunReader& reader, Epoch epoch, Fl
     if (packet.outcome == Outcome::kDelivered) continue;
     const DropClass key{{packet.flow, packet.packet % 2 == 1, packet.last_node},
                         packet.outcome,
-                        find_routing_epoch(reader.get_catalog(), packet, epoch)};
+                        find_routing_epoch(reader.get_catalog(), packet, epoch),
+                        downtimes.count_started_failures(packet.ended_ns)};
     classes[key].merge(
         {.packet_count = 1, .first_ns = packet.ended_ns, .last_ns = packet.ended_ns});
   }
@@ -75,11 +79,11 @@ using LinkDrops = std::map<NodeId, std::map<NodeId, std::uint64_t>>;
 class EpochDropLocator {
  public:
   EpochDropLocator(const RunReader& reader, Epoch epoch, FlowRange flows,
-                   const LinkFailures& link_failures)
+                   const DowntimeIndex& downtimes)
       : reader_(reader),
-        link_failures_(link_failures),
+        downtimes_(downtimes),
         epoch_(epoch),
-        groups_(read_drop_groups(reader, epoch, flows)) {}
+        groups_(read_drop_groups(reader, epoch, flows, downtimes)) {}
 
   DropsByLocation locate_groups() {
     if (groups_.empty()) return {};
@@ -137,16 +141,35 @@ class EpochDropLocator {
     return candidates;
   }
 
+  /// No packet that the previous epoch queued for this link has a later send time.
+  TimeNs find_drain_time_ns(NodeId node, NodeId neighbor) {
+    if (max_backlogs_ns_.empty()) {
+      for (const TransmitterRecord& record :
+           list_transmitters(catalog_, epoch_ - 1, reader_.read_links(epoch_ - 1))) {
+        max_backlogs_ns_[record.id] =
+            record.counters.max_queue_ns + 8 * kSecond * kMaxPacketBytes / record.rate_bps + 1;
+      }
+    }
+    return catalog_.get_boundary_ns(epoch_) +
+           max_backlogs_ns_[get_transmitter_id(catalog_, node, neighbor)];
+  }
+
   /// Adds the links that exist, but have been failed since the previous epoch, to the candidates.
   void add_failed_links(DropGroup& group) {
     if (epoch_ > 0 && !group.routing_epoch) return;
     const TimeNs from_ns = catalog_.get_boundary_ns(group.routing_epoch.value_or(0));
-    if (group.candidates.empty()) group.routing_epoch = epoch_;
     const NodeId node = group.origin.node;
+    std::vector<NodeId> failed_neighbors;
     for (const auto& [neighbor, drop_count] : links_[node]) {
-      if (link_failures_.is_failed_during(node, neighbor, from_ns, group.totals.last_ns))
-        group.candidates.push_back(neighbor);
+      if (downtimes_.find_link_failure(node, neighbor, from_ns, group.totals.last_ns))
+        failed_neighbors.push_back(neighbor);
     }
+    if (failed_neighbors.empty()) return;
+    std::erase_if(group.candidates, [&](NodeId neighbor) {
+      return find_drain_time_ns(node, neighbor) < group.totals.first_ns;
+    });
+    if (group.candidates.empty()) group.routing_epoch = epoch_;
+    std::ranges::copy(failed_neighbors, std::back_inserter(group.candidates));
     std::ranges::sort(group.candidates);
   }
 
@@ -181,6 +204,51 @@ class EpochDropLocator {
     return used_nodes.size() == 1 ? std::optional(used_nodes.front()) : std::nullopt;
   }
 
+  /// The table that made the link to each of `neighbors` fail or end, if it is the same for all.
+  std::optional<DowntimeId> find_link_downtime(const DropGroup& group,
+                                               const std::vector<NodeId>& neighbors) const {
+    const NodeId node = group.origin.node;
+    // A packet is dropped at its send time, at which the failure may be over.
+    const TimeNs earliest_enqueue_ns = catalog_.get_boundary_ns(std::max<Epoch>(epoch_, 1) - 1);
+    std::set<std::optional<DowntimeId>> causes;
+    for (const NodeId neighbor : neighbors) {
+      std::optional cause = downtimes_.find_exclusion(node, epoch_);
+      if (!cause) cause = downtimes_.find_exclusion(neighbor, epoch_);
+      for (const TimeNs from_ns : {group.totals.first_ns, earliest_enqueue_ns}) {
+        if (!cause)
+          cause = downtimes_.find_link_failure(node, neighbor, from_ns, group.totals.last_ns);
+      }
+      causes.insert(cause);
+    }
+    return causes.size() == 1 ? *causes.begin() : std::nullopt;
+  }
+
+  /// A failure of a link or a neighbor that the group's node knew of at its first drop.
+  std::optional<DowntimeId> find_detected_failure(const DropGroup& group) const {
+    const TimeNs time_ns = group.totals.first_ns;
+    for (const auto& [neighbor, drop_count] : links_.at(group.origin.node)) {
+      for (const std::optional id :
+           {downtimes_.find_link_failure(group.origin.node, neighbor, time_ns, time_ns),
+            downtimes_.find_node_failure(neighbor, time_ns, time_ns)}) {
+        if (id && downtimes_.get_table(*id).is_detected(time_ns)) return id;
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::optional<DowntimeId> find_downtime(const DropGroup& group,
+                                          std::optional<NodeId> unlinked_site) const {
+    if (unlinked_site) return downtimes_.find_exclusion(*unlinked_site, epoch_);
+    if (group.reason == Outcome::kNoRoute) return find_detected_failure(group);
+    if (group.reason == Outcome::kNodeFailed) {
+      return downtimes_.find_node_failure(group.origin.node, group.totals.first_ns,
+                                          group.totals.last_ns);
+    }
+    if (group.reason != Outcome::kLinkDown) return std::nullopt;
+    const std::optional next_node = infer_next_node(group);
+    return find_link_downtime(group, next_node ? std::vector{*next_node} : group.candidates);
+  }
+
   void add_group(const DropGroup& group, DropsByLocation& drops) const {
     const NodeId node = group.origin.node;
     DropLocation location{
@@ -196,16 +264,19 @@ class EpochDropLocator {
         if (!location.unlinked_site && links_.at(site).empty()) location.unlinked_site = site;
       }
     }
+    location.downtime = find_downtime(group, location.unlinked_site);
     drops[location].merge(totals);
   }
 
   const RunReader& reader_;
-  const LinkFailures& link_failures_;
+  const DowntimeIndex& downtimes_;
   const Scenario& catalog_ = reader_.get_catalog();
   Epoch epoch_;
   std::vector<DropGroup> groups_;
   LinkDrops links_;
   LinkDrops previous_links_;
+  /// Of the previous epoch. Filled on first use.
+  std::map<TransmitterId, TimeNs> max_backlogs_ns_;
 };
 
 }  // namespace
@@ -224,13 +295,13 @@ bool is_transmitter_drop(Outcome reason) {
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
                                                               FlowRange flows,
-                                                              const LinkFailures& link_failures) {
+                                                              const DowntimeIndex& downtimes) {
   DropsByLocation drops;
   std::mutex mutex;
   run_in_parallel(reader.get_epoch_count(), count_available_cores(),
                   [&](std::size_t epoch, unsigned /*thread_index*/) {
                     const auto epoch_drops =
-                        EpochDropLocator(reader, epoch, flows, link_failures).locate_groups();
+                        EpochDropLocator(reader, epoch, flows, downtimes).locate_groups();
                     const std::scoped_lock lock(mutex);
                     for (const auto& [location, totals] : epoch_drops)
                       drops[location].merge(totals);

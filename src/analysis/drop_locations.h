@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/downtime_index.h"
 #include "analysis/transmitters.h"
-#include "scenario/link_failures.h"
 
 namespace orbitwarp {
 
@@ -18,6 +18,8 @@ struct DropLocation {
   std::optional<NodeId> unlinked_site;
   /// True for packets from the flow's destination: acknowledgments and echoes.
   bool is_reverse = false;
+  /// The failure or outage that caused the drops.
+  std::optional<DowntimeId> downtime;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares with 0
   auto operator<=>(const DropLocation&) const = default;
@@ -39,6 +41,6 @@ bool is_transmitter_drop(Outcome reason);
 /// Covers the dropped packets of `flows` that have a record. Sorted by decreasing count.
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
                                                               FlowRange flows,
-                                                              const LinkFailures& link_failures);
+                                                              const DowntimeIndex& downtimes);
 
 }  // namespace orbitwarp

@@ -120,6 +120,7 @@ class Explainer {
         {"is_ambiguous", !transmitter && is_transmitter_drop(location.reason)},
         {"inferred_packets", totals.inferred_count},
         {"unlinked_site", location.unlinked_site ? encode_node(*location.unlinked_site) : Json()},
+        {"downtime", location.downtime ? Json(downtimes_.format_key(*location.downtime)) : Json()},
         {"load",
          has_load ? encode_load(*transmitter, totals.first_ns / catalog_.epoch_ns) : Json()}};
   }
@@ -144,20 +145,43 @@ class Explainer {
     json_["packets_dropped"] = sums.packets_dropped;
   }
 
-  /// The catalog has no failures, so they come from the inputs if a link can have failed.
-  Scenario load_scenario_with_failures() const {
-    const int model_version = reader_.get_manifest().model_version;
-    if (model_version == 1 ||
-        count_all_drops_by_reason()[static_cast<std::size_t>(Outcome::kLinkDown)] == 0)
-      return {};
-    return load_stored_inputs(reader_.get_run_directory() / kInputDirectoryName, model_version)
-        .scenario;
+  /// The catalog has no failures or outages, so they come from the inputs.
+  Scenario load_scenario_with_downtimes() const {
+    const std::filesystem::path input_directory = reader_.get_run_directory() / kInputDirectoryName;
+    if (!exists(input_directory)) return {};
+    return load_stored_inputs(input_directory, reader_.get_manifest().model_version).scenario;
+  }
+
+  Json encode_downtime(DowntimeId id, std::uint64_t packet_count) const {
+    const Downtime& table = downtimes_.get_table(id);
+    return {{"table", downtimes_.format_key(id)},
+            {"packets", packet_count},
+            {"start_ns", table.start_ns},
+            {"stop_ns", std::min(table.stop_ns, reader_.get_manifest().committed_ns)},
+            {"node_count", table.nodes.size()},
+            {"link_count", table.links.size()},
+            {"laser_fraction", table.laser_fraction}};
+  }
+
+  /// Lists the tables that have started, those with the most drops first.
+  void add_downtimes(std::span<const std::pair<DropLocation, DropTotals>> drops) {
+    std::vector<std::uint64_t> packet_counts(downtimes_.count_tables());
+    for (const auto& [location, totals] : drops) {
+      if (location.downtime) packet_counts[*location.downtime] += totals.packet_count;
+    }
+    std::vector<DowntimeId> ids;
+    for (DowntimeId id = 0; id < packet_counts.size(); ++id) {
+      if (downtimes_.get_table(id).start_ns < reader_.get_manifest().committed_ns)
+        ids.push_back(id);
+    }
+    std::ranges::stable_sort(ids, std::greater(), [&](DowntimeId id) { return packet_counts[id]; });
+    json_["downtimes"] =
+        encode_top(ids, [&](DowntimeId id) { return encode_downtime(id, packet_counts[id]); });
   }
 
   void add_drops() {
-    const Scenario scenario = load_scenario_with_failures();
-    const std::vector drops = locate_drops(reader_, ExportFilter{.flow = options_.flow}.get_flows(),
-                                           LinkFailures(scenario));
+    const std::vector drops =
+        locate_drops(reader_, ExportFilter{.flow = options_.flow}.get_flows(), downtimes_);
     TableCounts::DropCounts reason_counts{};
     std::uint64_t saved_count = 0;
     for (const auto& [location, totals] : drops) {
@@ -171,6 +195,7 @@ class Explainer {
         json_["drops_by_reason"][std::string(kOutcomeNames[i])] = reason_counts[i];
     }
     json_["saved_drops"] = saved_count;
+    add_downtimes(drops);
     json_["drop_locations"] = encode_top(
         drops, [&](const auto& entry) { return encode_drops(entry.first, entry.second); });
     if (const std::uint64_t drop_count = json_["packets_dropped"]; saved_count < drop_count) {
@@ -248,6 +273,8 @@ class Explainer {
   const ExplainOptions& options_;
   const Scenario& catalog_ = reader_.get_catalog();
   const Statistics statistics_ = reader_.read_statistics();
+  const Scenario scenario_ = load_scenario_with_downtimes();
+  const DowntimeIndex downtimes_{scenario_};
   Json json_;
   /// What the saved data does not cover.
   std::vector<std::string> notes_;

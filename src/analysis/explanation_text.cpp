@@ -90,6 +90,28 @@ std::string format_totals(const Json& json) {
   return text;
 }
 
+std::string format_downtime_extent(const Json& entry) {
+  if (entry.at("laser_fraction") > 0)
+    return format_share(entry.at("laser_fraction"), 1) + " of the laser links";
+  const bool has_links = entry.at("link_count") > 0;
+  const std::size_t count = entry.at(has_links ? "link_count" : "node_count");
+  return fmt::format("{} {}{}", count, has_links ? "link" : "node", count == 1 ? "" : "s");
+}
+
+std::string format_downtimes(const Json& json) {
+  return format_section("Drops by failure or outage", json.at("downtimes"), [&](const Json& entry) {
+    return format_entry(
+        format_share(entry.at("packets"), json.at("saved_drops")),
+        fmt::format("{} due to {}: {} down from {} to {}", entry.at("packets").dump(),
+                    format_name(entry.at("table")), format_downtime_extent(entry),
+                    format_seconds(entry.at("start_ns")), format_seconds(entry.at("stop_ns"))));
+  });
+}
+
+std::string format_drop_cause(const Json& entry) {
+  return entry.at("downtime").is_null() ? "" : ", due to " + format_name(entry.at("downtime"));
+}
+
 std::string format_drop_evidence(const Json& entry) {
   if (entry.at("is_ambiguous").get<bool>()) return "; the saved data does not tell the transmitter";
   if (entry.at("inferred_packets") > 0) {
@@ -107,11 +129,11 @@ std::string format_drop_locations(const Json& json) {
     const Json& location = entry.at(entry.at("transmitter").is_null() ? "node" : "transmitter");
     return format_entry(
         format_share(entry.at("packets"), json.at("saved_drops")),
-        fmt::format("{} {} at {}{}{}from {} to {}{}{}", entry.at("packets").dump(),
+        fmt::format("{} {} at {}{}{}from {} to {}{}{}{}", entry.at("packets").dump(),
                     format_name(entry.at("reason")), format_label(location),
                     format_direction(entry), kContinuation, format_seconds(entry.at("first_ns")),
-                    format_seconds(entry.at("last_ns")), format_drop_evidence(entry),
-                    format_load(entry)));
+                    format_seconds(entry.at("last_ns")), format_drop_cause(entry),
+                    format_drop_evidence(entry), format_load(entry)));
   };
   std::string text = format_section("Drop locations", json.at("drop_locations"), format_location);
   if (other_count == 0) return text;
@@ -163,7 +185,8 @@ std::string format_flow_drops(const Json& flow) {
 }  // namespace
 
 std::string format_explanation(const Json& explanation) {
-  std::string text = format_totals(explanation) + format_drop_locations(explanation);
+  std::string text = format_totals(explanation) + format_downtimes(explanation) +
+                     format_drop_locations(explanation);
   if (explanation.contains("flow")) {
     text += format_flow_waits(explanation);
   } else {

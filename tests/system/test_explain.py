@@ -175,6 +175,35 @@ def test_hops_decide_between_two_full_transmitters(tmp_path, hop_sample, expecte
     assert location["inferred_packets"] == (location["packets"] if expected_ends else 0)
 
 
+@pytest.mark.parametrize(
+    "scheme, key, extent, reasons",
+    [
+        ("min_hop", "failures", "links=[[0, 1]]", ["link_down"]),
+        ("min_hop", "failures", "laser_fraction=1", ["link_down"]),
+        ("min_hop", "failures", "nodes=[1]", ["node_failed"]),
+        ("fast_reroute", "failures", "links=[[0, 1]], detection_s=0.1", ["link_down", "no_route"]),
+        ("min_hop", "outages", f"nodes=[{TARGET}]", ["no_route"]),
+    ],
+)
+def test_drops_are_attributed_to_their_failure(tmp_path, scheme, key, extent, reasons):
+    run = RingRun(
+        tmp_path,
+        f"routing.scheme={scheme}",
+        "terminals.downlink_mbps=4.7",
+        "terminals.setup_ms=100",
+        "terminals.during_setup=drop",
+        f"{key}=[{{nodes=[12]}}, {{{extent}, start_s=0.3, stop_s=0.6}}]",
+    )
+    drops = run.export_table("packets").query("outcome != 'delivered'")
+    # The later drops are those of the handover at 2 s.
+    caused = drops.query(f"ended_ns < {SECOND}")
+    assert sorted(set(caused.outcome)) == reasons and len(caused) < len(drops)
+    downtimes = explain_run(run.output_directory)["downtimes"]
+    expected = [(f"{key}.1", len(caused)), (f"{key}.0", 0)]
+    assert [(entry["table"], entry["packets"]) for entry in downtimes] == expected
+    assert f"{len(caused)} due to {key}.1" in run_orbitwarp("explain", run.output_directory).stdout
+
+
 def test_run_of_version_1_is_explained():
     sample = REPOSITORY / "tests/samples/run-v1"
     links, transmitters = export_table(sample, "links"), export_table(sample, "transmitters")
