@@ -36,3 +36,10 @@ at the maximum, and a square root keeps the many small values apart.
 
 **An outdated page in the program.** After the scripts changed, the program still wrote the old page: ccache in depend mode does
 not see the input of `.incbin`. The generated source now holds the hash of each embedded file.
+
+**The loss beside an RTT.** For all traffic, an RTT was shown with the loss of all tables, and its verdict was qualified by it, although UDP has
+no RTT. Correcting only the label would have left the verdict wrong. The loss and the packets in flight of ping and TCP are now two
+metrics of their own, with paired intervals, and every row of an RTT takes its evidence from them.
+
+**Table headings.** A sticky heading follows the nearest element that scrolls, and the figure scrolled sideways. Always giving the table its own
+scroll area traps the mouse wheel. So it has one only while it is wider than the page.

@@ -153,7 +153,8 @@ std::string format_comparison_table(const Comparison& comparison,
   const Variant& baseline = comparison.variants[comparison.baseline_index];
   return format_variants(comparison) +
          format_section("One-way delay and loss", {kDelay, kLoss, kInFlight}, results, baseline) +
-         format_section("Round-trip time (RTT) of ping and TCP", {kRoundTrip}, results, baseline) +
+         format_section("Round-trip time (RTT) of ping and TCP", {kRoundTrip, kRoundTripLoss},
+                        results, baseline) +
          format_section("Loss by reason", {kLossReason}, results, baseline) +
          format_section("Goodput and reordering", {kDelivery}, results, baseline) +
          format_section("TCP transfers", {kTransfer}, results, baseline) +

@@ -113,18 +113,31 @@ bool is_biased(const MetricResult& result, const MetricResult& evidence, Evidenc
                                                                      : limits.if_not_significant);
 }
 
+using ResultsByKey = std::map<std::string_view, const MetricResult*>;
+
+/// The result with `key` that covers the same packets as `metric`, or null.
+const MetricResult* find_evidence(const ResultsByKey& results, const Metric& metric,
+                                  std::string_view key) {
+  auto entry = results.end();
+  if (metric.group == MetricGroup::kRoundTrip || metric.group == MetricGroup::kRoundTripLoss)
+    entry = results.find(std::string(kRoundTripTrafficPrefix).append(key));
+  if (entry == results.end()) entry = results.find(key);
+  return entry == results.end() ? nullptr : entry->second;
+}
+
 /// Gives the results of one traffic table their variant's loss, and applies kBiasRules.
 void qualify_results(std::span<MetricResult> results) {
-  std::map<const Variant*, std::map<std::string_view, const MetricResult*>> variant_results;
+  std::map<const Variant*, ResultsByKey> variant_results;
   for (const MetricResult& result : results)
     variant_results[result.variant][result.metric->key] = &result;
   for (MetricResult& result : results) {
-    auto& results_by_key = variant_results[result.variant];
-    if (const MetricResult* loss = results_by_key["loss_percent"])
+    const ResultsByKey& results_by_key = variant_results[result.variant];
+    if (const MetricResult* loss = find_evidence(results_by_key, *result.metric, "loss_percent"))
       result.loss_percent = loss->estimate.mean;
     if (result.verdict != Verdict::kBetter && result.verdict != Verdict::kWorse) continue;
     for (const BiasRule& rule : kBiasRules) {
-      const MetricResult* evidence = results_by_key[rule.evidence_key];
+      const MetricResult* evidence =
+          find_evidence(results_by_key, *result.metric, rule.evidence_key);
       const Qualification& qualification =
           result.verdict == Verdict::kBetter ? rule.better : rule.worse;
       if (evidence == nullptr || std::ranges::count(result.metric->biases, rule.bias) == 0 ||

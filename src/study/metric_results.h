@@ -38,7 +38,7 @@ struct MetricResult {
   const Variant* variant = nullptr;
   SeedValues values;
   MeanEstimate estimate;
-  /// The variant's mean loss for the same traffic.
+  /// The variant's mean loss for the same traffic: for a round-trip time, only ping and TCP.
   std::optional<double> loss_percent;
   /// The variant minus the baseline. Absent for kBaseline and kNoCommonSeed.
   std::optional<MeanEstimate> difference;

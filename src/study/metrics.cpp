@@ -26,11 +26,44 @@ std::optional<double> compute_percent(double count, double total) {
   return total == 0 ? std::nullopt : std::optional(100 * count / total);
 }
 
+double count_drops(const json& measured) {
+  double dropped_count = 0;
+  for (const double count : measured.at("packets_dropped")) dropped_count += count;
+  return dropped_count;
+}
+
+/// The measured packets of all ping and TCP tables.
+struct RoundTripPackets {
+  explicit RoundTripPackets(const json& summary) {
+    for (const json& traffic : summary.at("traffic")) {
+      if (traffic.at("protocol") == "udp") continue;
+      const json& measured = traffic.at("measured");
+      dropped_count += count_drops(measured);
+      ended_count += count_drops(measured) + measured.at("packets_delivered").get<double>();
+      in_flight_count += measured.at("packets_in_flight").get<double>();
+    }
+  }
+
+  double dropped_count = 0;
+  double ended_count = 0;
+  double in_flight_count = 0;
+};
+
+std::optional<double> read_round_trip_loss(const json& summary) {
+  const RoundTripPackets packets(summary);
+  return compute_percent(packets.dropped_count, packets.ended_count);
+}
+
+std::optional<double> read_round_trip_in_flight(const json& summary) {
+  const RoundTripPackets packets(summary);
+  return compute_percent(packets.in_flight_count, packets.ended_count + packets.in_flight_count);
+}
+
 Metric make_loss_reason_metric(const std::string& reason) {
   const auto read_loss = [reason](const json& traffic) {
     const json& measured = traffic.at("measured");
-    double ended_count = measured.at("packets_delivered");
-    for (const double count : measured.at("packets_dropped")) ended_count += count;
+    const double ended_count =
+        measured.at("packets_delivered").get<double>() + count_drops(measured);
     return compute_percent(measured.at("packets_dropped").at(reason), ended_count);
   };
   return {fmt::format("loss_{}_percent", reason),
@@ -80,6 +113,11 @@ std::vector<Metric> make_metrics() {
       {"rtt_p50_ms", "Median RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p50"), by_packets, kHeadline},
       {"rtt_p95_ms", "p95 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p95"), by_packets},
       {"rtt_p99_ms", "p99 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p99"), by_packets},
+      {fmt::format("{}loss_percent", kRoundTripTrafficPrefix), "Loss of ping and TCP", "%",
+       kRoundTripLoss, read_round_trip_loss, by_in_flight},
+      {fmt::format("{}in_flight_percent", kRoundTripTrafficPrefix),
+       "Ping and TCP in flight at the end", "%", kRoundTripLoss, read_round_trip_in_flight,
+       by_load},
       {"loss_percent", "Loss", "%", kLoss, read_percent("/loss"), by_in_flight, kHeadline},
       {"in_flight_percent", "In flight at the end", "%", kInFlight,
        read_percent("/in_flight_share"), by_load}};

@@ -14,9 +14,14 @@ namespace orbitwarp {
 /// Takes the place of a traffic table's name for all traffic together.
 inline constexpr std::string_view kAllTraffic = "(all)";
 
+/// Starts the key of a metric that is restricted to the traffic with a round-trip time.
+inline constexpr std::string_view kRoundTripTrafficPrefix = "ping_tcp_";
+
 enum class MetricGroup : std::uint8_t {
   kDelay,
   kRoundTrip,
+  /// The packets that the round trips of kAllTraffic lack. Defined for kAllTraffic only.
+  kRoundTripLoss,
   kLoss,
   kInFlight,
   kLossReason,
@@ -47,7 +52,8 @@ struct Metric {
   std::string unit;
   MetricGroup group = MetricGroup::kDelay;
   /// Takes the object of stats/summary.json that describes the traffic, or the whole summary for
-  /// kNetwork. Returns nothing if the metric is undefined, such as a delay without deliveries.
+  /// kNetwork and kRoundTripLoss. Returns nothing if the metric is undefined, such as a delay
+  /// without deliveries.
   std::function<std::optional<double>(const nlohmann::json&)> read_value;
   std::vector<Bias> biases{};
   /// True if the report's summary lists the metric.

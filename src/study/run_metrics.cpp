@@ -13,7 +13,8 @@ TrafficMetrics read_traffic_metrics(const std::string& name, const nlohmann::jso
                                     const nlohmann::json& summary) {
   TrafficMetrics metrics{name, traffic.at("measured").at("packets_delivered")};
   for (const Metric& metric : get_metrics()) {
-    const bool is_network_metric = metric.group == MetricGroup::kNetwork;
+    const bool is_network_metric =
+        metric.group == MetricGroup::kNetwork || metric.group == MetricGroup::kRoundTripLoss;
     if (is_network_metric && name != kAllTraffic) continue;
     if (const std::optional value = metric.read_value(is_network_metric ? summary : traffic)) {
       metrics.values[&metric] = *value;

@@ -56,6 +56,25 @@ class ReportPage:
         button = self.browser.find_element(By.XPATH, f"{parent_path}//button[.='{text}']")
         self.browser.execute_script("arguments[0].click()", button)
 
+    def wait_for_frames(self):
+        self.browser.execute_async_script(
+            "requestAnimationFrame(() => requestAnimationFrame(() => setTimeout(arguments[0])))"
+        )
+
+    def click_chart(self, section, expression, offset):
+        """Clicks at `offset` from the point or box `expression` of a section's first `chart`."""
+        self.browser.execute_script(
+            f"""const [canvas, offset] = arguments;
+            const chart = Chart.getChart(canvas);
+            const [target, origin] = [{expression}, canvas.getBoundingClientRect()];
+            const clientX = origin.x + (target.x ?? target.left) + offset[0];
+            const clientY = origin.y + (target.y ?? target.top) + offset[1];
+            canvas.dispatchEvent(new MouseEvent("click", {{ clientX, clientY }}))""",
+            self.scroll_to_element(f"{section} canvas"),
+            offset,
+        )
+        self.wait_for_frames()
+
     def count_chart_values(self):
         """Returns the number of values in the lines of each chart."""
         return self.browser.execute_script(

@@ -18,7 +18,7 @@ from selenium import webdriver
 from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.keys import Keys
-from studies import FORMULA_NAME, MARKUP_NAME, compare_as_json, run_sweep
+from studies import FORMULA_NAME, MARKUP_NAME, compare_as_json, read_summary, run_sweep
 
 pytestmark = pytest.mark.release_only
 
@@ -197,6 +197,63 @@ def test_distributions_match_the_packets_and_the_table(page, finished_sweep):
             assert times_ms[percent] == pytest.approx(np.mean(quantiles_ns) / 1e6, rel=0.004)
 
 
+def test_round_trips_of_all_traffic_quote_the_loss_of_ping_and_tcp(page, finished_sweep):
+    losses = []
+    for run in finished_sweep.glob("03-*"):
+        tables = [table["measured"] for table in read_summary(run)["traffic"][1:]]
+        drop_count = sum(sum(table["packets_dropped"].values()) for table in tables)
+        delivery_count = sum(table["packets_delivered"] for table in tables)
+        losses.append(100 * drop_count / (drop_count + delivery_count))
+    expected = f"{np.mean(losses):.3g}% loss"
+    assert page.download_rows("Tail of the round-trip time", f"{RANDOM_VARIANT} ({expected})")
+    rows = [row.text for row in page.find_elements("#table tr") if expected in row.text]
+    assert len(rows) == 4 and all(" RTT" in row for row in rows)
+
+
+def test_downloads_omit_a_hidden_curve_and_its_markers(page):
+    page.select_option("nav", "Traffic", "peer")
+    for section in ("#effects", "#delay", "#flow"):
+        title = page.get_text(f"{section} strong")
+        assert "random, min_hop" in page.download_file(title, "CSV").decode()
+        page.click_chart(section, "chart.legend.legendHitBoxes.at(-1)", (3, 3))
+        for file_format in ("CSV", "SVG"):
+            text = page.download_file(title, file_format).decode()
+            assert "random, min_hop" not in text and "random, shortest_delay" in text
+
+
+def test_tooltip_has_units_and_small_values(page):
+    texts = page.browser.execute_script(
+        """const chart = Chart.getChart(document.querySelectorAll("#delay canvas")[1]);
+        chart.data.datasets[0].data[0] = { x: 12.345, y: 0.00002 };
+        chart.update();
+        chart.tooltip.setActiveElements([{ datasetIndex: 0, index: 0 }], { x: 0, y: 0 });
+        return [...chart.tooltip.title, ...chart.tooltip.body[0].after]"""
+    )
+    assert texts == ["One-way delay (ms): 12.345", "Packets that took longer (%): 0.00002"]
+
+
+def test_click_on_the_left_of_a_handover_marker_selects_its_epoch(page):
+    page.select_option("nav", "Traffic", "peer")
+    time_s = int(page.download_rows("Loss of one flow", f"Handover in {RANDOM_VARIANT}")[-1][0])
+    page.click_chart("#flow", "chart.getDatasetMeta(6).data.at(-1)", (-2, 0))
+    assert page.get_text("#map output") == f"{time_s} s, epoch {time_s // 15}"
+
+
+@pytest.mark.parametrize("width", [1300, 600])
+def test_top_bar_and_table_headings_stay_in_view(page, width):
+    page.browser.set_window_size(width, 700)
+    page.wait_for_frames()
+    last_row = page.find_elements("#table tr")[-1]
+    page.browser.execute_script("arguments[0].scrollIntoView({block: 'end'})", last_row)
+    script = "return document.querySelector(arguments[0]).getBoundingClientRect()"
+    bar, heading = (page.browser.execute_script(script, name) for name in ("nav", "#table th"))
+    assert bar["bottom"] - 1 <= heading["top"] < 350
+    offset = page.browser.execute_script("return scrollY")
+    page.browser.execute_script("document.querySelector('nav select').focus()")
+    ActionChains(page.browser).click(page.find_elements("nav select")[1]).perform()
+    assert page.browser.execute_script("return scrollY") == offset
+
+
 def test_delay_axis_is_limited_or_logarithmic(page):
     def download_points():
         rows = page.download_rows("Tail of the one-way delay")
@@ -289,17 +346,17 @@ def test_map_follows_the_slider(page, finished_sweep):
     assert float(busiest_link[-1]) == pytest.approx(100 * 8 * peak_bytes / 15 / 100e6, abs=0.0051)
 
 
-def test_regional_loss_matches_the_packets(page, finished_sweep):
-    run = finished_sweep / RANDOM_RUN
-    regions = {
-        row["node"]: (float(row["longitude_deg"]) // 5 * 5, float(row["latitude_deg"]) // 5 * 5)
-        for row in export_rows(run, "nodes")
-        if row["kind"] == "terminal"
-    }
+def test_regional_loss_matches_the_packets_of_all_seeds(page, finished_sweep):
     drops = {}
-    for row in export_rows(run, "packets"):
-        for node in (row["source"], row["destination"]) if int(row["flow"]) < 30 else ():
-            drops.setdefault(regions[node], []).append(row["outcome"] != "delivered")
+    for run in finished_sweep.glob("03-*"):
+        regions = {
+            row["node"]: (float(row["longitude_deg"]) // 5 * 5, float(row["latitude_deg"]) // 5 * 5)
+            for row in export_rows(run, "nodes")
+            if row["kind"] == "terminal"
+        }
+        for row in export_rows(run, "packets"):
+            for node in (row["source"], row["destination"]) if int(row["flow"]) < 30 else ():
+                drops.setdefault(regions[node], []).append(row["outcome"] != "delivered")
     expected = {region: 100 * np.mean(values) for region, values in drops.items()}
     page.select_option("nav", "Traffic", "peer")
     page.select_option("#map", "Variant", RANDOM_VARIANT)
@@ -307,7 +364,9 @@ def test_regional_loss_matches_the_packets(page, finished_sweep):
     actual = {(int(row[0]), int(row[1])): float(row[-1]) for row in rows}
     assert actual == pytest.approx(expected, rel=1e-4)
 
-    name, packet_count, loss = page.download_rows("Worst regions")[0]
+    name, packet_count, drop_count, loss = page.download_rows("Worst regions")[0]
+    worst = drops[max(expected, key=expected.get)]
+    assert (int(packet_count), int(drop_count)) == (len(worst), sum(worst))
     assert float(loss) == pytest.approx(max(expected.values()), rel=1e-4)
     assert re.fullmatch(r"[^()]+ \(\d+–\d+°[NS], \d+–\d+°[EW]\)", name)
     tooltips = page.browser.execute_script(
@@ -322,7 +381,8 @@ def test_regional_loss_matches_the_packets(page, finished_sweep):
         page.scroll_to_element("#map canvas"),
     )
     assert len(tooltips) == len(expected) + 1
-    assert f"{name}\nLoss (%): {float(loss):.4g}, over {int(packet_count):,} packets" in tooltips
+    counts = f"{sum(worst):,} drops in {len(worst):,} packets"
+    assert f"{name}\nLoss (%): {float(loss):.4g}\n{counts}" in tooltips
 
 
 def test_difference_layer_subtracts_another_variant(page):

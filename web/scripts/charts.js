@@ -2,6 +2,7 @@
 
 import { createElement } from "dom";
 import { createFigure } from "figure";
+import { formatNumber } from "format";
 
 const PICTURE_WIDTH = 640;
 
@@ -65,26 +66,58 @@ function createPicture(createConfiguration, height) {
 }
 
 /**
- * `description` is that of createFigure. `plugins` apply only on the page, and not to downloads.
+ * `description` is that of createFigure, with a `csvHeader` for the `rows` of each dataset.
+ * Downloads omit the datasets that the reader has hidden. `plugins` apply only on the page.
  */
 export function createChartFigure(description, { datasets, options, plugins }, heightPixels) {
+  let chart;
+  const listVisibleDatasets = () =>
+    datasets.filter((_, index) => chart?.isDatasetVisible(index) ?? true);
   const createConfiguration = () => ({
     type: "line",
-    data: { datasets: datasets.map((dataset) => ({ ...dataset, data: [...dataset.data] })) },
+    data: { datasets: listVisibleDatasets().map((line) => ({ ...line, data: [...line.data] })) },
     options: { interaction: { mode: "nearest", intersect: false }, ...options },
   });
   const canvas = createElement("canvas");
   const container = createElement("div", { className: "chart" }, canvas);
   container.style.height = `${heightPixels}px`;
   // Chart.js measures the container, so it starts after the caller has attached the element.
-  queueMicrotask(() => new Chart(canvas, { ...createConfiguration(), plugins }));
+  queueMicrotask(() => (chart = new Chart(canvas, { ...createConfiguration(), plugins })));
   const picture = createPicture(createConfiguration, heightPixels);
-  return createFigure({ ...description, picture }, container);
+  const getCsvRows = () => [
+    description.csvHeader,
+    ...listVisibleDatasets().flatMap(({ rows }) => rows),
+  ];
+  return createFigure({ ...description, getCsvRows, picture }, container);
 }
 
-/** `markers` are datasets that are drawn like `lines`, but have no legend entry. */
-export function createLineFigure(description, { lines, markers = [], plugins, ...options }) {
-  options.plugins = { legend: { labels: { filter: (item) => item.datasetIndex < lines.length } } };
+/** The title of an axis has its unit. The data is already rounded, so all its digits are shown. */
+function describeCoordinate({ chart, parsed }, axis) {
+  return `${chart.scales[axis].options.title.text}: ${formatNumber(parsed[axis], 12)}`;
+}
+
+/** All lines or none have `markers`: a dataset of points that shares the line's legend entry. */
+export function createLineFigure(description, { lines, plugins, ...options }) {
+  const markers = lines.flatMap((line) => line.markers ?? []);
+  const isLine = (dataset) => dataset.showLine !== false;
+  const toggleLine = (_, { datasetIndex, hidden: wasHidden }, { chart }) => {
+    chart.setDatasetVisibility(datasetIndex, wasHidden);
+    if (markers.length > 0) chart.setDatasetVisibility(lines.length + datasetIndex, wasHidden);
+    chart.update();
+  };
+  options.plugins = {
+    legend: {
+      labels: { filter: (item, { datasets }) => isLine(datasets[item.datasetIndex]) },
+      onClick: toggleLine,
+    },
+    tooltip: {
+      callbacks: {
+        title: ([item]) => describeCoordinate(item, "x"),
+        label: ({ dataset }) => dataset.label,
+        afterLabel: (item) => (isLine(item.dataset) ? describeCoordinate(item, "y") : ""),
+      },
+    },
+  };
   const datasets = [...lines, ...markers];
   return createChartFigure(description, { datasets, options, plugins }, 290 + 15 * lines.length);
 }
@@ -97,10 +130,7 @@ export function createSeriesFigures(description, chart) {
   const lines = chart.lines.filter(({ rows }) => rows.length > 0);
   if (lines.length === 0) return [];
   const x = createAxis("Simulated time (s)", { bounds: "data", min: 0 });
-  const getCsvRows = () => [
-    ["Series", "From (s)", "To (s)", chart.scales.y.title.text],
-    ...[...lines, ...(chart.markers ?? [])].flatMap(({ rows }) => rows),
-  ];
+  const csvHeader = ["Series", "From (s)", "To (s)", chart.scales.y.title.text];
   const scales = { x, ...chart.scales };
-  return [createLineFigure({ ...description, getCsvRows }, { ...chart, lines, scales })];
+  return [createLineFigure({ ...description, csvHeader }, { ...chart, lines, scales })];
 }

@@ -38,9 +38,10 @@ function listCurves(quantity) {
     const traffic = findSelectedTraffic(variant);
     const distribution = traffic?.[quantity.key];
     if (!distribution) return [];
-    const loss = resultIndexes[0].findResult(traffic.name, "loss_percent", variant);
+    const result = resultIndexes[0].findResult(traffic.name, `${quantity.key}_mean_ms`, variant);
+    const loss = result?.loss_percent ?? null;
     return {
-      label: loss ? `${variant.title} (${formatLoss(loss.mean)})` : variant.title,
+      label: loss === null ? variant.title : `${variant.title} (${formatLoss(loss)})`,
       color: variant.color,
       points: d3.zip(distribution.time_ms, distribution.percent_above),
     };
@@ -66,13 +67,11 @@ function createDistributionFigures(quantity) {
     const isVisible = (point) => point.x <= limit && (y.type === "linear" || point.y > 0);
     const lines = curves.map(({ label, color, points }) => {
       const converted = points.map(([time, above]) => ({ x: time, y: convertPercent(above) }));
-      return createLine(label, color, converted.filter(isVisible));
+      const line = createLine(label, color, converted.filter(isVisible));
+      return { ...line, rows: line.data.map((point) => [label, point.x, point.y]) };
     });
-    const getCsvRows = () => [
-      ["Series", x.title.text, y.title.text],
-      ...lines.flatMap(({ label, data }) => data.map((point) => [label, point.x, point.y])),
-    ];
-    return createLineFigure({ title, scope, getCsvRows }, { lines, scales: { x, y } });
+    const csvHeader = ["Series", x.title.text, y.title.text];
+    return createLineFigure({ title, scope, csvHeader }, { lines, scales: { x, y } });
   };
   return [
     createCurveFigure(

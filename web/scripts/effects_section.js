@@ -45,6 +45,7 @@ function createIntervalDataset(variant, results, trafficNames, rowOffset) {
   const isSignificant = ({ result }) => result.difference_low > 0 || result.difference_high < 0;
   return {
     ...createLine(variant.title, variant.color, data),
+    rows: results.map((row) => CSV_COLUMNS.map((column) => row[column])),
     borderWidth: 2,
     pointBorderWidth: 1.5,
     pointRadius: [0, 3.5, 0, 0],
@@ -90,8 +91,10 @@ function createEffectFigure(metric, results) {
   );
   const callbacks = {
     title: ([item]) => item.raw.result.traffic,
-    label: ({ dataset, raw: { result } }) =>
-      `${dataset.label}: ${formatDifference(result)}, ${formatVerdict(result.verdict)}`,
+    label({ dataset, raw: { result } }) {
+      const difference = `${formatDifference(result)} ${getDifferenceUnit(metric)}`.trim();
+      return `${dataset.label}: ${difference}, ${formatVerdict(result.verdict)}`;
+    },
   };
   const options = {
     scales: createScales(metric, results.baseline, trafficNames),
@@ -102,7 +105,7 @@ function createEffectFigure(metric, results) {
   const description = {
     title: `${metric.label} difference`,
     scope: [`from ${results.baseline.title}`, "by traffic table", "95% intervals"],
-    getCsvRows: () => [CSV_COLUMNS, ...rows.map((row) => CSV_COLUMNS.map((column) => row[column]))],
+    csvHeader: CSV_COLUMNS,
   };
   return createChartFigure(description, { datasets, options }, heightPixels);
 }

@@ -37,6 +37,9 @@ function drawHeader() {
 }
 
 function initializeNavigation() {
+  new ResizeObserver(([{ target }]) =>
+    document.body.style.setProperty("--navigation-height", `${target.offsetHeight}px`),
+  ).observe(document.querySelector("nav"));
   for (const choice of [baselineChoice, trafficChoice]) {
     choice.appendSelect(document.getElementById("selection"));
   }

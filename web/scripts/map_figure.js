@@ -96,8 +96,8 @@ function updateTooltip(tooltip, { regionLayer, cells }, event) {
   );
   tooltip.hidden = !cell;
   if (!cell) return;
-  const packets = formatCount(cell.packetCount, "packet");
-  tooltip.textContent = `${getRegionName(cell)}\n${regionLayer.title}: ${formatNumber(cell.value)}, over ${packets}`;
+  const packets = `${formatCount(cell.dropCount, "drop")} in ${formatCount(cell.packetCount, "packet")}`;
+  tooltip.textContent = `${getRegionName(cell)}\n${regionLayer.title}: ${formatNumber(cell.value)}\n${packets}`;
   // The shift grows with the pointer's position, which keeps the tooltip within the window.
   Object.assign(tooltip.style, {
     left: `${event.clientX}px`,

@@ -30,8 +30,13 @@ export function listWorstCells(cells) {
 export function createRegionList(scope, layer, cells) {
   return createListFigure(
     { title: "Worst regions", scope },
-    ["Region", "Packets", layer.title],
-    listWorstCells(cells).map((cell) => [getRegionName(cell), cell.packetCount, cell.value]),
+    ["Region", "Packets", "Drops", layer.title],
+    listWorstCells(cells).map((cell) => [
+      getRegionName(cell),
+      cell.packetCount,
+      cell.dropCount,
+      cell.value,
+    ]),
   );
 }
 

@@ -25,13 +25,14 @@ export const REGION_LAYERS = [
 
 function listCells(variant, column) {
   return (findSelectedTraffic(variant)?.regions ?? [])
-    .map(([west, south, packetCount, loss, delay]) => ({
+    .map(([west, south, packetCount, dropCount, loss, delay]) => ({
       key: `${west},${south}`,
       west,
       south,
       east: west + report.region_size_deg,
       north: south + report.region_size_deg,
       packetCount,
+      dropCount,
       value: { loss, delay }[column],
     }))
     .filter(({ value }) => value !== null);

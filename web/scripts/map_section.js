@@ -86,11 +86,11 @@ function drawMap(checkboxes) {
     regionLayer.title,
     regionLayer.isDifference ? `${variant.title} minus ${getBaseline().title}` : variant.title,
     describeSelectedTraffic(),
-    "first seed",
+    "sum of all seeds",
   ];
   setContent(
     "map",
-    createMapFigure([...scope, time], layers),
+    createMapFigure([...scope, `network of the first seed at ${time}`], layers),
     createRegionList(scope, regionLayer, cells),
     createTransmitterList(variant),
   );

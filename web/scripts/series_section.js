@@ -63,7 +63,17 @@ function createHandoverMarkers({ variant, handover_times_s: times }, rowIndex) {
     pointStyle: "triangle",
     pointRotation: 180,
     pointRadius: 3,
+    pointHitRadius: 3,
   };
+}
+
+/** A marker straddles an epoch boundary, so a click on it selects its exact time. */
+function findClickedTime(chart, event) {
+  const marker = chart
+    .getElementsAtEventForMode(event, "nearest", { intersect: true })
+    .find(({ datasetIndex }) => chart.data.datasets[datasetIndex].yAxisID === "yHandover");
+  if (marker) return chart.data.datasets[marker.datasetIndex].data[marker.index].x;
+  return Number(chart.scales.x.getValueForPixel(event.x).toPrecision(5));
 }
 
 /** Draws a vertical line at the map's time, and moves it to where the reader clicks. */
@@ -74,9 +84,9 @@ const TIME_CURSOR_PLUGIN = {
     context.fillStyle = "#00875a";
     context.fillRect(x - 0.5, chartArea.top, 1, chartArea.height);
   },
-  afterEvent({ scales }, { event, inChartArea, replay }) {
+  afterEvent(chart, { event, inChartArea, replay }) {
     if (event.type !== "click" || !inChartArea || replay) return;
-    setParameter(TIME_PARAMETER, Number(scales.x.getValueForPixel(event.x).toPrecision(5)));
+    setParameter(TIME_PARAMETER, findClickedTime(chart, event));
   },
 };
 
@@ -95,14 +105,15 @@ function createFlowFigures({ column, title, axis }, entries) {
       grid: { display: false, drawBorder: false },
     },
   };
-  const lines = entries.map(({ variant, series }) =>
-    createStepLine(variant.title, variant.color, series, column),
-  );
+  const lines = entries.map((entry, index) => ({
+    ...createStepLine(entry.variant.title, entry.variant.color, entry.series, column),
+    markers: createHandoverMarkers(entry, index),
+  }));
   const routes = new Set(entries.map(({ source, destination }) => `${source} to ${destination}`));
   const route = routes.size === 1 ? [...routes][0] : "its sites differ between the variants";
   return createSeriesFigures(
     { title: `${title} of one flow`, scope: [entries[0].label, route, "first seed"] },
-    { lines, scales, markers: entries.map(createHandoverMarkers), plugins: [TIME_CURSOR_PLUGIN] },
+    { lines, scales, plugins: [TIME_CURSOR_PLUGIN] },
   );
 }
 

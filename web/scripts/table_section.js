@@ -6,6 +6,13 @@ import { createFigure } from "figure";
 import { formatDifference, formatLoss, formatQuantity, formatVerdict } from "format";
 import { baselineChoice, describeSelectedTraffic, trafficChoice } from "selection";
 
+// The class changes the container's size, which is not allowed within the observer's own frame.
+const overflowObserver = new ResizeObserver(([{ target }]) =>
+  requestAnimationFrame(() =>
+    target.classList.toggle("scrolling", target.scrollWidth > target.offsetWidth),
+  ),
+);
+
 function createResultCell(metric, result, isBest) {
   if (!result) return createElement("td", {}, "no value");
   const value = createElement("strong", {}, formatQuantity(result.mean, metric.unit));
@@ -45,5 +52,8 @@ export function drawTable() {
     scope: [describeSelectedTraffic(), `baseline ${results.baseline.title}`],
     getCsvRows: () => getCsvRows(results, traffic),
   };
-  setContent("table", createFigure(description, createTable(headings, rows)));
+  const container = createElement("div", {}, createTable(headings, rows));
+  overflowObserver.disconnect();
+  overflowObserver.observe(container);
+  setContent("table", createFigure(description, container));
 }

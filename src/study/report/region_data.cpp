@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "results/run_reader.h"
 #include "scenario/cities.h"
 
 namespace orbitwarp {
@@ -23,13 +24,13 @@ Region find_region(const auto& site) {
           round_down(site.latitude_deg, 90)};
 }
 
-}  // namespace
+using RegionTotals = std::map<Region, PacketTotals>;
 
-ReportJson encode_regions(const Scenario& catalog, const Statistics& statistics, FlowRange flows) {
+void add_flows(const Scenario& catalog, const Statistics& statistics, FlowRange flows,
+               RegionTotals& regions) {
   const auto is_terminal = [&](NodeId site) {
     return catalog.get_node_kind(site) == NodeKind::kTerminal;
   };
-  std::map<Region, PacketTotals> regions;
   for (FlowId id = flows.first; id < flows.end; ++id) {
     const Flow& flow = catalog.flows[id];
     const bool has_terminal = is_terminal(flow.source) || is_terminal(flow.destination);
@@ -41,31 +42,45 @@ ReportJson encode_regions(const Scenario& catalog, const Statistics& statistics,
       totals.delay_sum_ns += statistics.flows[id].delay.sum_ns;
     }
   }
+}
 
+ReportJson encode_regions(const RegionTotals& regions) {
   ReportJson json = ReportJson::array();
   for (const auto& [corner, totals] : regions) {
     json.push_back({corner.first, corner.second,
                     std::llround(totals.delivered_count + totals.dropped_count),
-                    totals.get_loss_percent().encode(), totals.get_mean_delay_ms().encode()});
+                    std::llround(totals.dropped_count), totals.get_loss_percent().encode(),
+                    totals.get_mean_delay_ms().encode()});
   }
   return json;
 }
 
-std::map<std::string, std::string> list_region_names(const Scenario& catalog) {
-  std::map<Region, std::string> city_names;
-  for (const City& city : get_cities()) {
-    city_names.try_emplace(find_region(city.coordinates), city.name);
+}  // namespace
+
+RegionData read_regions(const Variant& variant, std::size_t table_count) {
+  std::map<Region, std::string> names;
+  for (const City& city : get_cities()) names.try_emplace(find_region(city.coordinates), city.name);
+  std::vector<RegionTotals> totals(1 + table_count);
+  for (const RunMetrics& run : variant.runs) {
+    const RunReader reader(run.directory);
+    const Scenario& catalog = reader.get_catalog();
+    const Statistics statistics = reader.read_statistics();
+    add_flows(catalog, statistics, {0, static_cast<FlowId>(catalog.flows.size())}, totals[0]);
+    for (std::size_t index = 0; index < table_count; ++index) {
+      const TrafficTable& table = catalog.traffic.at(index);
+      add_flows(catalog, statistics, {table.first_flow, table.first_flow + table.flow_count},
+                totals[1 + index]);
+    }
+    for (NodeId node = catalog.get_satellite_count(); node < catalog.get_node_count(); ++node) {
+      names.try_emplace(find_region(catalog.get_site(node)), catalog.get_site(node).name);
+    }
   }
-  std::map<Region, std::string> site_names;
-  for (NodeId node = catalog.get_satellite_count(); node < catalog.get_node_count(); ++node) {
-    site_names.try_emplace(find_region(catalog.get_site(node)), catalog.get_site(node).name);
+  RegionData data;
+  for (const RegionTotals& regions : totals) data.rows.push_back(encode_regions(regions));
+  for (const auto& [region, packets] : totals[0]) {
+    data.names[fmt::format("{},{}", region.first, region.second)] = names.at(region);
   }
-  std::map<std::string, std::string> names;
-  for (const auto& [region, site_name] : site_names) {
-    names[fmt::format("{},{}", region.first, region.second)] =
-        city_names.contains(region) ? city_names[region] : site_name;
-  }
-  return names;
+  return data;
 }
 
 }  // namespace orbitwarp

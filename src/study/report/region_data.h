@@ -1,21 +1,24 @@
 // The regions of the report's map: the cells of a latitude-longitude grid.
 #pragma once
 
-#include "results/statistics.h"
-#include "results/trace_block.h"
+#include "study/comparison.h"
 #include "study/report/time_series.h"
 
 namespace orbitwarp {
 
 inline constexpr int kRegionSizeDeg = 5;
 
-/// For each region of `flows`: the longitude and latitude of its south-west corner, its measured
-/// packets, its loss in percent and its mean delay in milliseconds. A flow counts in the region of
-/// each of its terminals, or of each of its sites if it has no terminal.
-ReportJson encode_regions(const Scenario& catalog, const Statistics& statistics, FlowRange flows);
+struct RegionData {
+  /// For all traffic, and then by table, a row for each region: the longitude and latitude of its
+  /// south-west corner, its measured packets, its drops, its loss in percent and its mean delay in
+  /// milliseconds.
+  std::vector<ReportJson> rows;
+  /// By "LONGITUDE,LATITUDE": the region's largest built-in city, or else a site in it.
+  std::map<std::string, std::string> names;
+};
 
-/// By "LONGITUDE,LATITUDE" of each region with a site: its largest built-in city, or else its
-/// first site.
-std::map<std::string, std::string> list_region_names(const Scenario& catalog);
+/// Sums all runs of `variant`, for its first `table_count` tables. A flow counts in the region of
+/// each of its terminals, or of each of its sites if it has no terminal.
+RegionData read_regions(const Variant& variant, std::size_t table_count);
 
 }  // namespace orbitwarp

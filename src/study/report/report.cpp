@@ -36,6 +36,7 @@ struct DetailedVariant {
   /// Reads the variant's first run.
   std::unique_ptr<RunReader> reader;
   ReportJson details;
+  std::map<std::string, std::string> region_names;
   std::vector<MapFrame> frames;
 };
 
@@ -106,20 +107,15 @@ std::size_t compute_max_frame_count(std::span<const DetailedVariant> variants) {
   return std::clamp<std::size_t>(map_bytes / frame_bytes, 1, kMaxFrameCount);
 }
 
-/// The distributions, series and regions of all traffic, and then of each of the first tables.
+/// The distributions and series of all traffic, and then of each of the first tables.
 ReportJson encode_traffic(const Variant& variant, const RunReader& reader,
-                          const Statistics& statistics, std::size_t max_table_count) {
+                          std::size_t max_table_count) {
   const Scenario& catalog = reader.get_catalog();
   const std::size_t table_count = std::min(catalog.traffic.size(), max_table_count);
   ReportJson json = encode_distributions(variant, 1 + table_count);
   json[0]["series"] = encode_network_series(variant.runs.front(), catalog);
-  json[0]["regions"] =
-      encode_regions(catalog, statistics, {0, static_cast<FlowId>(catalog.flows.size())});
   for (std::size_t index = 0; index < table_count; ++index) {
-    const TrafficTable& table = catalog.traffic[index];
-    json[1 + index].update(encode_table_series(reader, table));
-    json[1 + index]["regions"] = encode_regions(
-        catalog, statistics, {table.first_flow, table.first_flow + table.flow_count});
+    json[1 + index].update(encode_table_series(reader, catalog.traffic[index]));
   }
   return json;
 }
@@ -136,13 +132,21 @@ ReportJson encode_details(const Variant& variant, const RunReader& reader,
        statistics.has_tcp_counts || std::ranges::count(reader.get_catalog().traffic, Protocol::kTcp,
                                                        &TrafficTable::protocol) == 0},
       {"epoch_count", reader.get_epoch_count()},
-      {"traffic", encode_traffic(variant, reader, statistics, max_table_count)},
+      {"traffic", encode_traffic(variant, reader, max_table_count)},
       {"flows", encode_flows(reader, statistics, flows)},
       {"transmitters", encode_worst_transmitters(reader)},
       {"execution", encode_execution(run, reader.get_catalog())}};
   std::vector<ReportJson> paths = encode_paths(reader, flows, run.gateways_relay);
   for (std::size_t i = 0; i < flows.size(); ++i) json["flows"][i]["paths"] = std::move(paths[i]);
   return json;
+}
+
+void add_regions(const Variant& variant, DetailedVariant& detailed) {
+  ReportJson& traffic = detailed.details.at("traffic");
+  RegionData regions = read_regions(variant, traffic.size() - 1);
+  for (std::size_t i = 0; i < traffic.size(); ++i)
+    traffic[i]["regions"] = std::move(regions.rows[i]);
+  detailed.region_names = std::move(regions.names);
 }
 
 void read_details(const Comparison& comparison, std::span<const FlowId> requested_flows,
@@ -158,6 +162,7 @@ void read_details(const Comparison& comparison, std::span<const FlowId> requeste
       check_flow_option(variant.reader->get_catalog(), flow);
     variant.details = encode_details(comparison.variants[variant.variant_index], *variant.reader,
                                      flows, max_table_count);
+    add_regions(comparison.variants[variant.variant_index], variant);
   });
   const std::size_t max_frame_count = compute_max_frame_count(variants);
   run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
@@ -170,7 +175,7 @@ void add_details(std::span<DetailedVariant> variants, ReportJson& report) {
   std::map<std::string_view, std::size_t> position_indices;
   std::map<std::string, std::string> region_names;
   for (DetailedVariant& variant : variants) {
-    region_names.merge(list_region_names(variant.reader->get_catalog()));
+    region_names.merge(variant.region_names);
     for (const MapFrame& frame : variant.frames) {
       const auto [entry, is_new] =
           position_indices.emplace(frame.satellites, position_indices.size());
