@@ -8,6 +8,8 @@
 #SBATCH --cpus-per-task=8
 #SBATCH --mem=16G
 #SBATCH --time=1:00:00
+# The cluster survives the failure of a machine, so the job must too.
+#SBATCH --no-kill
 set -euo pipefail
 
 # Each node keeps its data on its own disk, since etcd needs fast syncs.
