@@ -37,7 +37,8 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
   validate_run(scenario, arguments.options);
   for (const std::string& warning : loaded.warnings) fmt::print(stderr, "warning: {}\n", warning);
   print_time_range_advice(scenario, arguments.options);
-  const RunEstimate estimate = estimate_run(scenario, measure_route_profile(scenario));
+  const FirstEpoch first_epoch(scenario);
+  const RunEstimate estimate = estimate_run(scenario, first_epoch.measure_route_profile());
   const std::uint32_t process_count = arguments.options.process_count.value_or(
       std::min(count_available_cores(), count_useful_processes(scenario, estimate)));
   const std::uint64_t memory_bytes = estimate.get_memory_bytes(process_count);
@@ -47,7 +48,7 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
       {"terminals", scenario.terminals.sites.size()}, {"flows", scenario.flows.size()},
       {"epochs", scenario.get_epoch_count()},         {"processes", process_count}};
   if (!scenario.servers.sites.empty()) sizes["servers"] = scenario.servers.sites.size();
-  const Connectivity connectivity = measure_connectivity(scenario);
+  const Connectivity connectivity = measure_connectivity(scenario, first_epoch.get_links());
   const std::string memory_shortage = describe_memory_shortage(memory_bytes);
   if (is_json) {
     if (!memory_shortage.empty()) fmt::print(stderr, "warning: {}\n", memory_shortage);

@@ -5,9 +5,6 @@
 #include <functional>
 
 #include "base/grouped_values.h"
-#include "base/parallel.h"
-#include "plan/links/link_planner.h"
-#include "plan/plan_capacity.h"
 
 namespace orbitwarp {
 namespace {
@@ -72,14 +69,7 @@ std::vector<FlowId> list_flows_without_route(const Scenario& scenario, std::span
 
 }  // namespace
 
-Connectivity measure_connectivity(const Scenario& scenario) {
-  const Ephemeris ephemeris(scenario);
-  const SchemeRegistry registry(scenario.plugins);
-  Arena arena(get_plan_capacity_bytes(scenario));
-  const std::span<const Link> links =
-      LinkPlanner(scenario, ephemeris, registry, count_available_cores())
-          .plan_next_epoch(arena, {})
-          .links;
+Connectivity measure_connectivity(const Scenario& scenario, std::span<const Link> links) {
   const NodeId satellite_count = scenario.get_satellite_count();
   const std::vector<NodeId> components = find_components(links, scenario.get_relay_count());
   const auto is_laser = [&](const Link& link) { return link.node_b < satellite_count; };

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "scenario/scenario.h"
+#include "plan/links/link_plan.h"
 
 namespace orbitwarp {
 
@@ -19,7 +19,6 @@ struct Connectivity {
   std::vector<FlowId> flows_without_route;
 };
 
-/// Plans the links of the first epoch.
-Connectivity measure_connectivity(const Scenario& scenario);
+Connectivity measure_connectivity(const Scenario& scenario, std::span<const Link> links);
 
 }  // namespace orbitwarp

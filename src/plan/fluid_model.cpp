@@ -4,6 +4,9 @@
 #include <cmath>
 #include <utility>
 
+#include "base/grouped_values.h"
+#include "base/parallel.h"
+#include "base/prefetch.h"
 #include "plan/routes/route_walk.h"
 
 namespace orbitwarp {
@@ -17,25 +20,24 @@ constexpr double kTcpTolerance = 0.002;
 /// The time intervals that are solved separately, if flows start or stop at different times.
 constexpr int kIntervalCount = 8;
 
-struct Transmitter {
-  const LinkParameters* parameters = nullptr;
-  double offered_bps = 0;
-  double offered_pps = 0;
-  /// The rate at which the growing windows of TCP flows fill the queue.
-  double window_growth_bps = 0;
-  /// The rate over the offered load of the last iteration.
-  double headroom = 1;
+struct FluidFlow {
+  FlowId id = 0;
+  std::uint16_t hop_count = 0;
+  std::uint16_t packet_bytes = 0;
+  bool is_routed = false;
+  bool is_tcp = false;
+  /// The ACKs or echoes per delivered packet.
+  float reply_share = 0;
+  double demand_pps = 0;
+  TimeNs start_ns = 0;
+  TimeNs stop_ns = 0;
 };
 
-struct FluidFlow {
-  /// The end of its transmitters in FluidModel::paths_.
-  std::size_t path_end = 0;
-  bool is_routed = false;
-  double demand_pps = 0;
-  double rate_pps = 0;
-  /// Of the current interval.
-  double active_share = 0;
-  double delivered_share = 0;
+/// The flows toward one batch of route columns, whose next hops fit the cache.
+struct FlowBatch {
+  std::vector<FluidFlow> flows;
+  /// The transmitters of one flow after another.
+  std::vector<std::uint32_t> paths;
 };
 
 /// The rate of a TCP flow that has its path for itself.
@@ -51,178 +53,305 @@ double estimate_tcp_demand(const Scenario& scenario, const Flow& flow, double ro
       std::min(bottleneck_bps, 8.0 * flow.packet_bytes * window_packets / round_trip_s));
 }
 
-class FluidModel {
+/// The paths of all flows. The transmitters are the ports, then the shared downlink of each router,
+/// then the uplink of each terminal.
+class FluidNetwork {
  public:
-  FluidModel(const Scenario& scenario, const EpochPlan& plan)
-      : scenario_(scenario),
-        plan_(plan),
-        transmitters_(2 * plan.links.size() + scenario.get_satellite_count()) {
-    for (const Flow& flow : scenario.flows) add_flow(flow);
+  FluidNetwork(const Scenario& scenario, const EpochPlan& plan)
+      : scenario_(scenario), plan_(plan), classes_(plan.ports.size() + scenario.get_node_count()) {
+    find_link_classes();
+    const std::size_t batch_count = 1 + scenario.get_router_count() / RouteTable::kBatchColumns;
+    const auto flow_ids = group_values<FlowId>(batch_count, [&](auto emit) {
+      for (FlowId id = 0; id < scenario.flows.size(); ++id) {
+        const NodeId target = get_access_router(plan, scenario.flows[id].destination);
+        emit(target == kNoNode ? 0 : plan.routes.columns[target] / RouteTable::kBatchColumns, id);
+      }
+    });
+    batches_.resize(batch_count);
+    run_in_parallel(batch_count, count_available_cores(), [&](std::size_t index, unsigned) {
+      batches_[index] = trace_flows(flow_ids[index]);
+    });
   }
 
-  RouteProfile solve_intervals() {
-    RouteProfile profile{.path_hop_count = paths_.size()};
-    if (flows_.empty()) return profile;
-    profile.packet_counts.resize(flows_.size());
-    const auto starts = std::ranges::minmax(scenario_.flows, {}, &Flow::start_ns);
-    const auto stops = std::ranges::minmax(scenario_.flows, {}, &Flow::stop_ns);
-    const TimeNs start_ns = starts.min.start_ns;
-    const TimeNs end_ns = std::min(stops.max.stop_ns, scenario_.duration_ns);
-    const int count =
-        starts.max.start_ns == start_ns && stops.min.stop_ns >= end_ns ? 1 : kIntervalCount;
-    const TimeNs length_ns = (end_ns - start_ns) / count;
-    for (int index = 0; index < count && length_ns > 0; ++index)
-      solve_interval(start_ns + index * length_ns, length_ns, profile);
+  const Scenario& get_scenario() const { return scenario_; }
+  std::span<const FlowBatch> get_batches() const { return batches_; }
+  std::size_t get_transmitter_count() const { return classes_.size(); }
+  const LinkParameters& get_parameters(std::size_t transmitter) const {
+    return plan_.link_classes[classes_[transmitter]];
+  }
+
+ private:
+  std::uint32_t get_ground_transmitter(NodeId sender) const { return plan_.ports.size() + sender; }
+
+  void find_link_classes() {
+    for (NodeId router = 0; router < scenario_.get_router_count(); ++router) {
+      for (const Port& port : plan_.get_ports(router))
+        classes_[&port - plan_.ports.data()] = plan_.links[port.link].get_class(router);
+    }
+    for (const Link& link : plan_.links) {
+      if (link.node_b < scenario_.get_router_count() || link.is_secondary) continue;
+      for (const NodeId sender : {link.node_a, link.node_b})
+        classes_[get_ground_transmitter(sender)] = link.get_class(sender);
+    }
+  }
+
+  FlowBatch trace_flows(std::span<const FlowId> ids) const {
+    constexpr std::size_t kPrefetchDistance = 8;
+    FlowBatch batch;
+    batch.flows.reserve(ids.size());
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      prefetch_bytes(
+          view_bytes(scenario_.flows[ids[std::min(index + kPrefetchDistance, ids.size() - 1)]]));
+      batch.flows.push_back(trace_flow(ids[index], batch.paths));
+    }
+    return batch;
+  }
+
+  FluidFlow trace_flow(FlowId id, std::vector<std::uint32_t>& paths) const {
+    const Flow& flow = scenario_.flows[id];
+    const TrafficTable& table = scenario_.traffic[flow.table];
+    FluidFlow fluid{.id = id,
+                    .packet_bytes = flow.packet_bytes,
+                    .is_tcp = table.protocol == Protocol::kTcp,
+                    .demand_pps = flow.rate_pps,
+                    .start_ns = flow.start_ns,
+                    .stop_ns = flow.stop_ns};
+    if (table.protocol != Protocol::kUdp)
+      fluid.reply_share = fluid.is_tcp && table.tcp.delayed_ack ? 0.5 : 1;
+
+    double delay_s = 0;
+    double loss_probability = 0;
+    std::int64_t bottleneck_bps = INT64_MAX;
+    const auto add_hop = [&](std::uint32_t transmitter, LinkIndex link) {
+      paths.push_back(transmitter);
+      ++fluid.hop_count;
+      if (!fluid.is_tcp) return;
+      const LinkParameters& parameters = get_parameters(transmitter);
+      delay_s +=
+          plan_.links[link].midpoint_delay_ns / 1e9 + 8.0 * flow.packet_bytes / parameters.rate_bps;
+      bottleneck_bps = std::min(bottleneck_bps, parameters.rate_bps);
+      loss_probability += parameters.loss_probability;
+    };
+    const NodeId router_count = plan_.routes.router_count;
+    const NodeId target = get_access_router(plan_, flow.destination);
+    if (flow.source >= router_count && get_access_router(plan_, flow.source) != kNoNode &&
+        target != kNoNode)
+      add_hop(get_ground_transmitter(flow.source),
+              plan_.terminal_links[flow.source - router_count]);
+    fluid.is_routed =
+        walk_route(plan_, flow.source, flow.destination, [&](NodeId, const Port& port) {
+          add_hop(&port - plan_.ports.data(), port.link);
+        }) == RouteEnd::kTarget;
+    if (!fluid.is_routed) return fluid;
+    if (flow.destination >= router_count)
+      add_hop(get_ground_transmitter(target),
+              plan_.terminal_links[flow.destination - router_count]);
+    if (fluid.is_tcp) {
+      fluid.demand_pps =
+          estimate_tcp_demand(scenario_, flow, 2 * delay_s, loss_probability, bottleneck_bps);
+    }
+    return fluid;
+  }
+
+  const Scenario& scenario_;
+  const EpochPlan& plan_;
+  /// By transmitter.
+  std::vector<LinkClassIndex> classes_;
+  std::vector<FlowBatch> batches_;
+};
+
+struct Interval {
+  TimeNs start_ns = 0;
+  TimeNs end_ns = 0;
+};
+
+/// Finds the rates of all flows during one interval.
+class IntervalSolver {
+ public:
+  IntervalSolver(const FluidNetwork& network, Interval interval)
+      : network_(network), interval_(interval), transmitters_(network.get_transmitter_count()) {
+    for (std::size_t index = 0; index < transmitters_.size(); ++index) {
+      transmitters_[index].intact_share =
+          static_cast<float>(1 - network.get_parameters(index).loss_probability);
+    }
+    rates_.reserve(network.get_scenario().flows.size());
+    for (const FlowBatch& batch : network.get_batches()) {
+      for (const FluidFlow& flow : batch.flows) {
+        const TimeNs active_ns =
+            std::min(flow.stop_ns, interval.end_ns) - std::max(flow.start_ns, interval.start_ns);
+        const auto demand_pps =
+            static_cast<float>(flow.demand_pps * std::max<TimeNs>(active_ns, 0) /
+                               (interval.end_ns - interval.start_ns));
+        rates_.push_back({demand_pps, demand_pps});
+        if (flow.is_tcp && flow.is_routed) tolerance_ = kTcpTolerance;
+      }
+    }
+  }
+
+  /// The packet counts of the result are in the order of the batches.
+  RouteProfile solve_interval() {
+    double event_rate = 0;
+    for (int iteration = 0; iteration < kMaxIterations; ++iteration) {
+      const double previous_rate = std::exchange(event_rate, iterate_rates());
+      if (std::abs(event_rate - previous_rate) <= tolerance_ * event_rate) break;
+    }
+    const double length_s = (interval_.end_ns - interval_.start_ns) / 1e9;
+    RouteProfile profile;
+    profile.packet_events = event_rate * length_s;
+    profile.queued_packet_count = count_queued_packets(interval_.end_ns / 1e9);
+    profile.packet_counts.reserve(rates_.size());
+    for (const FlowRates& rates : rates_)
+      profile.packet_counts.push_back((rates.sent_pps + rates.reply_pps) * length_s);
     return profile;
   }
 
  private:
-  Protocol get_protocol(const Flow& flow) const { return scenario_.traffic[flow.table].protocol; }
+  struct Transmitter {
+    double offered_bps = 0;
+    double offered_pps = 0;
+    /// The rate at which the growing windows of TCP flows fill the queue.
+    float window_growth_bps = 0;
+    /// The rate over the offered load of the last iteration.
+    float headroom = 1;
+    /// The headroom, but at most 1.
+    float accepted_share = 1;
+    /// The share of packets that the link does not lose.
+    float intact_share = 1;
+  };
 
-  /// The ACKs or echoes per delivered packet.
-  double get_reply_share(const Flow& flow) const {
-    if (get_protocol(flow) == Protocol::kUdp) return 0;
-    return get_protocol(flow) == Protocol::kTcp && scenario_.traffic[flow.table].tcp.delayed_ack
-               ? 0.5
-               : 1;
-  }
+  struct FlowRates {
+    float demand_pps = 0;
+    float sent_pps = 0;
+    float reply_pps = 0;
+  };
 
-  void add_flow(const Flow& flow) {
-    const NodeId router_count = scenario_.get_router_count();
-    double delay_s = 0;
-    double loss_probability = 0;
-    std::int64_t bottleneck_bps = INT64_MAX;
-    const auto add_hop = [&](NodeId sender, LinkIndex link_index) {
-      const Link& link = plan_.links[link_index];
-      const bool is_shared = sender == link.node_a && link.node_b >= router_count;
-      paths_.push_back(is_shared ? 2 * plan_.links.size() + sender
-                                 : 2 * link_index + int{sender != link.node_a});
-      const LinkParameters& parameters = plan_.link_classes[link.get_class(sender)];
-      transmitters_[paths_.back()].parameters = &parameters;
-      delay_s += link.midpoint_delay_ns / 1e9 + 8.0 * flow.packet_bytes / parameters.rate_bps;
-      bottleneck_bps = std::min(bottleneck_bps, parameters.rate_bps);
-      loss_probability += parameters.loss_probability;
-    };
-    if (flow.source >= router_count && get_access_router(plan_, flow.source) != kNoNode &&
-        get_access_router(plan_, flow.destination) != kNoNode)
-      add_hop(flow.source, plan_.terminal_links[flow.source - router_count]);
-    const bool is_routed =
-        walk_route(plan_, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
-          add_hop(sender, port.link);
-        }) == RouteEnd::kTarget;
-    if (is_routed && flow.destination >= router_count) {
-      add_hop(get_access_router(plan_, flow.destination),
-              plan_.terminal_links[flow.destination - router_count]);
-    }
-    FluidFlow& fluid = flows_.emplace_back(FluidFlow{paths_.size(), is_routed, flow.rate_pps});
-    if (is_routed && get_protocol(flow) == Protocol::kTcp) {
-      fluid.demand_pps =
-          estimate_tcp_demand(scenario_, flow, 2 * delay_s, loss_probability, bottleneck_bps);
-      tolerance_ = kTcpTolerance;
-    }
-  }
-
-  std::span<const std::uint32_t> get_path(FlowId id) const {
-    return {paths_.data() + (id == 0 ? 0 : flows_[id - 1].path_end),
-            paths_.data() + flows_[id].path_end};
+  void adapt_tcp_rate(const FluidFlow& flow, std::span<const std::uint32_t> path,
+                      FlowRates& rates) {
+    Transmitter& bottleneck = transmitters_[std::ranges::min(
+        path, {}, [&](std::uint32_t index) { return transmitters_[index].headroom; })];
+    rates.sent_pps = std::min(rates.demand_pps, rates.sent_pps * bottleneck.headroom);
+    // NewReno's slow start sends two segments per ACK until a loss. The others react to delay.
+    const Scenario& scenario = network_.get_scenario();
+    const bool is_new_reno =
+        scenario.traffic[scenario.flows[flow.id].table].tcp.congestion_control ==
+        CongestionAlgorithm::kNewReno;
+    const double growth_pps = rates.sent_pps * (is_new_reno ? 1 : 0.2);
+    bottleneck.window_growth_bps +=
+        std::min<double>(rates.demand_pps - rates.sent_pps, growth_pps) * 8 * flow.packet_bytes;
   }
 
   /// Adds the flow to the offered loads, and returns its packet events per second.
-  double offer_flow(FlowId id) {
-    const Flow& flow = scenario_.flows[id];
-    FluidFlow& fluid = flows_[id];
-    const double demand_pps = fluid.demand_pps * fluid.active_share;
-    const bool is_tcp = get_protocol(flow) == Protocol::kTcp;
-    if (is_tcp && demand_pps > 0) {
-      Transmitter& bottleneck = transmitters_[std::ranges::min(
-          get_path(id), {}, [&](std::uint32_t index) { return transmitters_[index].headroom; })];
-      fluid.rate_pps = std::min(demand_pps, fluid.rate_pps * bottleneck.headroom);
-      // NewReno's slow start sends two segments per ACK until a loss. The others react to delay.
-      const bool is_new_reno =
-          scenario_.traffic[flow.table].tcp.congestion_control == CongestionAlgorithm::kNewReno;
-      const double growth_pps = fluid.rate_pps * (is_new_reno ? 1 : 0.2);
-      bottleneck.window_growth_bps +=
-          std::min(demand_pps - fluid.rate_pps, growth_pps) * 8 * flow.packet_bytes;
-    }
-    double surviving_share = 1;
-    double hop_count = 0;
-    for (const std::uint32_t index : get_path(id)) {
+  double offer_flow(const FluidFlow& flow, std::span<const std::uint32_t> path, FlowRates& rates) {
+    if (rates.demand_pps == 0) return 0;
+    if (flow.is_tcp) adapt_tcp_rate(flow, path, rates);
+    const double packet_bits = 8 * flow.packet_bytes;
+    // A TCP flow has already adapted to its bottleneck, so it loses nothing there.
+    const float min_accepted_share = flow.is_tcp ? 1 : 0;
+    double rate_pps = rates.sent_pps;
+    double event_rate = 0;
+    for (const std::uint32_t index : path) {
       Transmitter& transmitter = transmitters_[index];
-      transmitter.offered_pps += fluid.rate_pps * surviving_share;
-      transmitter.offered_bps += fluid.rate_pps * surviving_share * 8 * flow.packet_bytes;
-      if (!is_tcp) surviving_share *= std::min(transmitter.headroom, 1.0);
-      surviving_share *= 1 - transmitter.parameters->loss_probability;
-      hop_count += surviving_share;
+      transmitter.offered_pps += rate_pps;
+      transmitter.offered_bps += rate_pps * packet_bits;
+      rate_pps *=
+          transmitter.intact_share * std::max(transmitter.accepted_share, min_accepted_share);
+      event_rate += rate_pps;
     }
-    fluid.delivered_share = fluid.is_routed ? surviving_share : 0;
-    return fluid.rate_pps *
-           (hop_count + fluid.delivered_share * get_reply_share(flow) * get_path(id).size());
+    rates.reply_pps = flow.is_routed ? static_cast<float>(rate_pps) * flow.reply_share : 0;
+    return event_rate + rates.reply_pps * static_cast<double>(path.size());
   }
 
   /// Returns the packet events per second.
   double iterate_rates() {
     for (Transmitter& transmitter : transmitters_)
-      transmitter = {.parameters = transmitter.parameters, .headroom = transmitter.headroom};
+      transmitter.offered_bps = transmitter.offered_pps = transmitter.window_growth_bps = 0;
     double event_rate = 0;
-    for (FlowId id = 0; id < flows_.size(); ++id) event_rate += offer_flow(id);
-    for (Transmitter& transmitter : transmitters_) {
-      if (transmitter.offered_bps > 0)
-        transmitter.headroom = transmitter.parameters->rate_bps / transmitter.offered_bps;
+    auto rates = rates_.begin();
+    for (const FlowBatch& batch : network_.get_batches()) {
+      std::span<const std::uint32_t> paths = batch.paths;
+      for (const FluidFlow& flow : batch.flows) {
+        event_rate += offer_flow(flow, paths.first(flow.hop_count), *rates++);
+        paths = paths.subspan(flow.hop_count);
+      }
+    }
+    for (std::size_t index = 0; index < transmitters_.size(); ++index) {
+      Transmitter& transmitter = transmitters_[index];
+      if (transmitter.offered_bps == 0) continue;
+      constexpr double kMaxHeadroom = 1e9;
+      transmitter.headroom = static_cast<float>(std::min(
+          network_.get_parameters(index).rate_bps / transmitter.offered_bps, kMaxHeadroom));
+      transmitter.accepted_share = std::min(transmitter.headroom, 1.0F);
     }
     return event_rate;
   }
 
   double count_queued_packets(double length_s) const {
     double packet_count = 0;
-    for (const Transmitter& transmitter : transmitters_) {
+    for (std::size_t index = 0; index < transmitters_.size(); ++index) {
+      const Transmitter& transmitter = transmitters_[index];
       if (transmitter.offered_bps == 0) continue;
-      const double rate_bps = transmitter.parameters->rate_bps;
-      const double excess_bps = transmitter.offered_bps + transmitter.window_growth_bps - rate_bps;
-      packet_count +=
-          std::clamp(excess_bps * length_s, 0.0, 8.0 * transmitter.parameters->queue_bytes) *
-          transmitter.offered_pps / transmitter.offered_bps;
+      const LinkParameters& parameters = network_.get_parameters(index);
+      const double excess_bps =
+          transmitter.offered_bps + transmitter.window_growth_bps - parameters.rate_bps;
+      packet_count += std::clamp(excess_bps * length_s, 0.0, 8.0 * parameters.queue_bytes) *
+                      transmitter.offered_pps / transmitter.offered_bps;
     }
     return packet_count;
   }
 
-  void solve_interval(TimeNs start_ns, TimeNs length_ns, RouteProfile& profile) {
-    for (FlowId id = 0; id < flows_.size(); ++id) {
-      const Flow& flow = scenario_.flows[id];
-      const TimeNs active_ns =
-          std::min(flow.stop_ns, start_ns + length_ns) - std::max(flow.start_ns, start_ns);
-      flows_[id].active_share = std::max(0.0, 1.0 * active_ns / length_ns);
-      flows_[id].rate_pps = flows_[id].demand_pps * flows_[id].active_share;
-    }
-    for (Transmitter& transmitter : transmitters_) transmitter.headroom = 1;
-    double event_rate = 0;
-    for (int iteration = 0; iteration < kMaxIterations; ++iteration) {
-      const double previous_rate = std::exchange(event_rate, iterate_rates());
-      if (std::abs(event_rate - previous_rate) <= tolerance_ * event_rate) break;
-    }
-
-    const double length_s = length_ns / 1e9;
-    profile.packet_events += event_rate * length_s;
-    profile.queued_packet_count =
-        std::max(profile.queued_packet_count, count_queued_packets(start_ns / 1e9 + length_s));
-    for (FlowId id = 0; id < flows_.size(); ++id) {
-      const double reply_share = flows_[id].delivered_share * get_reply_share(scenario_.flows[id]);
-      profile.packet_counts[id] += flows_[id].rate_pps * (1 + reply_share) * length_s;
-    }
-  }
-
-  const Scenario& scenario_;
-  const EpochPlan& plan_;
-  /// Two per link, and then the shared downlink of each satellite.
+  const FluidNetwork& network_;
+  Interval interval_;
   std::vector<Transmitter> transmitters_;
-  std::vector<FluidFlow> flows_;
-  std::vector<std::uint32_t> paths_;
+  /// In the order of the batches.
+  std::vector<FlowRates> rates_;
   double tolerance_ = kTolerance;
 };
+
+/// Up to kIntervalCount equal intervals, with neighbors merged where no flow starts or stops.
+std::vector<Interval> list_intervals(const Scenario& scenario) {
+  Interval whole{.start_ns = kInfiniteTime};
+  for (const Flow& flow : scenario.flows)
+    whole = {std::min(whole.start_ns, flow.start_ns), std::max(whole.end_ns, flow.stop_ns)};
+  const TimeNs length_ns =
+      (std::min(whole.end_ns, scenario.duration_ns) - whole.start_ns) / kIntervalCount;
+  if (length_ns <= 0) return {};
+  std::vector<Interval> intervals;
+  for (int index = 0; index < kIntervalCount; ++index) {
+    const TimeNs start_ns = whole.start_ns + index * length_ns;
+    const auto changes_nearby = [&](const Flow& flow) {
+      return std::min(std::abs(flow.start_ns - start_ns), std::abs(flow.stop_ns - start_ns)) <
+             length_ns;
+    };
+    if (index == 0 || std::ranges::any_of(scenario.flows, changes_nearby))
+      intervals.push_back({start_ns});
+    intervals.back().end_ns = start_ns + length_ns;
+  }
+  return intervals;
+}
 
 }  // namespace
 
 RouteProfile solve_fluid_model(const Scenario& scenario, const EpochPlan& plan) {
-  return FluidModel(scenario, plan).solve_intervals();
+  const FluidNetwork network(scenario, plan);
+  const std::vector<Interval> intervals = list_intervals(scenario);
+  std::vector<RouteProfile> solutions(intervals.size());
+  run_in_parallel(intervals.size(), count_available_cores(), [&](std::size_t index, unsigned) {
+    solutions[index] = IntervalSolver(network, intervals[index]).solve_interval();
+  });
+
+  RouteProfile profile;
+  for (const FlowBatch& batch : network.get_batches()) profile.path_hop_count += batch.paths.size();
+  profile.packet_counts.resize(scenario.flows.size());
+  for (const RouteProfile& solution : solutions) {
+    profile.packet_events += solution.packet_events;
+    profile.queued_packet_count =
+        std::max(profile.queued_packet_count, solution.queued_packet_count);
+    auto packet_count = solution.packet_counts.begin();
+    for (const FlowBatch& batch : network.get_batches()) {
+      for (const FluidFlow& flow : batch.flows) profile.packet_counts[flow.id] += *packet_count++;
+    }
+  }
+  return profile;
 }
 
 }  // namespace orbitwarp

@@ -11,6 +11,19 @@ void validate_schemes(const Scenario& scenario) {
   SchemeRegistry(scenario.plugins).validate_scenario(scenario);
 }
 
+bool needs_link_counters(const Scenario& scenario) {
+  const SchemeRegistry registry(scenario.plugins);
+  const auto needs_counters = [&](SchemeKind kind, const Located<std::string>& name) {
+    return registry.find_scheme(kind, name).description.needs_link_counters;
+  };
+  for (const SiteTable* table : {&scenario.gateways, &scenario.terminals}) {
+    if (!table->sites.empty() && needs_counters(SchemeKind::kHandover, table->handover_scheme))
+      return true;
+  }
+  return needs_counters(SchemeKind::kRouting, scenario.routing.scheme) ||
+         needs_counters(SchemeKind::kTopology, scenario.lasers.topology);
+}
+
 struct Planner::Implementation {
   Implementation(const Scenario& scenario, const Ephemeris& ephemeris, unsigned thread_count)
       : registry(scenario.plugins),

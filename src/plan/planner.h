@@ -15,6 +15,9 @@ class DistributedScheme;
 /// Loads the scenario's plugins, and checks its scheme names and options. Throws InputError.
 void validate_schemes(const Scenario& scenario);
 
+/// True if a scheme of `scenario` reads link counters.
+bool needs_link_counters(const Scenario& scenario);
+
 /// Computes the plans of consecutive epochs. The plans do not depend on `thread_count`. No thread
 /// outlives a call, and worker processes are forked after construction, before the first plan.
 class Planner {
@@ -22,7 +25,7 @@ class Planner {
   Planner(const Scenario& scenario, const Ephemeris& ephemeris, unsigned thread_count);
   ~Planner();
 
-  /// True if a scheme reads link counters.
+  /// needs_link_counters of the scenario.
   bool needs_counters() const;
 
   /// Null if the routing scheme has no per-packet half.

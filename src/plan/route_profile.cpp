@@ -6,7 +6,6 @@
 #include "orbitwarp/distributed.h"
 #include "plan/fluid_model.h"
 #include "plan/plan_capacity.h"
-#include "plan/planner.h"
 #include "plan/registry/scheme_registry.h"
 
 namespace orbitwarp {
@@ -16,7 +15,7 @@ std::size_t count_route_targets(const RouteTable& routes) {
   return routes.columns.size() - std::ranges::count(routes.columns, kNoColumn);
 }
 
-void remove_plugins(Scenario& scenario) {
+Scenario remove_plugins(Scenario scenario) {
   const SchemeRegistry registry;
   const auto replace_scheme = [&](SchemeKind kind, Located<std::string>& selected,
                                   SchemeOptionTables& options, const char* substitute) {
@@ -37,29 +36,33 @@ void remove_plugins(Scenario& scenario) {
     replace_scheme(SchemeKind::kHandover, sites->handover_scheme, scenario.handover.options,
                    "highest_elevation");
   }
+  return scenario;
 }
 
 }  // namespace
 
-RouteProfile measure_route_profile(const Scenario& scenario) {
-  const Ephemeris ephemeris(scenario);
-  Arena arena(get_plan_capacity_bytes(scenario));
-  Planner planner(scenario, ephemeris, count_available_cores());
-  const EpochPlan plan = planner.plan_next_epoch(arena, {});
-  RouteProfile profile = solve_fluid_model(scenario, plan);
-  profile.target_count = count_route_targets(plan.routes);
-  profile.has_forwarder = planner.get_forwarder() != nullptr;
-  if (const DistributedScheme* scheme = planner.get_distributed_scheme()) {
+FirstEpoch::FirstEpoch(const Scenario& scenario)
+    : scenario_(scenario),
+      ephemeris_(scenario),
+      arena_(get_plan_capacity_bytes(scenario)),
+      planner_(scenario, ephemeris_, count_available_cores()),
+      plan_(planner_.plan_next_epoch(arena_, {})) {}
+
+RouteProfile FirstEpoch::measure_route_profile() const {
+  RouteProfile profile = solve_fluid_model(scenario_, plan_);
+  profile.target_count = count_route_targets(plan_.routes);
+  profile.has_forwarder = planner_.get_forwarder() != nullptr;
+  if (const DistributedScheme* scheme = planner_.get_distributed_scheme()) {
     profile.has_forwarder = scheme->get_plan_use() == PlanUse::kDistances;
-    profile.agent_state_bytes = scheme->estimate_state_bytes(scenario.get_router_count());
-    profile.port_count = plan.ports.size();
+    profile.agent_state_bytes = scheme->estimate_state_bytes(scenario_.get_router_count());
+    profile.port_count = plan_.ports.size();
   }
   return profile;
 }
 
-RunEstimate estimate_run_without_plugins(Scenario scenario) {
-  remove_plugins(scenario);
-  return estimate_run(scenario, measure_route_profile(scenario));
+RunEstimate estimate_run_without_plugins(const Scenario& scenario) {
+  if (!scenario.plugins.empty()) return estimate_run_without_plugins(remove_plugins(scenario));
+  return estimate_run(scenario, FirstEpoch(scenario).measure_route_profile());
 }
 
 }  // namespace orbitwarp

@@ -86,9 +86,10 @@ class FlowGenerator {
   void append_access_flows(NodeKind peer_kind, TrafficPattern download_pattern) {
     const std::vector<NodeId> terminals = list_sites(NodeKind::kTerminal, source_.region);
     require_sites(peer_kind);
+    const std::span<const NodeId> peers = sites_.find_nearest_sites(peer_kind);
     for (std::uint32_t i = 0; i < source_.flow_count; ++i) {
       const NodeId terminal = draw_site(draw_endpoint_bits(i)[0], terminals);
-      Flow& flow = append_flow(terminal, sites_.find_nearest_site(terminal, peer_kind));
+      Flow& flow = append_flow(terminal, peers[terminal - scenario_.get_router_count()]);
       if (source_.pattern.value == download_pattern) std::swap(flow.source, flow.destination);
     }
   }

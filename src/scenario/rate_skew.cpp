@@ -1,7 +1,9 @@
 #include "scenario/rate_skew.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "base/parallel.h"
 #include "orbitwarp/math.h"
 
 namespace orbitwarp {
@@ -15,14 +17,11 @@ double compute_weight(double skew, double flow_index) {
 
 void apply_rate_skew(double skew, std::span<Flow> flows) {
   if (skew == 0 || flows.empty()) return;
-  double weight_sum = 0;
-  for (std::size_t i = 0; i < flows.size(); ++i) {
-    const double weight = compute_weight(skew, i);
-    flows[i].rate_pps *= weight;
-    weight_sum += weight;
-  }
-  const double scale = flows.size() / weight_sum;
-  for (Flow& flow : flows) flow.rate_pps *= scale;
+  std::vector<double> weights(flows.size());
+  run_in_chunks(flows.size(), [&](std::size_t i) { weights[i] = compute_weight(skew, i); });
+  const double scale = flows.size() / std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (std::size_t i = 0; i < flows.size(); ++i)
+    flows[i].rate_pps = flows[i].rate_pps * weights[i] * scale;
 }
 
 double estimate_first_rate_factor(double skew, std::size_t flow_count) {

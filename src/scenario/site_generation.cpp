@@ -6,6 +6,7 @@
 #include <cmath>
 #include <unordered_map>
 
+#include "base/parallel.h"
 #include "base/random.h"
 #include "orbitwarp/math.h"
 #include "scenario/cities.h"
@@ -53,26 +54,30 @@ std::vector<sphere::Coordinates> select_largest_cities(const SiteSource& source)
 
 std::vector<sphere::Coordinates> draw_by_population(const SiteSource& source, std::uint64_t seed) {
   const std::vector<City>& cities = get_cities();
-  std::vector<std::optional<sphere::LocalFrame>> frames(cities.size());
-  std::vector<sphere::Coordinates> positions(source.count.value);
-  for (std::uint32_t site = 0; site < positions.size(); ++site) {
+  std::vector<std::uint32_t> site_cities(source.count.value);
+  run_in_chunks(site_cities.size(), [&](std::uint32_t site) {
     const std::uint64_t rank = to_bounded_integer(draw_site_bits(source, seed, site, 0)[0],
                                                   cities.back().cumulative_population);
-    const auto city = std::ranges::upper_bound(cities, rank, {}, &City::cumulative_population);
-    std::optional<sphere::LocalFrame>& frame = frames[city - cities.begin()];
-    if (!frame) {
-      frame =
-          sphere::make_local_frame(city->coordinates.latitude_deg, city->coordinates.longitude_deg);
-    }
+    site_cities[site] =
+        std::ranges::upper_bound(cities, rank, {}, &City::cumulative_population) - cities.begin();
+  });
+  std::vector<std::optional<sphere::LocalFrame>> frames(cities.size());
+  for (const std::uint32_t city : site_cities) {
+    const auto [latitude_deg, longitude_deg] = cities[city].coordinates;
+    if (!frames[city]) frames[city] = sphere::make_local_frame(latitude_deg, longitude_deg);
+  }
+  std::vector<sphere::Coordinates> positions(site_cities.size());
+  run_in_chunks(positions.size(), [&](std::uint32_t site) {
+    const std::uint32_t city = site_cities[site];
     // The polar form of two independent normal offsets (Box-Muller).
     const auto bits = draw_site_bits(source, seed, site, 1);
     const double distance_km =
         source.scatter_km * std::sqrt(-2 * math::log(1 - to_unit_interval(bits[0])));
     const double bearing_rad = 2 * std::numbers::pi * to_unit_interval(bits[1]);
-    positions[site] = distance_km == 0
-                          ? city->coordinates
-                          : sphere::move_along_great_circle(*frame, bearing_rad, distance_km);
-  }
+    positions[site] =
+        distance_km == 0 ? cities[city].coordinates
+                         : sphere::move_along_great_circle(*frames[city], bearing_rad, distance_km);
+  });
   return positions;
 }
 

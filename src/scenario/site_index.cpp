@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/suggestion.h"
 
 namespace orbitwarp {
@@ -61,29 +62,28 @@ std::string SiteIndex::explain_missing_name(std::string_view name) const {
                      format_suggestion(name, names));
 }
 
-NodeId SiteIndex::find_nearest_site(NodeId terminal, NodeKind kind) {
-  const Vector3& position = get_unit_vector(terminal);
-  const auto [first_site, end_site] = scenario_.get_site_range(kind);
-  auto entry = nearest_sites_.find(kind);
-  if (entry == nearest_sites_.end()) {
-    NearestSites sites{
-        sphere::NearestPointIndex({&get_unit_vector(first_site), end_site - first_site}),
-        std::vector(scenario_.terminals.sites.size(), kNoNode)};
-    entry = nearest_sites_.emplace(kind, std::move(sites)).first;
-  }
-  NodeId& site = entry->second.by_terminal[terminal - scenario_.get_router_count()];
-  if (site == kNoNode) site = first_site + entry->second.index.find_nearest(position);
-  return site;
+std::span<const NodeId> SiteIndex::find_nearest_sites(NodeKind kind) {
+  std::vector<NodeId>& sites = nearest_sites_[kind];
+  if (!sites.empty()) return sites;
+  const NodeId first_site = scenario_.get_site_range(kind).first;
+  const sphere::NearestPointIndex index(
+      {&get_unit_vector(first_site), scenario_.get_site_range(kind).second - first_site});
+  sites.resize(scenario_.terminals.sites.size());
+  run_in_chunks(sites.size(), [&](NodeId terminal) {
+    sites[terminal] =
+        first_site + index.find_nearest(get_unit_vector(scenario_.get_router_count() + terminal));
+  });
+  return sites;
 }
 
 const Vector3& SiteIndex::get_unit_vector(NodeId site) {
   const NodeId first_site = scenario_.get_satellite_count();
   if (unit_vectors_.empty()) {
-    unit_vectors_.reserve(scenario_.get_node_count() - first_site);
-    for (NodeId node = first_site; node < scenario_.get_node_count(); ++node) {
-      const Site& other = scenario_.get_site(node);
-      unit_vectors_.push_back(sphere::make_unit_vector(other.latitude_deg, other.longitude_deg));
-    }
+    unit_vectors_.resize(scenario_.get_node_count() - first_site);
+    run_in_chunks(unit_vectors_.size(), [&](NodeId index) {
+      const Site& other = scenario_.get_site(first_site + index);
+      unit_vectors_[index] = sphere::make_unit_vector(other.latitude_deg, other.longitude_deg);
+    });
   }
   return unit_vectors_[site - first_site];
 }

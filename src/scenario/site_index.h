@@ -23,26 +23,20 @@ class SiteIndex {
   /// The reason why find_by_name() returned kNoNode.
   std::string explain_missing_name(std::string_view name) const;
 
-  /// The scenario must have a site of that kind.
-  NodeId find_nearest_site(NodeId terminal, NodeKind kind);
+  /// By terminal index: the nearest site of `kind`, of which the scenario must have one.
+  std::span<const NodeId> find_nearest_sites(NodeKind kind);
 
   /// The position at time 0.
   const Vector3& get_unit_vector(NodeId site);
 
  private:
-  struct NearestSites {
-    sphere::NearestPointIndex index;
-    /// kNoNode until the first query.
-    std::vector<NodeId> by_terminal;
-  };
-
   void index_names();
 
   const Scenario& scenario_;
   std::unordered_map<std::string_view, NodeId> node_by_name_;
   std::unordered_map<std::string_view, std::vector<NodeId>> nodes_by_repeated_name_;
   std::vector<Vector3> unit_vectors_;
-  std::map<NodeKind, NearestSites> nearest_sites_;
+  std::map<NodeKind, std::vector<NodeId>> nearest_sites_;
 };
 
 }  // namespace orbitwarp

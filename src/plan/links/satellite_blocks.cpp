@@ -56,27 +56,41 @@ struct FloatLimits {
   }
 };
 
-/// Adds a lane for `satellite` and returns its block, in which it is the last.
-SatelliteBlock& append_lane(SatelliteBlocks& blocks, NodeId satellite) {
-  if (blocks.empty() || blocks.back().size == kBlockLaneCount) blocks.emplace_back();
-  SatelliteBlock& block = blocks.back();
-  block.satellites[block.size++] = satellite;
-  return block;
+/// The contents of the `lane_count` lanes are unspecified.
+void resize_blocks(SatelliteBlocks& blocks, std::size_t lane_count) {
+  blocks.resize(lane_count / kBlockLaneCount);
+  for (SatelliteBlock& block : blocks) block.size = kBlockLaneCount;
+  if (lane_count % kBlockLaneCount != 0) blocks.emplace_back().size = lane_count % kBlockLaneCount;
 }
 
-void set_lane(PositionLanes& lanes, std::size_t lane, float x, float y, float z) {
-  lanes.x[lane] = x;
-  lanes.y[lane] = y;
-  lanes.z[lane] = z;
+void copy_lane(const PositionLanes& from, std::size_t from_lane, PositionLanes& to,
+               std::size_t to_lane) {
+  to.x[to_lane] = from.x[from_lane];
+  to.y[to_lane] = from.y[from_lane];
+  to.z[to_lane] = from.z[from_lane];
 }
 
-__attribute__((target_clones("avx512f", "avx2", "default"))) LaneMask find_lanes_within_limits(
-    const FloatPose& pose, const FloatLimits& limits, const PositionLanes& lanes) {
-  LaneMask mask = 0;
-  for (std::size_t lane = 0; lane < kBlockLaneCount; ++lane) {
-    mask |= make_lane_bit(lane, limits.compute_margin_km(pose.measure_lane(lanes, lane)) >= 0);
+void set_lane(PositionLanes& lanes, std::size_t lane, const Vector3& position) {
+  lanes.x[lane] = static_cast<float>(position.x);
+  lanes.y[lane] = static_cast<float>(position.y);
+  lanes.z[lane] = static_cast<float>(position.z);
+}
+
+/// Sets one element of `masks` for each block, and returns the number of their lanes.
+__attribute__((target_clones("avx512f", "avx2", "default"))) std::size_t find_lanes_within_limits(
+    const FloatPose& pose, const FloatLimits& limits, std::span<const SatelliteBlock> blocks,
+    LaneMask* masks) {
+  std::size_t lane_count = 0;
+  for (const SatelliteBlock& block : blocks) {
+    LaneMask mask = 0;
+    for (std::size_t lane = 0; lane < kBlockLaneCount; ++lane) {
+      mask |=
+          make_lane_bit(lane, limits.compute_margin_km(pose.measure_lane(block.start, lane)) >= 0);
+    }
+    *masks = mask & ((std::uint64_t{1} << block.size) - 1);
+    lane_count += std::popcount(*masks++);
   }
-  return mask;
+  return lane_count;
 }
 
 struct SiteTest {
@@ -88,8 +102,8 @@ struct SiteTest {
 };
 
 __attribute__((target_clones("avx512f", "avx2", "default"))) void classify_lanes(
-    SiteTest test, const SatelliteBlock* __restrict blocks, BlockVisibility* __restrict results,
-    std::size_t block_count) {
+    const SiteTest& __restrict test, const SatelliteBlock* __restrict blocks,
+    BlockVisibility* __restrict results, std::size_t block_count) {
   // The bits of non-negative floats order like the floats, and an integer maximum is vectorized.
   std::int32_t min_highest_sine = 0;
   for (std::size_t index = 0; index < block_count; ++index) {
@@ -144,13 +158,14 @@ NodeId* copy_satellites(const SatelliteBlock& block, LaneMask mask, NodeId* outp
 }
 
 void load_available_satellites(const EpochGeometry& geometry, SatelliteBlocks& blocks) {
-  blocks.clear();
-  for (const NodeId satellite : geometry.get_available_satellites()) {
-    const Vector3& start = geometry.get_start_positions()[satellite];
-    const Vector3& end = geometry.get_end_positions()[satellite];
-    SatelliteBlock& block = append_lane(blocks, satellite);
-    set_lane(block.start, block.size - 1, start.x, start.y, start.z);
-    set_lane(block.end, block.size - 1, end.x, end.y, end.z);
+  const std::span<const NodeId> satellites = geometry.get_available_satellites();
+  resize_blocks(blocks, satellites.size());
+  for (std::size_t index = 0; index < satellites.size(); ++index) {
+    SatelliteBlock& block = blocks[index / kBlockLaneCount];
+    const std::size_t lane = index % kBlockLaneCount;
+    block.satellites[lane] = satellites[index];
+    set_lane(block.start, lane, geometry.get_start_positions()[satellites[index]]);
+    set_lane(block.end, lane, geometry.get_end_positions()[satellites[index]]);
   }
 }
 
@@ -164,16 +179,17 @@ void cull_satellites(const GroundConditions& conditions, const SiteCluster& clus
       static_cast<float>(sine - cluster.max_zenith_distance),
       static_cast<float>(conditions.get_max_range_km() + cluster.max_distance_km + error_km),
       static_cast<float>(cluster.max_center_height_km + sine * cluster.max_distance_km + error_km)};
-  const FloatPose center(cluster.center);
-  kept.clear();
-  for (const SatelliteBlock& source : blocks) {
-    visit_lanes(find_lanes_within_limits(center, limits, source.start), [&](std::size_t lane) {
-      if (lane >= source.size) return;
-      SatelliteBlock& block = append_lane(kept, source.satellites[lane]);
-      set_lane(block.start, block.size - 1, source.start.x[lane], source.start.y[lane],
-               source.start.z[lane]);
-      set_lane(block.end, block.size - 1, source.end.x[lane], source.end.y[lane],
-               source.end.z[lane]);
+  std::vector<LaneMask> masks(blocks.size());
+  resize_blocks(kept,
+                find_lanes_within_limits(FloatPose(cluster.center), limits, blocks, masks.data()));
+  std::size_t kept_index = 0;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    visit_lanes(masks[index], [&, &source = blocks[index]](std::size_t source_lane) {
+      SatelliteBlock& block = kept[kept_index / kBlockLaneCount];
+      const std::size_t lane = kept_index++ % kBlockLaneCount;
+      block.satellites[lane] = source.satellites[source_lane];
+      copy_lane(source.start, source_lane, block.start, lane);
+      copy_lane(source.end, source_lane, block.end, lane);
     });
   }
 }

@@ -30,12 +30,8 @@ SiteCluster SiteClusterIndex::bound_cluster(std::span<const PosedSite> sites) co
   return cluster;
 }
 
-template <typename Predicate, typename Callback>
-void SiteClusterIndex::divide_sites(std::span<PosedSite> sites, const Predicate& is_small,
-                                    const Callback& add_cluster) const {
-  const SiteCluster bounds = bound_cluster(sites);
-  if (sites.size() == 1 || is_small(sites.size(), bounds.max_zenith_distance))
-    return add_cluster(sites, bounds);
+std::array<std::span<SiteClusterIndex::PosedSite>, 2> SiteClusterIndex::bisect_sites(
+    std::span<PosedSite> sites, const SiteCluster& bounds) {
   const PosedSite& farthest = *std::ranges::min_element(sites, {}, [&](const PosedSite& site) {
     return dot(site.pose.zenith, bounds.center.zenith);
   });
@@ -43,23 +39,47 @@ void SiteClusterIndex::divide_sites(std::span<PosedSite> sites, const Predicate&
   const std::size_t half_count = sites.size() / 2;
   std::ranges::nth_element(sites, sites.begin() + half_count, {},
                            [&](const PosedSite& site) { return dot(site.pose.zenith, axis); });
-  divide_sites(sites.first(half_count), is_small, add_cluster);
-  divide_sites(sites.subspan(half_count), is_small, add_cluster);
+  return {sites.first(half_count), sites.subspan(half_count)};
 }
 
-void SiteClusterIndex::add_region(const Ephemeris& ephemeris, std::span<PosedSite> sites,
-                                  const SiteCluster& bounds) {
+void SiteClusterIndex::add_groups(const Ephemeris& ephemeris, std::span<PosedSite> sites,
+                                  ClusterRegion& region) const {
+  SiteCluster group = bound_cluster(sites);
   // A wider group lengthens the list of every site in it, and a further group costs one more list.
-  const auto is_group = [](std::size_t count, double radius) { return count * radius <= 1; };
-  ClusterRegion region{bounds};
-  divide_sites(sites, is_group, [&](std::span<const PosedSite> members, SiteCluster group) {
-    for (const PosedSite& member : members)
-      sites_.push_back({member.site, ephemeris.get_site_track(member.site)});
-    group.sites = std::span(sites_).last(members.size());
-    region.groups.push_back(group);
-  });
-  region.sites = std::span(sites_).last(sites.size());
-  regions_.push_back(std::move(region));
+  if (sites.size() > 1 && sites.size() * group.max_zenith_distance > 1) {
+    for (const std::span<PosedSite> half : bisect_sites(sites, group))
+      add_groups(ephemeris, half, region);
+    return;
+  }
+  for (const PosedSite& member : sites)
+    region.indexed_sites.push_back({member.site, ephemeris.get_site_track(member.site)});
+  group.sites = std::span(region.indexed_sites).last(sites.size());
+  region.groups.push_back(group);
+}
+
+std::vector<ClusterRegion> SiteClusterIndex::build_regions(const Ephemeris& ephemeris,
+                                                           std::span<PosedSite> sites,
+                                                           unsigned thread_count) const {
+  const SiteCluster bounds = bound_cluster(sites);
+  const std::size_t count = sites.size();
+  const double radius = bounds.max_zenith_distance;
+  std::array<std::vector<ClusterRegion>, 2> regions;
+  if (count <= 4096 && count * radius <= 256 && (radius <= 0.7 || count <= 8)) {
+    ClusterRegion& region = regions[0].emplace_back(ClusterRegion{bounds});
+    // The groups point into it, so it must not reallocate.
+    region.indexed_sites.reserve(count);
+    add_groups(ephemeris, sites, region);
+    region.sites = region.indexed_sites;
+    return std::move(regions[0]);
+  }
+  constexpr std::size_t kMinParallelSiteCount = 2048;
+  const auto halves = bisect_sites(sites, bounds);
+  run_in_parallel(2, count < kMinParallelSiteCount ? 1 : thread_count,
+                  [&](std::size_t half, unsigned) {
+                    regions[half] = build_regions(ephemeris, halves[half], (thread_count + 1) / 2);
+                  });
+  std::ranges::move(regions[1], std::back_inserter(regions[0]));
+  return std::move(regions[0]);
 }
 
 void SiteClusterIndex::update_clusters(const Ephemeris& ephemeris, TimeNs time_ns) {
@@ -75,16 +95,7 @@ void SiteClusterIndex::update_clusters(const Ephemeris& ephemeris, TimeNs time_n
     sites.push_back({site, track.get_pose(time_ns), rate});
     if (track.is_moving()) validity_s_ = std::min(validity_s_, kMaxDriftRad / rate);
   }
-  regions_.clear();
-  sites_.clear();
-  // Clusters point into sites_, so it must not reallocate.
-  sites_.reserve(sites.size());
-  const auto is_region = [](std::size_t count, double radius) {
-    return count <= 4096 && count * radius <= 256 && (radius <= 0.7 || count <= 8);
-  };
-  divide_sites(sites, is_region, [&](std::span<PosedSite> members, const SiteCluster& bounds) {
-    add_region(ephemeris, members, bounds);
-  });
+  regions_ = build_regions(ephemeris, sites, count_available_cores());
 }
 
 }  // namespace orbitwarp

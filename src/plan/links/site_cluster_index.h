@@ -26,6 +26,8 @@ struct SiteCluster {
 /// The unit of parallel work: a large cluster that is divided into small ones.
 struct ClusterRegion : SiteCluster {
   std::vector<SiteCluster> groups;
+  /// Holds the `sites` of the region and of its groups, so a region may be moved but not copied.
+  std::vector<IndexedSite> indexed_sites;
 };
 
 /// A two-level spatial index of sites. It affects how fast candidates are found, never which.
@@ -44,19 +46,17 @@ class SiteClusterIndex {
   struct PosedSite;
 
   SiteCluster bound_cluster(std::span<const PosedSite> sites) const;
-  /// Bisects `sites` until `is_small(site count, zenith distance)`, then calls `add_cluster`.
-  template <typename Predicate, typename Callback>
-  void divide_sites(std::span<PosedSite> sites, const Predicate& is_small,
-                    const Callback& add_cluster) const;
-  void add_region(const Ephemeris& ephemeris, std::span<PosedSite> sites,
-                  const SiteCluster& bounds);
+  static std::array<std::span<PosedSite>, 2> bisect_sites(std::span<PosedSite> sites,
+                                                          const SiteCluster& bounds);
+  void add_groups(const Ephemeris& ephemeris, std::span<PosedSite> sites,
+                  ClusterRegion& region) const;
+  std::vector<ClusterRegion> build_regions(const Ephemeris& ephemeris, std::span<PosedSite> sites,
+                                           unsigned thread_count) const;
 
   SiteRange range_;
   TimeNs build_time_ns_ = 0;
   /// The clusters are valid for this long before and after build_time_ns_.
   double validity_s_ = -1;
-  /// In cluster order.
-  std::vector<IndexedSite> sites_;
   std::vector<ClusterRegion> regions_;
 };
 

@@ -26,8 +26,7 @@ std::optional<std::string> find_time_range_obstacle(const Scenario& scenario) {
       std::ranges::find(scenario.traffic, Protocol::kTcp, &TrafficTable::protocol);
   if (tcp_table != scenario.traffic.end())
     return "traffic '" + tcp_table->name + "' uses TCP, whose state depends on the whole past";
-  const Ephemeris ephemeris(scenario);
-  if (Planner(scenario, ephemeris, 1).needs_counters())
+  if (needs_link_counters(scenario))
     return "a scheme reads link counters, so its plans depend on the whole past";
   return std::nullopt;
 }

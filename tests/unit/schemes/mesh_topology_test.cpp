@@ -32,10 +32,14 @@ void add_random_shell(Scenario& scenario, NodeId satellite_count, double radius_
   }
 }
 
+Connectivity measure_first_epoch(const Scenario& scenario) {
+  return measure_connectivity(scenario, LinkTestNetwork(scenario).plan_next_epoch().links);
+}
+
 TEST(MeshTopologyTest, LinksOfAnIrregularShellLast) {
   Scenario scenario = create_mesh_scenario(false);
   add_random_shell(scenario, 600, 6930, 53);
-  const Connectivity connectivity = measure_connectivity(scenario);
+  const Connectivity connectivity = measure_first_epoch(scenario);
   EXPECT_THAT(connectivity.laser_component_sizes, ElementsAre(600));
   EXPECT_GT(2.0 * connectivity.laser_link_count / 600, 3.5) << "links per satellite";
 
@@ -61,14 +65,14 @@ TEST(MeshTopologyTest, JoinsShellsOnlyWithAcrossShells) {
     add_random_shell(scenario, 400, 7000, 30);
     add_random_shell(scenario, 300, 7400, 150);
     const auto expected = across_shells ? std::vector<NodeId>{700} : std::vector<NodeId>{400, 300};
-    EXPECT_EQ(measure_connectivity(scenario).laser_component_sizes, expected);
+    EXPECT_EQ(measure_first_epoch(scenario).laser_component_sizes, expected);
   }
 }
 
 TEST(MeshTopologyTest, ReleasesLasersToJoinTwoCompleteGrids) {
   const std::string shell = "altitude_km=1300, planes=12, satellites_per_plane=12";
   const auto measure_mesh = [&](const std::string& across_shells) {
-    return measure_connectivity(load_link_scenario(
+    return measure_first_epoch(load_link_scenario(
         {"lasers.topology=mesh", "lasers.mesh.across_shells=" + across_shells,
          "shells=[{inclination_deg=65, " + shell + "}, {inclination_deg=115, " + shell + "}]"}));
   };
