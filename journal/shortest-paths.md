@@ -97,3 +97,38 @@ on an idle core, and missed on a busy machine. `load_aware` took 130 ms and `min
 
 The remaining distance to the roofline is repeated scans, the threshold tests (3.7 per router), and random
 access to labels that exceed the 1 MiB second-level cache. The profile within the kernel is flat.
+
+## A second round
+
+Times are processor milliseconds for one real reference epoch, on a machine at a load average of 15.
+
+**The kernel did not yield.** I guessed that it waits for the addresses of its queue stores, which depend on vector results. Each prototype gave the same next hops.
+The product's kernel took 67 to 108 ms meanwhile, by the phase of the machine.
+
+| prototype | least ms |
+|---|---|
+| marks at fixed positions that SIMD compresses, and a scalar key per router | 86; 70 with prefetching |
+| a flag per router, so that each round scans in id order | 64; 65 with prefetching; 68 with masked stores |
+| the same with the new batches, sharing one core with the product's kernel | 67 against 64 |
+| huge pages for the labels, sharing one core | 1.00x; 0.97 to 1.00x on `mega.toml` |
+
+A scan moves ten cache lines from the second-level cache or beyond, and that seems to set its time.
+
+**Better batches did.** Most batches needed 1.9 scans per router, but those of leftover targets needed 4 to 7.
+
+| batches | reference | storm | polar | mega |
+|---|---|---|---|---|
+| grown by hops | 2.44 | 1.87 | 3.34 | 2.03 |
+| grown within one shell | 4.50 | 1.97 | | 3.14 |
+| bisected by 2-means on the hop counts to 8 landmarks | 2.03 | 1.89 | 2.83 | |
+| **on the distances to 8 landmarks** | 1.90 | 1.56 | 2.44 | 1.67 with 16 |
+| to 32 landmarks | 1.84 | 1.54 | 2.32 | |
+| the same, then exchanging targets between batches | 1.81 | 1.51 | 2.25 | |
+
+I had expected one shell's targets to have similar trees. The gateways are such good shortcuts that the position matters and the shell does not.
+The eight scalar searches take 4 ms, in parallel. The plan hash now covers the weights instead of the 36 MB of next hops, which saves about 3 ms.
+With both builds sharing one core, the medians fell from 80 to 68 ms, and from 3,020 to 2,680 ms on `mega.toml`. The roofline of 17 ms is still far.
+
+**Searching only what short epochs need** was measured and not built. With `epoch_s = 0.1`, 81% of the targets receive a packet in one epoch,
+and 93% in the three that could be in flight. A batch that stops at its farthest source still visits 92 to 94% of the routers, because
+peer flows come from everywhere.

@@ -87,3 +87,46 @@ Auto could not be made to win there without a faster event loop.
 
 With one process per core (90 s; control 4.89 s), lowering the workers' priority gave 4.78 s, `SCHED_IDLE` 4.64 s, shorter spinning 4.86 s and pinning 4.96 s.
 `SCHED_IDLE` would starve a run beside any other program, so none was kept. With seven processes (control 4.90 s), one or two planner threads gave 5.02 and 4.97 s.
+
+## Placing ranges by the load
+
+Epochs until a range that starts empty has the state digest of an earlier one (one process, one run each):
+
+| scenario | surge | start epoch: overlap |
+|---|---|---|
+| `hotspot.toml` | 2.5 times the events, in epochs 3 to 9 and 10 to 16 | 4: 7, 6: 6, 11: 6, 13: 4 |
+| `reference.toml` | 1.1 times, in epochs 20 to 27 | 20: 4, 23: 2 |
+
+All four ranges of `hotspot.toml` joined within two epochs of the end of their surge. So a surge costs twice: its epochs are slower, and
+more of them are repeated. The client now sends the scheduled packets by slice of time, which needs no plan. `RangeForecast` weights
+the segments by them, and lets a range converge more slowly in proportion to the load above the lower quartile, by at most a factor of 2. My first
+version used the median, which in `hotspot.toml` is the surge itself. A bisection finds the least work per range that covers the run.
+
+In the simulated scheduler, with 80 epochs of which 16 have 3.1 times the load, the run takes 29.2, 24.3 and 15.5 segment times on 4, 8 and 32 machines,
+against 31.2, 28.3 and 19.0 with even spacing. This was not measured on machines.
+No placement shortens the longest overlap: if a surge never forgets, one range must execute all of it.
+
+## The bound when ranges stop joining
+
+Ranges that share a machine evenly all join at the end of the run. If they fail then, the front has spent the whole time on a share of
+the cores, and no limit on the overlap can repair that.
+
+| option | outcome |
+|---|---|
+| start a second range one segment after each, as an early test | not built: two empty starts can agree where neither agrees with the true state |
+| pause the later ranges whenever the front has lost too much | not built: the front collects their gain only as it reaches them, so it would run alone most of the time |
+| **waves, each as long as the remaining slack allows** | the slack is 15% of the run, less what the front has lost, plus what joins have gained. It grows with each wave |
+
+Time over that of one machine, in the simulated scheduler, where a start costs 1.5 segments and a machine has 4 cores. The simulation
+uses the scheduler's own model of the slowdown, so it checks the accounting and not that model.
+
+| epochs, machines, ranges | only the trial joins: before, after | all join: before, after |
+|---|---|---|
+| 80, 1, 2 | 1.64, 1.05 | 0.95, 1.05 |
+| 80, 1, 4 | 2.72, 1.05 | 0.95, 1.05 |
+| 80, 2, 8 | 2.47, 0.98 | 0.60, 0.58 |
+| 400, 1, 4 | 1.76, 1.14 | 0.81, 0.89 |
+| 400, 2, 8 | 1.51, 1.14 | 0.43, 0.48 |
+
+The bound costs the good case about 10%. Where no wave is affordable, the trial is pure loss, so `auto` no longer shares machines there.
+With one range per machine nothing changes.

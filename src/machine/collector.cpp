@@ -6,9 +6,10 @@
 namespace orbitwarp {
 
 Collector::Collector(const MachineContext& machine, ControlChannel& control)
-    : machine_(machine), job_(machine.settings.job), control_(control) {
-  if (job_.is_time_range()) return;
-  Statistics& statistics = statistics_.emplace(machine.scenario);
+    : machine_(machine), job_(machine.settings.job), control_(control) {}
+
+void Collector::load_statistics() {
+  Statistics& statistics = statistics_.emplace(machine_.scenario);
   if (job_.machine_index != 0) return;
   for (const ObjectInfo& object : job_.statistics) {
     merge_encoded_statistics(read_object(job_.object_directory, object), statistics);
@@ -113,6 +114,7 @@ bool Collector::is_complete(const OpenEpoch& state) const {
 }
 
 void Collector::merge_epochs() {
+  if (!job_.is_time_range()) load_statistics();
   for (Epoch epoch = job_.first_epoch; epoch < job_.end_epoch; ++epoch) {
     std::unique_lock lock(mutex_);
     epoch_completed_.wait(

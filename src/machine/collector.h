@@ -70,6 +70,7 @@ class Collector {
   std::shared_ptr<SegmentFiles> get_segment(Epoch epoch);
   void append_trace_blocks(Epoch epoch, ByteView blocks);
   void append_checkpoint_chunks(Epoch epoch, ByteView chunks);
+  void load_statistics();
   bool is_complete(const OpenEpoch& state) const;
   void merge_epoch(Epoch epoch, const OpenEpoch& state);
 

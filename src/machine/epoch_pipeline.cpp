@@ -75,10 +75,13 @@ void EpochPipeline::prepare_first_epoch() {
   EpochSlots& slots = machine_.slots;
   if (epoch > 0) {
     Arena& arena = slots.get_arena(epoch - 1);
-    if (checkpoints.empty()) machine_.planner.estimate_state(epoch - 1, arena);
-    if (slots.get_previous_plan(epoch) != nullptr || plans_.needs_counters()) {
+    const bool needs_previous_plan =
+        slots.get_previous_plan(epoch) != nullptr || plans_.needs_counters();
+    if (checkpoints.empty())
+      machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
+    if (needs_previous_plan) {
       slots.get_context(epoch - 1).plan = plans_.plan_epoch(epoch - 1, false);
-    } else {
+    } else if (!checkpoints.empty()) {
       machine_.planner.skip_epoch(arena);
     }
   }

@@ -1,6 +1,8 @@
 #include "run/time_ranges/range_plan.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "plan/planner.h"
 #include "storage/json_fields.h"
@@ -12,13 +14,55 @@ namespace {
 constexpr TimeNs kSegmentNs = 15 * kSecond;
 constexpr Epoch kMinSegmentCount = 32;
 
-/// The wall time of a segment, relative to that on one core. Workers in lockstep wait for each
-/// other.
-double predict_segment_time(double core_count) { return 0.1 + 0.9 / core_count; }
+/// The plan is stored with its run, so its size is bounded.
+constexpr std::uint32_t kMaxLoadSliceCount = 128;
+
+std::vector<std::uint32_t> predict_load_percents(const Scenario& scenario,
+                                                 std::size_t slice_count) {
+  // By slice: the change of the mean packet rate from the slice before.
+  std::vector<double> rates_pps(slice_count + 2);
+  const auto add_step = [&](TimeNs time_ns, double change_pps) {
+    const double position =
+        1.0 * std::min(time_ns, scenario.duration_ns) / scenario.duration_ns * slice_count;
+    const auto slice = static_cast<std::size_t>(position);
+    rates_pps[slice] += change_pps * (slice + 1 - position);
+    rates_pps[slice + 1] += change_pps * (position - slice);
+  };
+  for (const Flow& flow : scenario.flows) {
+    const int direction_count = scenario.traffic[flow.table].protocol == Protocol::kUdp ? 1 : 2;
+    add_step(flow.start_ns, direction_count * flow.rate_pps);
+    add_step(flow.stop_ns, -direction_count * flow.rate_pps);
+  }
+  rates_pps.resize(slice_count);
+  std::partial_sum(rates_pps.begin(), rates_pps.end(), rates_pps.begin());
+  // The floor covers rounding errors, and a scenario without traffic.
+  for (double& rate_pps : rates_pps) rate_pps = std::max(rate_pps, 1e-3);
+  const double mean_pps = std::reduce(rates_pps.begin(), rates_pps.end()) / slice_count;
+  std::vector<std::uint32_t> percents(slice_count);
+  std::ranges::transform(rates_pps, percents.begin(),
+                         [&](double rate_pps) { return std::lround(100 * rate_pps / mean_pps); });
+  return percents;
+}
 
 }  // namespace
 
-ORBITWARP_DEFINE_JSON_FIELDS(TimeRangePlan, range_count, segment_epochs, statistics_shape)
+void to_json(nlohmann::json& json, const TimeRangePlan& plan) {
+  json = {{"range_count", plan.range_count},
+          {"segment_epochs", plan.segment_epochs},
+          {"statistics_shape", plan.statistics_shape},
+          {"load_percents", plan.load_percents}};
+}
+
+void from_json(const nlohmann::json& json, TimeRangePlan& plan) {
+  json.at("range_count").get_to(plan.range_count);
+  json.at("segment_epochs").get_to(plan.segment_epochs);
+  json.at("statistics_shape").get_to(plan.statistics_shape);
+  // Release 0.2.0 stored no load.
+  plan.load_percents = json.value("load_percents", TimeRangePlan().load_percents);
+}
+
+// Workers in lockstep wait for each other.
+double predict_segment_time(double core_count) { return 0.1 + 0.9 / core_count; }
 
 std::optional<std::string> find_time_range_obstacle(const Scenario& scenario) {
   if (scenario.get_epoch_count() == 1) return "the run has one epoch";
@@ -38,6 +82,8 @@ TimeRangePlan plan_time_ranges(const Scenario& scenario, std::uint32_t range_cou
                          std::min<TimeNs>(kSegmentNs / scenario.epoch_ns, max_segment_epochs), 1),
                      .statistics_shape = get_statistics_shape(scenario)};
   plan.range_count = std::min(range_count, plan.count_segments());
+  plan.load_percents =
+      predict_load_percents(scenario, std::min(plan.count_segments(), kMaxLoadSliceCount));
   return plan;
 }
 
@@ -61,6 +107,10 @@ std::uint32_t choose_range_count(const TimeRangePlan& plan, std::uint32_t machin
   };
   std::uint32_t best_count = 1;
   for (std::uint32_t count = 2; count <= std::min(core_count, max_ranges_per_machine); ++count) {
+    // The permitted loss must cover the restarts, the trial and a wave of twice the overlap.
+    const double slowdown =
+        predict_segment_time(1.0 * core_count / count) / predict_segment_time(core_count);
+    if (kOverlap + 3 * kOverlap * (slowdown - 1) > kMaxLossShare * plan.count_segments()) break;
     if (predict_time(count) < predict_time(best_count)) best_count = count;
   }
   return best_count * machine_count;

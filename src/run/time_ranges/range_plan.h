@@ -19,6 +19,9 @@ inline constexpr std::uint32_t kAutomaticRangeCount = 0;
 /// The segments that a range typically executes before its state equals its predecessor's.
 inline constexpr double kExpectedOverlapSegments = 4;
 
+/// If ranges stop joining, a run may exceed the time of one machine by this share.
+inline constexpr double kMaxLossShare = 0.15;
+
 /// All that the control plane needs to know of the scenario to execute it in time ranges.
 struct TimeRangePlan {
   /// The ranges that run at a time, or kAutomaticRangeCount.
@@ -26,6 +29,8 @@ struct TimeRangePlan {
   /// Ranges start, are compared and end their segments at the multiples of this epoch.
   Epoch segment_epochs = 1;
   StatisticsShape statistics_shape;
+  /// By equal slice of the run: the scheduled packets, in percent of their mean. Not empty.
+  std::vector<std::uint32_t> load_percents = std::vector<std::uint32_t>(1, 100);
 
   std::uint32_t count_segments() const {
     return (statistics_shape.epoch_count + segment_epochs - 1) / segment_epochs;
@@ -40,6 +45,9 @@ std::optional<std::string> find_time_range_obstacle(const Scenario& scenario);
 
 /// Requires that `scenario` has no obstacle.
 TimeRangePlan plan_time_ranges(const Scenario& scenario, std::uint32_t range_count);
+
+/// The wall time of a segment, relative to that on one core.
+double predict_segment_time(double core_count);
 
 /// The most machines that `plan` can keep busy.
 std::uint32_t count_useful_machines(const TimeRangePlan& plan);

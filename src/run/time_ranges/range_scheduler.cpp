@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace orbitwarp {
 namespace {
@@ -18,12 +19,17 @@ constexpr double kMaxJoinGapSegments = 2 * kMaxOverlapSegments;
 /// The trial slows the front, so it ends sooner.
 constexpr double kMaxTrialSegments = 10;
 constexpr double kMaxTrialShare = 0.12;
+/// A short run may lose this much instead of kMaxLossShare.
+constexpr double kNegligibleLossS = 1;
 
 }  // namespace
 
 RangeScheduler::RangeScheduler(RangeGraph& graph, const TimeRangePlan& plan,
                                std::vector<MachineInfo> machines, Epoch end_epoch)
     : graph_(graph), plan_(plan), machines_(std::move(machines)), end_epoch_(end_epoch) {
+  last_front_segment_ = get_front_segment();
+  // Giving the front its machine back takes one more start.
+  slack_ = get_max_loss() - kStartSegments;
   const bool needs_trial =
       plan.range_count > machines_.size() &&
       to_segments(end_epoch - graph[RangeGraph::kRoot].end_epoch) > kMaxTrialSegments;
@@ -55,7 +61,7 @@ void RangeScheduler::abandon_later_ranges() {
   }
   const Executor* const fastest = find_idle_executor();
   const auto owner = std::ranges::find(executors_, graph_.find_front(), &Executor::range);
-  const double remaining = to_segments(end_epoch_ - graph_[graph_.find_front()].end_epoch);
+  const double remaining = forecast_.predict_work(get_front_segment(), to_segments(end_epoch_));
   if (fastest != nullptr && owner != executors_.end() &&
       is_worth_moving(*owner, *fastest, remaining))
     std::erase_if(machines_, [&](const MachineInfo& machine) {
@@ -65,12 +71,81 @@ void RangeScheduler::abandon_later_ranges() {
   machines_.resize(executors_.size());
 }
 
+double RangeScheduler::predict_slowdown(const MachineInfo& share) const {
+  const MachineInfo& machine = *std::ranges::find(machines_, share.name, &MachineInfo::name);
+  return predict_segment_time(1.0 * machine.core_count * share.process_count /
+                              machine.process_count) /
+         predict_segment_time(machine.core_count);
+}
+
+double RangeScheduler::predict_front_slowdown() const {
+  const auto executor = std::ranges::find(executors_, graph_.find_front(), &Executor::range);
+  return executor == executors_.end() ? 1 : predict_slowdown(executor->machine);
+}
+
+double RangeScheduler::get_max_loss() const {
+  return kMaxLossShare * forecast_.predict_work(to_segments(graph_[RangeGraph::kRoot].first_epoch),
+                                                to_segments(end_epoch_));
+}
+
+void RangeScheduler::update_slack() {
+  // A join advances the front at no cost.
+  const double executed_segment =
+      std::max(last_front_segment_, to_segments(graph_[last_front_].end_epoch));
+  slack_ += forecast_.predict_work(last_front_segment_, get_front_segment()) -
+            forecast_.predict_work(last_front_segment_, executed_segment) * last_front_slowdown_;
+}
+
+void RangeScheduler::choose_parallel_stage() {
+  const double front_segment = get_front_segment();
+  const double end_segment = to_segments(end_epoch_);
+  const double remaining_work = forecast_.predict_work(front_segment, end_segment);
+  // The front restarts, and loses the segment in progress.
+  slack_ -= kStartSegments + last_front_slowdown_;
+  std::uint32_t best_count = machines_.size();
+  Stage best_stage = Stage::kParallel;
+  double best_speed = 0;
+  for (std::uint32_t count = plan_.range_count; count > 0;
+       count = (count - 1) / machines_.size() * machines_.size()) {
+    const std::vector<MachineInfo> shares = divide_machines(machines_, count);
+    double slowdown = 1;
+    for (const MachineInfo& share : shares) slowdown = std::max(slowdown, predict_slowdown(share));
+    const double affordable_work = slowdown > 1 ? (slack_ - slowdown) / (slowdown - 1) : INFINITY;
+    const double full_work = forecast_.find_range_work(front_segment, shares.size(), end_segment);
+    // A join may take twice the expected overlap.
+    const double work = affordable_work >= remaining_work
+                            ? full_work
+                            : std::min(full_work, affordable_work - kExpectedOverlapSegments);
+    if (work == full_work && count == plan_.range_count)
+      return enter_stage(Stage::kParallel, count);
+    if (work < std::min(full_work, kExpectedOverlapSegments + 1)) continue;
+    const double speed =
+        forecast_.predict_work(
+            front_segment,
+            forecast_.spread_ranges(front_segment, shares.size(), work).end_segment) /
+        (kStartSegments + slowdown * std::max(work, kExpectedOverlapSegments + 1));
+    if (speed <= best_speed) continue;
+    best_speed = speed;
+    best_count = count;
+    best_stage = work < full_work ? Stage::kWave : Stage::kParallel;
+    wave_work_ = work;
+  }
+  enter_stage(best_stage, best_count);
+}
+
 void RangeScheduler::update_stage() {
-  if (stage_ == Stage::kTrial && has_joined_)
-    return enter_stage(Stage::kParallel, plan_.range_count);
+  if (stage_ == Stage::kTrial && has_joined_) {
+    if (const double wall_s = executors_.front().segment_wall_s; wall_s > 0)
+      slack_ += std::max(kNegligibleLossS * last_front_slowdown_ / wall_s - get_max_loss(), 0.0);
+    return choose_parallel_stage();
+  }
   if (is_stage_new_) return;
   const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
-  const double front_segment = to_segments(graph_[chains.front().head].end_epoch);
+  if (stage_ == Stage::kWave && chains.size() == 1) return choose_parallel_stage();
+  if (const double slowdown = predict_front_slowdown();
+      has_joined_ && slowdown > 1 && slack_ < slowdown)
+    return enter_stage(Stage::kParallel, machines_.size());
+  const double front_segment = get_front_segment();
   if (has_joined_) {
     if (!last_join_segment_) last_join_segment_ = front_segment;
     if (chains.size() > 1 &&
@@ -91,16 +166,20 @@ void RangeScheduler::update_stage() {
 }
 
 std::vector<RangeScheduler::RangeStart> RangeScheduler::update_ranges() {
+  update_slack();
   update_stage();
   continue_chains();
   if (std::exchange(is_stage_new_, false)) spread_ranges();
-  if (has_joined_) {
+  if (has_joined_ && stage_ != Stage::kWave) {
     for (Executor* executor = find_idle_executor();
          executor != nullptr && split_longest_chain(*executor);)
       executor = find_idle_executor();
     move_slow_chains();
     release_idle_executors();
   }
+  last_front_ = graph_.find_front();
+  last_front_segment_ = get_front_segment();
+  last_front_slowdown_ = predict_front_slowdown();
   return std::exchange(starts_, {});
 }
 
@@ -129,15 +208,18 @@ void RangeScheduler::continue_chains() {
 }
 
 void RangeScheduler::spread_ranges() {
-  const double first_segment = std::floor(to_segments(graph_[graph_.find_front()].end_epoch));
-  const double segment_count = to_segments(end_epoch_) - first_segment;
-  // All ranges but the last run on until they join, so the last one gets a longer share.
-  const double spacing =
-      std::max((segment_count - kExpectedOverlapSegments) / executors_.size(), 1.0);
-  double segment = first_segment;
+  const double first_segment = std::floor(get_front_segment());
+  const double work =
+      stage_ == Stage::kWave
+          ? wave_work_
+          : forecast_.find_range_work(first_segment, executors_.size(), to_segments(end_epoch_));
+  // The front has no executor once it has reached the end.
+  const std::vector<double> segments =
+      forecast_.spread_ranges(first_segment, executors_.size() + 1, work).first_segments;
+  std::size_t index = 0;
   for (Executor& executor : executors_) {
     if (executor.range) continue;
-    segment += stage_ == Stage::kTrial ? 2 : spacing;
+    const double segment = stage_ == Stage::kTrial ? first_segment + 2 : segments[++index];
     const Epoch first_epoch = std::lround(segment) * plan_.segment_epochs;
     if (first_epoch < end_epoch_) start_range(executor, first_epoch, std::nullopt);
   }
@@ -160,13 +242,22 @@ bool RangeScheduler::split_longest_chain(Executor& executor) {
     const double position = to_segments(head.end_epoch);
     const double owner_s = get_segment_wall_s(*owner);
     const double helper_s = get_segment_wall_s(executor);
-    // Both ranges end together if the new one starts here.
-    const double balanced =
-        (helper_s * (kStartSegments + target) + owner_s * (position - kExpectedOverlapSegments)) /
-        (owner_s + helper_s);
-    const double segment = std::ceil(std::max(balanced, position + kStartSegments + 1));
-    const double remaining_s = owner_s * (target - position);
-    if (segment + kExpectedOverlapSegments + kMinSplitSegments > target || remaining_s <= longest_s)
+    const double remaining_s = owner_s * forecast_.predict_work(position, target);
+    const auto first_candidate = static_cast<int>(std::ceil(position + kStartSegments + 1));
+    if (remaining_s <= longest_s || first_candidate >= target) continue;
+    // The first start with which the new range ends no later than the old one.
+    const auto candidates = std::views::iota(first_candidate, static_cast<int>(target));
+    const double segment =
+        first_candidate +
+        (std::ranges::partition_point(
+             candidates,
+             [&](double candidate) {
+               return helper_s * (kStartSegments + forecast_.predict_work(candidate, target)) >
+                      owner_s * forecast_.predict_work(position,
+                                                       forecast_.predict_join_segment(candidate));
+             }) -
+         candidates.begin());
+    if (forecast_.predict_work(forecast_.predict_join_segment(segment), target) < kMinSplitSegments)
       continue;
     longest_s = remaining_s;
     first_epoch = static_cast<Epoch>(segment) * plan_.segment_epochs;
@@ -178,15 +269,13 @@ bool RangeScheduler::split_longest_chain(Executor& executor) {
 double RangeScheduler::predict_end_segment(std::span<const RangeGraph::Chain> chains,
                                            const RangeGraph::Chain& chain) const {
   if (&chain == &chains.back()) return to_segments(end_epoch_);
-  return std::min(to_segments((&chain + 1)->first_epoch) + kExpectedOverlapSegments,
+  return std::min(forecast_.predict_join_segment(to_segments((&chain + 1)->first_epoch)),
                   to_segments(end_epoch_));
 }
 
-bool RangeScheduler::is_worth_moving(const Executor& from, const Executor& to,
-                                     double segment_count) {
-  return to.segment_wall_s > 0 &&
-         to.segment_wall_s * (segment_count + kStartSegments + kMinSplitSegments) <
-             from.segment_wall_s * segment_count;
+bool RangeScheduler::is_worth_moving(const Executor& from, const Executor& to, double work) {
+  return to.segment_wall_s > 0 && to.segment_wall_s * (work + kStartSegments + kMinSplitSegments) <
+                                      from.segment_wall_s * work;
 }
 
 void RangeScheduler::move_slow_chains() {
@@ -197,7 +286,8 @@ void RangeScheduler::move_slow_chains() {
     const TimeRange& head = graph_[chain.head];
     if (helper == nullptr) return;
     if (owner == executors_.end() || head.segments.empty()) continue;
-    const double remaining = predict_end_segment(chains, chain) - to_segments(head.end_epoch);
+    const double remaining =
+        forecast_.predict_work(to_segments(head.end_epoch), predict_end_segment(chains, chain));
     if (!is_worth_moving(*owner, *helper, remaining)) continue;
     owner->range.reset();
     start_range(*helper, head.end_epoch, chain.head);
@@ -244,9 +334,11 @@ std::set<std::string> RangeScheduler::list_used_machines() const {
 
 void RangeScheduler::record_segment_time(RangeId range, double wall_s) {
   const auto executor = std::ranges::find(executors_, range, &Executor::range);
-  if (executor != executors_.end())
-    executor->segment_wall_s =
-        executor->segment_wall_s == 0 ? wall_s : std::lerp(executor->segment_wall_s, wall_s, 0.4);
+  if (executor == executors_.end()) return;
+  const double segment = to_segments(graph_[range].end_epoch);
+  wall_s /= forecast_.predict_work(segment - 1, segment);
+  executor->segment_wall_s =
+      executor->segment_wall_s == 0 ? wall_s : std::lerp(executor->segment_wall_s, wall_s, 0.4);
 }
 
 void RangeScheduler::free_executor(RangeId range) {

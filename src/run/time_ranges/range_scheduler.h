@@ -1,7 +1,7 @@
 #pragma once
 
+#include "run/time_ranges/range_forecast.h"
 #include "run/time_ranges/range_graph.h"
-#include "run/time_ranges/range_plan.h"
 
 namespace orbitwarp {
 
@@ -47,6 +47,8 @@ class RangeScheduler {
   enum class Stage : std::uint8_t {
     /// Two ranges test whether states converge, before the front gives up most of its machine.
     kTrial,
+    /// Ranges share machines, and cover only as much of the run as the slack allows.
+    kWave,
     kParallel,
     kFrontOnly,
   };
@@ -54,12 +56,22 @@ class RangeScheduler {
   struct Executor {
     MachineInfo machine;
     std::optional<RangeId> range;
-    /// 0 until it is measured.
+    /// For a segment of mean load. 0 until it is measured.
     double segment_wall_s = 0;
   };
 
   void enter_stage(Stage stage, std::uint32_t range_count);
   void update_stage();
+  /// Enters kParallel or kWave with the range count that the slack allows.
+  void choose_parallel_stage();
+  /// The time that `share` needs for a segment, over that of its whole machine.
+  double predict_slowdown(const MachineInfo& share) const;
+  /// Of the front's executor, or 1 if it has none.
+  double predict_front_slowdown() const;
+  /// The slack at the start.
+  double get_max_loss() const;
+  void update_slack();
+  double get_front_segment() const { return to_segments(graph_[graph_.find_front()].end_epoch); }
   double to_segments(Epoch epoch) const {
     return static_cast<double>(epoch) / plan_.segment_epochs;
   }
@@ -74,13 +86,14 @@ class RangeScheduler {
   /// Lets `executor` take over part of the chain that would end last. Returns false if that gains
   /// nothing.
   bool split_longest_chain(Executor& executor);
-  static bool is_worth_moving(const Executor& from, const Executor& to, double segment_count);
+  static bool is_worth_moving(const Executor& from, const Executor& to, double work);
   /// Moves the chains that an idle executor would finish much sooner.
   void move_slow_chains();
   void release_idle_executors();
 
   RangeGraph& graph_;
   const TimeRangePlan plan_;
+  const RangeForecast forecast_{plan_};
   std::vector<MachineInfo> machines_;
   const Epoch end_epoch_;
   Stage stage_ = Stage::kParallel;
@@ -88,6 +101,15 @@ class RangeScheduler {
   bool has_joined_ = false;
   /// Where the front was at the first update after the latest join.
   std::optional<double> last_join_segment_;
+  /// The time that the front may still lose against a run on one whole machine. The unit is that
+  /// machine's time for a segment of mean load.
+  double slack_ = 0;
+  /// The front, its position and its slowdown after the previous update.
+  RangeId last_front_ = RangeGraph::kRoot;
+  double last_front_segment_ = 0;
+  double last_front_slowdown_ = 1;
+  /// In kWave: the work of each range.
+  double wave_work_ = 0;
   std::vector<Executor> executors_;
   std::vector<RangeStart> starts_;
 };

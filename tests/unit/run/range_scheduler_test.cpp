@@ -4,7 +4,10 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <nlohmann/json.hpp>
 #include <random>
+
+#include "scenario/scenario.h"
 
 namespace orbitwarp {
 namespace {
@@ -13,9 +16,14 @@ constexpr std::uint64_t kTrueDigest = 0;
 
 /// A range has the true state once it has run for its convergence length.
 struct Simulation {
-  Simulation(Epoch epoch_count, std::size_t machine_count, std::uint32_t range_count)
+  Simulation(Epoch epoch_count, std::size_t machine_count, std::uint32_t range_count,
+             const std::vector<std::uint32_t>& load_percents = {100})
       : epoch_count(epoch_count),
-        scheduler(graph, {.range_count = range_count}, list_machines(machine_count), epoch_count) {}
+        scheduler(graph,
+                  {.range_count = range_count,
+                   .statistics_shape = {epoch_count},
+                   .load_percents = load_percents},
+                  list_machines(machine_count), epoch_count) {}
 
   static std::vector<MachineInfo> list_machines(std::size_t machine_count) {
     std::vector<MachineInfo> machines(machine_count, {.process_count = 4, .core_count = 4});
@@ -36,6 +44,8 @@ struct Simulation {
     }
     for (RangeId range = 0; range < graph.size(); ++range) {
       if (!scheduler.is_running(range) || !completes_segment(graph[range].node_name)) continue;
+      if (++busy_ticks[range] < count_segment_ticks(range)) continue;
+      busy_ticks[range] = 0;
       if (const unsigned last_tick = std::exchange(segment_ticks[range], tick_count); last_tick > 0)
         scheduler.record_segment_time(range, tick_count - last_tick);
       const Epoch epoch = graph[range].end_epoch + 1;
@@ -71,8 +81,22 @@ struct Simulation {
     while (!is_finished()) {
       advance_tick();
       ASSERT_TRUE(commit_slices());
-      ASSERT_LT(tick_count, 10 * epoch_count);
+      ASSERT_LT(tick_count, 10 * ticks_per_epoch * epoch_count);
     }
+  }
+
+  /// Returns the time, in segments of mean load on a whole machine. A start takes 1.5 of those.
+  double measure_time(const std::vector<std::uint32_t>& load_percents = {100}) {
+    ticks_per_epoch = 13;
+    count_segment_ticks = [&](RangeId range) {
+      const double load =
+          load_percents[graph[range].end_epoch * load_percents.size() / epoch_count] / 100.0;
+      const double slowdown = predict_segment_time(process_counts[range]) / predict_segment_time(4);
+      return std::lround(ticks_per_epoch *
+                         (load * slowdown + (graph[range].segments.empty() ? 1.5 : 0)));
+    };
+    run_to_end();
+    return 1.0 * tick_count / ticks_per_epoch;
   }
 
   Epoch epoch_count;
@@ -80,6 +104,9 @@ struct Simulation {
   RangeScheduler scheduler;
   std::function<Epoch()> draw_convergence_length = [] { return 4; };
   std::function<bool(const std::string&)> completes_segment = [](const auto&) { return true; };
+  unsigned ticks_per_epoch = 1;
+  std::function<unsigned(RangeId)> count_segment_ticks = [](RangeId) { return 1; };
+  std::map<RangeId, unsigned> busy_ticks;
   std::map<RangeId, Epoch> true_epochs;
   std::map<RangeId, std::uint32_t> process_counts;
   std::map<RangeId, unsigned> segment_ticks;
@@ -116,10 +143,56 @@ TEST(RangeScheduler, ReleasesMachinesIfRangesStopJoining) {
   // The trial succeeds, as it does if the traffic starts late.
   simulation.advance_tick();
   simulation.draw_convergence_length = [] { return 1000; };
-  while (simulation.tick_count < 120) simulation.advance_tick();
+  while (simulation.tick_count < 10) simulation.advance_tick();
+  const Epoch next_start = simulation.graph.list_leading_chains().at(1).first_epoch;
+  while (simulation.tick_count < next_start + 48) simulation.advance_tick();
   EXPECT_EQ(simulation.scheduler.list_used_machines().size(), 1);
   EXPECT_EQ(simulation.process_counts[simulation.graph.find_front()], 4);
   simulation.run_to_end();
+}
+
+TEST(RangeScheduler, LosesAtMost15PercentIfRangesStopJoining) {
+  for (const auto& [epoch_count, machine_count, range_count] : {std::array{80U, 1U, 2U},
+                                                                {80U, 1U, 4U},
+                                                                {80U, 2U, 8U},
+                                                                {200U, 1U, 3U},
+                                                                {400U, 1U, 4U},
+                                                                {400U, 2U, 8U}}) {
+    for (const std::size_t converging_count : {3, 6, 9}) {
+      Simulation simulation(epoch_count, machine_count, range_count);
+      simulation.draw_convergence_length = [&] {
+        return simulation.true_epochs.size() < converging_count ? 4 : 1000;
+      };
+      const double time = simulation.measure_time();
+      EXPECT_LE(time, 1.15 * (1.5 + epoch_count))
+          << epoch_count << " epochs, " << range_count << " ranges, " << converging_count;
+    }
+  }
+}
+
+TEST(RangeScheduler, GainsOnOneMachineIfRangesKeepJoining) {
+  EXPECT_LT(Simulation(400, 1, 4).measure_time(), 0.95 * 400);
+}
+
+TEST(RangeScheduler, PlacesRangesByThePredictedLoad) {
+  const std::vector<std::uint32_t> load_percents = {70, 70, 220, 220, 70, 70, 70, 70, 70, 70};
+  EXPECT_LT(Simulation(80, 8, 8, load_percents).measure_time(load_percents),
+            0.9 * Simulation(80, 8, 8).measure_time(load_percents));
+}
+
+TEST(TimeRangePlan, PredictsTheLoadOfEachSegment) {
+  Scenario scenario;
+  scenario.duration_ns = 4 * scenario.epoch_ns;
+  scenario.traffic.resize(1);
+  scenario.flows.resize(2);
+  for (Flow& flow : scenario.flows) flow.stop_ns = kInfiniteTime;
+  scenario.flows[0].rate_pps = 70;
+  scenario.flows[1].rate_pps = 80;
+  scenario.flows[1].start_ns = scenario.epoch_ns * 5 / 2;
+  nlohmann::json stored = plan_time_ranges(scenario, 2);
+  EXPECT_EQ(stored.get<TimeRangePlan>().load_percents, (std::vector{70U, 70U, 110U, 150U}));
+  stored.erase("load_percents");
+  EXPECT_EQ(stored.get<TimeRangePlan>().load_percents, std::vector{100U});
 }
 
 TEST(RangeScheduler, GivesTheFrontItsWholeMachineAfterAFailedTrial) {
