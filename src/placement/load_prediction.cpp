@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/grouped_values.h"
 #include "base/parallel.h"
+#include "plan/routes/route_batch.h"
 #include "plan/routes/route_walk.h"
 #include "scenario/estimate.h"
 
@@ -18,8 +20,13 @@ constexpr std::size_t kSamplesPerTask = 1024;
 /// Each pass corrects the loads for the drops that the previous one found.
 constexpr int kCongestionPasses = 3;
 
+/// A copy of what the passes need, since the samples are scattered over Scenario::flows.
 struct SampledFlow {
-  const Flow* flow;
+  NodeId source;
+  NodeId destination;
+  float packet_bytes;
+  /// Echoes and acknowledgments return on about the same path.
+  float direction_count;
   float rate_pps;
 };
 
@@ -30,7 +37,7 @@ struct Step {
   std::uint32_t queue;
   /// The router that executes the arrival.
   NodeId router;
-  float serialization_s;
+  float seconds_per_byte;
 };
 
 /// The paths of consecutive sampled flows.
@@ -62,46 +69,56 @@ std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan&
       kSamplesPerPart * part_count, total_pps / (per_epoch_ns * kSecond) / kPacketsPerSample);
   const double stride_pps = total_pps / std::min<double>(sample_count, kMaxSampleCount);
   std::vector<SampledFlow> samples;
+  const auto add_sample = [&](const Flow& flow, float rate_pps) {
+    samples.push_back({flow.source, flow.destination, static_cast<float>(flow.packet_bytes),
+                       scenario.traffic[flow.table].protocol == Protocol::kUdp ? 1.0F : 2.0F,
+                       rate_pps});
+  };
   double unsampled_pps = 0;
   for (FlowId id = 0; id < rates_pps.size() && stride_pps > 0; ++id) {
     if (rates_pps[id] >= stride_pps) {
-      samples.push_back({&scenario.flows[id], rates_pps[id]});
+      add_sample(scenario.flows[id], rates_pps[id]);
     } else if (unsampled_pps += rates_pps[id]; unsampled_pps >= stride_pps) {
       unsampled_pps -= stride_pps;
-      samples.push_back({&scenario.flows[id], static_cast<float>(stride_pps)});
+      add_sample(scenario.flows[id], static_cast<float>(stride_pps));
     }
   }
   return samples;
 }
 
+std::vector<SampledFlow> sort_by_route_batch(const EpochPlan& plan,
+                                             std::span<const SampledFlow> samples) {
+  const auto emit_samples = [&](auto emit) {
+    for (const SampledFlow& sample : samples)
+      emit(get_route_batch(plan, sample.destination), sample);
+  };
+  return group_values<SampledFlow>(get_max_route_batches(plan), emit_samples).values;
+}
+
 /// A path ends where its packets are delivered or dropped.
-void append_path(const Scenario& scenario, const EpochPlan& plan, const Flow& flow,
-                 std::vector<Step>& steps) {
+void append_path(const EpochPlan& plan, const SampledFlow& flow, std::vector<Step>& steps) {
   const NodeId first_router = get_access_router(plan, flow.source);
   if (first_router == kNoNode) return;
-  const NodeId router_count = scenario.get_router_count();
-  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router, NodeId sender) {
-    steps.push_back(
-        {link, static_cast<std::uint32_t>(queue), router,
-         8.0F * flow.packet_bytes / static_cast<float>(plan.get_rate_bps(link, sender))});
+  const NodeId router_count = plan.routes.router_count;
+  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router) {
+    steps.push_back({link, static_cast<std::uint32_t>(queue), router});
   };
   const std::size_t first_step = steps.size();
   if (flow.source >= router_count) {
     const LinkIndex link = plan.terminal_links[flow.source - router_count];
-    add_step(link, 2 * link + 1, first_router, flow.source);
+    add_step(link, 2 * link + 1, first_router);
   }
   const std::size_t first_routed_step = steps.size();
   const RouteEnd end =
       walk_route(plan, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
-        add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), port.neighbor,
-                 sender);
+        add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), port.neighbor);
       });
   // A terminal sends nothing if its satellite has no next hop.
   if (end == RouteEnd::kNoRoute && steps.size() == first_routed_step) steps.resize(first_step);
   if (end == RouteEnd::kTarget && flow.destination >= router_count) {
     const NodeId target = get_access_router(plan, flow.destination);
     add_step(plan.terminal_links[flow.destination - router_count], 2 * plan.links.size() + target,
-             target, target);
+             target);
   }
 }
 
@@ -115,7 +132,7 @@ void for_each_step(std::span<const PathBatch> batches, std::span<const float> ac
     for (std::size_t index = 0; index < batch.flows.size(); ++index) {
       float rate_pps = batch.flows[index].rate_pps;
       for (const auto end = step + batch.lengths[index]; step != end; ++step) {
-        visit(*batch.flows[index].flow, *step, rate_pps);
+        visit(batch.flows[index], *step, rate_pps);
         rate_pps *= accepted_shares[step->queue];
       }
     }
@@ -128,9 +145,11 @@ std::vector<float> find_accepted_shares(std::span<const PathBatch> batches,
   std::vector<float> utilizations;
   for (int pass = 0; pass < kCongestionPasses; ++pass) {
     utilizations.assign(queue_count, 0);
-    for_each_step(batches, accepted_shares, [&](const Flow&, const Step& step, float offered_pps) {
-      utilizations[step.queue] += offered_pps * step.serialization_s;
-    });
+    for_each_step(batches, accepted_shares,
+                  [&](const SampledFlow& flow, const Step& step, float offered_pps) {
+                    utilizations[step.queue] +=
+                        offered_pps * flow.packet_bytes * step.seconds_per_byte;
+                  });
     std::ranges::transform(utilizations, accepted_shares.begin(),
                            [](float utilization) { return utilization > 1 ? 1 / utilization : 1; });
   }
@@ -142,15 +161,21 @@ std::vector<float> find_accepted_shares(std::span<const PathBatch> batches,
 PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std::size_t part_count,
                            unsigned thread_count, std::span<const float> measured_rates_pps) {
   const std::vector<SampledFlow> samples =
-      sample_flows(scenario, plan, part_count, measured_rates_pps);
+      sort_by_route_batch(plan, sample_flows(scenario, plan, part_count, measured_rates_pps));
   std::vector<PathBatch> batches((samples.size() + kSamplesPerTask - 1) / kSamplesPerTask);
   run_in_parallel(batches.size(), thread_count, [&](std::size_t index, unsigned) {
     const auto remaining = std::span(samples).subspan(index * kSamplesPerTask);
     PathBatch batch{remaining.first(std::min(kSamplesPerTask, remaining.size()))};
     for (const SampledFlow& sample : batch.flows) {
       const std::size_t first_step = batch.steps.size();
-      append_path(scenario, plan, *sample.flow, batch.steps);
+      append_path(plan, sample, batch.steps);
       batch.lengths.push_back(batch.steps.size() - first_step);
+    }
+    // In a loop of their own, the cache misses on the links overlap.
+    for (Step& step : batch.steps) {
+      const LinkClassIndex link_class =
+          plan.links[step.link].classes[step.queue == 2 * step.link + 1 ? 1 : 0];
+      step.seconds_per_byte = 8 / static_cast<float>(plan.link_classes[link_class].rate_bps);
     }
     batches[index] = std::move(batch);
   });
@@ -164,14 +189,12 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
   PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond + agent_events_per_second),
                      std::vector<float>(plan.links.size())};
   for (const SampledFlow& sample : samples) {
-    const NodeId router = get_access_router(plan, sample.flow->source);
+    const NodeId router = get_access_router(plan, sample.source);
     if (router != kNoNode) load.router_events[router] += sample.rate_pps;
   }
   for_each_step(
-      batches, accepted_shares, [&](const Flow& flow, const Step& step, float offered_pps) {
-        // Echoes and acknowledgments return on about the same path.
-        const float directions = scenario.traffic[flow.table].protocol == Protocol::kUdp ? 1 : 2;
-        const float rate_pps = directions * offered_pps * accepted_shares[step.queue];
+      batches, accepted_shares, [&](const SampledFlow& flow, const Step& step, float offered_pps) {
+        const float rate_pps = flow.direction_count * offered_pps * accepted_shares[step.queue];
         load.router_events[step.router] += rate_pps;
         load.link_packets[step.link] += rate_pps;
       });

@@ -7,6 +7,7 @@
 #include "base/grouped_values.h"
 #include "base/parallel.h"
 #include "base/prefetch.h"
+#include "plan/routes/route_batch.h"
 #include "plan/routes/route_walk.h"
 
 namespace orbitwarp {
@@ -60,11 +61,10 @@ class FluidNetwork {
   FluidNetwork(const Scenario& scenario, const EpochPlan& plan)
       : scenario_(scenario), plan_(plan), classes_(plan.ports.size() + scenario.get_node_count()) {
     find_link_classes();
-    const std::size_t batch_count = 1 + scenario.get_router_count() / RouteTable::kBatchColumns;
+    const std::size_t batch_count = get_max_route_batches(plan);
     const auto flow_ids = group_values<FlowId>(batch_count, [&](auto emit) {
       for (FlowId id = 0; id < scenario.flows.size(); ++id) {
-        const NodeId target = get_access_router(plan, scenario.flows[id].destination);
-        emit(target == kNoNode ? 0 : plan.routes.columns[target] / RouteTable::kBatchColumns, id);
+        emit(get_route_batch(plan, scenario.flows[id].destination), id);
       }
     });
     batches_.resize(batch_count);
