@@ -8,10 +8,10 @@
 
 namespace orbitwarp {
 
-/// Each set includes those before it. kAvx512 stands for the F, BW and VL extensions.
+/// Each set includes those before it. kAvx2 includes BMI2, and kAvx512 is F, BW, DQ and VL.
 enum class InstructionSet : std::uint8_t { kSse2, kAvx2, kAvx512 };
 
-/// The widest set that this processor supports.
+/// The widest set that this processor supports and ORBITWARP_INSTRUCTION_SET allows.
 InstructionSet detect_instruction_set();
 
 }  // namespace orbitwarp

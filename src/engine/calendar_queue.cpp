@@ -3,137 +3,156 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/arena.h"
 #include "base/errors.h"
-#include "engine/bucket_sort.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr std::size_t kPoolGrowthEvents = 64;
-constexpr double kTargetEventsPerBucket = 250;
-constexpr int kMinBucketBits = 13;
-/// About 1 ms: most links are longer, so few events fall into the current bucket.
-constexpr int kMaxBucketBits = 20;
+constexpr TimeNs kDistantBucketNs = TimeNs{1} << (CalendarQueue::kHorizonBits - 1);
 
-bool is_after(const Event* left, const Event* right) { return is_before(*right, *left); }
+int choose_bucket_bits(double events_per_second) {
+  constexpr double kTargetEventsPerBucket = 200;
+  constexpr int kMinBucketBits = 12;
+  // About 1 ms: most links are longer, so few events fall into the open bucket.
+  constexpr int kMaxBucketBits = 20;
+  const double bucket_ns = kTargetEventsPerBucket * kSecond / std::max(events_per_second, 1.0);
+  return std::clamp<int>(std::bit_width(static_cast<std::uint64_t>(bucket_ns)), kMinBucketBits,
+                         kMaxBucketBits);
+}
 
 }  // namespace
 
-CalendarQueue::CalendarQueue()
-    : pool_(static_cast<Event*>(pool_mapping_.append_bytes(sizeof(Event)))), sorted_(1, kSentinel) {
-  // A source route makes the stages of the pipeline cheap.
-  std::construct_at(pool_, Event{.is_source_routed = true});
-  reset(0, 0);
-}
-
 void CalendarQueue::reset(TimeNs start_ns, double events_per_second) {
-  const double bucket_ns = kTargetEventsPerBucket * kSecond / std::max(events_per_second, 1.0);
-  bucket_bits_ = std::clamp<int>(std::bit_width(static_cast<std::uint64_t>(bucket_ns)),
-                                 kMinBucketBits, kMaxBucketBits);
+  if (ring_.get_used_capacity() > 0) ring_.clear(get_open_list());
+  bucket_bits_ = choose_bucket_bits(events_per_second);
   ring_.resize(std::size_t{1} << (kHorizonBits - bucket_bits_));
-  ring_mask_ = ring_.size() - 1;
-  current_bucket_ = start_ns >> bucket_bits_;
+  ring_mask_ = ring_.get_list_count() - 1;
+  next_bucket_ = start_ns >> bucket_bits_;
   clock_ns_ = start_ns;
 }
 
-void CalendarQueue::grow_pool() {
-  const void* const events = pool_mapping_.append_bytes(kPoolGrowthEvents * sizeof(Event));
-  for (const Event& event : std::span(static_cast<const Event*>(events), kPoolGrowthEvents))
-    release(event);
-}
-
-void CalendarQueue::schedule_outside_ring(const Event& event) {
-  if (event.time_ns < clock_ns_) throw_causality_violation(event);
-  if (static_cast<std::uint64_t>(event.time_ns >> bucket_bits_) != current_bucket_) {
-    DistantBucket& bucket = distant_buckets_[round_up(event.time_ns + 1, 1 << (kHorizonBits - 1))];
-    bucket.earliest_ns = std::min(bucket.earliest_ns, event.time_ns);
-    return bucket.events.push_back(&event);
+Event& CalendarQueue::allocate_outside_ring(TimeNs time_ns) {
+  check_causality(time_ns);
+  if (time_ns >= get_bucket_end_ns()) {
+    DistantBucket& bucket = distant_buckets_[round_up(time_ns + 1, kDistantBucketNs)];
+    bucket.earliest_ns = std::min(bucket.earliest_ns, time_ns);
+    return bucket.events.emplace_back();
   }
-  late_events_.push_back(&pool_[get_slot(event)]);
-  std::ranges::push_heap(late_events_, is_after);
-  limit_ = std::min(limit_, static_cast<Entry>(event.time_ns) << (64 - bucket_bits_));
+  Event& event = ring_.append(get_open_list());
+  late_events_.push_back({time_ns, &event});
+  late_time_ns_ = std::min(late_time_ns_, time_ns);
+  return event;
 }
 
-void CalendarQueue::throw_causality_violation(const Event& event) const {
-  throw Error(
-      "causality violation: an event of flow {} at node {} has time {} ns, but the worker's clock "
-      "is at {} ns",
-      event.get_flow(), NodeId{event.node}, event.time_ns, clock_ns_);
+void CalendarQueue::throw_causality_violation(TimeNs time_ns) const {
+  throw Error("causality violation: an event has time {} ns, but the worker's clock is at {} ns",
+              time_ns, clock_ns_);
 }
 
 TimeNs CalendarQueue::get_next_time_ns() const {
-  TimeNs next_ns = late_events_.empty() ? kInfiniteTime : late_events_.front()->time_ns;
-  if (sorted_[cursor_] != kSentinel)
-    next_ns = std::min(next_ns, get_event(sorted_[cursor_]).time_ns);
+  TimeNs next_ns = late_time_ns_;
+  if (!sorted_.is_empty()) next_ns = std::min(next_ns, sorted_.get_next_event().time_ns);
   if (next_ns != kInfiniteTime) return next_ns;
   if (!distant_buckets_.empty()) next_ns = distant_buckets_.begin()->second.earliest_ns;
-  for (std::uint64_t distance = 1; distance <= ring_mask_; ++distance) {
-    const std::vector<Entry>& bucket = ring_[(current_bucket_ + distance) & ring_mask_];
-    if (!bucket.empty()) return std::min(next_ns, get_event(std::ranges::min(bucket)).time_ns);
+  if (ring_.get_used_capacity() == 0) return next_ns;
+  for (std::uint64_t bucket = next_bucket_; bucket < next_bucket_ + ring_mask_; ++bucket) {
+    if (ring_.is_empty(bucket & ring_mask_)) continue;
+    ring_.for_each_chunk(bucket & ring_mask_, [&](std::span<const Event> chunk, const Event*) {
+      for (const Event& event : chunk) next_ns = std::min(next_ns, event.time_ns);
+    });
+    break;
   }
   return next_ns;
 }
 
-bool CalendarQueue::find_bucket(TimeNs bound_ns) {
-  // The current bucket never passes that of `bound_ns`, where further events may yet be scheduled.
-  while (sorted_[cursor_] == kSentinel && late_events_.empty() &&
-         current_bucket_ < static_cast<std::uint64_t>(bound_ns >> bucket_bits_)) {
-    open_next_bucket();
+TimeNs CalendarQueue::select_next_bucket(TimeNs limit_ns) {
+  ring_.clear(get_open_list());
+  const std::uint64_t last_bucket = limit_ns >> bucket_bits_;
+  if (ring_.get_used_capacity() == 0 && distant_buckets_.empty())
+    next_bucket_ = std::max(next_bucket_, last_bucket);
+  for (;; ++next_bucket_) {
+    if (!distant_buckets_.empty()) move_distant_events();
+    if (next_bucket_ >= last_bucket || !ring_.is_empty(next_bucket_ & ring_mask_))
+      return get_bucket_end_ns() + get_bucket_ns();
   }
-  bucket_end_ns_ = static_cast<TimeNs>((current_bucket_ + 1) << bucket_bits_);
-  update_limit(bound_ns);
-  return sorted_[cursor_] < limit_ ||
-         (!late_events_.empty() && late_events_.front()->time_ns < bound_ns);
 }
 
-void CalendarQueue::update_limit(TimeNs bound_ns) {
-  if (!late_events_.empty()) bound_ns = std::min(bound_ns, late_events_.front()->time_ns);
-  const TimeNs offset_ns =
-      std::max<TimeNs>(bound_ns - static_cast<TimeNs>(current_bucket_ << bucket_bits_), 0);
-  limit_ = offset_ns >> bucket_bits_ != 0 ? kSentinel
-                                          : static_cast<Entry>(offset_ns) << (64 - bucket_bits_);
-}
-
-bool CalendarQueue::is_next(Entry entry, TimeNs bound_ns) const {
-  return entry != kSentinel && get_event(entry).time_ns < bound_ns &&
-         (late_events_.empty() || !is_before(*late_events_.front(), get_event(entry)));
-}
-
-Event* CalendarQueue::take_late_event(TimeNs bound_ns) {
-  if (late_events_.empty() || late_events_.front()->time_ns >= bound_ns) return nullptr;
-  std::ranges::pop_heap(late_events_, is_after);
-  Event& event = *late_events_.back();
-  late_events_.pop_back();
-  update_limit(bound_ns);
-  return &event;
-}
-
-void CalendarQueue::open_next_bucket() {
-  ++current_bucket_;
-  if (!ring_[current_bucket_ & ring_mask_].empty()) sort_current_bucket();
-  const auto horizon_ns = static_cast<TimeNs>((current_bucket_ + ring_.size()) << bucket_bits_);
-  if (distant_buckets_.empty() || distant_buckets_.begin()->first > horizon_ns) return;
-  for (const Event* event : distant_buckets_.begin()->second.events) schedule(*event);
+void CalendarQueue::move_distant_events() {
+  const auto horizon_ns = static_cast<TimeNs>((next_bucket_ + ring_mask_) << bucket_bits_);
+  if (distant_buckets_.begin()->first > horizon_ns) return;
+  for (const Event& event : distant_buckets_.begin()->second.events) schedule(event);
   distant_buckets_.erase(distant_buckets_.begin());
 }
 
-void CalendarQueue::sort_current_bucket() {
-  const auto is_entry_before = [this](Entry left, Entry right) {
-    return (left ^ right) >> 32 != 0 ? left < right : is_before(get_event(left), get_event(right));
+UnsortedEvents CalendarQueue::open_bucket() {
+  ++next_bucket_;
+  std::size_t count = 0;
+  ring_.for_each_chunk(get_open_list(),
+                       [&](std::span<const Event> chunk, const Event*) { count += chunk.size(); });
+  if (const std::size_t capacity = count + HopBatch::kCapacity; capacity > keys_.size()) {
+    events_.resize(capacity);
+    keys_.resize(capacity);
+    steps_.resize(capacity);
+    unrouted_indices_.resize(capacity);
+    sorted_events_.resize(capacity, &padding_event_);
+  }
+  IndexCursor cursor{events_.data(), keys_.data(), steps_.data(), unrouted_indices_.data(), 0};
+  ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
+    kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
+  });
+  sorted_ = {std::span(sorted_events_).first(count)};
+  return {std::span(events_).first(count),
+          std::span(steps_).first(count),
+          {unrouted_indices_.data(), cursor.unrouted_index}};
+}
+
+std::uint32_t CalendarQueue::sort_keys() {
+  std::uint32_t* const keys = keys_.data();
+  const std::size_t count = sorted_.events.size();
+  if (count <= 1) return 0;
+  const std::uint32_t index_mask = std::bit_ceil(std::max(count, VectorKernel::kPadding)) - 1;
+  if (!kernel_.sort_keys(keys, count, index_mask)) return index_mask;
+
+  const auto is_tie = [=](std::uint32_t left, std::uint32_t right) {
+    return (left ^ right) <= index_mask;
   };
-  std::vector<Entry>& bucket = ring_[current_bucket_ & ring_mask_];
-  cursor_ = 0;
-  sorted_.resize(std::max(sorted_.size(), bucket.size() + 3 * kStageDistance));
-  sort_uniform_keys(bucket, sorted_.data(), bin_offsets_, is_entry_before);
-  std::fill_n(&sorted_[bucket.size()], 3 * kStageDistance, kSentinel);
-  // The storage is in the cache now, so it moves to a bucket that is about to fill.
-  constexpr TimeNs kReuseDistanceNs = 6 * kMillisecond;
-  std::vector<Entry>& later =
-      ring_[(current_bucket_ + (kReuseDistanceNs >> bucket_bits_)) & ring_mask_];
-  bucket.assign(later.begin(), later.end());
-  bucket.swap(later);
-  bucket.clear();
+  const auto is_key_before = [&](std::uint32_t left, std::uint32_t right) {
+    return is_before(*events_[left & index_mask], *events_[right & index_mask]);
+  };
+  std::uint32_t* const end = keys + count;
+  for (auto* first = std::adjacent_find(keys, end, is_tie); first != end;) {
+    std::uint32_t* const last =
+        std::find_if_not(first + 2, end, [&](std::uint32_t key) { return is_tie(*first, key); });
+    std::sort(first, last, is_key_before);
+    first = std::adjacent_find(last, end, is_tie);
+  }
+  return index_mask;
+}
+
+inline bool CalendarQueue::is_after(const LateEntry& left, const LateEntry& right) {
+  return left.time_ns != right.time_ns ? left.time_ns > right.time_ns
+                                       : is_before(*right.event, *left.event);
+}
+
+[[gnu::flatten]] void CalendarQueue::order_late_events() {
+  while (ordered_late_count_ < late_events_.size())
+    std::push_heap(late_events_.data(), late_events_.data() + ++ordered_late_count_, is_after);
+}
+
+bool CalendarQueue::is_late_event_next() {
+  if (late_events_.empty()) return false;
+  order_late_events();
+  return sorted_.is_empty() || is_before(*late_events_.front().event, sorted_.get_next_event());
+}
+
+[[gnu::flatten]] Event& CalendarQueue::take_late_event() {
+  order_late_events();
+  Event* const event = late_events_.front().event;
+  std::ranges::pop_heap(late_events_, is_after);
+  late_events_.pop_back();
+  ordered_late_count_ = late_events_.size();
+  late_time_ns_ = late_events_.empty() ? kInfiniteTime : late_events_.front().time_ns;
+  return *event;
 }
 
 }  // namespace orbitwarp

@@ -22,9 +22,11 @@ constexpr std::uint64_t kHasLanes = 1 << 6;
 constexpr std::array<std::uint8_t, 8> kWordLengths = {0, 1, 2, 3, 4, 5, 6, 8};
 constexpr std::array<std::uint8_t, 4> kLaneLengths = {0, 1, 2, 4};
 /// All of an event but its two times. The first lane is the low half of the packet id.
-constexpr std::array<std::uint8_t, 12> kLanes = {2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-static_assert(offsetof(Event, key) == 8 && offsetof(Event, created_ns) == 16);
-constexpr unsigned kLaneCodeBytes = 2 * kLanes.size() / 8;
+constexpr std::array<std::uint8_t, 13> kLanes = {6, 7, 2, 3, 4, 8, 9, 10, 11, 12, 13, 14, 15};
+static_assert(offsetof(Event, key) == 24 && offsetof(Event, words) == 32);
+/// The lanes before Event::words.
+constexpr unsigned kHeaderLaneCount = 5;
+constexpr unsigned kLaneCodeBytes = (2 * kLanes.size() + 7) / 8;
 constexpr std::size_t kMaxEventBytes = sizeof(std::uint32_t) + 1 + kLaneCodeBytes + sizeof(Event);
 
 using Lanes = std::array<std::uint32_t, sizeof(Event) / sizeof(std::uint32_t)>;
@@ -34,6 +36,14 @@ std::uint64_t encode_zigzag(std::int64_t value) {
 }
 std::uint64_t decode_zigzag(std::uint64_t value) { return value >> 1 ^ -(value & 1); }
 unsigned count_bytes(std::uint64_t value) { return (std::bit_width(value) + 7) / 8; }
+
+/// `created_ns` shares a lane with the destination, so it is cleared.
+Lanes get_lanes(const Event& event) {
+  constexpr std::uint32_t kDestinationMask = (1 << 14) - 1;
+  auto lanes = std::bit_cast<Lanes>(event);
+  lanes[4] &= kDestinationMask;
+  return lanes;
+}
 
 std::uint64_t get_age_ns(const Event& event) {
   return static_cast<std::uint64_t>(event.time_ns) - event.created_ns;
@@ -61,9 +71,9 @@ void encode_difference(Event context, const Event& event, char*& cursor) {
   const std::uint64_t age_change = encode_zigzag(get_age_ns(event) - get_age_ns(context));
   const unsigned time_code = std::min(count_bytes(time_change), 7U);
   const unsigned age_code = std::min(count_bytes(age_change), 7U);
-  auto expected = std::bit_cast<Lanes>(context);
+  auto expected = get_lanes(context);
   expected[kLanes.front()] += 2;
-  const auto actual = std::bit_cast<Lanes>(event);
+  const auto actual = get_lanes(event);
   std::uint32_t changed_bits = 0;
 #pragma GCC unroll 12
   for (const std::size_t lane : kLanes) changed_bits |= actual[lane] ^ expected[lane];
@@ -84,7 +94,7 @@ void encode_difference(Event context, const Event& event, char*& cursor) {
   std::memcpy(code_position, &codes, kLaneCodeBytes);
 }
 
-/// Returns true if more than the times and the first lane changed.
+/// Returns true if more than the times, the first lane and the payload changed.
 bool apply_difference(ByteReader& reader, Event& event) {
   const std::uint64_t control = read_integer(reader, 1);
   const std::uint64_t time_ns =
@@ -92,18 +102,21 @@ bool apply_difference(ByteReader& reader, Event& event) {
   const std::uint64_t age_ns =
       get_age_ns(event) + decode_zigzag(read_integer(reader, kWordLengths[control >> 3 & 7]));
   event.time_ns = static_cast<TimeNs>(time_ns);
-  event.created_ns = static_cast<TimeNs>(time_ns - age_ns);
-  if ((event.time_ns | event.created_ns) < 0) throw Error("a packet has a negative time");
+  event.created_ns = time_ns - age_ns;
+  if (static_cast<TimeNs>(time_ns | (time_ns - age_ns)) < 0)
+    throw Error("a packet has a negative time");
   event.key = (event.key & ~std::uint64_t{UINT32_MAX}) | static_cast<std::uint32_t>(event.key + 2);
   if ((control & kHasLanes) == 0) return false;
   const std::uint64_t codes = read_integer(reader, kLaneCodeBytes);
-  auto lanes = std::bit_cast<Lanes>(event);
+  Lanes lanes = get_lanes(event);
   for (std::size_t index = 0; index < kLanes.size(); ++index) {
     lanes[kLanes[index]] +=
         decode_zigzag(read_integer(reader, kLaneLengths[codes >> 2 * index & 3]));
   }
   event = std::bit_cast<Event>(lanes);
-  return codes >> 2 != 0;
+  event.created_ns = time_ns - age_ns;
+  const unsigned validated_lane_count = kHeaderLaneCount + 2 * event.route_word_count;
+  return codes % (1U << 2 * validated_lane_count) >> 2 != 0;
 }
 
 }  // namespace
@@ -115,7 +128,7 @@ void EventEncoder::encode_events(ByteView events, Bytes& output) {
   ByteReader reader(events);
   for (std::uint32_t& index : std::span(indices).first(event_count)) {
     const auto event = reader.read_value<Event>();
-    const std::uint64_t key = make_event_key(event.get_flow(), 2 * event.node + event.key % 2);
+    const std::uint64_t key = make_packet_key(event.get_flow(), 2 * event.node + event.key % 2);
     index = context_indices_.try_emplace(key, context_indices_.size()).first->second;
   }
   contexts_.resize(context_indices_.size());

@@ -40,7 +40,7 @@ class EventDecoder {
   using Visit = std::function<void(const Event&)>;
 
   /// Calls `visit` for each event. `validate` precedes it unless the event differs from one that
-  /// was validated only in its times and packet id. Throws Error if `frame` is malformed.
+  /// was validated only in its times, packet id and payload. Throws Error if `frame` is malformed.
   void decode_events(ByteView frame, const Visit& validate, const Visit& visit);
 
  private:

@@ -16,6 +16,9 @@ class LogicalProcess {
   /// Returns true if it sent an event to a local worker.
   virtual bool execute_until(TimeNs bound_ns) = 0;
 
+  /// A power of two. Execution is most efficient if each bound is a multiple of it.
+  virtual TimeNs get_batch_interval_ns() const { return 1; }
+
   /// The earliest time of a scheduled event, or of an event sent since the last call.
   virtual TimeNs take_earliest_time_ns() = 0;
 

@@ -27,12 +27,23 @@ struct SnapshotHeader {
 };
 static_assert(sizeof(SnapshotHeader) == 8);
 
+struct SnapshotRecord {
+  NodeId node;
+  SnapshotKind kind;
+  /// The header and the payload.
+  ByteView bytes;
+
+  ByteView get_payload() const { return bytes.substr(sizeof(SnapshotHeader)); }
+};
+
 /// Frames records and passes each to a sink.
 class SnapshotWriter {
  public:
   using Sink = std::function<void(NodeId node, ByteView record)>;
 
   explicit SnapshotWriter(Sink sink) : sink_(std::move(sink)) {}
+
+  void write_record(const SnapshotRecord& record) { sink_(record.node, record.bytes); }
 
   /// `append_payload(Bytes&)` appends the payload of the record.
   template <typename AppendPayload>
@@ -48,15 +59,6 @@ class SnapshotWriter {
  private:
   Sink sink_;
   Bytes record_;
-};
-
-struct SnapshotRecord {
-  NodeId node;
-  SnapshotKind kind;
-  /// The header and the payload.
-  ByteView bytes;
-
-  ByteView get_payload() const { return bytes.substr(sizeof(SnapshotHeader)); }
 };
 
 /// Calls `visit(SnapshotRecord)` for each record in `records`.

@@ -4,26 +4,50 @@
 #include <tuple>
 #include <vector>
 
-#include "engine/calendar_queue.h"
+#include "engine/event.h"
 #include "engine/outbox.h"
+#include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
 
 /// The bytes of packets that do not fit their Event: the content of a control packet, or the
-/// routing header of a packet with a payload. They cross to another partition as events of kind
-/// kFragment, which precede their packet.
+/// routing header of a TCP packet. The first of Event::words is the index into this table. An
+/// attachment crosses to another partition as events of kind kFragment, which precede their packet.
 class AttachmentTable {
  public:
-  explicit AttachmentTable(const CalendarQueue& queue) : queue_(queue) {}
+  /// Gives `packet` a new attachment.
+  void attach(Event& packet, ByteView content);
+  /// The result is valid until the next call of attach.
+  Bytes& get_attachment(const Event& packet) { return attachments_[packet.words[0]]; }
+  /// Takes each packet that ends or leaves the partition.
+  void release(const Event& packet) {
+    if (packet.has_attachment()) [[unlikely]] {
+      free_indices_.push_back(packet.words[0]);
+    }
+  }
 
-  /// `packet` is in the pool of the queue. The result is valid until the next call, and has an
-  /// unspecified value unless `packet.has_attachment`.
-  Bytes& get_attachment(const Event& packet);
+  PacketHeader get_routing_header(const Event& packet) {
+    PacketHeader header{};
+    if (!packet.has_routing_header) return header;
+    const ByteView bytes =
+        packet.has_attachment() ? get_attachment(packet) : view_bytes(packet.words);
+    std::memcpy(&header, bytes.data(), sizeof header);
+    return header;
+  }
+  void set_routing_header(Event& packet, const PacketHeader& header) {
+    release(packet);
+    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(header);
+    packet.has_routing_header = (words[0] | words[1] | words[2]) != 0;
+    if (!packet.has_routing_header) return;
+    packet.route_word_count = 0;
+    if (packet.has_attachment()) return attach(packet, view_bytes(header));
+    std::ranges::copy(words, packet.words.begin());
+  }
 
   void export_fragments(const Event& packet, ReceiverIndex receiver, Outbox& outbox);
   void import_fragment(const Event& fragment);
   /// Gives `packet` the fragments that preceded it.
-  void attach_fragments(const Event& packet);
+  void attach_fragments(Event& packet);
 
  private:
   /// The time, key and node of an arrival.
@@ -32,9 +56,8 @@ class AttachmentTable {
     return {event.time_ns, event.key, NodeId{event.node}};
   }
 
-  const CalendarQueue& queue_;
-  /// By slot of the pool.
   std::vector<Bytes> attachments_;
+  std::vector<std::uint32_t> free_indices_;
   /// A frame can end between the fragments of a packet, and frames of other senders can follow it.
   std::map<ArrivalId, Bytes> imported_fragments_;
 };

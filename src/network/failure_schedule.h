@@ -51,6 +51,12 @@ class FailureSchedule {
     });
   }
 
+  /// True if `node` is failed at `time_ns` or at any later time.
+  bool is_failed_after(NodeId node, TimeNs time_ns) const {
+    return std::ranges::any_of(get_failures(node),
+                               [&](const Downtime* failure) { return time_ns < failure->stop_ns; });
+  }
+
   /// The first start of a failure of `node` after `time_ns`, or kInfiniteTime.
   TimeNs find_next_failure_ns(NodeId node, TimeNs time_ns) const {
     TimeNs next_ns = kInfiniteTime;

@@ -1,44 +1,43 @@
 #include "network/flow_endpoints.h"
 
 #include <algorithm>
-#include <bit>
+
+#include "network/route_tracing.h"
 
 namespace orbitwarp {
 namespace {
 
-// The meaning of Event::payload outside TCP packets.
-constexpr std::size_t kEchoRequestCreatedNs = 0;
-constexpr std::size_t kTimerDirection = 0;
-
 /// `2 * flow + direction` of the endpoint that handles a delivery or a timer.
 std::size_t get_endpoint_id(const Event& event) {
   const bool is_timer = event.kind == EventKind::kTcpTimer;
-  return 2 * event.get_flow() + (is_timer ? event.payload[kTimerDirection] : 1 - event.key % 2);
+  return 2 * event.get_flow() + (is_timer ? event.get_payload<std::uint64_t>() : 1 - event.key % 2);
+}
+
+std::size_t count_tcp_locations(const Scenario& scenario) {
+  const bool has_tcp =
+      std::ranges::count(scenario.traffic, Protocol::kTcp, &TrafficTable::protocol) > 0;
+  return has_tcp ? 2 * scenario.flows.size() : 0;
 }
 
 }  // namespace
 
-FlowEndpoints::FlowEndpoints(const NetworkModel& model, const NextHopSelector& next_hops,
-                             CalendarQueue& queue, EpochRecorder& recorder, bool records_output)
+FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
+                             EpochRecorder& recorder, bool records_output)
     : model_(model),
-      next_hops_(next_hops),
       queue_(queue),
       recorder_(recorder),
       records_output_(records_output),
-      has_tcp_(std::ranges::count(model.scenario.traffic, Protocol::kTcp, &TrafficTable::protocol) >
-               0),
       first_indices_(
           std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())),
-      location_arena_(count_tcp_locations() * sizeof(TcpLocation) + kCacheLineBytes),
-      tcp_locations_(location_arena_.allocate<TcpLocation>(count_tcp_locations())) {}
+      location_arena_(count_tcp_locations(model.scenario) * sizeof(TcpLocation) + kCacheLineBytes),
+      tcp_locations_(location_arena_.allocate<TcpLocation>(count_tcp_locations(model.scenario))) {}
 
-void FlowEndpoints::begin_epoch(TimeNs start_ns, TimeNs end_ns) {
-  start_ns_ = start_ns;
-  end_ns_ = end_ns;
+void FlowEndpoints::begin_epoch(const EpochPlan& plan) {
+  plan_ = &plan;
   sites_.clear();
-  receivers_.clear();
+  histories_.clear();
+  responder_indices_.clear();
   responders_.clear();
-  tcp_slots_.clear();
 }
 
 void FlowEndpoints::start_site(NodeId site) {
@@ -49,38 +48,46 @@ void FlowEndpoints::restore_snapshot(NodeId site, ByteReader& payload) { add_sit
 
 void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
   sites_.push_back(site);
-  first_indices_[site] = receivers_.size();
+  first_indices_[site] = histories_.size();
   for (const EndpointInfo& info : model_.receivers[site]) {
-    responders_.push_back({info});
-    FlowReceiver& receiver = receivers_.emplace_back();
-    if (start_ns_ > 0) receiver.history.last_delay_ns = FlowReceiver::History::kDetached;
-    if (state != nullptr) receiver.history = state->read_value<FlowReceiver::History>();
-    if (has_tcp_) tcp_slots_.emplace_back();
-    if (get_protocol(info.traffic_table) != Protocol::kTcp) continue;
+    FlowReceiver::History& history = histories_.emplace_back();
+    if (plan_->start_ns > 0) history.last_delay_ns = FlowReceiver::History::kDetached;
+    if (state != nullptr) history = state->read_value<FlowReceiver::History>();
+    responder_indices_.push_back(info.protocol == Protocol::kUdp ? kNoResponder
+                                                                 : responders_.size());
+    if (info.protocol == Protocol::kUdp) continue;
+    Responder& responder = responders_.emplace_back();
+    responder.info = info;
+    if (info.protocol != Protocol::kTcp) continue;
 
-    TcpSlot& slot = tcp_slots_.back();
     if (state == nullptr) {
-      slot.endpoint.emplace(model_.scenario, info.flow, info.direction);
+      responder.endpoint.emplace(model_.scenario, info.flow, info.direction);
     } else {
-      slot.packet_count = state->read_value<std::uint64_t>();
-      slot.endpoint.emplace(model_.scenario, info.flow, info.direction, *state);
+      responder.packet_count = state->read_value<std::uint64_t>();
+      responder.endpoint.emplace(model_.scenario, info.flow, info.direction, *state);
     }
-    const std::uint32_t index = tcp_slots_.size() - 1;
-    tcp_locations_[2 * info.flow + info.direction] = {slot.endpoint->get_heap_state(), index};
-    schedule_timer(index, site);
+    tcp_locations_[2 * info.flow + info.direction] = {responder.endpoint->get_heap_state(),
+                                                      responder_indices_.back()};
+    schedule_timer(responder, site);
   }
+}
+
+void FlowEndpoints::for_each_endpoint(NodeId site, auto visit) const {
+  std::uint32_t index = first_indices_[site];
+  for (const EndpointInfo& info : model_.receivers[site]) visit(index++, info);
 }
 
 void FlowEndpoints::save_snapshots(SnapshotWriter& writer) const {
   for (const NodeId site : sites_) {
     writer.write_record(site, SnapshotKind::kFlowEndpoints, [&](Bytes& payload) {
-      const std::uint32_t end = first_indices_[site] + model_.receivers[site].size();
-      for (std::uint32_t index = first_indices_[site]; index < end; ++index) {
-        append_value(payload, receivers_[index].history);
-        if (!has_tcp_ || !tcp_slots_[index].endpoint) continue;
-        append_value(payload, tcp_slots_[index].packet_count);
-        tcp_slots_[index].endpoint->save_state(payload);
-      }
+      for_each_endpoint(site, [&](std::uint32_t index, const EndpointInfo&) {
+        append_value(payload, histories_[index]);
+        if (responder_indices_[index] == kNoResponder) return;
+        const Responder& responder = responders_[responder_indices_[index]];
+        if (!responder.endpoint) return;
+        append_value(payload, responder.packet_count);
+        responder.endpoint->save_state(payload);
+      });
     });
   }
 }
@@ -92,157 +99,147 @@ void FlowEndpoints::prefetch_tcp_location(const Event& event) const {
 void FlowEndpoints::prefetch_tcp_endpoint(const Event& event) const {
   const std::size_t id = get_endpoint_id(event);
   const auto [heap_state, index] = tcp_locations_[id];
-  prefetch_bytes({reinterpret_cast<const char*>(&tcp_slots_[index]), sizeof(TcpSlot)});
-  prefetch_bytes(view_bytes(responders_[index]));
+  prefetch_bytes({reinterpret_cast<const char*>(&responders_[index]), sizeof(Responder)});
   if (heap_state.object == nullptr) return;
   prefetch(heap_state.entry);
   prefetch_bytes(
       {static_cast<const char*>(heap_state.object), TcpEndpoint::get_heap_state_bytes(id % 2)});
 }
 
-void FlowEndpoints::count_deliveries(std::span<const PacketRecord> packets) {
-  // Two stages of prefetches precede each update.
-  constexpr std::size_t kDistance = 16;
-  for (std::size_t index = -2 * kDistance; index != packets.size(); ++index) {
-    const auto find_delivery = [&](std::size_t distance) {
-      const bool exists = index + distance < packets.size() &&
-                          packets[index + distance].outcome == Outcome::kDelivered;
-      return exists ? &packets[index + distance] : nullptr;
-    };
-    if (const PacketRecord* packet = find_delivery(2 * kDistance)) {
-      prefetch_receiver_index(packet->last_node, packet->flow, packet->packet);
-    }
-    if (const PacketRecord* packet = find_delivery(kDistance)) {
-      prefetch(&receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)]);
-    }
-    if (const PacketRecord* packet = find_delivery(0)) {
-      FlowReceiver& receiver =
-          receivers_[get_receiver_index(packet->last_node, packet->flow, packet->packet)];
-      const TimeNs delay_ns = packet->ended_ns - packet->created_ns;
-      if (receiver.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
-        recorder_.record_first_delay(packet->flow, packet->packet % 2, delay_ns);
-      }
-      receiver.add_delivery(packet->packet, delay_ns, packet->size_bytes);
-    }
-  }
-}
-
 std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
   std::vector<std::uint64_t> highest_keys;
-  for (std::size_t index = 0; index < receivers_.size(); ++index) {
-    FlowReceiver::History& history = receivers_[index].history;
-    const EndpointInfo& info = responders_[index].info;
-    if (history.last_delay_ns >= 0)
-      recorder_.record_last_delay(info.flow, 1 - info.direction, history.last_delay_ns);
-    history.last_delay_ns = FlowReceiver::History::kDetached;
-    if (history.highest_packet > 0)
-      highest_keys.push_back(make_event_key(info.flow, history.highest_packet));
+  for (const NodeId site : sites_) {
+    for_each_endpoint(site, [&](std::uint32_t index, const EndpointInfo& info) {
+      FlowReceiver::History& history = histories_[index];
+      if (history.last_delay_ns >= 0)
+        recorder_.record_last_delay(info.flow, 1 - info.direction, history.last_delay_ns);
+      history.last_delay_ns = FlowReceiver::History::kDetached;
+      if (history.highest_packet > 0)
+        highest_keys.push_back(make_packet_key(info.flow, history.highest_packet));
+    });
   }
   return highest_keys;
 }
 
-std::span<const Event> FlowEndpoints::respond_to_packet(const Event& packet) {
+std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
   responses_.clear();
   const PacketId id = packet.get_packet();
-  if (get_protocol(packet.traffic_table) == Protocol::kTcp) {
-    const TcpPacket segment{std::bit_cast<TcpHeader>(packet.payload), packet.size_bytes};
+  if (packet.kind == EventKind::kTcpPacket) {
+    const TcpPacket segment{packet.get_payload<TcpHeader>(),
+                            static_cast<std::uint16_t>(packet.size_bytes)};
     TcpLocation& location = tcp_locations_[get_endpoint_id(packet)];
-    tcp_slots_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
+    responders_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
     consume_tcp_output(location, packet);
   } else if (id % 2 == 0) {
-    const std::uint32_t index = get_receiver_index(packet.node, packet.get_flow(), id);
-    add_response(index, packet, id / 2).payload[kEchoRequestCreatedNs] = packet.created_ns;
+    Responder& responder =
+        responders_[responder_indices_[get_receiver_index(packet.node, packet.key)]];
+    add_response(responder, make_routed_prototype(responder, packet.node, packet.time_ns), id / 2)
+        .set_payload(static_cast<TimeNs>(packet.created_ns));
   } else if (records_output_) {
-    const TimeNs sent_ns = packet.payload[kEchoRequestCreatedNs];
+    const auto sent_ns = packet.get_payload<TimeNs>();
     recorder_.record_rtt({id, sent_ns, packet.time_ns - sent_ns, packet.get_flow()});
   }
   return responses_;
 }
 
-std::span<const Event> FlowEndpoints::expire_timer(const Event& timer) {
+std::span<Event> FlowEndpoints::expire_timer(const Event& timer) {
   responses_.clear();
   TcpLocation& location = tcp_locations_[get_endpoint_id(timer)];
-  TcpSlot& slot = tcp_slots_[location.index];
-  if (slot.scheduled_timer_ns == timer.time_ns) slot.scheduled_timer_ns = kInfiniteTime;
-  if (slot.endpoint->get_timer_ns() == timer.time_ns) {
-    slot.endpoint->expire_timer(timer.time_ns, tcp_output_);
-  }
+  Responder& responder = responders_[location.index];
+  if (responder.scheduled_timer_ns == timer.time_ns) responder.scheduled_timer_ns = kInfiniteTime;
+  if (responder.endpoint->get_timer_ns() == timer.time_ns)
+    responder.endpoint->expire_timer(timer.time_ns, tcp_output_);
   consume_tcp_output(location, timer);
   return responses_;
 }
 
-Event& FlowEndpoints::add_response(std::uint32_t index, const Event& cause, std::uint64_t counter) {
-  Responder& responder = responders_[index];
-  if (responder.packets_created++ == 0) {
-    responder.column = next_hops_.find_column(cause.node, responder.info.peer);
+inline Event FlowEndpoints::make_routed_prototype(Responder& responder, NodeId site,
+                                                  TimeNs time_ns) const {
+  if (responder.packets_created == 0) [[unlikely]] {
+    Event traced = make_prototype(responder.info, site);
+    trace_routes(*plan_, model_.unconditional_forwarder, std::array{&traced});
+    responder.route_word = traced.words[0];
+    responder.route_word_count = std::min<std::uint32_t>(traced.route_word_count, 1);
   }
+  Event prototype = make_prototype(responder.info, site);
+  prototype.time_ns = time_ns;
+  prototype.created_ns = time_ns;
+  prototype.route_word_count = responder.route_word_count;
+  prototype.words[0] = responder.route_word;
+  return prototype;
+}
+
+inline Event& FlowEndpoints::add_response(Responder& responder, const Event& prototype,
+                                          std::uint64_t counter) {
+  check_packet_count(responder.info.flow, counter + 1);
+  ++responder.packets_created;
   Event& response = responses_.emplace_back();
-  create_packet(response, make_prototype({responder.info, cause.node, responder.column}), counter,
-                cause.time_ns, recorder_);
-  response.has_payload = true;
+  response = prototype;
+  response.key += 2 * counter;
+  if (recorder_.is_hop_sampled(response.get_flow(), response.get_packet()))
+    response.is_hop_sampled = true;
   return response;
 }
 
 void FlowEndpoints::consume_tcp_output(TcpLocation& location, const Event& cause) {
-  const std::uint32_t index = location.index;
-  TcpSlot& slot = tcp_slots_[index];
-  location.heap_state = slot.endpoint->get_heap_state();
-  for (const TcpPacket& segment : tcp_output_.packets) {
-    Event& packet = add_response(index, cause, slot.packet_count++);
-    packet.size_bytes = segment.size_bytes;
-    packet.payload = std::bit_cast<decltype(packet.payload)>(segment.header);
+  Responder& responder = responders_[location.index];
+  location.heap_state = responder.endpoint->get_heap_state();
+  if (!tcp_output_.packets.empty()) {
+    const Event prototype = make_routed_prototype(responder, cause.node, cause.time_ns);
+    for (const TcpPacket& segment : tcp_output_.packets) {
+      Event& packet = add_response(responder, prototype, responder.packet_count++);
+      packet.size_bytes = segment.size_bytes;
+      packet.set_payload(segment.header);
+    }
   }
   if (records_output_) {
     for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : tcp_output_.transfers)
       recorder_.record_transfer(transfer);
-    const std::uint16_t table = responders_[index].info.traffic_table;
+    const std::uint16_t table = responder.info.traffic_table;
     if (tcp_output_.rtt_ns > 0) recorder_.record_rtt_sample(table, tcp_output_.rtt_ns);
     if (tcp_output_.has_started_transfer) recorder_.record_transfer_start(table);
     if (tcp_output_.retransmission_count > 0)
-      recorder_.record_retransmissions(responders_[index].info.flow,
-                                       tcp_output_.retransmission_count);
+      recorder_.record_retransmissions(responder.info.flow, tcp_output_.retransmission_count);
   }
-  slot.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
+  responder.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
   tcp_output_.rtt_ns = 0;
   tcp_output_.retransmission_count = 0;
   tcp_output_.has_started_transfer = false;
   tcp_output_.packets.clear();
   tcp_output_.samples.clear();
   tcp_output_.transfers.clear();
-  schedule_timer(index, cause.node);
+  schedule_timer(responder, cause.node);
 }
 
-void FlowEndpoints::schedule_timer(std::uint32_t index, NodeId site) {
-  TcpSlot& slot = tcp_slots_[index];
-  const TimeNs timer_ns = slot.endpoint->get_timer_ns();
+void FlowEndpoints::schedule_timer(Responder& responder, NodeId site) {
+  const TimeNs timer_ns = responder.endpoint->get_timer_ns();
   // A timer of a later epoch is scheduled when the endpoint is restored.
-  if (timer_ns >= std::min(slot.scheduled_timer_ns, end_ns_)) return;
-  slot.scheduled_timer_ns = timer_ns;
-  const EndpointInfo& info = responders_[index].info;
+  if (timer_ns >= std::min(responder.scheduled_timer_ns, plan_->end_ns)) return;
+  responder.scheduled_timer_ns = timer_ns;
   Event timer{.time_ns = timer_ns,
-              .key = make_event_key(info.flow, kTimerPacketId),
               .node = site,
               .kind = EventKind::kTcpTimer,
-              .traffic_table = info.traffic_table};
-  timer.payload[kTimerDirection] = info.direction;
-  queue_.schedule(queue_.store(timer));
+              .key = make_packet_key(responder.info.flow, kTimerPacketId)};
+  timer.set_payload(std::uint64_t{responder.info.direction});
+  queue_.schedule(timer);
 }
 
 void FlowEndpoints::record_tcp_header(const Event& packet) const {
-  const auto fields = wire_encoder_.encode_header(packet.traffic_table, packet.get_flow(),
-                                                  std::bit_cast<TcpHeader>(packet.payload));
-  recorder_.record_tcp_header(packet.get_flow(), packet.get_packet(), fields.sequence_number,
-                              fields.acknowledgment_number, fields.flags);
+  const FlowId flow = packet.get_flow();
+  if (!recorder_.is_packet_sampled(flow, packet.get_packet())) return;
+  const auto fields = wire_encoder_.encode_header(model_.find_traffic_table(flow), flow,
+                                                  packet.get_payload<TcpHeader>());
+  recorder_.record_tcp_header({packet.get_packet(), flow, fields.sequence_number,
+                               fields.acknowledgment_number, fields.flags});
 }
 
 void FlowEndpoints::record_activity() const {
-  for (std::size_t index = 0; index < receivers_.size(); ++index) {
-    const Responder& responder = responders_[index];
-    if (receivers_[index].packets_delivered == 0 && responder.packets_created == 0) continue;
-    recorder_.record_endpoint(responder.info.flow, responder.info.traffic_table,
-                              responder.info.direction, responder.packets_created,
-                              receivers_[index], has_tcp_ ? tcp_slots_[index].goodput_bytes : 0);
+  for (const Responder& responder : responders_) {
+    if (responder.packets_created == 0 && responder.goodput_bytes == 0) continue;
+    const EndpointInfo& info = responder.info;
+    recorder_.record_endpoint(info.flow, info.traffic_table, info.direction,
+                              responder.packets_created, {}, responder.goodput_bytes);
   }
 }
 

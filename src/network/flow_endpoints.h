@@ -6,8 +6,9 @@
 #include <vector>
 
 #include "engine/calendar_queue.h"
-#include "network/next_hop_selector.h"
+#include "engine/snapshot.h"
 #include "network/packet_factory.h"
+#include "results/epoch_recorder.h"
 #include "tcp/tcp_endpoint.h"
 #include "tcp/wire_fields.h"
 
@@ -17,37 +18,34 @@ namespace orbitwarp {
 /// and both ends of a TCP flow.
 class FlowEndpoints {
  public:
-  FlowEndpoints(const NetworkModel& model, const NextHopSelector& next_hops, CalendarQueue& queue,
-                EpochRecorder& recorder, bool records_output);
+  FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder,
+                bool records_output);
 
-  void begin_epoch(TimeNs start_ns, TimeNs end_ns);
+  void begin_epoch(const EpochPlan& plan);
   /// Adds the endpoints of `site` as if they had received nothing.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
-  bool has_tcp() const { return has_tcp_; }
-  /// True for a TCP timer, and for a packet of a TCP flow.
-  bool is_tcp(const Event& event) const {
-    return has_tcp_ && get_protocol(event.traffic_table) == Protocol::kTcp;
-  }
   // These two load, in this order, all that the TCP endpoint of a delivery or a timer will access.
   void prefetch_tcp_location(const Event& event) const;
   void prefetch_tcp_endpoint(const Event& event) const;
 
   // These two return the packets created in response, which stay valid until the next call.
-  std::span<const Event> deliver_packet(const Event& packet) {
-    if (get_protocol(packet.traffic_table) != Protocol::kUdp) return respond_to_packet(packet);
-    return {};
-  }
-  std::span<const Event> expire_timer(const Event& timer);
+  std::span<Event> deliver_packet(const Event& packet);
+  std::span<Event> expire_timer(const Event& timer);
 
-  /// Records the transport header of a packet that ends, at any node.
-  void record_header(const Event& packet) const {
-    if (is_tcp(packet)) record_tcp_header(packet);
-  }
+  /// Takes a TCP packet that ends, at any node.
+  void record_tcp_header(const Event& packet) const;
 
-  /// Updates the statistics of the receivers. Takes all packets, in the order in which they ended.
-  void count_deliveries(std::span<const PacketRecord> packets);
+  /// That of the receiver of a delivered packet.
+  FlowReceiver::History& get_history(const PacketEnd& packet) {
+    return histories_[get_receiver_index(packet.last_node, packet.key)];
+  }
+  /// Starts loading what get_history needs to find it.
+  void prefetch_history_index(const PacketEnd& packet) const {
+    prefetch(&first_indices_[packet.last_node]);
+    prefetch(&get_receiver_ordinal(packet.key));
+  }
   /// Moves the last delays into the statistics, and returns the event key of each receiver's
   /// highest packet.
   std::vector<std::uint64_t> detach_histories();
@@ -55,9 +53,16 @@ class FlowEndpoints {
   void save_snapshots(SnapshotWriter& writer) const;
 
  private:
-  struct TcpSlot {
-    /// Empty for an endpoint of another protocol.
+  /// An endpoint of a TCP flow, or the destination of a ping flow.
+  struct alignas(kCacheLineBytes) Responder {
+    /// Empty for a ping flow.
     std::optional<TcpEndpoint> endpoint;
+    EndpointInfo info;
+    /// The first word of its source route, which is traced with its first packet of the epoch.
+    std::uint64_t route_word = 0;
+    std::uint32_t route_word_count = 0;
+    /// In this epoch, and in the run.
+    std::uint32_t packets_created = 0;
     std::uint64_t packet_count = 0;
     /// The earliest timer event in the queue. A postponed timer leaves its event there.
     TimeNs scheduled_timer_ns = kInfiniteTime;
@@ -70,57 +75,38 @@ class FlowEndpoints {
     std::uint32_t index;
   };
 
-  /// The fields of an endpoint that a UDP delivery does not need.
-  struct Responder {
-    EndpointInfo info;
-    /// Looked up when the endpoint creates its first packet of the epoch.
-    std::uint32_t column = kUnroutableColumn;
-    std::uint32_t packets_created = 0;
-  };
+  static constexpr std::uint32_t kNoResponder = std::numeric_limits<std::uint32_t>::max();
 
-  Protocol get_protocol(std::uint16_t traffic_table) const {
-    return model_.scenario.traffic[traffic_table].protocol;
+  const std::uint32_t& get_receiver_ordinal(std::uint64_t packet_key) const {
+    return model_.receiver_ordinals[2 * (packet_key >> kPacketIdBits) + 1 - packet_key % 2];
   }
-
-  std::size_t count_tcp_locations() const {
-    return has_tcp_ ? 2 * model_.scenario.flows.size() : 0;
+  std::uint32_t get_receiver_index(NodeId site, std::uint64_t packet_key) const {
+    return first_indices_[site] + get_receiver_ordinal(packet_key);
   }
-
-  const std::uint32_t& get_receiver_ordinal(FlowId flow, PacketId packet) const {
-    return model_.receiver_ordinals[2 * flow + 1 - packet % 2];
-  }
-  std::uint32_t get_receiver_index(NodeId site, FlowId flow, PacketId packet) const {
-    return first_indices_[site] + get_receiver_ordinal(flow, packet);
-  }
-  void prefetch_receiver_index(NodeId site, FlowId flow, PacketId packet) const {
-    prefetch(&first_indices_[site]);
-    prefetch(&get_receiver_ordinal(flow, packet));
-  }
+  /// Calls `visit(index, EndpointInfo)` for each endpoint of `site`.
+  void for_each_endpoint(NodeId site, auto visit) const;
 
   /// `state` is null for start_site.
   void add_site(NodeId site, ByteReader* state);
-  std::span<const Event> respond_to_packet(const Event& packet);
-  Event& add_response(std::uint32_t index, const Event& cause, std::uint64_t counter);
+  /// The fields that the next packets of `responder`, which is at `site`, share.
+  Event make_routed_prototype(Responder& responder, NodeId site, TimeNs time_ns) const;
+  Event& add_response(Responder& responder, const Event& prototype, std::uint64_t counter);
   void consume_tcp_output(TcpLocation& location, const Event& cause);
-  void schedule_timer(std::uint32_t index, NodeId site);
-  void record_tcp_header(const Event& packet) const;
+  void schedule_timer(Responder& responder, NodeId site);
 
   const NetworkModel& model_;
-  const NextHopSelector& next_hops_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
   bool records_output_;
-  bool has_tcp_;
-  TimeNs start_ns_ = 0;
-  TimeNs end_ns_ = 0;
+  const EpochPlan* plan_ = nullptr;
 
   std::vector<NodeId> sites_;
   /// By node. Only the entries of this worker's sites are written.
   std::unique_ptr<std::uint32_t[]> first_indices_;
-  // Parallel arrays, with the endpoints of a site adjacent. `tcp_slots_` is empty without TCP.
-  LargeVector<FlowReceiver> receivers_;
+  // Parallel arrays, with the endpoints of a site adjacent.
+  LargeVector<FlowReceiver::History> histories_;
+  std::vector<std::uint32_t> responder_indices_;
   LargeVector<Responder> responders_;
-  LargeVector<TcpSlot> tcp_slots_;
   Arena location_arena_;
   /// By `2 * flow + direction`. Only the entries of this worker's TCP endpoints are written.
   std::span<TcpLocation> tcp_locations_;

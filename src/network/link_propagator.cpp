@@ -1,154 +1,226 @@
-// The second half of a hop, for a batch of sent packets. Each step is a short loop of its own, so
-// that the processor overlaps many packets. See journal/source-routes.md.
 #include "network/link_propagator.h"
 
-#include "base/instruction_set.h"
+#include <numeric>
+
 #include "base/random.h"
 
 namespace orbitwarp {
 namespace {
 
-/// `packet` is the arrival.
-HopRecord make_hop_record(const Event& packet, const Transmission& transmission) {
+static_assert(RandomBatch::kLaneCount == HopBatch::kCapacity);
+
+/// The `hop` of `packet` and the nodes are arguments, since it may be at either end of the link.
+HopRecord make_hop_record(const Event& packet, const Transmission& transmission, TimeNs arrive_ns,
+                          NodeId receiver, std::uint32_t hop) {
   return {packet.get_packet(),
           transmission.enqueue_ns,
           transmission.send_ns,
-          packet.time_ns,
+          arrive_ns,
           packet.get_flow(),
           transmission.peer,
-          packet.node,
-          packet.size_bytes,
-          static_cast<std::uint8_t>(packet.hop_count - 1)};
+          receiver,
+          static_cast<std::uint16_t>(packet.size_bytes),
+          static_cast<std::uint8_t>(hop)};
+}
+
+std::uint64_t hash_arrival(const Event& packet, TimeNs arrive_ns, NodeId receiver) {
+  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+  return ((arrive_ns * kOddMultiplier + packet.created_ns) * kOddMultiplier + receiver) ^
+         packet.key;
+}
+
+/// Control packets appear in no link counter.
+std::uint32_t get_counted_bytes(const Event& packet) {
+  return packet.is_flow_packet() ? packet.size_bytes : 0;
 }
 
 }  // namespace
 
-void LinkPropagator::send_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns,
-                                 TimeNs send_ns) {
-  if (send_ns >= state_.end_ns) {
-    return scheduler_.defer_packet(
-        packet, {enqueue_ns, send_ns, transmitter.receiver, PacketPhase::kQueued});
-  }
-  if (state_.model.failures.get_links().is_failed_during(packet.node, transmitter.receiver,
-                                                         enqueue_ns, send_ns)) {
+void LinkPropagator::begin_epoch() {
+  sorted_batch_.start_ns = copied_batch_.start_ns = state_.start_ns;
+  sorted_batch_.end_ns = copied_batch_.end_ns = state_.end_ns;
+  std::iota(copy_addresses_.begin(), copy_addresses_.end(), copies_.data());
+  copy_transmitters_.fill(state_.transmitters.get_array());
+  copied_batch_.packets = copy_addresses_.data();
+  copied_batch_.transmitters = copy_transmitters_.data();
+  earliest_export_ns_ = kInfiniteTime;
+}
+
+void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns) {
+  const std::size_t hop = copy_count_;
+  const bool leaves_in_epoch = send_ns < state_.end_ns;
+  const bool needs_checks = transmitter.has_flag(LinkEnd::kNeedsChecks);
+  // That flag covers only this epoch. A stored control packet does not have its `enqueue_ns`.
+  const bool may_meet_failure =
+      leaves_in_epoch ? needs_checks || packet.time_ns < state_.start_ns : !packet.is_flow_packet();
+  if (may_meet_failure && state_.model.failures.get_links().is_failed_during(
+                              packet.node, transmitter.link.receiver, packet.time_ns, send_ns)) {
     return scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkDown);
   }
-  add_sent_packet(packet, transmitter, enqueue_ns, send_ns);
-  if (send_ns + state_.transmitters.get_delay_ns(transmitter, send_ns) <
-      state_.queue.get_bucket_end_ns())
-    propagate_packets();
+  if (needs_checks && leaves_in_epoch) {
+    copied_batch_.arrive_ns[hop] = send_ns + state_.transmitters.get_delay_ns(transmitter, send_ns);
+    copied_batch_.known_arrivals |= HopMask{1} << hop;
+    earliest_arrival_ns_ = std::min(earliest_arrival_ns_, copied_batch_.arrive_ns[hop]);
+  }
+  transmitter.bytes_sent += get_counted_bytes(packet);
+  copies_[hop] = packet;
+  copy_transmitters_[hop] = &transmitter;
+  copied_batch_.send_ns[hop] = send_ns;
+  if (++copy_count_ == HopBatch::kCapacity) propagate_copies();
 }
 
-[[gnu::noinline]] std::span<LinkPropagator::SentPacket> LinkPropagator::drop_lost_packets(
-    std::span<SentPacket> packets) {
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    const Event& packet = *packets[index].packet;
-    loss_draws_.set_counter(index, packet.get_flow(), packet.get_packet(), packet.hop_count);
-  }
-  loss_draws_.draw_bits(state_.model.scenario.seed, RandomPurpose::kLinkLoss, packets.size());
-  std::size_t kept_count = packets.size();
-  for (std::size_t index = packets.size(); index-- > 0;) {
-    SentPacket& sent = packets[index];
-    if (to_unit_interval(loss_draws_.get_bits(index)) <
-        state_.model.link_classes[sent.transmitter->link_class].loss_probability) [[unlikely]] {
-      // The end of a packet affects no other event, so it is recorded without waiting for its time.
-      state_.transmitters.count_drop(*sent.transmitter);
-      sent.packet->time_ns = sent.transmission.send_ns;
-      packet_ends_.end_packet(*sent.packet, Outcome::kLinkLoss);
-      sent = packets[--kept_count];
+void LinkPropagator::drop_lost_packets(HopBatch& batch) {
+  const std::uint64_t seed = state_.model.scenario.seed;
+  for_each_hop(batch.accepted, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    loss_draws_.set_counter(hop, packet.get_flow(), packet.get_packet(), packet.hop_count);
+  });
+  loss_draws_.draw_bits(seed, RandomPurpose::kLinkLoss, std::bit_width(batch.accepted));
+  for_each_hop(batch.accepted, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    Transmitter& transmitter = *batch.transmitters[hop];
+    const TimeNs send_ns = batch.send_ns[hop];
+    const std::uint64_t bits =
+        packet.is_flow_packet() ? loss_draws_.get_bits(hop)
+                                : draw_random_bits(seed, RandomPurpose::kControlLoss, packet.node,
+                                                   send_ns, transmitter.link.receiver)[0];
+    if (to_unit_interval(bits) >=
+            state_.model.link_classes[batch.links[hop].link_class].loss_probability ||
+        send_ns >= state_.end_ns) [[likely]] {
+      return;
     }
-  }
-  return packets.first(kept_count);
+    if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
+    transmitter.bytes_sent -= get_counted_bytes(packet);
+    scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkLoss);
+    batch.accepted ^= HopMask{1} << hop;
+  });
 }
 
-ORBITWARP_HOT_LOOP std::span<LinkPropagator::SentPacket> LinkPropagator::compute_arrivals(
-    std::span<SentPacket> packets) {
-  const TimeNs start_ns = state_.start_ns;
-  SentPacket* end = packets.data() + packets.size();
-  for (SentPacket* sent = packets.data(); sent != end; ++sent) {
-    Event& packet = *sent->packet;
-    Transmitter& transmitter = *sent->transmitter;
-    const TimeNs send_ns = sent->transmission.send_ns;
-    TimeNs arrive_ns = send_ns;
-    if (transmitter.needs_checks) [[unlikely]] {
-      arrive_ns += state_.transmitters.get_delay_ns(transmitter, send_ns);
-    } else {
-      arrive_ns += transmitter.curve.get_long_delay_ns(send_ns - start_ns);
+void LinkPropagator::defer_hop(const HopBatch& batch, std::size_t hop) {
+  const Event& packet = *batch.packets[hop];
+  Transmitter& transmitter = *batch.transmitters[hop];
+  const TimeNs send_ns = batch.send_ns[hop];
+  if (send_ns < state_.end_ns) {
+    Event arrival;
+    batch.copy_arrival(hop, arrival);
+    return scheduler_.defer_packet(
+        arrival, {packet.time_ns, send_ns, packet.node, PacketPhase::kPropagating});
+  }
+  transmitter.bytes_sent -= get_counted_bytes(packet);
+  scheduler_.defer_packet(
+      packet, {packet.time_ns, send_ns, transmitter.link.receiver, PacketPhase::kQueued});
+}
+
+ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
+                                                    const HopResults& results) {
+  packet_event_count_ += std::popcount(results.packet_events);
+  state_.recorder.count_hops(std::popcount(results.packet_events), results.digest);
+  for_each_hop(results.sampled, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    state_.recorder.save_hop(
+        make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
+                        batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count));
+  });
+  for_each_hop(results.delivered, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    packet_ends_.deliver_udp_packet(packet, batch.arrive_ns[hop], packet.hop_count + 1);
+  });
+}
+
+[[gnu::noinline]] void LinkPropagator::export_packet(const Event& packet,
+                                                     std::span<const ReceiverIndex> receivers) {
+  for (const ReceiverIndex receiver : receivers) {
+    if (receiver == kOwnPartition) return scheduler_.schedule_arrival(packet);
+    if (packet.has_attachment()) state_.attachments.export_fragments(packet, receiver, outbox_);
+    outbox_.add(receiver, view_bytes(packet));
+  }
+  transfer_balance_ += hash_arrival(packet, packet.time_ns, packet.node);
+  state_.attachments.release(packet);
+}
+
+ORBITWARP_HOT_LOOP void LinkPropagator::export_packets(const HopBatch& batch, HopMask hops) {
+  HopBatch::Column<ReceiverIndex> receivers;
+  for_each_hop(hops, [&](std::size_t hop) {
+    receivers[hop] = state_.transmitters.get_only_receiver(*batch.transmitters[hop]);
+  });
+  for_each_hop(hops, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    earliest_export_ns_ = std::min(earliest_export_ns_, batch.arrive_ns[hop]);
+    if (receivers[hop] == kOwnPartition || packet.has_attachment()) [[unlikely]] {
+      Event arrival;
+      batch.copy_arrival(hop, arrival);
+      return export_packet(arrival, state_.transmitters.get_receivers(*batch.transmitters[hop]));
     }
-    transmitter.bytes_sent += packet.size_bytes;
-    sent->transmission.peer = packet.node;
-    packet.time_ns = arrive_ns;
-    packet.node = transmitter.receiver;
-    ++packet.hop_count;
-    packet.kind = EventKind::kArrival;
-    if (arrive_ns >= state_.end_ns) [[unlikely]] {
-      sent->transmission.phase = PacketPhase::kPropagating;
-      scheduler_.defer_packet(packet, sent->transmission);
-      *sent-- = *--end;
-    }
-  }
-  return {packets.data(), end};
+    transfer_balance_ += hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver);
+    batch.copy_arrival(hop,
+                       *reinterpret_cast<Event*>(outbox_.allocate(receivers[hop], sizeof(Event))));
+  });
 }
 
-ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(std::span<const SentPacket> packets) {
-  packet_event_count_ += packets.size();
-  state_.recorder.record_hops(
-      packets,
-      [](const SentPacket& sent) { return make_hop_record(*sent.packet, sent.transmission); },
-      [](const SentPacket& sent) { return sent.packet->is_hop_sampled; });
+void LinkPropagator::propagate_batch(HopBatch& batch) {
+  if (has_link_loss_) drop_lost_packets(batch);
+  const HopResults results =
+      kernel_.complete_hops(batch, state_.options.records_output, state_.queue);
+  for_each_hop(batch.accepted & ~results.arrived, [&](std::size_t hop) { defer_hop(batch, hop); });
+  state_.load.count_events(std::popcount(batch.accepted), [&](std::size_t ordinal) {
+    HopMask hops = batch.accepted;
+    for (; ordinal > 0; --ordinal) hops &= hops - 1;
+    return batch.packets[std::countr_zero(hops)]->node;
+  });
+  if (state_.options.records_output) record_hops(batch, results);
+  if (results.exported != 0) export_packets(batch, results.exported);
+  batch.accepted = batch.known_arrivals = 0;
 }
 
-ORBITWARP_HOT_LOOP void LinkPropagator::schedule_arrivals(std::span<const SentPacket> packets) {
-  // Two lists replace a branch that could not be predicted.
-  std::array<const Event*, kMaxSentPackets> local_packets;
-  std::array<const SentPacket*, kMaxSentPackets> exported_packets;
-  std::size_t local_count = 0;
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    local_packets[local_count] = packets[index].packet;
-    exported_packets[index - local_count] = &packets[index];
-    local_count += packets[index].transmitter->is_local ? 1 : 0;
-  }
-  for (const Event* packet : std::span(local_packets).first(local_count))
-    state_.queue.schedule(*packet);
-  for (const SentPacket* sent : std::span(exported_packets).first(packets.size() - local_count)) {
-    export_packet(*sent->packet, *sent->transmitter);
-  }
+void LinkPropagator::propagate_copies() {
+  kernel_.load_hops(copied_batch_, copy_count_, 0);
+  copied_batch_.accepted = ~HopMask{0} >> (HopBatch::kCapacity - std::exchange(copy_count_, 0));
+  propagate_batch(copied_batch_);
+  earliest_arrival_ns_ = kInfiniteTime;
 }
 
 void LinkPropagator::propagate_packets() {
-  std::span<SentPacket> packets(sent_packets_.data(),
-                                std::exchange(sent_end_, sent_packets_.data()));
-  if (has_link_loss_) packets = drop_lost_packets(packets);
-  packets = compute_arrivals(packets);
-  state_.load.count_events(packets, [](const SentPacket& sent) { return sent.transmission.peer; });
-  if (state_.options.records_output) record_hops(packets);
-  schedule_arrivals(packets);
+  if (sorted_batch_.accepted != 0) propagate_batch(sorted_batch_);
+  if (copy_count_ > 0) propagate_copies();
 }
 
-void LinkPropagator::resume_propagation(Event& packet, const Transmission& transmission) {
+void LinkPropagator::load_sorted_batch(std::span<Event* const> events,
+                                       Transmitter* const* transmitters, std::uint32_t stop_flags) {
+  if (sorted_batch_.accepted != 0) propagate_batch(sorted_batch_);
+  sorted_batch_.packets = events.data();
+  sorted_batch_.transmitters = transmitters;
+  kernel_.load_hops(sorted_batch_, events.size(), stop_flags);
+}
+
+void LinkPropagator::resume_propagation(const Event& packet, const Transmission& transmission) {
   if (packet.time_ns >= state_.end_ns) return scheduler_.defer_packet(packet, transmission);
-  const SentPacket sent{&packet, nullptr, transmission};
-  if (state_.options.records_output) record_hops({&sent, 1});
-  // Every partition that runs the receiver has its own copy of the snapshot.
-  state_.queue.schedule(packet);
-}
-
-void LinkPropagator::import_attachment(const Event& event) {
-  if (event.kind == EventKind::kFragment) return state_.attachments.import_fragment(event);
-  state_.attachments.attach_fragments(schedule_imported_packet(event));
-}
-
-void LinkPropagator::export_packet(Event& packet, const Transmitter& transmitter) {
-  earliest_export_ns_ = std::min(earliest_export_ns_, packet.time_ns);
-  for (const ReceiverIndex receiver : state_.transmitters.get_receivers(transmitter)) {
-    if (receiver == kOwnPartition) return state_.queue.schedule(packet);
-    if (packet.has_attachment) [[unlikely]] {
-      state_.attachments.export_fragments(packet, receiver, outbox_);
-    }
-    outbox_.add(receiver, view_bytes(packet));
+  if (state_.options.records_output) {
+    ++packet_event_count_;
+    state_.recorder.record_hop(
+        make_hop_record(packet, transmission, packet.time_ns, packet.node, packet.hop_count - 1),
+        packet.is_hop_sampled);
   }
-  transfer_balance_ += hash_arrival(packet);
-  state_.queue.release(packet);
+  // Every partition that runs the receiver has its own copy of the snapshot.
+  scheduler_.schedule_arrival(packet);
+}
+
+ORBITWARP_HOT_LOOP void LinkPropagator::schedule_imported_packets(std::span<const Event> packets) {
+  for (const Event& packet : packets) {
+    if (packet.kind == EventKind::kFragment) [[unlikely]] {
+      state_.attachments.import_fragment(packet);
+      continue;
+    }
+    transfer_balance_ -= hash_arrival(packet, packet.time_ns, packet.node);
+    if (packet.has_attachment()) [[unlikely]] {
+      state_.attachments.attach_fragments(state_.queue.allocate(packet.time_ns) = packet);
+    } else {
+      scheduler_.schedule_arrival(packet);
+    }
+  }
+}
+
+void LinkPropagator::import_packets(std::span<const Event> packets) {
+  schedule_imported_packets(packets);
 }
 
 }  // namespace orbitwarp

@@ -7,12 +7,12 @@
 
 #include "base/random_batch.h"
 #include "engine/outbox.h"
-#include "network/packet_end_buffer.h"
 #include "network/packet_scheduler.h"
 
 namespace orbitwarp {
 
-/// Carries packets from a transmitter to the other end of its link.
+/// Carries all kinds of packets from a transmitter to the other end of its link, in batches that
+/// pass through the hop kernel.
 ///
 /// The sender records a hop, since it knows all the fields. A hop that arrives in a later epoch
 /// travels with the snapshot of its receiver, which records it then.
@@ -29,37 +29,29 @@ class LinkPropagator {
             state.model.link_classes,
             [](const LinkClass& link_class) { return link_class.loss_probability > 0; })) {}
 
-  /// Takes any packet that `transmitter` has accepted.
-  void send_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns, TimeNs send_ns);
+  void begin_epoch();
 
-  /// Takes a packet that leaves in this epoch and that no failure affects.
-  void add_sent_packet(Event& packet, Transmitter& transmitter, TimeNs enqueue_ns, TimeNs send_ns) {
-    SentPacket& sent = *sent_end_++;
-    sent.packet = &packet;
-    sent.transmitter = &transmitter;
-    sent.transmission.enqueue_ns = enqueue_ns;
-    sent.transmission.send_ns = send_ns;
-    if (&sent == &sent_packets_.back()) [[unlikely]] {
-      propagate_packets();
-    }
-  }
+  /// Takes any packet that `transmitter` accepted at the packet's time.
+  void send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns);
 
-  /// Schedules or exports the arrivals of all sent packets.
+  /// Propagates the *sorted batch*, and replaces it by consecutive events of the open bucket.
+  void load_sorted_batch(std::span<Event* const> events, Transmitter* const* transmitters,
+                         std::uint32_t stop_flags);
+  /// The caller may accept its packets of flows whose transmitters lack kNeedsChecks, and must
+  /// count their bytes.
+  HopBatch& get_sorted_batch() { return sorted_batch_; }
+
+  /// Within the open bucket, no packet that awaits propagation arrives before this time.
+  TimeNs get_earliest_arrival_ns() const { return earliest_arrival_ns_; }
+  // These schedule or export the arrivals of send_packet, and of all accepted packets.
+  void propagate_copies();
   void propagate_packets();
 
   /// Takes a packet that was on a link at the start of the epoch.
-  void resume_propagation(Event& packet, const Transmission& transmission);
+  void resume_propagation(const Event& packet, const Transmission& transmission);
 
-  /// Passes an arrival to all partitions that need the packets of `transmitter`.
-  void export_packet(Event& packet, const Transmitter& transmitter);
-
-  /// Schedules an arrival that another partition exported.
-  void import_packet(const Event& packet) {
-    if (packet.has_attachment) [[unlikely]] {
-      return import_attachment(packet);
-    }
-    schedule_imported_packet(packet);
-  }
+  /// Schedules arrivals that another partition exported.
+  void import_packets(std::span<const Event> packets);
 
   /// The hops recorded in this generation.
   std::uint64_t get_packet_event_count() const { return packet_event_count_; }
@@ -70,33 +62,26 @@ class LinkPropagator {
   TimeNs take_earliest_export_ns() { return std::exchange(earliest_export_ns_, kInfiniteTime); }
 
  private:
-  struct SentPacket {
-    Event* packet;
-    Transmitter* transmitter;
-    Transmission transmission;
-  };
-  static constexpr std::size_t kMaxSentPackets = RandomBatch::kLaneCount;
+  void propagate_batch(HopBatch& batch);
+  void drop_lost_packets(HopBatch& batch);
+  /// Takes a hop that does not end within the epoch.
+  void defer_hop(const HopBatch& batch, std::size_t hop);
+  void record_hops(const HopBatch& batch, const HopResults& results);
+  /// Passes arrivals to all partitions that need the packets of their transmitters.
+  void export_packets(const HopBatch& batch, HopMask hops);
+  void export_packet(const Event& packet, std::span<const ReceiverIndex> receivers);
+  void schedule_imported_packets(std::span<const Event> packets);
 
-  static std::uint64_t hash_arrival(const Event& packet) {
-    constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
-    return ((packet.time_ns * kOddMultiplier + packet.created_ns) * kOddMultiplier + packet.node) ^
-           packet.key;
-  }
+  HopBatch sorted_batch_{};
+  /// The packets of send_packet.
+  HopBatch copied_batch_{};
+  std::array<Event, HopBatch::kCapacity> copies_{};
+  std::array<const Event*, HopBatch::kCapacity> copy_addresses_{};
+  std::array<Transmitter*, 2 * HopBatch::kCapacity> copy_transmitters_{};
+  std::size_t copy_count_ = 0;
+  TimeNs earliest_arrival_ns_ = kInfiniteTime;
 
-  /// Returns the packets that are not lost.
-  std::span<SentPacket> drop_lost_packets(std::span<SentPacket> packets);
-  /// Turns the events into arrivals, and returns those of this epoch.
-  std::span<SentPacket> compute_arrivals(std::span<SentPacket> packets);
-  void record_hops(std::span<const SentPacket> packets);
-  void schedule_arrivals(std::span<const SentPacket> packets);
-  Event& schedule_imported_packet(const Event& packet) {
-    transfer_balance_ -= hash_arrival(packet);
-    Event& stored = state_.queue.store(packet);
-    state_.queue.schedule(stored);
-    return stored;
-  }
-  void import_attachment(const Event& event);
-
+  const VectorKernel& kernel_ = get_vector_kernel();
   PartitionState& state_;
   PacketScheduler& scheduler_;
   PacketEndBuffer& packet_ends_;
@@ -106,9 +91,6 @@ class LinkPropagator {
   std::uint64_t packet_event_count_ = 0;
   std::uint64_t transfer_balance_ = 0;
   TimeNs earliest_export_ns_ = kInfiniteTime;
-  /// Hops are completed in batches, so that the processor need not wait for each one's delay.
-  std::array<SentPacket, kMaxSentPackets> sent_packets_{};
-  SentPacket* sent_end_ = sent_packets_.data();
 };
 
 }  // namespace orbitwarp

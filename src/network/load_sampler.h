@@ -24,13 +24,13 @@ class LoadSampler {
     for (const NodeId node : nodes) sample_counts_[host_routers[node]] = 0;
   }
 
-  template <typename Record, typename GetNode>
-  void count_events(std::span<Record> records, GetNode get_node) {
-    for (std::size_t index = -event_count_ & (sample_period_ - 1); index < records.size();
+  /// `get_node(index)` returns the node of one of the `count` events.
+  void count_events(std::size_t count, auto get_node) {
+    for (std::size_t index = -event_count_ & (sample_period_ - 1); index < count;
          index += sample_period_) {
-      ++sample_counts_[host_routers_[get_node(records[index])]];
+      ++sample_counts_[host_routers_[get_node(index)]];
     }
-    event_count_ += records.size();
+    event_count_ += count;
   }
 
   std::uint64_t get_event_count() const { return event_count_; }

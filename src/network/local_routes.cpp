@@ -7,9 +7,7 @@ namespace orbitwarp {
 void LocalRoutes::begin_epoch(const RouteTable& routes, std::span<const NodeId> nodes) {
   routes_ = &routes;
   routers_ = {nodes.begin(), std::ranges::lower_bound(nodes, routes.router_count)};
-  // Router 0 stands in for the terminals, so its row must exist even if another worker runs it.
-  rows_[0] = {};
-  for (const NodeId router : routers_) rows_[router] = {routes.columns[router]};
+  for (const NodeId router : routers_) first_batches_[router] = 0;
   std::array<std::uint8_t, kHalfBatch> escapes;
   escapes.fill(kEscapeCode | kEscapeCode << 4);
   batches_.assign(routes.low_bytes.size() / routes.router_count / RouteTable::kBatchColumns,
@@ -25,7 +23,7 @@ void LocalRoutes::copy_rows() {
   const std::uint32_t batch_count = batches_.size();
   batches_.resize(std::max<std::size_t>(routers.size(), 1) * batch_count);
   for (std::uint32_t index = 0; index < routers.size(); ++index) {
-    rows_[routers[index]].first_batch = index * batch_count;
+    first_batches_[routers[index]] = index * batch_count;
   }
 
   const std::uint8_t min_code = routes.high_bytes.empty() ? 0 : kEscapeCode;
@@ -37,7 +35,7 @@ void LocalRoutes::copy_rows() {
     for (std::size_t lane = 0; lane < kHalfBatch; ++lane) {
       codes[lane] = encode(entries[lane]) | encode(entries[lane + kHalfBatch]) << 4;
     }
-    batches_[rows_[router].first_batch + batch] = codes;
+    batches_[first_batches_[router] + batch] = codes;
   };
   // A transposition, in blocks that fit the cache.
   constexpr std::size_t kRoutersPerBlock = 128;

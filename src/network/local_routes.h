@@ -16,7 +16,7 @@ namespace orbitwarp {
 /// over about a hundred pages. With this copy, few lookups miss the TLB.
 class LocalRoutes {
  public:
-  explicit LocalRoutes(NodeId router_count) : rows_(router_count) {}
+  explicit LocalRoutes(NodeId router_count) : first_batches_(router_count) {}
 
   /// Until copy_rows, lookups for the routers among the sorted `nodes` go to `routes`. The
   /// arguments must outlive the epoch.
@@ -27,9 +27,7 @@ class LocalRoutes {
     if (lookup_count >= copy_threshold_) copy_rows();
   }
 
-  // For a router of another worker, these return an unspecified value.
-  std::uint32_t get_own_column(NodeId router) const { return rows_[router].own_column; }
-
+  /// `router` runs in this worker.
   PortIndex get_next_port(NodeId router, std::uint32_t column) const {
     const unsigned code = get_byte(router, column) >> (column / kHalfBatch % 2 * 4) & kEscapeCode;
     if (code == kEscapeCode) [[unlikely]] {
@@ -38,17 +36,10 @@ class LocalRoutes {
     return code - 1;
   }
 
-  bool has_copy() const { return copy_threshold_ == UINT64_MAX; }
-
-  /// Without a copy, lookups are too rare for anything to be in the cache.
-  void prefetch_shared_entry(NodeId router, std::uint32_t column) const {
-    prefetch(&rows_[router]);
-    prefetch(&batches_[column / RouteTable::kBatchColumns]);
-    prefetch(&routes_->low_bytes[routes_->get_entry(router, column)]);
-  }
-
   void prefetch_entry(NodeId router, std::uint32_t column) const {
-    prefetch(&get_byte(router, column));
+    const bool has_copy = copy_threshold_ == UINT64_MAX;
+    prefetch(has_copy ? &get_byte(router, column)
+                      : &routes_->low_bytes[routes_->get_entry(router, column)]);
   }
 
  private:
@@ -57,13 +48,8 @@ class LocalRoutes {
   /// The two halves of a batch of columns share bytes, in the low and the high 4 bits.
   static constexpr std::uint32_t kHalfBatch = RouteTable::kBatchColumns / 2;
 
-  struct Row {
-    std::uint32_t own_column = kNoColumn;
-    std::uint32_t first_batch = 0;
-  };
-
   const std::uint8_t& get_byte(NodeId router, std::uint32_t column) const {
-    return batches_[rows_[router].first_batch + column / RouteTable::kBatchColumns]
+    return batches_[first_batches_[router] + column / RouteTable::kBatchColumns]
                    [column % kHalfBatch];
   }
 
@@ -73,7 +59,7 @@ class LocalRoutes {
   std::span<const NodeId> routers_;
   std::uint64_t copy_threshold_ = 0;
   /// By router.
-  std::vector<Row> rows_;
+  std::vector<std::uint32_t> first_batches_;
   LargeVector<std::array<std::uint8_t, kHalfBatch>> batches_;
 };
 

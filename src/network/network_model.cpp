@@ -13,8 +13,8 @@ GroupedValues<EndpointInfo> group_endpoints(const Scenario& scenario, Predicate 
       const std::array ends = {flow.source, flow.destination};
       for (const std::uint8_t direction : {0, 1}) {
         if (!is_selected(protocol, direction)) continue;
-        emit(ends[direction],
-             EndpointInfo{id, ends[1 - direction], flow.table, flow.packet_bytes, direction});
+        emit(ends[direction], EndpointInfo{id, ends[1 - direction], flow.table, flow.packet_bytes,
+                                           direction, protocol});
       }
     }
   });
@@ -38,14 +38,15 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
       unconditional_forwarder(
           forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder),
       distributed_scheme(planner.get_distributed_scheme()),
+      has_packet_decisions(distributed_scheme != nullptr ||
+                           (forwarder != nullptr && !forwarder->is_constant_per_flow())),
       link_classes(make_link_classes(scenario)),
+      serialization_ns(make_serialization_table(scenario)),
       failures(scenario),
       sources(group_endpoints(scenario, is_source)),
       receivers(group_endpoints(scenario, is_receiver)),
       receiver_ordinals(2 * scenario.flows.size()) {
-  for (const EndpointInfo& source : sources.values) {
-    mean_source_rate_pps += scenario.flows[source.flow].rate_pps / sources.values.size();
-  }
+  for (const Flow& flow : scenario.flows) total_source_rate_pps += flow.rate_pps;
   for (NodeId node = 0; node < scenario.get_node_count(); ++node) {
     std::uint32_t ordinal = 0;
     for (const EndpointInfo& endpoint : receivers[node]) {

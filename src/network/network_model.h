@@ -19,11 +19,19 @@ struct EndpointInfo {
   std::uint16_t packet_bytes = 0;
   /// 0 at the flow's source, 1 at its destination.
   std::uint8_t direction = 0;
+  Protocol protocol = Protocol::kUdp;
 };
 
 /// What all workers read and none writes during a run. Built once, before they are forked.
 struct NetworkModel {
   NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Planner& planner);
+
+  /// Flow::table without the cache miss.
+  std::uint16_t find_traffic_table(FlowId flow) const {
+    const auto& tables = scenario.traffic;
+    return std::ranges::upper_bound(tables, flow, {}, &TrafficTable::first_flow) - tables.begin() -
+           1;
+  }
 
   const Scenario& scenario;
   const Ephemeris& ephemeris;
@@ -33,11 +41,15 @@ struct NetworkModel {
   const Forwarder* unconditional_forwarder;
   /// Null if the routing scheme has no agents.
   const DistributedScheme* distributed_scheme;
-  LinkClasses link_classes;
+  /// True if the scheme may divert a packet from its source route.
+  bool has_packet_decisions;
+  std::vector<LinkClass> link_classes;
+  /// See make_serialization_table.
+  std::vector<TimeNs> serialization_ns;
   FailureSchedule failures;
   /// By node: the sources of UDP and ping flows.
   GroupedValues<EndpointInfo> sources;
-  double mean_source_rate_pps = 0;
+  double total_source_rate_pps = 0;
   /// By node: the endpoints that receive packets.
   GroupedValues<EndpointInfo> receivers;
   /// By `2 * flow + direction`: the index of that endpoint among its node's receivers.

@@ -2,7 +2,6 @@
 
 #include "base/random.h"
 #include "orbitwarp/distributed.h"
-#include "plan/routes/route_target.h"
 
 namespace orbitwarp {
 namespace {
@@ -35,7 +34,8 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
   standby_end_ns_ = plan.epoch == 0 || plan.secondary_links.empty()
                         ? 0
                         : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
-  convergence_ns_ = plan.epoch == 0 ? 0 : std::max(plan.start_ns + transition_ns, standby_end_ns_);
+  const bool has_transition = plan.epoch > 0 && transition_ns > 0;
+  convergence_ns_ = std::max(has_transition ? plan.start_ns + transition_ns : 0, standby_end_ns_);
   if (convergence_ns_ > plan.start_ns) {
     route_update_times_ns_.resize(routes_.router_count);
     for (const NodeId node : nodes) {
@@ -43,27 +43,11 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
       route_update_times_ns_[node] = draw_route_update_ns(node);
     }
   }
-
-  if (model_.forwarder == nullptr && model_.distributed_scheme == nullptr) return;
-  for (NodeId router = 0; router < routes_.router_count; ++router) {
-    const std::uint32_t column = routes_.columns[router];
-    if (column == kNoColumn) continue;
-    if (column >= targets_.size()) targets_.resize(column + 1);
-    targets_[column] = router;
-  }
-}
-
-std::uint32_t NextHopSelector::find_column(NodeId node, NodeId destination) const {
-  const NodeId router = get_access_router(*plan_, node);
-  const NodeId target = get_access_router(*plan_, destination);
-  if (router == kNoNode || target == kNoNode) return kUnroutableColumn;
-  // A terminal has no row in the route table, so its satellite's row is checked here.
-  return router == node || has_route(router, target) ? routes_.columns[target] : kUnroutableColumn;
 }
 
 NextHop NextHopSelector::select_next_hop(Event& packet) {
   const NodeId node = packet.node;
-  const NodeId destination = packet.destination;
+  const NodeId destination = packet.get_destination();
   if (packet.time_ns < standby_end_ns_ && get_standby_satellite(destination) == node) {
     return {transmitters_.find_transmitter(node, destination)};
   }
@@ -71,7 +55,7 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
   if (!stale) return follow_current_routes(packet);
   if (stale->target == node) return leave_old_target(packet);
   return stale->uses_previous_routes ? follow_previous_routes(node, stale->target)
-                                     : follow_column(redirect_packet(packet, stale->target));
+                                     : follow_route(packet, stale->target);
 }
 
 std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
@@ -80,10 +64,10 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
   if (packet.time_ns >= convergence_ns_ || packet.node >= router_count || packet.is_forwarded)
     return std::nullopt;
   if (packet.time_ns < route_update_times_ns_[packet.node])
-    return StaleRoute{get_access_router(*previous_plan_, packet.destination), true};
+    return StaleRoute{get_access_router(*previous_plan_, packet.get_destination()), true};
   if (packet.time_ns < plan_->start_ns + model_.scenario.handover.location_update_ns &&
-      packet.destination >= router_count && packet.column != kUnroutableColumn) {
-    const NodeId old_target = plan_->previous_satellites[packet.destination - router_count];
+      packet.get_destination() >= router_count && get_target(packet) != kNoNode) {
+    const NodeId old_target = plan_->previous_satellites[packet.get_destination() - router_count];
     if (old_target != kNoNode) return StaleRoute{old_target, false};
   }
   return std::nullopt;
@@ -91,27 +75,20 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
 
 [[gnu::flatten]] void NextHopSelector::prefetch_converging_route(const Event& packet) const {
   const std::optional<StaleRoute> stale = find_stale_route(packet);
-  if (!stale) return prefetch_route(packet);
-  if (stale->target == kNoNode) return;
   const NodeId router = packet.node;
-  if (stale->target == router) {
-    prefetch(&plan_->primary_satellites[packet.destination - routes_.router_count]);
-    return prefetch_route(packet);
-  }
-  if (!stale->uses_previous_routes) return prefetch_route(redirect_packet(packet, stale->target));
+  if (!stale || stale->target == router) return prefetch_planned_route(router, get_target(packet));
+  if (!stale->uses_previous_routes) return prefetch_planned_route(router, stale->target);
+  if (stale->target == kNoNode) return;
   const RouteTable& routes = previous_plan_->routes;
   prefetch(&routes.low_bytes[routes.get_entry(router, routes.columns[stale->target])]);
   prefetch(previous_plan_->get_ports(router).data());
   prefetch(plan_->get_ports(router).data());
-  transmitters_.prefetch_first(router);
 }
 
 [[gnu::flatten]] Transmitter* NextHopSelector::find_converging_transmitter(const Event& packet) {
   Event copy = packet;
   Transmitter* const transmitter = select_next_hop(copy).transmitter;
-  const bool is_unchanged =
-      copy.is_forwarded == packet.is_forwarded && copy.column == packet.column;
-  return is_unchanged ? transmitter : nullptr;
+  return copy.is_forwarded == packet.is_forwarded ? transmitter : nullptr;
 }
 
 TimeNs NextHopSelector::draw_route_update_ns(NodeId router) const {
@@ -139,35 +116,27 @@ NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
 }
 
 NextHop NextHopSelector::follow_current_routes(Event& packet) {
-  return packet.time_ns < standby_end_ns_ ? follow_serving_links(packet) : follow_column(packet);
+  return packet.time_ns < standby_end_ns_ ? follow_serving_links(packet)
+                                          : follow_route(packet, get_target(packet));
 }
 
 NextHop NextHopSelector::follow_serving_links(Event& packet) {
   const NodeId router = get_serving_router(packet.node, packet.time_ns);
-  const NodeId target = get_serving_router(packet.destination, packet.time_ns);
+  const NodeId target = get_serving_router(packet.get_destination(), packet.time_ns);
   if (router == kNoNode || target == kNoNode) return {};
-  if (packet.node == target) return {transmitters_.find_transmitter(target, packet.destination)};
-  if (packet.node == router) return follow_column(redirect_packet(packet, target));
+  if (packet.node == target)
+    return {transmitters_.find_transmitter(target, packet.get_destination())};
+  if (packet.node == router) return follow_route(packet, target);
   if (!has_route(router, target)) return {};
-  // The column was unroutable if there is no route between the primary satellites.
-  packet.column = find_column(router, packet.destination);
   return {transmitters_.find_transmitter(packet.node, router)};
 }
 
-Event NextHopSelector::redirect_packet(const Event& packet, NodeId target) const {
-  Event redirected = packet;
-  redirected.column = routes_.columns[target];
-  return redirected;
-}
-
-NextHop NextHopSelector::follow_column(const Event& packet) {
-  if (packet.column == kUnroutableColumn) return {};
-  if (model_.distributed_scheme != nullptr && is_in_transit(packet)) {
-    return {.transmitter = get_planned_transmitter(packet),
-            .agent_target = targets_[packet.column]};
-  }
-  const bool asks_forwarder = model_.forwarder != nullptr && is_in_transit(packet);
-  return {asks_forwarder ? call_forwarder(packet) : get_planned_transmitter(packet)};
+NextHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
+  if (target == kNoNode) return {};
+  if (!is_in_transit(packet, target)) return {get_planned_transmitter(packet, target)};
+  if (model_.forwarder != nullptr) return {call_forwarder(packet, target)};
+  return {.transmitter = get_planned_transmitter(packet, target),
+          .agent_target = model_.distributed_scheme != nullptr ? target : kNoNode};
 }
 
 NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target) {
@@ -183,40 +152,36 @@ NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target) {
 }
 
 NextHop NextHopSelector::leave_old_target(Event& packet) {
-  Transmitter* const downlink = transmitters_.find_transmitter(packet.node, packet.destination);
+  Transmitter* const downlink =
+      transmitters_.find_transmitter(packet.node, packet.get_destination());
   if (downlink != nullptr || !model_.scenario.handover.forward)
     return {downlink, Outcome::kStaleRoute};
   packet.is_forwarded = true;
   return follow_current_routes(packet);
 }
 
-void NextHopSelector::prefetch_forwarder_input(const Event& packet) const {
-  if (!is_in_transit(packet)) return prefetch(get_planned_transmitter(packet));
-  prefetch_forwarder_input(packet.node, packet.column);
-}
-
-void NextHopSelector::prefetch_forwarder_input(NodeId router, std::uint32_t column) const {
-  model_.forwarder->prefetch_route(*plan_, router, column);
+void NextHopSelector::prefetch_forwarder_input(NodeId router, NodeId target) const {
+  model_.forwarder->prefetch_route(*plan_, router, routes_.columns[target]);
   const std::size_t port_count = plan_->get_ports(router).size();
   for (const Transmitter& transmitter : std::span(transmitters_.get_first(router), port_count)) {
     prefetch(&transmitter);
   }
 }
 
-Transmitter* NextHopSelector::call_forwarder(const Event& packet) {
+Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target) {
   const NodeId router = packet.node;
   Transmitter* const first = transmitters_.get_first(router);
   const std::size_t port_count = plan_->get_ports(router).size();
   if (port_count > queue_delays_ns_.size()) queue_delays_ns_.resize(port_count);
   for (std::size_t port = 0; port < port_count; ++port) {
-    queue_delays_ns_[port] = std::max<TimeNs>(first[port].busy_until_ns - packet.time_ns, 0);
+    queue_delays_ns_[port] = first[port].get_wait_ns(packet.time_ns);
   }
   const PortIndex port = model_.forwarder->choose_port(
       *plan_, {.router = router,
-               .target = targets_[packet.column],
+               .target = target,
                .flow = packet.get_flow(),
                .packet = packet.get_packet(),
-               .size_bytes = packet.size_bytes,
+               .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
                .time_ns = packet.time_ns,
                .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
                .node_state = get_forwarding_state(router)});

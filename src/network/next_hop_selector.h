@@ -8,6 +8,7 @@
 #include "engine/event.h"
 #include "network/local_routes.h"
 #include "network/transmitter_table.h"
+#include "plan/routes/route_target.h"
 #include "results/records.h"
 
 namespace orbitwarp {
@@ -29,37 +30,33 @@ class NextHopSelector {
   void begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
                    std::span<const NodeId> nodes);
 
-  /// The Event::column of a packet at `node` for `destination`.
-  std::uint32_t find_column(NodeId node, NodeId destination) const;
-
-  /// Only for a forwarder or a distributed scheme.
-  NodeId get_target(std::uint32_t column) const { return targets_[column]; }
-
   /// From this time on, select_next_hop is get_planned_transmitter, unless a forwarder decides.
   TimeNs get_convergence_ns() const { return convergence_ns_; }
 
-  /// The transmitter on the planned route of a packet with a routable column, or null.
-  /// Free of branches, since the kinds of node alternate unpredictably.
-  Transmitter* get_planned_transmitter(const Event& packet) const {
-    const RouteLookup lookup = classify_node(packet);
-    const std::uint32_t offset =
-        (local_routes_.get_next_port(lookup.router, lookup.column) & lookup.transit_mask) |
-        (TransmitterTable::kDownlinkOffset & lookup.target_mask);
-    return offset == kNoPort ? nullptr : transmitters_.get_first(lookup.transmitter_node) + offset;
+  /// The router at which the current routes to the destination of `packet` end, or kNoNode.
+  NodeId get_target(const Event& packet) const {
+    return get_access_router(*plan_, packet.get_destination());
   }
 
-  /// Starts loading what get_planned_transmitter will read.
+  /// True at a router other than `target`.
+  bool is_in_transit(const Event& packet, NodeId target) const {
+    return packet.node < routes_.router_count && packet.node != target;
+  }
+
+  /// The transmitter on the planned route to `target`, or null.
+  Transmitter* get_planned_transmitter(const Event& packet, NodeId target) const {
+    if (packet.node == target) return transmitters_.get_downlink(packet.get_destination());
+    Transmitter* const first = transmitters_.get_first(packet.node);
+    if (packet.node >= routes_.router_count)
+      return has_route(get_access_router(*plan_, packet.node), target) ? first : nullptr;
+    const PortIndex port = local_routes_.get_next_port(packet.node, routes_.columns[target]);
+    return port == kNoPort ? nullptr : first + port;
+  }
+
+  /// Starts loading the routes that select_next_hop will read.
   void prefetch_route(const Event& packet) const {
-    if (!local_routes_.has_copy()) {
-      if (model_.unconditional_forwarder == nullptr && packet.node < routes_.router_count)
-        local_routes_.prefetch_shared_entry(packet.node, packet.column);
-      transmitters_.prefetch_first(packet.node);
-      return transmitters_.prefetch_first(packet.destination);
-    }
-    const RouteLookup lookup = classify_node(packet);
-    local_routes_.prefetch_entry(lookup.router, lookup.column);
-    transmitters_.prefetch_first(lookup.transmitter_node);
-    transmitters_.prefetch_shared_downlink(packet.node & lookup.target_mask);
+    if (packet.time_ns < convergence_ns_) return prefetch_converging_route(packet);
+    prefetch_planned_route(packet.node, get_target(packet));
   }
 
   /// See LocalRoutes.
@@ -67,13 +64,13 @@ class NextHopSelector {
     local_routes_.copy_rows_if_due(lookup_count);
   }
 
-  /// Starts loading what select_next_hop will read if there is a forwarder.
-  void prefetch_forwarder_input(const Event& packet) const;
-  void prefetch_forwarder_input(NodeId router, std::uint32_t column) const;
+  /// Starts loading what call_forwarder will read.
+  void prefetch_forwarder_input(NodeId router, NodeId target) const;
+  /// For a packet in transit. Returns null if the forwarder drops it.
+  Transmitter* call_forwarder(const Event& packet, NodeId target);
 
-  /// Like prefetch_route and get_planned_transmitter, but also valid before convergence. Only for
-  /// schemes that decide nothing per packet. Null leaves the decision to select_next_hop.
-  void prefetch_converging_route(const Event& packet) const;
+  /// The result of select_next_hop before convergence, or null if that changes the packet. Only
+  /// for schemes without a forwarder or agents.
   Transmitter* find_converging_transmitter(const Event& packet);
 
   /// The general case, for a packet that is not at its destination. May mark it as forwarded.
@@ -84,19 +81,6 @@ class NextHopSelector {
   void restore_snapshot(NodeId router, ByteReader& payload);
 
  private:
-  static std::uint32_t make_mask(bool condition) { return -static_cast<std::uint32_t>(condition); }
-
-  struct RouteLookup {
-    /// All ones at a router that is, or is not, the packet's target. Both are 0 at a terminal.
-    std::uint32_t target_mask;
-    std::uint32_t transit_mask;
-    /// The entry of the route table: (0, 0), which stays in the cache, unless in transit.
-    NodeId router;
-    std::uint32_t column;
-    /// The node under which the TransmitterTable keeps the transmitter.
-    NodeId transmitter_node;
-  };
-
   /// How a router that lacks an update of this epoch treats a packet.
   struct StaleRoute {
     /// The target in the previous epoch.
@@ -104,25 +88,15 @@ class NextHopSelector {
     bool uses_previous_routes;
   };
 
-  RouteLookup classify_node(const Event& packet) const {
-    const NodeId node = packet.node;
-    const std::uint32_t column = packet.column;
-    const std::uint32_t router_mask = make_mask(node < routes_.router_count);
-    const std::uint32_t target_mask =
-        make_mask(local_routes_.get_own_column(node & router_mask) == column) & router_mask;
-    const std::uint32_t transit_mask = router_mask & ~target_mask;
-    return {target_mask, transit_mask, node & transit_mask, column & transit_mask,
-            (packet.destination & target_mask) | (node & ~target_mask)};
-  }
-
-  /// True at a router other than the packet's target.
-  bool is_in_transit(const Event& packet) const {
-    return packet.node < routes_.router_count &&
-           local_routes_.get_own_column(packet.node) != packet.column;
-  }
   bool has_route(NodeId router, NodeId target) const {
-    return router == target || routes_.get_next_port(router, routes_.columns[target]) != kNoPort;
+    return router == target ||
+           (router != kNoNode && routes_.get_next_port(router, routes_.columns[target]) != kNoPort);
   }
+  void prefetch_planned_route(NodeId node, NodeId target) const {
+    if (node < routes_.router_count && target != kNoNode)
+      local_routes_.prefetch_entry(node, routes_.columns[target]);
+  }
+  void prefetch_converging_route(const Event& packet) const;
   TimeNs draw_route_update_ns(NodeId router) const;
   std::optional<StaleRoute> find_stale_route(const Event& packet) const;
   NodeId get_standby_satellite(NodeId node) const;
@@ -130,12 +104,9 @@ class NextHopSelector {
   NodeId get_serving_router(NodeId node, TimeNs time_ns) const;
   NextHop follow_current_routes(Event& packet);
   NextHop follow_serving_links(Event& packet);
-  NextHop follow_column(const Event& packet);
-  /// A copy of `packet` with the column of `target`.
-  Event redirect_packet(const Event& packet, NodeId target) const;
+  NextHop follow_route(const Event& packet, NodeId target);
   NextHop follow_previous_routes(NodeId router, NodeId target);
   NextHop leave_old_target(Event& packet);
-  Transmitter* call_forwarder(const Event& packet);
   std::span<std::byte> get_forwarding_state(NodeId router) const;
 
   const NetworkModel& model_;
@@ -154,8 +125,6 @@ class NextHopSelector {
   /// The forwarding state by router. Only the pages of this worker's routers are touched.
   Arena state_arena_;
   std::span<std::byte> forwarding_states_;
-  /// By column.
-  std::vector<NodeId> targets_;
   std::vector<TimeNs> queue_delays_ns_;
 };
 

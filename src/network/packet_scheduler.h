@@ -1,50 +1,40 @@
 #pragma once
 
-#include <vector>
-
-#include "base/large_vector.h"
-#include "network/partition_state.h"
+#include "network/packet_end_buffer.h"
+#include "network/packet_records.h"
 
 namespace orbitwarp {
-
-/// What a packet in flight is doing at an epoch boundary. The values are stored in checkpoints.
-enum class PacketPhase : std::uint32_t {
-  /// Its event is due at its node.
-  kScheduled,
-  kQueued,
-  kQueuedOnRemovedLink,
-  /// Its event is its arrival.
-  kPropagating,
-};
-
-/// Follows the Event in a snapshot record of kind kPacket, and precedes its attachment.
-struct Transmission {
-  TimeNs enqueue_ns = 0;
-  TimeNs send_ns = 0;
-  /// The receiver of a queued packet, or the sender of a propagating one.
-  NodeId peer = 0;
-  PacketPhase phase = PacketPhase::kScheduled;
-};
 
 /// Schedules the next step of a packet, and keeps the packets whose next step is in a later epoch.
 class PacketScheduler {
  public:
-  explicit PacketScheduler(PartitionState& state) : state_(state) {}
+  PacketScheduler(PartitionState& state, PacketEndBuffer& packet_ends)
+      : state_(state), packet_ends_(packet_ends) {}
 
-  void schedule_packet(Event& packet, TimeNs time_ns, EventKind kind);
-  void schedule_drop(Event& packet, TimeNs time_ns, Outcome outcome);
+  /// Takes a packet that reaches its node within the epoch. The delivery of a UDP packet affects no
+  /// other packet, so it is no event.
+  void schedule_arrival(const Event& packet) {
+    if (packet.kind != EventKind::kUdpPacket || !packet.is_at_destination())
+      return state_.queue.schedule(packet);
+    state_.queue.check_causality(packet.time_ns);
+    packet_ends_.deliver_udp_packet(packet, packet.time_ns, packet.hop_count);
+  }
+
+  void schedule_packet(const Event& packet);
+  /// A drop is no event either.
+  void schedule_drop(Event packet, TimeNs time_ns, Outcome outcome);
   /// Returns true, having scheduled the drop, if the packet's node fails by `until_ns`.
-  bool drop_at_failure(Event& packet, TimeNs until_ns);
-  void defer_packet(Event& packet, const Transmission& transmission);
+  bool drop_at_failure(const Event& packet, TimeNs until_ns);
+  void defer_packet(const Event& packet, const Transmission& transmission,
+                    std::optional<Outcome> drop_reason = std::nullopt);
 
-  /// Moves the deferred packets to `writer`, and returns their number.
+  /// Moves the deferred packets to `writer`, and returns their number without control packets.
   std::uint64_t save_snapshots(SnapshotWriter& writer);
 
  private:
   PartitionState& state_;
-  LargeVector<std::pair<Event, Transmission>> deferred_packets_;
-  /// Those of `deferred_packets_`, in the same order.
-  std::vector<Bytes> deferred_attachments_;
+  PacketEndBuffer& packet_ends_;
+  Bytes deferred_records_;
 };
 
 }  // namespace orbitwarp

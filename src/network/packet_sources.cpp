@@ -1,42 +1,24 @@
 #include "network/packet_sources.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "base/parallel.h"
 #include "network/route_tracing.h"
 
 namespace orbitwarp {
 namespace {
 
 /// All passes over this many sources find them in the cache.
-constexpr std::size_t kSourcesPerBlock = 1024;
-/// The column of a prototype before its first packet of the epoch.
-constexpr std::uint32_t kNotRouted = kUnroutableColumn - 1;
-
-/// Longer intervals amortize the scan of the flows; shorter ones keep the event pool in the cache.
-TimeNs choose_interval_ns(const NetworkModel& model) {
-  constexpr double kPacketsPerFlow = 0.25;
-  constexpr double kMaxIntervalNs = 1 << (CalendarQueue::kHorizonBits - 1);
-  const double interval_ns = kPacketsPerFlow * kSecond / std::max(model.mean_source_rate_pps, 1.0);
-  return static_cast<TimeNs>(std::clamp<double>(interval_ns, kMillisecond, kMaxIntervalNs));
-}
+constexpr std::size_t kSourcesPerBlock = 512;
+constexpr std::size_t kPrefetchDistance = 16;
 
 }  // namespace
 
-PacketSources::PacketSources(const NetworkModel& model, const NextHopSelector& next_hops,
-                             CalendarQueue& queue, EpochRecorder& recorder)
-    : model_(model),
-      next_hops_(next_hops),
-      queue_(queue),
-      recorder_(recorder),
-      interval_ns_(choose_interval_ns(model)),
-      max_lead_ns_(std::min(4 * interval_ns_,
-                            (TimeNs{1} << CalendarQueue::kHorizonBits) - 2 * kMillisecond)) {}
-
 void PacketSources::begin_epoch(const EpochPlan& plan) {
   plan_ = &plan;
+  packets_per_ns_ = 0;
+  next_time_ns_ = kInfiniteTime;
   arrivals_.clear();
-  send_times_ns_.clear();
   prototypes_.clear();
   initial_packet_counts_.clear();
 }
@@ -44,12 +26,12 @@ void PacketSources::begin_epoch(const EpochPlan& plan) {
 template <typename GetState>
 void PacketSources::add_site(NodeId site, GetState get_state) {
   for (const EndpointInfo& endpoint : model_.sources[site]) {
-    const std::uint32_t index = arrivals_.size();
-    if (index % kSourcesPerBlock == 0) blocks_.push({plan_->start_ns, index});
     const ArrivalState& arrival = arrivals_.emplace_back(get_state(endpoint.flow));
-    prototypes_.push_back(make_prototype({endpoint, site, kNotRouted}));
+    prototypes_.emplace_back(make_prototype(endpoint, site)).key += 2 * arrival.packet_count;
     initial_packet_counts_.push_back(arrival.packet_count);
-    send_times_ns_.push_back(arrival.next_ns);
+    if (arrival.next_ns >= plan_->end_ns) continue;
+    next_time_ns_ = std::min(next_time_ns_, arrival.next_ns);
+    packets_per_ns_ += 1 / arrival.mean_gap_ns;
   }
 }
 
@@ -65,70 +47,152 @@ void PacketSources::restore_snapshot(NodeId site, ByteReader& payload) {
   add_site(site, [&](FlowId) { return payload.read_value<ArrivalState>(); });
 }
 
-void PacketSources::schedule_next_block() {
-  const Block block = blocks_.top();
-  blocks_.pop();
-  const std::uint32_t end = std::min(block.first + kSourcesPerBlock, arrivals_.size());
-  // First intervals of different lengths spread the later passes evenly over time.
-  const TimeNs length_ns = block.next_ns == plan_->start_ns
-                               ? 1 + interval_ns_ * end / std::ssize(arrivals_)
-                               : interval_ns_;
-  const TimeNs interval_end_ns = std::min(block.next_ns + length_ns, plan_->end_ns);
+TimeNs PacketSources::begin_interval() {
+  // An interval amortizes the pass over the sources, within a limit on memory.
+  constexpr double kPacketsPerSource = 32;
+  constexpr double kMinPackets = 1 << 17;
+  constexpr double kMaxPackets = 8 << 20;
+  // The events of a slice, and the ends of all slices' lists, should stay in the cache.
+  constexpr double kMinPacketsPerSlice = 128;
+  constexpr std::int64_t kMaxSliceCount = 4096;
+  constexpr double kMaxSliceNs = 1 << (CalendarQueue::kHorizonBits - 3);
 
-  TimeNs next_ns = kInfiniteTime;
-  std::array<std::uint32_t, kSourcesPerBlock> due_indices;
-  // Keeps the candidates that send within the interval, without a branch on the send time.
-  const auto select_due = [&](auto candidates) {
-    std::size_t due_count = 0;
-    for (const std::uint32_t index : candidates) {
-      const TimeNs send_ns = send_times_ns_[index];
-      const auto is_due = static_cast<TimeNs>(send_ns < interval_end_ns);
-      due_indices[due_count] = index;
-      due_count += is_due;
-      next_ns = std::min(next_ns, send_ns + is_due * kInfiniteTime);
+  // All workers have the same intervals, or each would stall the others in turn.
+  const double packet_count =
+      std::max(kPacketsPerSource * model_.sources.values.size(), kMinPackets);
+  const double common_ns = kSecond * packet_count / model_.total_source_rate_pps;
+  const TimeNs interval_ns = std::bit_ceil(static_cast<std::uint64_t>(
+      std::min({common_ns, kMaxPackets / packets_per_ns_, double{kInfiniteTime}})));
+  const TimeNs end_ns = std::min<TimeNs>(
+      plan_->start_ns + round_up(next_time_ns_ + 1 - plan_->start_ns, interval_ns), plan_->end_ns);
+  const auto length_ns = static_cast<double>(end_ns - next_time_ns_);
+  const double slice_ns =
+      std::max(kMinPacketsPerSlice / packets_per_ns_, length_ns / kMaxSliceCount);
+  slice_bits_ = std::bit_width(static_cast<std::uint64_t>(std::min(slice_ns, kMaxSliceNs)));
+  first_slice_ = next_slice_ = next_time_ns_ >> slice_bits_;
+  end_slice_ = std::min(((end_ns - 1) >> slice_bits_) + 1, first_slice_ + 2 * kMaxSliceCount);
+  return std::min(end_slice_ << slice_bits_, plan_->end_ns);
+}
+
+ORBITWARP_HOT_LOOP void PacketSources::draw_packets(std::uint32_t source, TimeNs end_ns,
+                                                    SliceLists& lists) {
+  ArrivalState& arrival = arrivals_[source];
+  const int slice_bits = slice_bits_;
+  const std::int64_t first_slice = first_slice_;
+  const SliceLists::Appender appender(lists);
+  SendTimes times_ns;
+  while (arrival.next_ns < end_ns) {
+    const std::size_t count = draw_send_times(model_.scenario, arrival, end_ns, times_ns);
+    for (const TimeNs time_ns : std::span(times_ns).first(count)) {
+      DrawnPacket& packet = appender.append((time_ns >> slice_bits) - first_slice);
+      prefetch(&packet + kCacheLineBytes / sizeof packet);
+      packet = {source, static_cast<std::uint32_t>(time_ns)};
     }
-    return std::span<const std::uint32_t>(due_indices).first(due_count);
+  }
+  check_packet_count(arrival.flow, arrival.packet_count);
+}
+
+TimeNs PacketSources::draw_block(std::size_t first_source, TimeNs end_ns, SliceLists& lists) {
+  const std::size_t end_source = std::min(first_source + kSourcesPerBlock, arrivals_.size());
+  std::array<std::uint32_t, kSourcesPerBlock> due_sources;
+  std::size_t due_count = 0;
+  for (std::size_t source = first_source; source < end_source; ++source) {
+    due_sources[due_count] = source;
+    due_count += arrivals_[source].next_ns < end_ns ? 1 : 0;
+  }
+  // A source gets its route with its first packet of the epoch, so an idle one costs nothing.
+  std::array<Event*, kSourcesPerBlock> unrouted_prototypes;
+  std::size_t unrouted_count = 0;
+  for (const std::uint32_t source : std::span(due_sources).first(due_count)) {
+    unrouted_prototypes[unrouted_count] = &prototypes_[source];
+    unrouted_count += arrivals_[source].packet_count == initial_packet_counts_[source] ? 1 : 0;
+    draw_packets(source, end_ns, lists);
+  }
+  trace_routes(*plan_, model_.unconditional_forwarder,
+               std::span(unrouted_prototypes).first(unrouted_count));
+  TimeNs next_ns = kInfiniteTime;
+  for (std::size_t source = first_source; source < end_source; ++source)
+    next_ns = std::min(next_ns, arrivals_[source].next_ns);
+  return next_ns;
+}
+
+void PacketSources::draw_interval() {
+  const TimeNs end_ns = begin_interval();
+  // A forwarder is not thread-safe.
+  const unsigned thread_count =
+      model_.unconditional_forwarder != nullptr
+          ? 1
+          : options_.choose_thread_count(packets_per_ns_ * (end_ns - next_time_ns_));
+  while (slices_.size() < thread_count) slices_.emplace_back();
+  for (SliceLists& lists : slices_) lists.resize(end_slice_ - first_slice_);
+  std::vector<TimeNs> next_times_ns((arrivals_.size() + kSourcesPerBlock - 1) / kSourcesPerBlock);
+  run_in_parallel(next_times_ns.size(), thread_count, [&](std::size_t block, unsigned thread) {
+    next_times_ns[block] = draw_block(block * kSourcesPerBlock, end_ns, slices_[thread]);
+  });
+  next_undrawn_ns_ = std::ranges::min(next_times_ns);
+}
+
+ORBITWARP_HOT_LOOP void PacketSources::create_packets(std::span<const DrawnPacket> packets,
+                                                      TimeNs slice_start_ns) {
+  Event* const prototypes = prototypes_.data();
+  for (const DrawnPacket& drawn : std::span(packets.data(), kPrefetchDistance))
+    prefetch(&prototypes[drawn.source]);
+  for (const DrawnPacket& drawn : packets) {
+    prefetch(&prototypes[(&drawn)[kPrefetchDistance].source]);
+    Event& prototype = prototypes[drawn.source];
+    const TimeNs time_ns = slice_start_ns | drawn.time_ns;
+    Event& packet = queue_.allocate(time_ns);
+    packet = prototype;
+    packet.time_ns = time_ns;
+    packet.created_ns = time_ns;
+    if (recorder_.is_hop_sampled(prototype.get_flow(), prototype.get_packet())) [[unlikely]] {
+      packet.is_hop_sampled = true;
+    }
+    prototype.key += 2;
+  }
+}
+
+void PacketSources::schedule_next_slice() {
+  if (next_slice_ == end_slice_) draw_interval();
+  slice_packets_.clear();
+  for (SliceLists& lists : slices_) {
+    lists.for_each_chunk(next_slice_ - first_slice_, [&](auto chunk, const DrawnPacket*) {
+      slice_packets_.insert(slice_packets_.end(), chunk.begin(), chunk.end());
+    });
+    lists.clear(next_slice_ - first_slice_);
+  }
+  const std::size_t count = slice_packets_.size();
+  slice_packets_.resize(count + kPrefetchDistance);
+  const TimeNs slice_start_ns = next_slice_++ << slice_bits_;
+
+  const auto is_empty = [&](const SliceLists& lists) {
+    return lists.is_empty(next_slice_ - first_slice_);
   };
-  auto due = select_due(std::views::iota(block.first, end));
-  find_routes(due);
-  for (; !due.empty(); due = select_due(due)) schedule_packets(due);
-  if (next_ns < plan_->end_ns) blocks_.push({next_ns, block.first});
+  while (next_slice_ < end_slice_ && std::ranges::all_of(slices_, is_empty)) ++next_slice_;
+  next_time_ns_ = next_slice_ < end_slice_ ? next_slice_ << slice_bits_ : next_undrawn_ns_;
+  for (const SliceLists& lists : slices_) {
+    if (next_slice_ == end_slice_) break;
+    lists.for_each_chunk(next_slice_ - first_slice_, [](auto chunk, const DrawnPacket*) {
+      prefetch_bytes(view_range_bytes(chunk));
+    });
+  }
+  create_packets(std::span(slice_packets_).first(count), slice_start_ns);
 }
 
-/// A source gets its route with its first packet of the epoch, so an idle one costs nothing.
-void PacketSources::find_routes(std::span<const std::uint32_t> indices) {
-  std::array<Event*, kSourcesPerBlock> candidates;
-  std::size_t count = 0;
-  for (const std::uint32_t index : indices) {
-    prefetch(&arrivals_[index].next_ns);
-    prefetch(&arrivals_[index].limit_ns);
-    candidates[count] = &prototypes_[index];
-    count += prototypes_[index].column == kNotRouted ? 1 : 0;
-  }
-  const std::span prototypes = std::span(candidates).first(count);
-  for (Event* prototype : prototypes) {
-    prototype->column = next_hops_.find_column(prototype->node, prototype->destination);
-  }
-  if (count > 0) trace_routes(*plan_, model_.unconditional_forwarder, prototypes);
-}
-
-void PacketSources::schedule_packets(std::span<const std::uint32_t> indices) {
-  for (const std::uint32_t index : indices) {
-    const ArrivalState& arrival = arrivals_[index];
-    Event& packet = queue_.allocate();
-    create_packet(packet, prototypes_[index], arrival.packet_count, arrival.next_ns, recorder_);
-    queue_.schedule(packet);
-  }
-  advance_arrivals(model_.scenario, arrivals_, indices);
-  for (const std::uint32_t index : indices) send_times_ns_[index] = arrivals_[index].next_ns;
+bool PacketSources::schedule_ahead(TimeNs clock_ns) {
+  constexpr TimeNs kMaxLeadSlices = 3;
+  if (next_slice_ == end_slice_ || next_slice_ >= (clock_ns >> slice_bits_) + kMaxLeadSlices)
+    return false;
+  schedule_next_slice();
+  return true;
 }
 
 void PacketSources::record_created_packets() const {
   for (std::size_t index = 0; index < arrivals_.size(); ++index) {
     const std::uint64_t created = arrivals_[index].packet_count - initial_packet_counts_[index];
     if (created == 0) continue;
-    recorder_.record_endpoint(arrivals_[index].flow, prototypes_[index].traffic_table, 0, created,
-                              {}, 0);
+    const FlowId flow = arrivals_[index].flow;
+    recorder_.record_endpoint(flow, model_.find_traffic_table(flow), 0, created, {}, 0);
   }
 }
 

@@ -1,23 +1,27 @@
 #pragma once
 
-#include <queue>
+#include <deque>
 #include <vector>
 
 #include "engine/calendar_queue.h"
-#include "network/next_hop_selector.h"
+#include "engine/snapshot.h"
 #include "network/packet_factory.h"
+#include "network/partition_options.h"
+#include "results/epoch_recorder.h"
 #include "scenario/arrivals.h"
 
 namespace orbitwarp {
 
 /// The UDP and ping sources of one worker's sites.
 ///
-/// Their send times depend on nothing that happens in the network. So instead of one timer per
-/// flow, one sequential pass schedules the packets of a block of flows for a whole interval.
+/// Their send times depend on nothing that happens in the network. So one pass draws those of a
+/// whole *interval*, flow by flow, and lists them by *slice* of time. The packets of a slice are
+/// created when the clock nears it.
 class PacketSources {
  public:
-  PacketSources(const NetworkModel& model, const NextHopSelector& next_hops, CalendarQueue& queue,
-                EpochRecorder& recorder);
+  PacketSources(const NetworkModel& model, const PartitionOptions& options, CalendarQueue& queue,
+                EpochRecorder& recorder)
+      : model_(model), options_(options), queue_(queue), recorder_(recorder) {}
 
   void begin_epoch(const EpochPlan& plan);
   /// Adds the sources of `site` as they are at the start of the epoch.
@@ -25,50 +29,62 @@ class PacketSources {
   void restore_snapshot(NodeId site, ByteReader& payload);
 
   /// No packet that is not yet scheduled has an earlier send time.
-  TimeNs get_next_time_ns() const {
-    return blocks_.empty() ? kInfiniteTime : blocks_.top().next_ns;
-  }
+  TimeNs get_next_time_ns() const { return next_time_ns_; }
 
-  /// Schedules the next interval of the block with the earliest packet.
-  void schedule_next_block();
-
-  /// True if the queue, at `clock_ns`, has room for the packets of schedule_next_block.
-  bool can_schedule_ahead(TimeNs clock_ns) const {
-    return get_next_time_ns() + interval_ns_ < clock_ns + max_lead_ns_;
+  /// Schedules at least the packets of the epoch that precede `end_ns`.
+  void schedule_packets(TimeNs end_ns) {
+    while (next_time_ns_ < std::min(end_ns, plan_->end_ns)) schedule_next_slice();
   }
+  /// Schedules a slice that is due soon after `clock_ns`, and returns false if there is none.
+  bool schedule_ahead(TimeNs clock_ns);
 
   void record_created_packets() const;
   void save_snapshots(SnapshotWriter& writer) const;
 
  private:
-  /// Consecutive sources, from index `first`.
-  struct Block {
-    TimeNs next_ns;
-    std::uint32_t first;
-
-    auto operator<=>(const Block&) const = default;
+  struct DrawnPacket {
+    std::uint32_t source;
+    /// The low bits of the send time. Its slice has the others.
+    std::uint32_t time_ns;
   };
+
+  /// By slice, from `first_slice_`.
+  using SliceLists = ChunkedLists<DrawnPacket, 512>;
 
   template <typename GetState>
   void add_site(NodeId site, GetState get_state);
-  void schedule_packets(std::span<const std::uint32_t> indices);
-  void find_routes(std::span<const std::uint32_t> indices);
+  /// Sizes the slices, and returns the end of the interval.
+  TimeNs begin_interval();
+  void draw_interval();
+  /// Lists the packets before `end_ns` of a block of sources. Returns their next send time.
+  TimeNs draw_block(std::size_t first_source, TimeNs end_ns, SliceLists& lists);
+  void draw_packets(std::uint32_t source, TimeNs end_ns, SliceLists& lists);
+  void create_packets(std::span<const DrawnPacket> packets, TimeNs slice_start_ns);
+  void schedule_next_slice();
 
   const NetworkModel& model_;
-  const NextHopSelector& next_hops_;
+  const PartitionOptions& options_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
-  TimeNs interval_ns_;
-  TimeNs max_lead_ns_;
   const EpochPlan* plan_ = nullptr;
-  /// The blocks that may still send in this epoch.
-  std::priority_queue<Block, std::vector<Block>, std::greater<>> blocks_;
+  /// The sum over the sources that send in this epoch, while they are on.
+  double packets_per_ns_ = 0;
+  TimeNs next_time_ns_ = kInfiniteTime;
+  /// The earliest send time after the interval.
+  TimeNs next_undrawn_ns_ = kInfiniteTime;
+
+  int slice_bits_ = 0;
+  // The slice of a time is `time_ns >> slice_bits_`.
+  std::int64_t first_slice_ = 0;
+  std::int64_t next_slice_ = 0;
+  std::int64_t end_slice_ = 0;
+  /// By thread.
+  std::deque<SliceLists> slices_;
+  std::vector<DrawnPacket> slice_packets_;
 
   // Parallel arrays, with the sources of a site adjacent.
   LargeVector<ArrivalState> arrivals_;
-  /// A dense copy of ArrivalState::next_ns.
-  LargeVector<TimeNs> send_times_ns_;
-  /// What all packets of a source have in common during this epoch.
+  /// The next packet that a source creates, apart from its times.
   LargeVector<Event> prototypes_;
   std::vector<std::uint64_t> initial_packet_counts_;
 };

@@ -5,49 +5,33 @@
 #include "plan/routes/route_target.h"
 
 namespace orbitwarp {
-namespace {
-
-/// The event rate for which the calendar's buckets are sized. TCP fills the queues, which spreads
-/// arrivals over so many narrow buckets that appending to one misses the cache.
-double choose_calendar_rate(double events_per_second, bool has_tcp) {
-  constexpr double kTcpEventsPerSecond = 2e6;
-  constexpr double kMaxWidening = 32;
-  if (!has_tcp) return events_per_second;
-  return std::clamp(kTcpEventsPerSecond, events_per_second / kMaxWidening, events_per_second);
-}
-
-}  // namespace
 
 void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   epoch_ = epoch;
   state_.start_ns = epoch.plan->start_ns;
   state_.end_ns = epoch.plan->end_ns;
   state_.load.begin_epoch(epoch.nodes, epoch.host_routers);
-  state_.queue.reset(state_.start_ns, choose_calendar_rate(epoch.predicted_events_per_second,
-                                                           state_.endpoints.has_tcp()));
+  state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second);
   state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, epoch.list_receivers,
                                   state_.queue.get_bucket_ns());
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
   state_.sources.begin_epoch(*epoch.plan);
-  state_.endpoints.begin_epoch(state_.start_ns, state_.end_ns);
-  propagator_.take_earliest_export_ns();
+  state_.endpoints.begin_epoch(*epoch.plan);
+  propagator_.begin_epoch();
   event_loop_.begin_epoch(epoch.nodes);
   if (agents_ != nullptr) agents_->begin_epoch(*epoch.plan, epoch.nodes);
 }
 
 bool PartitionSimulator::run_idle_task() {
-  constexpr std::size_t kEndsPerTask = 256;
   const TimeNs clock_ns = state_.queue.get_clock_ns();
   // At the start, snapshots may still be missing.
-  if (clock_ns == state_.start_ns) return false;
-  if (packet_ends_.count_unrecorded_packets() >= kEndsPerTask) {
-    packet_ends_.record_packets(2 * kEndsPerTask);
-  } else if (state_.sources.can_schedule_ahead(clock_ns)) {
-    state_.sources.schedule_next_block();
-  } else {
-    return false;
-  }
-  return true;
+  return clock_ns > state_.start_ns && state_.sources.schedule_ahead(clock_ns);
+}
+
+void PartitionSimulator::flush_large_output() {
+  if (packet_ends_.is_filled_to(EpochRecorder::kLargeShare))
+    packet_ends_.record_packets(state_.queue.get_clock_ns());
+  state_.recorder.flush_large_buffers();
 }
 
 TimeNs PartitionSimulator::take_earliest_time_ns() {
@@ -76,10 +60,12 @@ void PartitionSimulator::restore_snapshots(ByteView records) {
       case SnapshotKind::kForwardingState:
         return state_.next_hops.restore_snapshot(record.node, payload);
       case SnapshotKind::kPacket:
-        return restore_packet(payload);
-      case SnapshotKind::kRouterAgent:
+        return restore_packet(record);
       case SnapshotKind::kControlPacket:
-        if (agents_ != nullptr) return agents_->restore_snapshot(record);
+        if (agents_ != nullptr) return restore_packet(record);
+        break;
+      case SnapshotKind::kRouterAgent:
+        if (agents_ != nullptr) return agents_->restore_snapshot(record.node, payload);
     }
     throw Error("the snapshot of node {} has a record of unknown kind {}", record.node,
                 static_cast<int>(record.kind));
@@ -87,19 +73,12 @@ void PartitionSimulator::restore_snapshots(ByteView records) {
   propagator_.propagate_packets();
 }
 
-void PartitionSimulator::restore_packet(ByteReader& payload) {
-  Event& packet = state_.queue.store(payload.read_value<Event>());
-  const auto transmission = payload.read_value<Transmission>();
-  packet.column = state_.next_hops.find_column(packet.node, packet.destination);
-  packet.is_forwarded = false;
-  if (agents_ == nullptr) {
-    // Checkpoints of model version 1 have indeterminate padding in these bits.
-    packet.has_routing_header = packet.has_attachment = false;
-  } else if (packet.has_attachment) {
-    state_.attachments.get_attachment(packet) = payload.get_remaining();
-  }
-  if (transmission.phase == PacketPhase::kScheduled) {
-    scheduler_.schedule_packet(packet, packet.time_ns, packet.kind);
+void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
+  auto [packet, transmission, drop_reason] = decode_packet_record(state_, record);
+  if (drop_reason) {
+    scheduler_.schedule_drop(packet, packet.time_ns, *drop_reason);
+  } else if (transmission.phase == PacketPhase::kScheduled) {
+    scheduler_.schedule_packet(packet);
   } else if (transmission.phase == PacketPhase::kPropagating) {
     propagator_.resume_propagation(packet, transmission);
   } else {
@@ -111,29 +90,28 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
   const NodeId receiver = transmission.peer;
   Transmitter* transmitter = state_.transmitters.find_transmitter(packet.node, receiver);
   if (transmission.phase == PacketPhase::kQueued && transmitter != nullptr) {
-    // The packet has been routed here, so a sending terminal's lack of a route no longer applies.
-    packet.column = state_.next_hops.find_column(receiver, packet.destination);
-    return propagator_.send_packet(packet, *transmitter, transmission.enqueue_ns,
-                                   transmission.send_ns);
+    packet.time_ns = transmission.enqueue_ns;
+    return propagator_.send_packet(packet, *transmitter, transmission.send_ns);
   }
+  if (!packet.is_flow_packet()) return state_.attachments.release(packet);
   transmission.phase = PacketPhase::kQueuedOnRemovedLink;
   if (transmission.send_ns >= state_.end_ns) return scheduler_.defer_packet(packet, transmission);
 
   const Scenario& scenario = state_.model.scenario;
   packet.is_forwarded = scenario.handover.forward && receiver >= scenario.get_router_count() &&
                         get_access_router(*epoch_.plan, receiver) != kNoNode;
-  if (packet.is_forwarded)
-    return scheduler_.schedule_packet(packet, transmission.send_ns, EventKind::kRoute);
-  scheduler_.schedule_drop(packet, transmission.send_ns, Outcome::kLinkDown);
+  packet.time_ns = transmission.send_ns;
+  if (packet.is_forwarded) return scheduler_.schedule_packet(packet);
+  packet_ends_.end_packet(packet, Outcome::kLinkDown);
 }
 
 std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
-  packet_ends_.record_packets();
+  packet_ends_.record_packets(state_.end_ns);
   return state_.endpoints.detach_histories();
 }
 
 std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer) {
-  packet_ends_.record_packets();
+  packet_ends_.record_packets(state_.end_ns);
   state_.transmitters.save_snapshots(writer);
   state_.next_hops.save_snapshots(epoch_.nodes, writer);
   state_.sources.save_snapshots(writer);

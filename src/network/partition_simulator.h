@@ -35,8 +35,8 @@ class PartitionSimulator {
   void start_nodes();
   void restore_snapshots(ByteView records);
 
-  /// Throws Error if `event` is in the past.
-  void receive_event(const Event& event) { propagator_.import_packet(event); }
+  /// Throws Error if an event is in the past.
+  void receive_events(std::span<const Event> events) { propagator_.import_packets(events); }
   void execute_until(TimeNs bound_ns) {
     if (has_suspended_agents()) agents_->resume_agents();
     event_loop_.execute_until(bound_ns);
@@ -44,7 +44,14 @@ class PartitionSimulator {
   /// Does a few microseconds of the work that later calls of execute_until would do, and returns
   /// false if there is none.
   bool run_idle_task();
+  /// True if execution will soon pause to write output.
+  bool is_output_nearly_full() const {
+    return packet_ends_.is_filled_to(0.9) || state_.recorder.is_nearly_full();
+  }
+  /// Writes now the output that would otherwise cause such a pause before long.
+  void flush_large_output();
   /// See LogicalProcess.
+  TimeNs get_batch_interval_ns() const { return state_.queue.get_bucket_ns(); }
   TimeNs take_earliest_time_ns();
 
   /// Precedes save_snapshots at the end of a time range's segment. See FlowEndpoints.
@@ -61,19 +68,20 @@ class PartitionSimulator {
 
  private:
   bool has_suspended_agents() const { return agents_ != nullptr && agents_->is_suspended(); }
-  void restore_packet(ByteReader& payload);
+  void restore_packet(const SnapshotRecord& record);
   void resume_queued_packet(Event& packet, Transmission transmission);
 
   PartitionEpoch epoch_;
   PartitionState state_;
-  PacketScheduler scheduler_{state_};
   PacketEndBuffer packet_ends_{state_};
+  PacketScheduler scheduler_{state_, packet_ends_};
   LinkPropagator propagator_;
+  PacketQueues queues_{state_, scheduler_, propagator_};
   /// Null unless the routing scheme is distributed.
   std::unique_ptr<RouterAgents> agents_ = state_.model.distributed_scheme == nullptr
                                               ? nullptr
-                                              : std::make_unique<RouterAgents>(state_, propagator_);
-  EventLoop event_loop_{state_, scheduler_, propagator_, packet_ends_, agents_.get()};
+                                              : std::make_unique<RouterAgents>(state_, queues_);
+  EventLoop event_loop_{state_, queues_, propagator_, packet_ends_, agents_.get()};
 };
 
 }  // namespace orbitwarp

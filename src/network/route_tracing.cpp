@@ -16,16 +16,18 @@ struct Trace : RouteCursor {
 
 /// Adds the hop from `trace.router`, and returns true if another may follow.
 bool extend_route(const EpochPlan& plan, Trace& trace) {
-  SourceRoute& route = trace.packet->route;
-  if (trace.port < SourceRoute::kDownlinkCode && trace.hop + 2U < SourceRoute::kMaxLength) {
-    route.set_code(trace.hop++, trace.port);
+  Event& packet = *trace.packet;
+  // Returns false if the route is full.
+  const auto append_code = [&](std::uint32_t code) {
+    packet.set_route_code(trace.hop++, code);
+    return trace.hop < packet.route_word_count * kRouteCodesPerWord;
+  };
+  if (trace.port < kDownlinkCode) {
+    if (!append_code(trace.port)) return false;
     trace.follow_port(plan, trace.port);
     if (!trace.is_at_target()) return true;
   }
-  if (trace.is_at_target() && trace.packet->destination != trace.target) {
-    route.set_code(trace.hop++, SourceRoute::kDownlinkCode);
-  }
-  route.set_code(trace.hop, SourceRoute::kEndCode);
+  if (trace.is_at_target() && packet.get_destination() != trace.target) append_code(kDownlinkCode);
   return false;
 }
 
@@ -50,21 +52,26 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   std::vector<Trace> traces;
   traces.reserve(packets.size());
   for (Event* packet : packets) {
-    if (packet->column == kUnroutableColumn) continue;
-    packet->is_source_routed = true;
     const NodeId router = get_access_router(plan, packet->node);
+    const NodeId target = get_access_router(plan, packet->get_destination());
+    if (router == kNoNode || target == kNoNode) continue;
+    packet->reset_route(packet->kind == EventKind::kTcpPacket ? 1 : kMaxRouteWordCount);
     // A terminal's uplink is its port 0.
     const std::uint16_t hop = router == packet->node ? 0 : 1;
-    traces.push_back({{router, get_access_router(plan, packet->destination), packet->column},
-                      hop,
-                      kNoPort,
-                      packet});
+    if (hop == 1) packet->set_route_code(0, 0);
+    traces.push_back({{router, target, plan.routes.columns[target]}, hop, kNoPort, packet});
   }
   // All routes advance by one hop at a time, so that their cache misses overlap.
-  while (!traces.empty()) {
+  for (bool is_first_hop = true; !traces.empty(); is_first_hop = false) {
     for (Trace& trace : traces) {
       trace.port = trace.get_planned_port(plan);
       prefetch(plan.get_ports(trace.router).data());
+    }
+    if (is_first_hop) {
+      // A terminal sends nothing to a satellite that has no route.
+      for (const Trace& trace : traces) {
+        if (trace.port == kNoPort && !trace.is_at_target()) trace.packet->route_word_count = 0;
+      }
     }
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;

@@ -7,8 +7,8 @@
 
 namespace orbitwarp {
 
-/// Gives source routes to new packets, which have their columns and no route. A route ends early at
-/// a hop that a SourceRoute cannot hold. Does nothing if `forwarder` decides for each packet.
+/// Gives source routes to prototypes. A route ends early at a hop that the prototype cannot hold.
+/// Does nothing if `forwarder` decides for each packet.
 void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
                   std::span<Event* const> packets);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "orbitwarp/distributed.h"
 #include "plan/routes/route_target.h"
 
 namespace orbitwarp {
@@ -20,7 +21,6 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   secondary_indices_.clear();
   receivers_.offsets.assign(1, 0);
   receivers_.values.clear();
-  first_indices_[0] = 1;
   // `nodes` is sorted, so each satellite precedes its terminals.
   const std::span terminals(std::ranges::lower_bound(nodes, plan.routes.router_count), nodes.end());
   for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
@@ -36,6 +36,24 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
     }
     add_terminal(terminals[index], list_receivers);
   }
+
+  if (!model_.has_packet_decisions) return;
+  bypass_limits_ns_.assign(transmitters_.size(), kInfiniteTime);
+  const bool bypasses_idle_ports = model_.forwarder != model_.unconditional_forwarder;
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size())) {
+    std::fill_n(bypass_limits_ns_.begin() + first_indices_[router], plan.get_ports(router).size(),
+                bypasses_idle_ports ? 0 : kNoBypass);
+  }
+}
+
+bool TransmitterTable::needs_checks(NodeId sender, const Link& link) const {
+  const TimeNs length_ns = plan_->end_ns - plan_->start_ns;
+  const bool is_long = link.curve.is_certainly_above(bucket_ns_, length_ns) ||
+                       (link.curve.is_fitted() && link.midpoint_delay_ns > bucket_ns_ &&
+                        link.curve.get_min_delay_ns(0, length_ns) > bucket_ns_);
+  return !is_long || model_.failures.is_failed_after(sender, plan_->start_ns) ||
+         model_.failures.get_links().is_failed_during(link.node_a, link.node_b, plan_->start_ns,
+                                                      plan_->end_ns);
 }
 
 Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index) {
@@ -43,17 +61,15 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
   const bool is_from_node_b = sender == link.node_b;
   const LinkClassIndex link_class = link.get_class(sender);
   details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
-  return transmitters_.emplace_back(Transmitter{
-      .curve = link.curve,
-      .queue_index = static_cast<std::uint32_t>(transmitters_.size()),
-      .is_new = link.previous_index == kNoLink && plan_->epoch > 0,
-      .is_local = true,
-      .needs_checks = !model_.failures.get_failures(sender).empty() ||
-                      model_.failures.get_links().is_failed_during(
-                          link.node_a, link.node_b, plan_->start_ns, plan_->end_ns) ||
-                      !link.curve.is_certainly_above(bucket_ns_, plan_->end_ns - plan_->start_ns),
-      .receiver = is_from_node_b ? link.node_a : link.node_b,
-      .link_class = link_class});
+  const bool has_setup = link.previous_index == kNoLink && plan_->epoch > 0 &&
+                         model_.link_classes[link_class].setup_ns > 0;
+  return transmitters_.emplace_back(
+      Transmitter{.curve = link.curve,
+                  .link = {.receiver = is_from_node_b ? link.node_a : link.node_b,
+                           .link_class = link_class,
+                           .flags = LinkEnd::kIsLocal | (has_setup ? LinkEnd::kHasSetup : 0) |
+                                    (needs_checks(sender, link) ? LinkEnd::kNeedsChecks : 0),
+                           .queue_index = static_cast<std::uint32_t>(transmitters_.size())}});
 }
 
 Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkIndex link_index,
@@ -63,11 +79,14 @@ Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkInde
         transmitters_.size();
   Transmitter& transmitter = add_transmitter(sender, link_index);
   receivers_.offsets.resize(transmitters_.size(), receivers_.values.size());
-  list_receivers(get_access_router(*plan_, sender), get_access_router(*plan_, transmitter.receiver),
-                 receivers_.values);
+  list_receivers(get_access_router(*plan_, sender),
+                 get_access_router(*plan_, transmitter.link.receiver), receivers_.values);
   receivers_.offsets.push_back(receivers_.values.size());
   const std::span receivers = get_receivers(transmitter);
-  transmitter.is_local = !receivers.empty() && receivers.front() == kOwnPartition;
+  only_receivers_.resize(transmitters_.size());
+  only_receivers_.back() = receivers.size() == 1 ? receivers.front() : kOwnPartition;
+  if (receivers.empty() || receivers.front() != kOwnPartition)
+    transmitter.link.flags ^= LinkEnd::kIsLocal;
   return transmitter;
 }
 
@@ -80,8 +99,8 @@ void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_r
   if (plan_->secondary_links.empty()) return;
   for (const Link& link : std::ranges::equal_range(plan_->links, router, {}, &Link::node_a)) {
     if (!link.is_secondary) continue;
-    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers).queue_index =
-        get_shared_downlink_index(router);
+    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers)
+        .link.queue_index = get_shared_downlink_index(router);
   }
 }
 
@@ -91,7 +110,7 @@ void TransmitterTable::add_terminal(NodeId terminal, const ListLinkReceivers& li
   if (link == kNoLink) return;
   const NodeId satellite = plan_->links[link].node_a;
   add_transmitter(terminal, link);
-  add_transmitter(satellite, link).queue_index = get_shared_downlink_index(satellite);
+  add_transmitter(satellite, link).link.queue_index = get_shared_downlink_index(satellite);
   const LinkIndex secondary_link = plan_->get_secondary_link(terminal - plan_->routes.router_count);
   if (secondary_link != kNoLink)
     add_exporting_transmitter(terminal, secondary_link, list_receivers);
@@ -101,7 +120,7 @@ Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) 
   const auto [satellite, site] = std::minmax(sender, receiver);
   if (site >= plan_->routes.router_count) {
     if (get_access_router(*plan_, site) == satellite)
-      return get_first(site) + (site == receiver ? kDownlinkOffset : 0);
+      return site == receiver ? get_downlink(site) : get_first(site);
     const LinkIndex link = plan_->get_secondary_link(site - plan_->routes.router_count);
     if (link == kNoLink || plan_->links[link].node_a != satellite) return nullptr;
     return &transmitters_[secondary_indices_.at(link)[sender == satellite ? 0 : 1]];
@@ -148,8 +167,9 @@ void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
     if (transmitter.busy_until_ns <= plan_->end_ns) continue;
     const Details& details = details_[index];
     writer.write_record(details.sender, SnapshotKind::kTransmitter, [&](Bytes& payload) {
-      append_value(payload,
-                   details.counter_index == kNoCounter ? kNoNode : NodeId{transmitter.receiver});
+      append_value(payload, details.counter_index == kNoCounter
+                                ? kNoNode
+                                : NodeId{transmitter.link.receiver});
       append_value(payload, transmitter.busy_until_ns);
     });
   }

@@ -9,39 +9,14 @@
 #include "base/grouped_values.h"
 #include "base/large_vector.h"
 #include "base/prefetch.h"
-#include "base/select.h"
 #include "engine/event.h"
 #include "engine/outbox.h"
 #include "engine/snapshot.h"
+#include "engine/transmitter.h"
 #include "network/network_model.h"
 #include "plan/epoch_plan.h"
 
 namespace orbitwarp {
-
-/// One direction of a link. A hop reads and writes only this cache line.
-struct alignas(kCacheLineBytes) Transmitter {
-  DelayCurve curve;
-  TimeNs busy_until_ns = 0;
-  std::uint64_t bytes_sent = 0;
-  TimeNs max_queue_ns = 0;
-  /// The index of the transmitter whose `busy_until_ns` applies: this one, or the shared downlink.
-  std::uint32_t queue_index : 28 = 0;
-  /// The agent of the sender has the bypass limit kNoBypass here.
-  bool needs_agent : 1 = false;
-  /// The link did not exist in the previous epoch.
-  bool is_new : 1 = false;
-  /// The receiver runs in this worker, and no other partition needs the packets.
-  bool is_local : 1 = false;
-  /// The sender or the link may fail, the link has no fitted curve, or a packet
-  /// may arrive within the calendar bucket in which it is sent.
-  bool needs_checks : 1 = false;
-  NodeId receiver : 24 = 0;
-  LinkClassIndex link_class = 0;
-
-  /// How long a packet offered at `now_ns` waits. Not for a downlink to a terminal.
-  TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
-};
-static_assert(sizeof(Transmitter) == kCacheLineBytes);
 
 /// Appends the partitions that need the packets on the link from router `sender` to router
 /// `receiver`. kOwnPartition, if it is among them, comes last.
@@ -56,8 +31,6 @@ inline constexpr ReceiverIndex kOwnPartition = std::numeric_limits<ReceiverIndex
 /// a secondary link may run in different workers, so each direction follows those of its sender.
 class TransmitterTable {
  public:
-  static constexpr std::uint32_t kDownlinkOffset = 1;
-
   explicit TransmitterTable(const NetworkModel& model);
 
   /// Builds idle transmitters for `nodes`. `bucket_ns` is that of their
@@ -68,27 +41,22 @@ class TransmitterTable {
   /// The first transmitter of `node`, which must run in this worker.
   Transmitter* get_first(NodeId node) { return transmitters_.data() + first_indices_[node]; }
 
-  void prefetch_first(NodeId node) const { prefetch(&first_indices_[node]); }
-  /// `router` is 0 or runs in this worker.
-  void prefetch_shared_downlink(NodeId router) const {
-    prefetch(transmitters_.data() + get_shared_downlink_index(router));
+  /// The transmitter from the primary satellite of `terminal`.
+  Transmitter* get_downlink(NodeId terminal) {
+    return get_first(terminal) + Transmitter::kDownlinkOffset;
   }
 
-  /// Starts loading the next transmitter of a source-routed packet, and returns it, or null at the
-  /// end of its route. Free of branches, since the kinds of hop alternate unpredictably.
-  Transmitter* follow_source_route(const Event& packet) {
-    const std::uint32_t code = packet.route.get_code(packet.hop_count);
-    const std::uint32_t first_index = first_indices_[packet.node];
-    const std::uint32_t port_index = first_index + code;
-    const std::uint32_t downlink_index = first_indices_[packet.destination] + kDownlinkOffset;
-    const std::uint32_t index =
-        select_if_equal(code, SourceRoute::kDownlinkCode, downlink_index, port_index);
-    prefetch(transmitters_.data() +
-             select_if_equal(code, SourceRoute::kDownlinkCode, first_index - 1, code));
-    // Not after the selection: a prefetch of null walks the page table every time.
-    prefetch(transmitters_.data() + select_if_equal(code, SourceRoute::kEndCode, code, index));
-    return select_if_equal<Transmitter*>(code, SourceRoute::kEndCode, nullptr,
-                                         transmitters_.data() + index);
+  /// The array that Transmitter::queue_index and the following two refer to.
+  Transmitter* get_array() { return transmitters_.data(); }
+  /// By node.
+  const std::uint32_t* get_first_indices() const { return first_indices_.data(); }
+  /// By transmitter: a packet whose planned hop would wait longer needs a decision of the routing
+  /// scheme. Empty if the scheme makes none.
+  std::span<TimeNs> get_bypass_limits_ns() { return bypass_limits_ns_; }
+
+  bool needs_decision(const Transmitter& planned, TimeNs now_ns) const {
+    return !bypass_limits_ns_.empty() &&
+           planned.get_wait_ns(now_ns) > bypass_limits_ns_[planned.link.queue_index];
   }
 
   /// Null if there is no such link.
@@ -99,8 +67,13 @@ class TransmitterTable {
     return receivers_[&transmitter - transmitters_.data()];
   }
 
-  TimeNs& get_busy_until_ns(const Transmitter& transmitter) {
-    return transmitters_[transmitter.queue_index].busy_until_ns;
+  /// The element of get_receivers if it has exactly one, and otherwise kOwnPartition.
+  ReceiverIndex get_only_receiver(const Transmitter& transmitter) const {
+    return only_receivers_[&transmitter - transmitters_.data()];
+  }
+
+  Transmitter& get_queue(const Transmitter& transmitter) {
+    return transmitters_[transmitter.link.queue_index];
   }
 
   void count_drop(const Transmitter& transmitter) {
@@ -130,6 +103,7 @@ class TransmitterTable {
     std::uint64_t drops = 0;
   };
 
+  bool needs_checks(NodeId sender, const Link& link) const;
   Transmitter& add_transmitter(NodeId sender, LinkIndex link_index);
   /// Adds one whose packets other partitions may need.
   Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
@@ -149,8 +123,10 @@ class TransmitterTable {
   std::span<std::uint32_t> first_indices_;
   LargeVector<Transmitter> transmitters_;
   std::vector<Details> details_;
+  LargeVector<TimeNs> bypass_limits_ns_;
   /// By the index of an exporting transmitter.
   GroupedValues<ReceiverIndex> receivers_;
+  std::vector<ReceiverIndex> only_receivers_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.
   std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
 };

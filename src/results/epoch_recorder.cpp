@@ -1,25 +1,26 @@
 #include "results/epoch_recorder.h"
 
 #include "base/byte_stream.h"
-#include "results/row_sort.h"
-#include "results/row_writer.h"
+#include "base/instruction_set.h"
+#include "results/run_statistics.h"
 
 namespace orbitwarp {
 namespace {
 
-/// Adds up neighbors with the same flow and interval, unless the sum of their delays overflows.
+/// Adds a row of the same flow and interval, unless the sum of the delays overflows.
+bool try_add_series_row(SeriesRecord& sum, const SeriesRecord& row) {
+  if (get_row_key(sum) != get_row_key(row) || row.delay_sum_ns > ~sum.delay_sum_ns) return false;
+  sum.packets_delivered += row.packets_delivered;
+  sum.packets_dropped += row.packets_dropped;
+  sum.bytes_delivered += row.bytes_delivered;
+  sum.delay_sum_ns += row.delay_sum_ns;
+  return true;
+}
+
 std::span<SeriesRecord> coalesce_series_rows(std::span<SeriesRecord> rows) {
   std::size_t count = 1;
   for (const SeriesRecord& row : rows.subspan(1)) {
-    SeriesRecord& sum = rows[count - 1];
-    if (is_row_before(sum, row) || row.delay_sum_ns > ~sum.delay_sum_ns) {
-      rows[count++] = row;
-      continue;
-    }
-    sum.packets_delivered += row.packets_delivered;
-    sum.packets_dropped += row.packets_dropped;
-    sum.bytes_delivered += row.bytes_delivered;
-    sum.delay_sum_ns += row.delay_sum_ns;
+    if (!try_add_series_row(rows[count - 1], row)) rows[count++] = row;
   }
   return rows.first(count);
 }
@@ -39,7 +40,6 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
       series_interval_ns_(scenario.output.series_interval_ns),
       sink_(std::move(sink)),
       scenario_(scenario),
-      packets_(scenario.flows.size(), max_buffered_rows),
       hops_(scenario.flows.size(), max_buffered_rows),
       series_(scenario.flows.size(), max_buffered_rows),
       tcp_headers_(scenario.flows.size(), max_buffered_rows),
@@ -82,33 +82,48 @@ void EpochRecorder::begin_epoch(Epoch epoch) {
   is_warmup_ = epoch < warmup_epoch_count_;
   totals_ = {};
   balance_ = {};
+  packet_writer_.begin_epoch(epoch);
+  for (const auto& shard : shards_) shard->begin_epoch(epoch);
 }
 
-void EpochRecorder::save_series_row(const PacketRecord& packet) {
-  if (!scenario_.has_series(packet.flow)) return;
-  SeriesRecord row{.interval = static_cast<std::uint64_t>(packet.ended_ns / series_interval_ns_),
-                   .flow = packet.flow};
-  if (packet.outcome == Outcome::kDelivered) {
-    row.bytes_delivered = packet.size_bytes;
-    if (!is_ack(tables_[packet.traffic_table].protocol, packet.packet % 2)) {
-      row.packets_delivered = 1;
-      row.delay_sum_ns = packet.ended_ns - packet.created_ns;
+EpochRecorder& EpochRecorder::add_shard() {
+  shards_.push_back(std::make_unique<EpochRecorder>(scenario_, sink_));
+  shards_.back()->begin_epoch(epoch_);
+  return *shards_.back();
+}
+
+[[gnu::noinline]] void EpochRecorder::save_series_rows(Protocol protocol,
+                                                       std::span<const PacketEnd> packets) {
+  SeriesRecord sum;
+  for (const PacketEnd& packet : packets) {
+    SeriesRecord row{.interval = static_cast<std::uint64_t>(packet.ended_ns / series_interval_ns_),
+                     .flow = packet.get_flow()};
+    if (packet.outcome == Outcome::kDelivered) {
+      row.bytes_delivered = packet.size_bytes;
+      if (!is_ack(protocol, packet.key % 2)) {
+        row.packets_delivered = 1;
+        row.delay_sum_ns = packet.get_delay_ns();
+      }
+    } else {
+      row.packets_dropped = 1;
     }
-  } else {
-    row.packets_dropped = 1;
+    if (&packet == packets.data()) {
+      sum = row;
+    } else if (!try_add_series_row(sum, row)) {
+      save_row(series_, std::exchange(sum, row));
+    }
   }
-  save_row(series_, row);
+  save_row(series_, sum);
 }
 
-void EpochRecorder::count_drop(const PacketRecord& packet) {
-  Table& table = tables_[packet.traffic_table];
+[[gnu::noinline]] void EpochRecorder::count_drop(Table& table, const PacketEnd& packet) {
   TableCounts& counts = table.statistics.counts;
-  FlowLosses& losses = losses_by_flow_[packet.flow];
+  FlowLosses& losses = losses_by_flow_[packet.get_flow()];
   const auto outcome = static_cast<std::size_t>(packet.outcome);
   ++counts.packets_dropped[outcome];
   ++losses.drops;
   ++totals_.packets_dropped;
-  const bool is_dropped_ack = is_ack(table.protocol, packet.packet % 2);
+  const bool is_dropped_ack = is_ack(table.protocol, packet.key % 2);
   if (is_dropped_ack) {
     ++counts.acks_ended;
     ++totals_.acks_dropped;
@@ -119,30 +134,62 @@ void EpochRecorder::count_drop(const PacketRecord& packet) {
   }
 }
 
-inline void EpochRecorder::process_packet_end(const PacketRecord& packet) {
-  const std::uint16_t table = packet.traffic_table;
-  totals_.packet_digest += hash_record(packet);
-  const TimeNs delay_ns = packet.ended_ns - packet.created_ns;
-  if (packet.outcome != Outcome::kDelivered) {
-    count_drop(packet);
-  } else if (is_warmup_ || is_ack(tables_[table].protocol, packet.packet % 2)) {
-    ++balance_.unmeasured_count;
-    balance_.unmeasured_delay_sum_ns += delay_ns;
-  } else {
-    tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
+ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
+                                                           std::span<const PacketEnd> packets) {
+  Histogram& delays = table.statistics.histograms[TableStatistics::kDelay];
+  DurationSummary summary = delays.summary;
+  std::uint64_t digest = 0;
+  // One bit for each direction.
+  const unsigned unmeasured_directions = is_warmup_ ? 3 : 2 * unsigned{is_ack(table.protocol, 1)};
+  for (const PacketEnd& packet : packets) {
+    digest += hash_record(packet.make_record());
+    const std::uint64_t delay_ns = packet.get_delay_ns();
+    if (packet.outcome != Outcome::kDelivered) [[unlikely]] {
+      count_drop(table, packet);
+    } else if ((unmeasured_directions >> packet.key % 2 & 1) != 0) {
+      ++balance_.unmeasured_count;
+      balance_.unmeasured_delay_sum_ns += delay_ns;
+    } else {
+      summary.merge({delay_ns, delay_ns, delay_ns});
+      delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
+    }
   }
-  if (packet_sampler_.is_sampled(packet.flow, packet.packet)) save_row(packets_, packet);
-  if (packet.flow < tables_[table].end_series_flow) save_series_row(packet);
+  delays.summary = summary;
+  totals_.packet_digest += digest;
+
+  const PacketSampler sampler = packet_sampler_;
+  PacketRecord* row = &packet_rows_[packet_row_count_];
+  for (const PacketEnd& packet : packets) {
+    if (sampler.is_sampled(packet.get_flow(), packet.get_packet())) *row++ = packet.make_record();
+  }
+  packet_row_count_ = row - packet_rows_.data();
 }
 
-void EpochRecorder::record_packet_ends(std::span<const PacketRecord> packets) {
-  for (const PacketRecord& packet : packets) process_packet_end(packet);
+void EpochRecorder::record_packet_ends(std::span<const PacketEnd> packets,
+                                       std::uint16_t table_index) {
+  constexpr std::size_t kRowsPerWrite = 256;
+  const FlowId flow = packets.front().get_flow();
+  Table& table = tables_[table_index];
+  if (packet_row_count_ + packets.size() > packet_rows_.size())
+    packet_rows_.resize(kRowsPerWrite + packets.size());
+  process_packet_ends(table, packets);
+  if (packet_row_count_ >= kRowsPerWrite) write_packet_rows();
+  if (flow < table.end_series_flow && scenario_.has_series(flow))
+    save_series_rows(table.protocol, packets);
 }
 
-void EpochRecorder::record_tcp_header(FlowId flow, PacketId packet, std::uint32_t sequence_number,
-                                      std::uint32_t acknowledgment_number, std::uint8_t flags) {
-  if (!packet_sampler_.is_sampled(flow, packet)) return;
-  save_row(tcp_headers_, {packet, flow, sequence_number, acknowledgment_number, flags});
+void EpochRecorder::write_packet_rows() {
+  packet_writer_.write_rows(
+      packet_sorter_.sort_rows(std::span(packet_rows_).first(std::exchange(packet_row_count_, 0))));
+}
+
+void EpochRecorder::flush_packet_rows() {
+  write_packet_rows();
+  packet_writer_.flush();
+}
+
+void EpochRecorder::record_tcp_header(const TcpHeaderRecord& header) {
+  save_row(tcp_headers_, header);
 }
 
 void EpochRecorder::record_rtt(const RttRecord& rtt) {
@@ -239,15 +286,13 @@ void EpochRecorder::check_deliveries() const {
 }
 
 void EpochRecorder::flush_large_buffers() {
-  constexpr double kLargeShare = 0.3;
-  if (packets_.is_filled_to(kLargeShare)) flush_rows(packets_);
   if (hops_.is_filled_to(kLargeShare)) flush_rows(hops_);
   if (tcp_headers_.is_filled_to(kLargeShare)) flush_rows(tcp_headers_);
 }
 
 Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   check_deliveries();
-  flush_rows(packets_);
+  flush_packet_rows();
   flush_rows(hops_);
   flush_rows(series_);
   flush_rows(tcp_headers_);
@@ -265,8 +310,17 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   for (std::size_t table = 0; table < tables_.size(); ++table) {
     statistics_.add_table(table, std::exchange(tables_[table].statistics, {}));
   }
-  Bytes worker_epoch = statistics_.finish_object();
-  append_value(worker_epoch, totals_.get_digest());
+  Bytes worker_epoch;
+  std::uint64_t digest = totals_.get_digest();
+  // The first delays of the shards must precede the last delays of this recorder.
+  for (const auto& shard : shards_) {
+    const Bytes bytes = shard->finish_epoch(0);
+    const WorkerEpoch shard_epoch(bytes);
+    worker_epoch += shard_epoch.statistics;
+    digest += shard_epoch.digest;
+  }
+  worker_epoch += statistics_.finish_object();
+  append_value(worker_epoch, digest);
   return worker_epoch;
 }
 

@@ -3,12 +3,15 @@
 #include <tsl/robin_map.h>
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "base/bytes.h"
 #include "results/flow_receiver.h"
 #include "results/record_hash.h"
 #include "results/row_buffer.h"
+#include "results/row_sort.h"
+#include "results/row_writer.h"
 #include "results/statistics_codec.h"
 #include "scenario/scenario.h"
 
@@ -31,31 +34,38 @@ class EpochRecorder {
 
   void begin_epoch(Epoch epoch);
 
-  /// The engine asks once per packet, and passes the answer to record_hop.
+  /// Returns a recorder for another thread, whose epochs begin and finish with this one's. The sink
+  /// must then be thread-safe.
+  EpochRecorder& add_shard();
+
+  bool is_packet_sampled(FlowId flow, PacketId packet) const {
+    return packet_sampler_.is_sampled(flow, packet);
+  }
   bool is_hop_sampled(FlowId flow, PacketId packet) const {
     return hop_sampler_.is_sampled(flow, packet);
   }
 
-  /// Takes every packet event: `get_record(hop)` for each of `hops`.
-  void record_hops(const auto& hops, auto get_record, auto is_sampled) {
-    std::uint64_t digest = 0;
-    for (const auto& hop : hops) {
-      digest += hash_record(get_record(hop));
-      if (is_sampled(hop)) [[unlikely]] {
-        save_hop(hop, get_record);
-      }
-    }
-    totals_.packet_events += hops.size();
+  /// Takes every packet event. `digest` is the sum of their hash_record.
+  void count_hops(std::uint64_t count, std::uint64_t digest) {
+    totals_.packet_events += count;
     totals_.hop_digest += digest;
   }
-  void record_hop(const HopRecord& hop, bool is_sampled) {
-    record_hops(std::span(&hop, 1), std::identity(), [=](const HopRecord&) { return is_sampled; });
+  /// Takes the hops of the packets for which is_hop_sampled.
+  void save_hop(const HopRecord& hop) {
+    hops_.add_row(hop);
+    if (hops_.is_full()) flush_large_buffers();
   }
-  /// Takes every packet that ends.
-  void record_packet_ends(std::span<const PacketRecord> packets);
-  /// Called for every TCP packet that ends, with the values of a real TCP header.
-  void record_tcp_header(FlowId flow, PacketId packet, std::uint32_t sequence_number,
-                         std::uint32_t acknowledgment_number, std::uint8_t flags);
+  /// Both for one hop.
+  void record_hop(const HopRecord& hop, bool is_sampled) {
+    count_hops(1, hash_record(hop));
+    if (is_sampled) save_hop(hop);
+  }
+  /// Takes every packet that ends. Those of one call belong to one flow, and are cheapest to save
+  /// if they are nearly in order. Between two calls of flush_packet_rows, the flows ascend.
+  void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
+  void flush_packet_rows();
+  /// Called for every TCP packet that ends, if is_packet_sampled.
+  void record_tcp_header(const TcpHeaderRecord& header);
   void record_rtt(const RttRecord& rtt);
   /// Adds to the statistics of a traffic table, and saves no row.
   void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
@@ -91,8 +101,9 @@ class EpochRecorder {
   }
 
   /// True if recording will soon pause to encode a block.
-  bool is_nearly_full() const { return packets_.is_filled_to(0.9) || hops_.is_filled_to(0.9); }
-  /// Encodes now the rows that would otherwise cause such a pause before long.
+  bool is_nearly_full() const { return hops_.is_filled_to(0.9) || tcp_headers_.is_filled_to(0.9); }
+  /// Encodes the buffers that are filled to this share, and so would soon cause such a pause.
+  static constexpr double kLargeShare = 0.3;
   void flush_large_buffers();
 
   /// Flushes the remaining blocks, and returns the argument of RunStatistics::add_worker_epoch.
@@ -127,14 +138,10 @@ class EpochRecorder {
     std::size_t operator()(FlowId flow) const { return fold_product(flow, 0x9E3779B97F4A7C15); }
   };
 
-  /// Keeps the record of a hop that is not saved in registers.
-  [[gnu::noinline]] void save_hop(const auto& hop, auto get_record) {
-    hops_.add_row(get_record(hop));
-    if (hops_.is_full()) flush_large_buffers();
-  }
-  void count_drop(const PacketRecord& packet);
-  void process_packet_end(const PacketRecord& packet);
-  void save_series_row(const PacketRecord& packet);
+  void count_drop(Table& table, const PacketEnd& packet);
+  void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
+  void write_packet_rows();
+  void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>
   void save_row(RowBuffer<Row>& buffer, const Row& row);
   template <typename Row>
@@ -154,8 +161,13 @@ class EpochRecorder {
   std::vector<Table> tables_;
   tsl::robin_map<FlowId, FlowLosses, FlowHash> losses_by_flow_;
   std::span<std::uint32_t> tcp_packet_counts_;
+  std::vector<std::unique_ptr<EpochRecorder>> shards_;
   StatisticsEncoder statistics_;
-  RowBuffer<PacketRecord> packets_;
+  /// The first `packet_row_count_` await `packet_writer_`.
+  std::vector<PacketRecord> packet_rows_;
+  std::size_t packet_row_count_ = 0;
+  RowSorter<PacketRecord> packet_sorter_;
+  RowWriter<PacketRecord> packet_writer_{0, std::ref(sink_)};
   RowBuffer<HopRecord> hops_;
   RowBuffer<SeriesRecord> series_;
   RowBuffer<TcpHeaderRecord> tcp_headers_;

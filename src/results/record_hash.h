@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -18,13 +19,18 @@ inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
   return left ^ high;
 }
 
-/// Four multiplications. The constants are the fractional bits of the square roots of the first
-/// primes, with the top bit set so that no time or id can turn a factor into 0.
+/// The fractional bits of the square roots of the first primes, with the top bit set so that no
+/// time or id can turn a factor into 0.
+inline constexpr std::array<std::uint64_t, 6> kHashConstants = {
+    0xea09e667f3bcc908, 0xbb67ae8584caa73b, 0xbc6ef372fe94f82b,
+    0xa54ff53a5f1d36f1, 0xd10e527fade682d1, 0x9b05688c2b3e6c1f};
+
+/// Four multiplications.
 inline std::uint64_t hash_words(std::uint64_t a, std::uint64_t b, std::uint64_t c, std::uint64_t d,
                                 std::uint64_t e, std::uint64_t f) {
-  const std::uint64_t first = fold_product(a ^ 0xea09e667f3bcc908, b ^ 0xbb67ae8584caa73b);
-  const std::uint64_t second = fold_product(c ^ 0xbc6ef372fe94f82b, d ^ 0xa54ff53a5f1d36f1);
-  const std::uint64_t third = fold_product(e ^ 0xd10e527fade682d1, f ^ 0x9b05688c2b3e6c1f);
+  const std::uint64_t first = fold_product(a ^ kHashConstants[0], b ^ kHashConstants[1]);
+  const std::uint64_t second = fold_product(c ^ kHashConstants[2], d ^ kHashConstants[3]);
+  const std::uint64_t third = fold_product(e ^ kHashConstants[4], f ^ kHashConstants[5]);
   return fold_product(first + third, second ^ third);
 }
 

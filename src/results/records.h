@@ -44,8 +44,32 @@ struct PacketRecord {
   std::uint16_t size_bytes = 0;
   std::uint8_t hop_count = 0;
   Outcome outcome = Outcome::kDelivered;
-  /// That of the flow. It is given to the recorder, and is not stored.
-  std::uint16_t traffic_table = 0;
+};
+
+inline constexpr int kPacketIdBits = 38;
+
+/// Orders packets by flow and id.
+constexpr std::uint64_t make_packet_key(FlowId flow, PacketId packet) {
+  return std::uint64_t{flow} << kPacketIdBits | packet;
+}
+
+/// A PacketRecord in half a cache line.
+struct alignas(32) PacketEnd {
+  std::uint64_t key;
+  TimeNs created_ns;
+  TimeNs ended_ns;
+  NodeId last_node;
+  std::uint16_t size_bytes;
+  std::uint8_t hop_count;
+  Outcome outcome;
+
+  FlowId get_flow() const { return key >> kPacketIdBits; }
+  PacketId get_packet() const { return key % (PacketId{1} << kPacketIdBits); }
+  TimeNs get_delay_ns() const { return ended_ns - created_ns; }
+  PacketRecord make_record() const {
+    return {get_packet(), created_ns, ended_ns,  get_flow(),
+            last_node,    size_bytes, hop_count, outcome};
+  }
 };
 
 struct HopRecord {

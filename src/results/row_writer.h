@@ -5,12 +5,15 @@
 
 namespace orbitwarp {
 
-/// Encodes rows, which must come in the order of is_row_before, into blocks.
+/// Encodes rows into blocks. Between two flushes, they must come in the order of is_row_before.
 template <typename Row>
 class RowWriter {
  public:
   RowWriter(Epoch epoch, ByteSink sink)
       : sink_(std::move(sink)), block_(RowCodec<Row>::kKind, epoch) {}
+
+  /// The writer must have been flushed.
+  void begin_epoch(Epoch epoch) { block_ = BlockBuilder(RowCodec<Row>::kKind, epoch); }
 
   void write_rows(std::span<const Row> rows) {
     while (!rows.empty()) {

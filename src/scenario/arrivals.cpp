@@ -55,26 +55,6 @@ inline void add_gap(const Scenario& scenario, ArrivalState& state, double drawn_
   if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
 }
 
-/// `next_indices` are those of the following block, whose states are prefetched.
-void advance_block(const Scenario& scenario, std::span<ArrivalState> states,
-                   std::span<const std::uint32_t> indices,
-                   std::span<const std::uint32_t> next_indices) {
-  poisson::GapBlock block;
-  for (std::size_t i = 0; i < indices.size(); ++i) {
-    if (i < next_indices.size()) {
-      __builtin_prefetch(&states[next_indices[i]].next_ns);
-      __builtin_prefetch(&states[next_indices[i]].limit_ns);
-    }
-    ArrivalState& state = states[indices[i]];
-    block.flows[i] = state.flow;
-    block.packet_indices[i] = ++state.packet_count;
-    block.gaps_ns[i] = state.mean_gap_ns;
-  }
-  poisson::draw_gaps(scenario.seed, block, indices.size());
-  for (std::size_t i = 0; i < indices.size(); ++i)
-    add_gap(scenario, states[indices[i]], block.gaps_ns[i]);
-}
-
 }  // namespace
 
 ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
@@ -104,34 +84,48 @@ ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
   return state;
 }
 
-void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns) {
-  while (state.next_ns < time_ns) {
-    // The gaps of one flow are independent, so a block can hold consecutive ones.
-    poisson::GapBlock block;
-    const std::size_t count = std::min<double>(8 + (time_ns - state.next_ns) / state.mean_gap_ns,
-                                               poisson::GapBlock::kCapacity);
-#pragma omp simd
-    for (std::size_t i = 0; i < count; ++i) {
-      block.flows[i] = state.flow;
-      block.packet_indices[i] = state.packet_count + 1 + i;
-      block.gaps_ns[i] = state.mean_gap_ns;
-    }
-    if (state.is_periodic == 0) poisson::draw_gaps(scenario.seed, block, count);
-    for (std::size_t i = 0; i < count && state.next_ns < time_ns; ++i) {
-      ++state.packet_count;
-      add_gap(scenario, state, block.gaps_ns[i]);
-    }
-  }
+void advance_arrivals(const Scenario& scenario, ArrivalState& state) {
+  ++state.packet_count;
+  add_gap(scenario, state,
+          poisson::draw_gap_ns(scenario.seed, state.flow, state.packet_count, state.mean_gap_ns));
 }
 
-void advance_arrivals(const Scenario& scenario, std::span<ArrivalState> states,
-                      std::span<const std::uint32_t> indices) {
-  while (!indices.empty()) {
-    const auto block_indices =
-        indices.first(std::min(indices.size(), poisson::GapBlock::kCapacity));
-    indices = indices.subspan(block_indices.size());
-    advance_block(scenario, states, block_indices, indices);
+std::size_t draw_send_times(const Scenario& scenario, ArrivalState& state, TimeNs end_ns,
+                            SendTimes& times_ns) {
+  static_assert(std::tuple_size_v<SendTimes> == poisson::GapBlock::kCapacity);
+  constexpr std::size_t kGapsPerVector = 8;
+  const TimeNs limit_ns = std::min(end_ns, state.limit_ns);
+  const double expected_count = (limit_ns - state.next_ns) / state.mean_gap_ns;
+  // The surplus usually spares a second call.
+  const std::size_t gap_count =
+      static_cast<std::size_t>(std::min<double>(10 + 1.25 * expected_count, times_ns.size())) /
+      kGapsPerVector * kGapsPerVector;
+  std::size_t count = 0;
+  TimeNs time_ns = state.next_ns;
+  const auto add_gaps = [&](auto get_gap_ns) {
+    for (; count < gap_count && time_ns < limit_ns; ++count) {
+      times_ns[count] = time_ns;
+      time_ns += get_gap_ns();
+    }
+  };
+  if (state.is_periodic != 0) {
+    add_gaps(
+        [&] { return compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count + count + 1); });
+  } else {
+    poisson::GapBlock block;
+    poisson::draw_gaps({scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns},
+                       gap_count, block);
+    add_gaps([&] { return truncate_time(block.gaps_ns[count]); });
   }
+  state.next_ns = time_ns;
+  state.packet_count += count;
+  if (time_ns >= state.limit_ns) pass_limit(scenario, state);
+  return count;
+}
+
+void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns) {
+  SendTimes times_ns;
+  while (state.next_ns < time_ns) draw_send_times(scenario, state, time_ns, times_ns);
 }
 
 }  // namespace orbitwarp

@@ -1,8 +1,8 @@
 // The send times of UDP and ping flows.
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <span>
 
 #include "scenario/scenario.h"
 
@@ -29,12 +29,17 @@ static_assert(sizeof(ArrivalState) == 48);
 
 ArrivalState start_arrivals(const Scenario& scenario, FlowId flow);
 
-/// Advances `state` to its first packet at or after `time_ns`, several times as fast as
-/// advance_arrivals would.
-void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns);
+/// Advances `state` by one packet.
+void advance_arrivals(const Scenario& scenario, ArrivalState& state);
 
-/// Advances `states[index]` by one packet for each of the distinct `indices`.
-void advance_arrivals(const Scenario& scenario, std::span<ArrivalState> states,
-                      std::span<const std::uint32_t> indices);
+using SendTimes = std::array<TimeNs, 128>;
+
+/// Advances `state` over some of its packets before `end_ns`, of which there must be one. Returns
+/// their number, and their times in `times_ns`. Several times as fast as advance_arrivals.
+std::size_t draw_send_times(const Scenario& scenario, ArrivalState& state, TimeNs end_ns,
+                            SendTimes& times_ns);
+
+/// Advances `state` to its first packet at or after `time_ns`.
+void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns);
 
 }  // namespace orbitwarp

@@ -50,19 +50,22 @@ inline double draw_gap_ns(std::uint64_t seed, FlowId flow, std::uint64_t packet_
   return to_gap_ns(bits[0], bits[1], mean_gap_ns);
 }
 
-/// The operands and results of draw_gap_ns() as a structure of arrays.
+/// The arguments of draw_gap_ns for the first of several consecutive packets.
+struct GapSequence {
+  std::uint64_t seed;
+  FlowId flow;
+  std::uint64_t first_packet_index;
+  double mean_gap_ns;
+};
+
 struct alignas(64) GapBlock {
-  /// Small enough that the states of a block stay in the L1 cache between passes.
   static constexpr std::size_t kCapacity = 128;
 
-  std::array<std::uint64_t, kCapacity> flows;
-  std::array<std::uint64_t, kCapacity> packet_indices;
-  /// The mean on input, and the drawn value on output.
   std::array<double, kCapacity> gaps_ns;
 };
 
-/// draw_gap_ns() for the first `count` elements of `block`. Overwrites some later elements.
-void draw_gaps(std::uint64_t seed, GapBlock& block, std::size_t count,
+/// Draws the first `count` gaps of `sequence`. Overwrites some later elements of `block`.
+void draw_gaps(const GapSequence& sequence, std::size_t count, GapBlock& block,
                InstructionSet instruction_set = detect_instruction_set());
 
 }  // namespace orbitwarp::poisson

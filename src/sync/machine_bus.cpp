@@ -22,10 +22,14 @@ void send_with_backoff(Inbox& inbox, Notifier& notifier, const Frame& frame,
 
 MachineBus::MachineBus(const MachineLayout& layout, std::size_t inbox_capacity_bytes)
     : layout_(layout),
-      arena_(2 * inbox_capacity_bytes * (layout.get_worker_count() + 3),
+      ring_worker_count_(std::min(layout.get_worker_count(), kMaxRingWorkers)),
+      arena_(2 * inbox_capacity_bytes * (layout.get_worker_count() + 3) +
+                 sizeof(EventRing) * ring_worker_count_ * ring_worker_count_,
              Arena::Sharing::kSharedWithChildren),
       progress_(arena_.construct<PartitionProgress>(layout.get_partition_count())),
       activities_(arena_.construct<WorkerActivity>(layout.get_worker_count())),
+      // A fresh mapping holds zeros, so an unused ring takes no memory.
+      rings_(arena_.allocate<EventRing>(std::size_t{ring_worker_count_} * ring_worker_count_)),
       window_(arena_.construct<WindowReduction>(1).data()),
       flush_count_(arena_.construct<std::atomic<std::uint64_t>>(1).data()),
       notifiers_(arena_.construct<Notifier>(layout.get_worker_count() + 3)),

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <span>
 
+#include "engine/event.h"
 #include "engine/node_map.h"
 #include "transport/inbox.h"
 #include "transport/notifier.h"
@@ -20,6 +21,17 @@ constexpr Promise make_running_promise(TimeNs time_ns) { return 2 * time_ns + 1;
 constexpr Promise make_finished_promise(TimeNs boundary_ns) { return 2 * boundary_ns; }
 constexpr TimeNs get_promised_time_ns(Promise promise) { return promise / 2; }
 
+/// The last workers of a machine, which include its replicas, have an EventRing to each other.
+inline constexpr std::uint32_t kMaxRingWorkers = 32;
+
+/// A queue with one sender and one receiver.
+struct EventRing {
+  static constexpr std::size_t kCapacity = 128;
+
+  std::array<Event, kCapacity> events;
+  std::atomic<std::uint8_t> read_position;
+};
+
 /// What a partition publishes, always after it has sent the frames that the value covers.
 struct alignas(kCacheLineBytes) PartitionProgress {
   std::atomic<Promise> promise = -1;
@@ -27,10 +39,12 @@ struct alignas(kCacheLineBytes) PartitionProgress {
   std::atomic<Epoch> handoff_count = 0;
   /// For progress reports only.
   std::atomic<std::uint64_t> packet_events = 0;
+  /// By get_ring_index of the receiver: the write position of the partition's EventRing.
+  std::array<std::atomic<std::uint8_t>, kMaxRingWorkers> ring_positions{};
 };
 
 /// What a worker publishes for sync/idle_detection.h. The frames are those of events between local
-/// workers.
+/// workers. Each event in an EventRing counts as one.
 struct alignas(kCacheLineBytes) WorkerActivity {
   std::atomic<TimeNs> next_event_ns = 0;
   std::atomic<std::uint64_t> received_frame_count = 0;
@@ -67,6 +81,17 @@ class MachineBus {
   WindowReduction& get_window() const { return *window_; }
   /// A worker increments this to make all workers encode their buffered rows.
   std::atomic<std::uint64_t>& get_flush_count() const { return *flush_count_; }
+
+  /// Below kMaxRingWorkers exactly for the workers that have rings.
+  std::uint32_t get_ring_index(PartitionIndex partition) const {
+    return layout_.get_worker_count() - 1 - partition;
+  }
+  bool has_ring(PartitionIndex sender, PartitionIndex receiver) const {
+    return std::max(get_ring_index(sender), get_ring_index(receiver)) < ring_worker_count_;
+  }
+  EventRing& get_ring(PartitionIndex sender, PartitionIndex receiver) const {
+    return rings_[get_ring_index(sender) * ring_worker_count_ + get_ring_index(receiver)];
+  }
 
   /// The inbox of a worker or, for a machine, that of the relay which forwards frames to it.
   Inbox& get_inbox(PartitionIndex partition) const { return inboxes_[get_receiver(partition)]; }
@@ -110,9 +135,11 @@ class MachineBus {
   }
 
   MachineLayout layout_;
+  std::uint32_t ring_worker_count_;
   Arena arena_;
   std::span<PartitionProgress> progress_;
   std::span<WorkerActivity> activities_;
+  std::span<EventRing> rings_;
   WindowReduction* window_;
   std::atomic<std::uint64_t>* flush_count_;
   /// Of the workers, the relay, the collector and the planner.

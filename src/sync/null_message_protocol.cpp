@@ -60,10 +60,18 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
   const TimeNs end_ns = context.placement.slices.get_end_ns();
   // Two neighbors that each used their whole allowance before promising would take turns instead of
   // running at the same time. Workers that share a core take turns anyway.
-  const TimeNs max_step_ns =
-      dependents.empty() || !context.waiter.has_own_core()
-          ? kMaxStepNs
-          : std::clamp(context.placement.worker_lookahead_ns / 2, kMinStepNs, kMaxStepNs);
+  const bool is_in_lockstep = !dependents.empty() && context.waiter.has_own_core();
+  const TimeNs lookahead_ns = context.placement.worker_lookahead_ns;
+  // Steps end at multiples of this. It never stops the worker with the least promise.
+  const TimeNs unit_ns =
+      std::min<TimeNs>(context.process.get_batch_interval_ns(),
+                       std::bit_floor<std::uint64_t>(std::min(
+                           lookahead_ns / 2, context.placement.machine_lookahead_ns / 64)));
+  const TimeNs max_step_ns = round_up(
+      is_in_lockstep ? std::clamp(lookahead_ns / 2, kMinStepNs, kMaxStepNs) : kMaxStepNs, unit_ns);
+  const auto align_time = [&](TimeNs time_ns) {
+    return time_ns == end_ns || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
+  };
 
   TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
   const bool skips_idle_time = context.placement.machine_lookahead_ns == kInfiniteTime &&
@@ -82,14 +90,15 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     publish_promise(make_running_promise(clock_ns));
     if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
     Limit limit = find_limit(context, idle_end_ns);
-    for (; limit.safe_time_ns <= clock_ns; limit = find_limit(context, idle_end_ns)) {
+    for (; align_time(limit.safe_time_ns) <= clock_ns; limit = find_limit(context, idle_end_ns)) {
       context.waiter.wait_until(get_progress_topic(limit.sender), [&] {
         return bus.get_progress(limit.sender).promise != limit.promise;
       });
     }
     // The promises were read first, so the inbox has every event that precedes them.
     context.process.receive_events();
-    clock_ns = std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns);
+    clock_ns =
+        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns));
     if (context.process.execute_until(clock_ns) || !skips_idle_time) continue;
     const TimeNs next_event_ns = std::min(context.process.take_earliest_time_ns(), end_ns);
     publish_activity(bus.get_activity(context.worker), next_event_ns,

@@ -16,6 +16,7 @@ EventExchange::EventExchange(const Scenario& scenario, const MachineBus& bus, Pa
 void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placement) {
   plan_ = &plan;
   placement_ = &placement;
+  rings_.begin_epoch(placement);
   streams_.clear();
   stream_receivers_.clear();
   decoders_.clear();
@@ -45,18 +46,38 @@ ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex wo
 }
 
 std::size_t EventExchange::send_events() {
-  outbox_.for_each_receiver([this](ReceiverIndex receiver, ByteView events) {
+  std::size_t receiver_count = 0;
+  std::uint64_t frame_count = 0;
+  outbox_.for_each_receiver([&](ReceiverIndex receiver, ByteView bytes) {
+    const std::span events(reinterpret_cast<const Event*>(bytes.data()),
+                           bytes.size() / sizeof(Event));
+    const bool is_local = receiver < layout_.get_worker_count();
+    receiver_count += is_local ? 1 : 0;
+    if (is_local && rings_.try_write_events(receiver, events)) {
+      frame_count += events.size();
+      return;
+    }
     constexpr std::size_t kFrameBytes = kMaxEventsPerFrame * sizeof(Event);
-    for (std::size_t offset = 0; offset < events.size(); offset += kFrameBytes)
-      add_frame(receiver, events.substr(offset, kFrameBytes));
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kFrameBytes) {
+      add_frame(receiver, bytes.substr(offset, kFrameBytes));
+      frame_count += is_local ? 1 : 0;
+    }
   });
-  const std::size_t local_count = std::ranges::count(
-      frames_, FrameKind::kEvents, [](const auto& entry) { return entry.frame.kind; });
-  if (local_count > 0) bus_.get_activity(worker_).sent_frame_count += local_count;
+  // No other worker writes this, and an atomic addition would wait for the rings' cache lines.
+  std::atomic<std::uint64_t>& sent_count = bus_.get_activity(worker_).sent_frame_count;
+  if (frame_count > 0) sent_count.store(sent_count + frame_count, std::memory_order_release);
   bus_.send_all(frames_, make_progress_);
   frames_.clear();
   outbox_.clear();
-  return local_count;
+  rings_.publish_events();
+  return receiver_count;
+}
+
+void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
+  rings_.receive_events([&](std::span<const Event> events) {
+    received_frame_count_ += events.size();
+    simulator.receive_events(events);
+  });
 }
 
 void EventExchange::add_frame(ReceiverIndex receiver, ByteView events) {
@@ -77,13 +98,21 @@ void EventExchange::add_frame(ReceiverIndex receiver, ByteView events) {
 
 void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simulator) {
   if (frame.kind == FrameKind::kEvents) {
-    for (ByteReader reader(frame.payload); !reader.is_empty();)
-      simulator.receive_event(reader.read_value<Event>());
+    ++received_frame_count_;
+    // The payload is not aligned.
+    std::array<Event, 32> events;
+    for (ByteView bytes = frame.payload; !bytes.empty();) {
+      const std::size_t size = bytes.copy(reinterpret_cast<char*>(&events), sizeof events);
+      simulator.receive_events(std::span(events).first(size / sizeof(Event)));
+      bytes.remove_prefix(size);
+    }
     return;
   }
   decoders_[make_stream_key(frame.machine, frame.sending_worker)].decode_events(
       frame.payload, [this](const Event& event) { validate_event(event); },
-      [&](const Event& event) { simulator.receive_event(event); });
+      [&](const Event& event) {
+        simulator.receive_events({&event, 1});
+      });
 }
 
 void EventExchange::validate_event(const Event& event) const {

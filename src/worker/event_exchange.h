@@ -6,7 +6,7 @@
 #include "engine/event_codec.h"
 #include "network/partition_simulator.h"
 #include "placement/placement.h"
-#include "sync/machine_bus.h"
+#include "worker/event_rings.h"
 
 namespace orbitwarp {
 
@@ -27,9 +27,12 @@ class EventExchange {
   /// A ListLinkReceivers for that outbox.
   void list_receivers(NodeId sender, NodeId receiver, std::vector<ReceiverIndex>& partitions);
 
-  /// Empties the outbox, and returns the number of frames for local workers.
+  /// Empties the outbox, and returns the number of local workers that it sent to.
   std::size_t send_events();
   void receive_events(const Frame& frame, PartitionSimulator& simulator);
+  void receive_ring_events(PartitionSimulator& simulator);
+  /// See WorkerActivity.
+  std::uint64_t get_received_frame_count() const { return received_frame_count_; }
 
  private:
   struct OutgoingStream {
@@ -55,6 +58,8 @@ class EventExchange {
 
   /// Its receivers are the local workers, followed by `streams_`.
   Outbox outbox_;
+  EventRings rings_{bus_, worker_};
+  std::uint64_t received_frame_count_ = 0;
   std::vector<OutgoingStream> streams_;
   // By the key of the worker at the other end.
   std::unordered_map<std::uint32_t, ReceiverIndex> stream_receivers_;

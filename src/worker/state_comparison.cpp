@@ -6,8 +6,9 @@
 #include "base/grouped_values.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "engine/event.h"
 #include "engine/snapshot.h"
+#include "engine/stored_event.h"
+#include "results/records.h"
 #include "worker/checkpoint_format.h"
 
 namespace orbitwarp {
@@ -75,7 +76,7 @@ Bytes encode_canonical_state(ByteView checkpoint, Epoch epoch) {
   for (const SnapshotRecord& record : records.values) {
     state += record.bytes;
     if (record.kind != SnapshotKind::kPacket) continue;
-    const std::uint64_t key = ByteReader(record.get_payload()).read_value<Event>().key;
+    const std::uint64_t key = ByteReader(record.get_payload()).read_value<StoredEvent>().key;
     append_value(state, highest.is_reordered(key));
     append_value(state, highest.is_reordered(key | 1));
   }

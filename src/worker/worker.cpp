@@ -12,12 +12,18 @@
 namespace orbitwarp {
 namespace {
 
-PartitionOptions make_partition_options(const MachineLayout& layout, bool is_owner) {
+PartitionOptions make_partition_options(const RunSettings& settings, bool is_owner) {
+  const MachineLayout& layout = settings.layout;
+  constexpr unsigned kThreadsPerCore = 3;
+  const unsigned peer_count = is_owner ? layout.owner_count : layout.replica_count;
   // One router can match the load of a worker only if there are many workers.
   const bool has_many_owners = layout.owner_count * layout.machine_count > 32;
   return {.records_output = is_owner,
-          .end_batch_size = std::max<std::size_t>(32768 / layout.owner_count, 256),
-          .load_sample_period = is_owner && has_many_owners ? 128U : 1024U};
+          .max_buffered_ends =
+              std::clamp<std::size_t>((32 << 20) / layout.owner_count, 1 << 15, 8 << 20),
+          .load_sample_period = is_owner && has_many_owners ? 128U : 1024U,
+          .max_thread_count = std::clamp(kThreadsPerCore * settings.core_count / peer_count, 1U,
+                                         settings.core_count)};
 }
 
 /// The owners of a machine share one budget for the rows that await encoding.
@@ -78,7 +84,7 @@ class Worker final : private LogicalProcess {
               bus_.send_to_collector({FrameKind::kTraceBlock, epoch_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        simulator_(machine.model, make_partition_options(settings_.layout, is_owner_),
+        simulator_(machine.model, make_partition_options(settings_, is_owner_),
                    exchange_.get_outbox(), recorder_),
         events_per_second_(settings_.events_per_second /
                            (is_owner_
@@ -230,16 +236,14 @@ class Worker final : private LogicalProcess {
 
   /// A worker that encodes rows stalls all others, so they had better encode theirs meanwhile.
   void flush_rows_together() {
-    if (recorder_.is_nearly_full()) ++bus_.get_flush_count();
+    if (simulator_.is_output_nearly_full()) ++bus_.get_flush_count();
     const std::uint64_t flush_count = bus_.get_flush_count();
-    if (std::exchange(flush_count_, flush_count) != flush_count) recorder_.flush_large_buffers();
+    if (std::exchange(flush_count_, flush_count) != flush_count) simulator_.flush_large_output();
   }
 
   void receive_events() override {
-    bus_.get_inbox(index_).receive([this](const Frame& frame) {
-      if (frame.kind == FrameKind::kEvents) ++received_frame_count_;
-      accept_frame(frame);
-    });
+    bus_.get_inbox(index_).receive([this](const Frame& frame) { accept_frame(frame); });
+    exchange_.receive_ring_events(simulator_);
   }
 
   bool execute_until(TimeNs bound_ns) override {
@@ -252,8 +256,11 @@ class Worker final : private LogicalProcess {
     return frame_count > 0;
   }
 
+  TimeNs get_batch_interval_ns() const override { return simulator_.get_batch_interval_ns(); }
   TimeNs take_earliest_time_ns() override { return simulator_.take_earliest_time_ns(); }
-  std::uint64_t get_received_frame_count() const override { return received_frame_count_; }
+  std::uint64_t get_received_frame_count() const override {
+    return exchange_.get_received_frame_count();
+  }
 
   const RunSettings& settings_;
   const MachineBus& bus_;
@@ -276,7 +283,6 @@ class Worker final : private LogicalProcess {
   double events_per_second_;
   std::uint64_t reported_packet_events_ = 0;
   std::uint64_t event_frame_count_ = 0;
-  std::uint64_t received_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;
   ExecutionProfile profile_;
   Stopwatch stopwatch_;

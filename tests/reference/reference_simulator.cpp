@@ -91,7 +91,7 @@ class Simulator {
   void schedule_creation(ArrivalState state) {
     schedule_event(state.next_ns, state.flow, 2 * state.packet_count, [this, state]() mutable {
       create_packet(state.flow, 2 * state.packet_count, scenario_.flows[state.flow].packet_bytes);
-      advance_arrivals(scenario_, {&state, 1}, std::array{0U});
+      advance_arrivals(scenario_, state);
       schedule_creation(state);
     });
   }

@@ -1,4 +1,4 @@
-// Replays the saved packets and hops of a run's first epoch through an EpochRecorder, in time
+// Replays the saved hops of a run's first epoch through an EpochRecorder, in time
 // order. Usage: bench_recorder RUN_DIRECTORY
 #include <fmt/core.h>
 
@@ -43,14 +43,6 @@ void measure_replay(const char* name, const Scenario& catalog, const std::vector
 
 void measure_recorder(const RunReader& reader) {
   const Scenario& catalog = reader.get_catalog();
-  measure_replay("packet", catalog, load_rows(reader, &PacketRecord::ended_ns),
-                 [&](EpochRecorder& recorder, PacketRecord packet) {
-                   int table = -1;
-                   for (const TrafficTable& traffic : catalog.traffic)
-                     table += packet.flow >= traffic.first_flow ? 1 : 0;
-                   packet.traffic_table = table;
-                   recorder.record_packet_ends({&packet, 1});
-                 });
   const std::vector<HopRecord> hops = load_rows(reader, &HopRecord::arrive_ns);
   for (const bool is_sampled : {false, true}) {
     measure_replay(is_sampled ? "saved hop" : "unsaved hop", catalog, hops,

@@ -8,12 +8,10 @@
 #include <set>
 
 #include "base/errors.h"
+#include "unit/engine/calendar_execution.h"
 
 namespace orbitwarp {
 namespace {
-
-void preload_nothing(const Event& /*event*/) {}
-std::uint64_t get_key(const Event& event) { return event.key; }
 
 using EventOrder = std::tuple<TimeNs, std::uint32_t, std::uint64_t>;
 EventOrder get_order(const Event& event) {
@@ -26,31 +24,27 @@ RC_GTEST_PROP(CalendarQueue, ExecutesInTheOrderOfAnOrderedSet, (std::uint32_t se
   const auto draw_delay_ns = [&] {
     return static_cast<TimeNs>(1 + random() % (1 << random() % 30));
   };
-  CalendarQueue queue;
+  const std::vector kernels = list_supported_kernels();
+  CalendarQueue queue(*kernels[seed % kernels.size()]);
   TimeNs clock_ns = draw_delay_ns();
   queue.reset(clock_ns, 1 << random() % 28);
   std::set<EventOrder> expected;
   const auto add_event = [&](TimeNs time_ns) {
     const Event event{
-        .time_ns = time_ns, .key = random(), .node = static_cast<NodeId>(random() % 4)};
+        .time_ns = time_ns, .node = static_cast<NodeId>(random() % 4), .key = random()};
     expected.insert(get_order(event));
-    queue.schedule(queue.store(event));
+    queue.schedule(event);
   };
 
   for (int round = 0; round < 10; ++round) {
     for (int count = 0; count < 200; ++count) add_event(clock_ns + draw_delay_ns() - 1);
     RC_ASSERT(queue.get_next_time_ns() == std::get<TimeNs>(*expected.begin()));
     clock_ns += draw_delay_ns();
-    queue.execute_until(
-        clock_ns, preload_nothing, get_key,
-        [&](Event& event, std::uint64_t resolved_key) {
-          RC_ASSERT(resolved_key == event.key);
-          RC_ASSERT(get_order(event) == expected.extract(expected.begin()).value());
-          RC_ASSERT(event.time_ns < clock_ns);
-          if (random() % 2 == 0) add_event(event.time_ns + draw_delay_ns());
-          queue.release(event);
-        },
-        [] {});
+    execute_until(queue, clock_ns, [&](const Event& event) {
+      RC_ASSERT(get_order(event) == expected.extract(expected.begin()).value());
+      RC_ASSERT(event.time_ns < clock_ns);
+      if (random() % 2 == 0) add_event(event.time_ns + draw_delay_ns());
+    });
     RC_ASSERT(expected.lower_bound({clock_ns, 0, 0}) == expected.begin());
   }
 }
@@ -59,22 +53,19 @@ TEST(CalendarQueue, ExecutesEveryNodeAtTheLastNanosecondOfABucket) {
   constexpr NodeId kNodeCount = 20000;
   CalendarQueue queue;
   for (NodeId node = 0; node < kNodeCount; ++node)
-    queue.schedule(queue.store({.time_ns = 2 * queue.get_bucket_ns() - 1, .node = node}));
+    queue.schedule(Event{.time_ns = 2 * queue.get_bucket_ns() - 1, .node = node});
   std::vector<EventOrder> executed;
-  queue.execute_until(
-      kSecond, preload_nothing, get_key,
-      [&](Event& event, std::uint64_t) { executed.push_back(get_order(event)); }, [] {});
+  execute_until(queue, kSecond, [&](const Event& event) { executed.push_back(get_order(event)); });
   EXPECT_EQ(executed.size(), kNodeCount);
   EXPECT_TRUE(std::ranges::is_sorted(executed));
 }
 
 TEST(CalendarQueue, RefusesAnEventBeforeTheClock) {
   CalendarQueue queue;
-  queue.execute_until(
-      kSecond, preload_nothing, get_key, [](Event&, std::uint64_t) {}, [] {});
-  queue.schedule(queue.store({.time_ns = kSecond}));
+  execute_until(queue, kSecond, [](const Event&) {});
+  queue.schedule(Event{.time_ns = kSecond});
   for (const TimeNs time_ns : {kSecond - 1, kMillisecond}) {
-    EXPECT_THAT([&] { queue.schedule(queue.store({.time_ns = time_ns})); },
+    EXPECT_THAT([&] { queue.schedule(Event{.time_ns = time_ns}); },
                 testing::ThrowsMessage<Error>(testing::HasSubstr("causality violation")));
   }
 }

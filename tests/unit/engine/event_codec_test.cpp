@@ -13,26 +13,19 @@ namespace {
 /// Each field keeps at most `variable_bits` random low bits, and has ones above them.
 Event draw_arrival(std::mt19937_64& random, unsigned variable_bits) {
   const auto draw_bits = [&] { return random() | UINT64_MAX << variable_bits; };
-  Event event{.kind = EventKind::kArrival};
+  Event event{.kind = static_cast<EventKind>(draw_bits() % 8)};
   event.time_ns = draw_bits() % kInfiniteTime;
   event.key = draw_bits();
   event.created_ns = draw_bits() % kInfiniteTime;
   event.node = draw_bits();
   event.hop_count = draw_bits();
-  event.destination = draw_bits();
-  event.column = draw_bits();
-  event.has_payload = draw_bits() % 2 == 0;
+  event.set_destination(draw_bits());
+  event.route_word_count = draw_bits();
+  event.has_routing_header = draw_bits() % 2 == 0;
   event.is_hop_sampled = draw_bits() % 2 == 0;
   event.is_forwarded = draw_bits() % 2 == 0;
   event.size_bytes = draw_bits();
-  event.traffic_table = draw_bits();
-  event.is_source_routed = !event.has_payload && draw_bits() % 2 == 0;
-  event.payload = {static_cast<std::int64_t>(random()), static_cast<std::int64_t>(random()),
-                   static_cast<std::int64_t>(random())};
-  if (event.is_source_routed) {
-    event.hop_count %= SourceRoute::kMaxLength;
-    event.route.set_code(SourceRoute::kMaxLength - 1, SourceRoute::kEndCode);
-  }
+  event.words = {random(), random(), random(), random()};
   return event;
 }
 
@@ -95,9 +88,20 @@ TEST(EventCodec, ValidatesAFlowOnceAndSendsItsLaterPacketsInEightBytes) {
   const auto count_validation = [&](const Event&) { ++validation_count; };
   decoder.decode_events(frame, count_validation, [](const Event&) {});
   EXPECT_EQ(validation_count, 1);
-  ++events.back().destination;
+  ++events.back().destination_high;
   decoder.decode_events(encode_frame(events, encoder), count_validation, [](const Event&) {});
   EXPECT_EQ(validation_count, 2);
+}
+
+TEST(EventCodec, ValidatesAChangedRouteButNotAChangedPayload) {
+  for (std::size_t word = 0; word < 4; ++word) {
+    std::vector events(2, Event{.route_word_count = 1});
+    events.back().words.at(word) = 1ULL << 63;
+    int validation_count = 0;
+    EventDecoder().decode_events(
+        encode_first_frame(events), [&](const Event&) { ++validation_count; }, [](const Event&) {});
+    EXPECT_EQ(validation_count, word == 0 ? 2 : 1);
+  }
 }
 
 RC_GTEST_PROP(EventCodec, RoundTripKeepsEveryField, (std::uint32_t seed)) {

@@ -15,7 +15,7 @@ std::vector<TimeNs> list_send_times(const Scenario& scenario, FlowId flow) {
   std::vector<TimeNs> times;
   for (ArrivalState state = start_arrivals(scenario, flow); state.next_ns < scenario.duration_ns;) {
     times.push_back(state.next_ns);
-    advance_arrivals(scenario, {&state, 1}, std::array{0U});
+    advance_arrivals(scenario, state);
   }
   return times;
 }
@@ -31,16 +31,13 @@ TEST_F(ArrivalsTest, ExponentialMatchesTheLogarithm) {
 TEST_F(ArrivalsTest, EveryInstructionSetMatchesTheScalarGap) {
   constexpr std::uint64_t kSeed = 0x7edc'ba98'f654'3210;
   constexpr std::size_t kCount = 125;
+  constexpr std::uint64_t kFirstIndex = (1ULL << 32) - 60;
   for (int set = 0; set <= static_cast<int>(detect_instruction_set()); ++set) {
     poisson::GapBlock block;
+    poisson::draw_gaps({kSeed, 7, kFirstIndex, 1e9}, kCount, block,
+                       static_cast<InstructionSet>(set));
     for (std::uint64_t i = 0; i < kCount; ++i) {
-      block.flows[i] = 7 * i;
-      block.packet_indices[i] = i << 29;
-      block.gaps_ns[i] = 1e9 + i;
-    }
-    poisson::draw_gaps(kSeed, block, kCount, static_cast<InstructionSet>(set));
-    for (std::uint64_t i = 0; i < kCount; ++i) {
-      ASSERT_EQ(block.gaps_ns[i], poisson::draw_gap_ns(kSeed, 7 * i, i << 29, 1e9 + i)) << set;
+      ASSERT_EQ(block.gaps_ns[i], poisson::draw_gap_ns(kSeed, 7, kFirstIndex + i, 1e9)) << set;
     }
   }
 }
@@ -75,18 +72,16 @@ TEST_F(ArrivalsTest, BatchesHaveTheMeanRateAndArePrefixesOfLongerRuns) {
   for (const std::string process : {"periodic", "poisson", "on_off"}) {
     extend_scenario("arrivals = '" + process + "'");
     const Scenario scenario = load_inputs({"traffic.0.flows=300"}).scenario;
-    std::vector<std::uint32_t> indices(300);
-    std::iota(indices.begin(), indices.end(), 0);
     std::vector<ArrivalState> states(300);
-    for (const FlowId flow : indices) states[flow] = start_arrivals(scenario, flow);
+    for (FlowId flow = 0; flow < 300; ++flow) states[flow] = start_arrivals(scenario, flow);
     std::vector<std::vector<TimeNs>> times(300);
     std::size_t packet_count = 0;
-    while (!indices.empty()) {
-      std::erase_if(indices,
-                    [&](FlowId flow) { return states[flow].next_ns >= scenario.duration_ns; });
-      for (const FlowId flow : indices) times[flow].push_back(states[flow].next_ns);
-      advance_arrivals(scenario, states, indices);
-      packet_count += indices.size();
+    for (ArrivalState& state : states) {
+      for (SendTimes batch; state.next_ns < scenario.duration_ns;) {
+        const std::size_t count = draw_send_times(scenario, state, scenario.duration_ns, batch);
+        std::copy_n(batch.begin(), count, std::back_inserter(times[state.flow]));
+        packet_count += count;
+      }
     }
     EXPECT_NEAR(packet_count, 60'000, process == "on_off" ? 3600 : 1000) << process;
 

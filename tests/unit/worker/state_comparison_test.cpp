@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "engine/event.h"
 #include "engine/snapshot.h"
+#include "engine/stored_event.h"
+#include "results/records.h"
 #include "worker/checkpoint_format.h"
 
 namespace orbitwarp {
@@ -22,7 +23,8 @@ Bytes make_record(NodeId node, SnapshotKind kind, TimeNs time_ns) {
   SnapshotWriter([&](NodeId, ByteView record) {
     bytes = record;
   }).write_record(node, kind, [&](Bytes& payload) {
-    append_value(payload, Event{.time_ns = time_ns, .key = make_event_key(kFlow, kPacketInFlight)});
+    append_value(payload,
+                 StoredEvent{.time_ns = time_ns, .key = make_packet_key(kFlow, kPacketInFlight)});
   });
   return bytes;
 }
@@ -79,7 +81,7 @@ TEST(StateComparison, CoversThePlanner) {
 
 TEST(StateComparison, CoversTheHighestPacketOnlyWhereItMakesOneReordered) {
   const auto make_state = [](FlowId flow, PacketId highest_packet) {
-    return State{.highest_keys = {make_event_key(flow, highest_packet)}};
+    return State{.highest_keys = {make_packet_key(flow, highest_packet)}};
   };
   EXPECT_TRUE(are_equal(State(), make_state(kFlow + 1, 1000)));
   EXPECT_TRUE(are_equal(State(), make_state(kFlow, kPacketInFlight - 2)));

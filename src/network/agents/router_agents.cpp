@@ -1,12 +1,17 @@
-#include "network/router_agents.h"
-
-#include <bit>
+#include "network/agents/router_agents.h"
 
 namespace orbitwarp {
 namespace {
 
 /// A larger state takes several records, since a record must fit an inbox.
 constexpr std::size_t kStateBytesPerRecord = 1 << 20;
+// The keys of the two kinds of kAgentWakeup, which precede and follow all packets.
+constexpr std::uint64_t kStatusKey = 0;
+constexpr std::uint64_t kTimerKey = UINT64_MAX;
+
+Event make_wakeup(NodeId router, TimeNs time_ns, std::uint64_t key) {
+  return Event{.time_ns = time_ns, .node = router, .kind = EventKind::kAgentWakeup, .key = key};
+}
 
 }  // namespace
 
@@ -25,13 +30,10 @@ void RouterAgents::run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent
 
 void RouterAgents::schedule_wakeup(AgentHost& host) {
   host.is_wakeup_stale = false;
-  const TimeNs wakeup_ns = std::min(host.next_status_ns, host.timers.get_next_expiry_ns());
+  const TimeNs wakeup_ns = host.timers.get_next_expiry_ns();
   if (wakeup_ns >= std::min(host.wakeup_ns, state_.end_ns)) return;
   host.wakeup_ns = wakeup_ns;
-  state_.queue.schedule(state_.queue.store({.time_ns = wakeup_ns,
-                                            .key = UINT64_MAX,
-                                            .node = host.router,
-                                            .kind = EventKind::kAgentWakeup}));
+  state_.queue.schedule(make_wakeup(host.router, wakeup_ns, kTimerKey));
 }
 
 void RouterAgents::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes) {
@@ -52,28 +54,27 @@ void RouterAgents::begin_epoch(const EpochPlan& plan, std::span<const NodeId> no
            .rate_bps = plan.get_rate_bps(port.link, router),
            .max_queue_delay_ns = state_.model.link_classes[link.get_class(router)].max_wait_ns});
     }
-    hosts_.push_back({.ports = std::span(ports_).subspan(first_port),
-                      .transmitters = state_.transmitters.get_first(router),
-                      .router = router});
+    hosts_.push_back(
+        {.ports = std::span(ports_).subspan(first_port),
+         .transmitters = state_.transmitters.get_first(router),
+         .bypass_limits_ns = state_.transmitters.get_bypass_limits_ns().subspan(
+             state_.transmitters.get_first_indices()[router], ports_.size() - first_port),
+         .router = router});
   }
   for (AgentHost& host : hosts_)
     addresses_[host.router] = {&host, nullptr, host.ports.data(), host.transmitters};
 }
 
-void RouterAgents::restore_snapshot(const SnapshotRecord& record) {
-  ByteReader payload(record.get_payload());
-  if (record.kind == SnapshotKind::kControlPacket)
-    return control_packets_.restore_snapshot(payload);
+void RouterAgents::restore_snapshot(NodeId router, ByteReader& payload) {
   const auto offset = payload.read_value<std::uint64_t>();
   const ByteView part = payload.get_remaining();
-  Bytes& state = get_host(record.node).saved_state;
+  Bytes& state = get_host(router).saved_state;
   state.resize(std::max(state.size(), offset + part.size()));
   state.replace(offset, part.size(), part);
 }
 
 void RouterAgents::resume_agents() {
   is_suspended_ = false;
-  has_bypass_ = false;
   for (AgentHost& host : hosts_) {
     run_callbacks(host, state_.start_ns, [&] {
       if (const Bytes state = std::exchange(host.saved_state, {}); !state.empty()) {
@@ -83,12 +84,10 @@ void RouterAgents::resume_agents() {
       }
       update_status(host, /*is_resumed=*/true);
     });
-    for (const TimeNs limit_ns : host.bypass_limits_ns) has_bypass_ |= limit_ns >= 0;
   }
 }
 
 void RouterAgents::save_snapshots(SnapshotWriter& writer) {
-  control_packets_.save_snapshots(writer);
   for (AgentHost& host : hosts_) {
     if (host.agent == nullptr) continue;
     StateArchive archive;
@@ -105,42 +104,42 @@ void RouterAgents::save_snapshots(SnapshotWriter& writer) {
   }
 }
 
-void RouterAgents::update_status_if_due(AgentHost& host, TimeNs now_ns) {
-  if (now_ns < host.next_status_ns) return;
-  run_callbacks(host, now_ns, [&] { update_status(host, /*is_resumed=*/false); });
+void RouterAgents::schedule_status_update(const AgentHost& host) {
+  const FailureSchedule& failures = state_.model.failures;
+  const TimeNs now_ns = context_.get_time_ns();
+  TimeNs next_ns = state_.end_ns;
+  const auto add_interval = [&](TimeNs start_ns, TimeNs stop_ns) {
+    const TimeNs change_ns = start_ns > now_ns ? start_ns : stop_ns;
+    if (change_ns > now_ns) next_ns = std::min(next_ns, change_ns);
+  };
+  for (const Downtime* failure : failures.get_failures(host.router))
+    add_interval(failure->start_ns, failure->stop_ns);
+  for (const RouterPort& port : host.ports) {
+    for (const Downtime* failure : failures.list_port_failures(host.router, port.neighbor))
+      add_interval(failure->start_ns + failure->detection_ns, failure->stop_ns);
+  }
+  if (next_ns < state_.end_ns) state_.queue.schedule(make_wakeup(host.router, next_ns, kStatusKey));
 }
 
 void RouterAgents::update_status(AgentHost& host, bool is_resumed) {
   const FailureSchedule& failures = state_.model.failures;
   const TimeNs now_ns = context_.get_time_ns();
   host.is_wakeup_stale = true;
-  host.next_status_ns = kInfiniteTime;
-  const auto add_interval = [&](TimeNs start_ns, TimeNs stop_ns) {
-    const TimeNs change_ns = start_ns > now_ns ? start_ns : stop_ns;
-    if (change_ns > now_ns) host.next_status_ns = std::min(host.next_status_ns, change_ns);
-  };
-  for (const Downtime* failure : failures.get_failures(host.router)) {
-    add_interval(failure->start_ns, failure->stop_ns);
-  }
+  schedule_status_update(host);
   if (failures.is_failed(host.router, now_ns)) {
     host.agent.reset();
     host.timers = {};
     return host.known_links.clear();
   }
   for (RouterPort& port : host.ports) {
-    port.is_up = true;
-    for (const Downtime* failure : failures.list_port_failures(host.router, port.neighbor)) {
-      add_interval(failure->start_ns + failure->detection_ns, failure->stop_ns);
-      if (failure->is_detected(now_ns)) port.is_up = false;
-    }
+    port.is_up =
+        std::ranges::none_of(failures.list_port_failures(host.router, port.neighbor),
+                             [&](const Downtime* failure) { return failure->is_detected(now_ns); });
   }
 
   const bool is_new = host.agent == nullptr;
   if (is_new || is_resumed) {
-    host.bypass_limits_ns.resize(host.ports.size());
-    for (PortIndex port = 0; port < host.ports.size(); ++port) {
-      context_.set_bypass_limit(port, kNoBypass);
-    }
+    std::ranges::fill(host.bypass_limits_ns, kNoBypass);
     if (is_new) {
       host.agent = state_.model.distributed_scheme->create_agent();
       host.agent->start_router(context_);
@@ -171,9 +170,16 @@ void RouterAgents::report_link_changes(AgentHost& host) {
 void RouterAgents::execute_event(Event& event) {
   AgentHost& host = get_host(event.node);
   const TimeNs now_ns = event.time_ns;
-  update_status_if_due(host, now_ns);
-  if (event.kind == EventKind::kControlOffer) return control_packets_.offer_held_packet(event);
-  if (event.kind == EventKind::kAgentWakeup) {
+  if (event.kind == EventKind::kControlPacket) {
+    if (!event.is_at_destination()) return control_packets_.offer_held_packet(event);
+    if (host.agent == nullptr) return state_.attachments.release(event);
+    const ByteView content = control_packets_.receive_message(event);
+    run_callbacks(host, now_ns, [&] {
+      host.agent->handle_message(context_, event.get_control_sender(), content);
+    });
+  } else if (event.key == kStatusKey) {
+    run_callbacks(host, now_ns, [&] { update_status(host, /*is_resumed=*/false); });
+  } else {
     if (host.wakeup_ns == now_ns) host.wakeup_ns = kInfiniteTime;
     host.is_wakeup_stale = true;
     run_callbacks(host, now_ns, [&] {
@@ -181,63 +187,32 @@ void RouterAgents::execute_event(Event& event) {
         host.agent->handle_timer(context_, host.timers.take_next_timer());
       }
     });
-  } else if (host.agent != nullptr) {
-    const ByteView content = control_packets_.receive_message(event);
-    run_callbacks(host, now_ns, [&] {
-      host.agent->handle_message(context_, event.get_control_sender(), content);
-    });
-  }
-  state_.queue.release(event);
-}
-
-NextHop RouterAgents::select_next_hop(Event& packet) {
-  if (packet.node < router_count_) update_status_if_due(get_host(packet.node), packet.time_ns);
-  const NextHop planned = state_.next_hops.select_next_hop(packet);
-  if (planned.agent_target == kNoNode) return planned;
-  return {choose_transmitter(packet, planned.transmitter, planned.agent_target)};
-}
-
-inline PacketHeader RouterAgents::read_header(const Event& packet) {
-  if (!packet.has_routing_header) return {};
-  if (!packet.has_attachment) return std::bit_cast<PacketHeader>(packet.payload);
-  return ByteReader(state_.attachments.get_attachment(packet)).read_value<PacketHeader>();
-}
-
-inline void RouterAgents::write_header(Event& packet, const PacketHeader& header) {
-  const auto words = std::bit_cast<decltype(packet.payload)>(header);
-  packet.has_routing_header = (words[0] | words[1] | words[2]) != 0;
-  packet.has_attachment = packet.has_routing_header && packet.has_payload;
-  if (packet.has_attachment) {
-    state_.attachments.get_attachment(packet) = view_bytes(header);
-  } else if (packet.has_routing_header) {
-    packet.is_source_routed = false;
-    packet.payload = words;
   }
 }
 
-Transmitter* RouterAgents::choose_transmitter(Event& packet, Transmitter* planned, NodeId target) {
+Transmitter* RouterAgents::choose_transmitter(Event& packet, const Transmitter* planned,
+                                              NodeId target) {
   AgentHost& host = get_host(packet.node);
   const PortIndex planned_port = planned == nullptr ? kNoPort : planned - host.transmitters;
-  if (planned != nullptr && !planned->needs_agent && !packet.has_routing_header &&
+  if (planned != nullptr && !packet.has_routing_header &&
       planned->get_wait_ns(packet.time_ns) <= host.bypass_limits_ns[planned_port]) {
-    return planned;
+    return host.transmitters + planned_port;
   }
-  RoutedPacket routed{.destination = packet.destination,
+  RoutedPacket routed{.destination = packet.get_destination(),
                       .target = target,
                       .flow = packet.get_flow(),
                       .planned_port = planned_port,
                       .id = packet.get_packet(),
-                      .size_bytes = packet.size_bytes,
+                      .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
                       .hop_count = static_cast<std::uint8_t>(packet.hop_count),
-                      .header = read_header(packet)};
+                      .header = state_.attachments.get_routing_header(packet)};
   PortIndex port = kNoPort;
   run_callbacks(host, packet.time_ns, [&] {
     port = host.agent->choose_port(context_, routed);
     if (port != kNoPort) context_.validate_next_hop(port, target);
   });
   if (port == kNoPort) return nullptr;
-  if (port != planned_port) packet.is_source_routed = false;
-  write_header(packet, routed.header);
+  state_.attachments.set_routing_header(packet, routed.header);
   return host.transmitters + port;
 }
 

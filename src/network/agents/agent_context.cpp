@@ -1,4 +1,4 @@
-#include "network/agent_context.h"
+#include "network/agents/agent_context.h"
 
 #include "base/random.h"
 
@@ -16,7 +16,7 @@ void AgentContext::begin_epoch(const EpochPlan& plan) {
 }
 
 void AgentContext::validate_unusable_port(PortIndex port, NodeId target) const {
-  const NodeId neighbor = get_transmitter(port).receiver;
+  const NodeId neighbor = get_transmitter(port).link.receiver;
   if (can_relay(neighbor) || neighbor == target) return;
   throw Error("the next hop toward node {} is node {}, which does not relay", target, neighbor);
 }
@@ -74,8 +74,7 @@ void AgentContext::set_timer(TimerId timer, TimeNs delay_ns) {
 }
 
 void AgentContext::set_bypass_limit(PortIndex port, TimeNs limit_ns) {
-  get_transmitter(port).needs_agent = limit_ns < 0;
-  host_->bypass_limits_ns[port] = limit_ns;
+  host_->bypass_limits_ns[&get_transmitter(port) - host_->transmitters] = limit_ns;
 }
 
 }  // namespace orbitwarp

@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include "network/control_packets.h"
-#include "network/timer_set.h"
+#include "network/agents/control_packets.h"
+#include "network/agents/timer_set.h"
 
 namespace orbitwarp {
 
@@ -15,14 +15,11 @@ struct alignas(kCacheLineBytes) AgentHost {
   std::span<RouterPort> ports;
   /// By port.
   Transmitter* transmitters = nullptr;
-  std::vector<TimeNs> bypass_limits_ns;
+  std::span<TimeNs> bypass_limits_ns;
   NodeId router = 0;
-  /// `timers` or `next_status_ns` may need an earlier event than that at `wakeup_ns`.
+  /// `timers` may need an earlier event than that at `wakeup_ns`.
   bool is_wakeup_stale = false;
-
-  /// When the router next fails or recovers, or learns that of a link.
-  TimeNs next_status_ns = 0;
-  /// The time of the earliest kAgentWakeup event in the queue.
+  /// The time of the earliest event in the queue for `timers`.
   TimeNs wakeup_ns = kInfiniteTime;
   TimerSet timers;
   /// By neighbor: RouterPort::is_up, as the agent last saw it.

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/growing_mapping.h"
+
+namespace orbitwarp {
+
+/// Many append-only lists that share a pool of chunks. The chunk that was freed last, and so is
+/// still in the cache, is reused first. An empty list holds no chunk.
+template <typename Element, std::size_t kChunkBytes>
+class ChunkedLists {
+ public:
+  static constexpr std::size_t kChunkLength = kChunkBytes / sizeof(Element);
+  static_assert(kChunkBytes % sizeof(Element) == 0 && 4096 % kChunkBytes == 0);
+
+  /// All lists must be empty.
+  void resize(std::size_t list_count) {
+    tails_.resize(list_count);
+    first_chunks_.resize(list_count);
+  }
+
+  std::size_t get_list_count() const { return tails_.size(); }
+  bool is_empty(std::size_t list) const { return tails_[list] == nullptr; }
+  /// An upper bound of the number of elements in all lists, which is 0 if there is none.
+  std::size_t get_used_capacity() const {
+    return (next_chunks_.size() - free_chunks_.size()) * kChunkLength;
+  }
+
+  /// A local copy stays in registers during a loop. It is valid until resize.
+  class Appender {
+   public:
+    explicit Appender(ChunkedLists& lists) : lists_(lists), tails_(lists.tails_.data()) {}
+
+    /// Returns a new last element with an unspecified value.
+    Element& append(std::size_t list) const {
+      Element* element = tails_[list];
+      if (reinterpret_cast<std::uintptr_t>(element) % kChunkBytes == 0) [[unlikely]] {
+        element = lists_.add_chunk(list);
+      }
+      tails_[list] = element + 1;
+      return *element;
+    }
+
+   private:
+    ChunkedLists& lists_;
+    Element** tails_;
+  };
+
+  Element& append(std::size_t list) { return Appender(*this).append(list); }
+
+  /// Calls `visit(elements, next_elements)` for each chunk in order. The second argument is an
+  /// address to prefetch.
+  void for_each_chunk(std::size_t list, auto visit) const {
+    if (is_empty(list)) return;
+    Element* const tail = tails_[list];
+    const std::uint32_t last_chunk = get_chunk(tail - 1);
+    for (std::uint32_t chunk = first_chunks_[list];; chunk = next_chunks_[chunk]) {
+      Element* const first = get_elements(chunk);
+      visit(std::span(first, chunk == last_chunk ? tail : first + kChunkLength),
+            get_elements(next_chunks_[chunk]));
+      if (chunk == last_chunk) return;
+    }
+  }
+
+  void clear(std::size_t list) {
+    for_each_chunk(list, [this](std::span<Element> elements, const Element*) {
+      free_chunks_.push_back(get_chunk(elements.data()));
+    });
+    tails_[list] = nullptr;
+  }
+
+ private:
+  std::uint32_t get_chunk(const Element* element) const { return (element - pool_) / kChunkLength; }
+  Element* get_elements(std::uint32_t chunk) const { return pool_ + chunk * kChunkLength; }
+
+  [[gnu::noinline]] Element* add_chunk(std::size_t list) {
+    if (free_chunks_.empty()) {
+      mapping_.append_bytes(kChunkBytes);
+      free_chunks_.push_back(next_chunks_.size());
+      next_chunks_.emplace_back();
+    }
+    const std::uint32_t chunk = free_chunks_.back();
+    free_chunks_.pop_back();
+    next_chunks_[chunk] = chunk;
+    (is_empty(list) ? first_chunks_[list] : next_chunks_[get_chunk(tails_[list] - 1)]) = chunk;
+    return get_elements(chunk);
+  }
+
+  GrowingMapping mapping_;
+  Element* pool_ = static_cast<Element*>(mapping_.append_bytes(0));
+  /// By list: the end of its elements, or null.
+  std::vector<Element*> tails_;
+  std::vector<std::uint32_t> first_chunks_;
+  /// By chunk. The last one of a list refers to itself.
+  std::vector<std::uint32_t> next_chunks_;
+  std::vector<std::uint32_t> free_chunks_;
+};
+
+}  // namespace orbitwarp

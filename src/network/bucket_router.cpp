@@ -1,0 +1,136 @@
+// The kinds of event alternate unpredictably, so each loop lists the events for the next one
+// instead of branching.
+#include "network/bucket_router.h"
+
+namespace orbitwarp {
+namespace {
+
+/// True if the event is a packet that may have a next hop.
+bool is_routable(const Event& event) {
+  return event.is_flow_packet() && !event.is_at_destination() && event.hop_count != kMaxHopCount;
+}
+
+bool reaches_tcp_endpoint(const Event& event) {
+  return event.kind == EventKind::kTcpTimer ||
+         (event.kind == EventKind::kTcpPacket && event.is_at_destination());
+}
+
+}  // namespace
+
+inline Transmitter& BucketRouter::look_up_route(const Event& event) {
+  NextHopSelector& next_hops = state_.next_hops;
+  const NetworkModel& model = state_.model;
+  Transmitter* transmitter = nullptr;
+  ++route_lookup_count_;
+  if (event.time_ns < next_hops.get_convergence_ns()) {
+    if (model.forwarder == nullptr && agents_ == nullptr)
+      transmitter = next_hops.find_converging_transmitter(event);
+  } else if (const NodeId target = next_hops.get_target(event); target == kNoNode) {
+    return unplanned_;
+  } else if (model.unconditional_forwarder != nullptr && next_hops.is_in_transit(event, target)) {
+    next_hops.prefetch_forwarder_input(event.node, target);
+  } else if (event.has_routing_header && next_hops.is_in_transit(event, target)) {
+    agents_->prefetch_router(event.node);
+  } else {
+    transmitter = next_hops.get_planned_transmitter(event, target);
+  }
+  return transmitter == nullptr ? unplanned_ : *transmitter;
+}
+
+ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> events,
+                                                     std::span<const std::uint32_t> indices) {
+  state_.next_hops.copy_routes_if_due(route_lookup_count_);
+  // Routable packets fill the list from the front, and other events from the back.
+  std::uint32_t* const list = selected_indices_.data();
+  std::size_t routable_count = 0;
+  std::size_t other_start = indices.size();
+  for (const std::uint32_t index : indices) {
+    const std::size_t is_packet = is_routable(*events[index]) ? 1 : 0;
+    list[routable_count] = list[other_start - 1] = index;
+    routable_count += is_packet;
+    other_start -= 1 - is_packet;
+  }
+  const std::span packets(list, routable_count);
+  const std::span others(list + routable_count, list + indices.size());
+
+  for (const std::uint32_t index : others) {
+    // A terminal responds over this transmitter.
+    prefetch(std::exchange(transmitters_[index], &unplanned_));
+    if (reaches_tcp_endpoint(*events[index]))
+      state_.endpoints.prefetch_tcp_location(*events[index]);
+  }
+  if (state_.model.unconditional_forwarder == nullptr) {
+    for (const std::uint32_t index : packets) state_.next_hops.prefetch_route(*events[index]);
+  }
+  for (const std::uint32_t index : others) {
+    if (reaches_tcp_endpoint(*events[index]))
+      state_.endpoints.prefetch_tcp_endpoint(*events[index]);
+  }
+  for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);
+}
+
+void BucketRouter::prefetch_scheme_input(std::span<Event* const> events) {
+  const std::span<const TimeNs> limits_ns = state_.transmitters.get_bypass_limits_ns();
+  std::uint32_t* const indices = selected_indices_.data();
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const Transmitter& planned = *transmitters_[index];
+    indices[count] = index;
+    count +=
+        planned.get_wait_ns(events[index]->time_ns) > limits_ns[planned.link.queue_index] ? 1 : 0;
+  }
+  for (const std::uint32_t index : std::span(indices, count)) {
+    const Event& packet = *events[index];
+    if (agents_ != nullptr) {
+      agents_->prefetch_router(packet.node);
+    } else {
+      state_.next_hops.prefetch_forwarder_input(packet.node, state_.next_hops.get_target(packet));
+    }
+  }
+}
+
+void BucketRouter::follow_steps(std::span<const RouteStep> steps) {
+  Transmitter* const array = state_.transmitters.get_array();
+  const std::uint32_t* const first_indices = state_.transmitters.get_first_indices();
+  Transmitter** transmitter = transmitters_.data();
+#pragma GCC unroll 4
+  for (const RouteStep& step : steps) prefetch(first_indices + step.node);
+#pragma GCC unroll 4
+  for (const RouteStep& step : steps)
+    *transmitter++ = array + (first_indices[step.node] + step.offset);
+}
+
+void BucketRouter::open_bucket() {
+  auto [events, steps, unrouted_indices] = state_.queue.open_bucket();
+  if (events.empty()) return;
+  if (events.size() > transmitters_.size()) {
+    transmitters_.resize(events.size());
+    sorted_transmitters_.resize(events.size() + 2 * HopBatch::kCapacity, &unplanned_);
+    selected_indices_.resize(events.size());
+    while (all_indices_.size() < events.size()) all_indices_.push_back(all_indices_.size());
+  }
+  follow_steps(steps);
+  if (state_.queue.get_bucket_end_ns() - state_.queue.get_bucket_ns() <
+      state_.next_hops.get_convergence_ns()) {
+    for (Event* event : events) event->route_word_count = 0;
+    unrouted_indices = std::span(all_indices_).first(events.size());
+  }
+  if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
+
+    // The loads complete during the sort.
+#pragma GCC unroll 4
+  for (const Transmitter* transmitter : std::span(transmitters_).first(events.size()))
+    prefetch(transmitter);
+  state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
+  if (state_.model.has_packet_decisions) prefetch_scheme_input(events);
+}
+
+Transmitter& BucketRouter::find_transmitter(Event& event) {
+  if (event.time_ns < state_.next_hops.get_convergence_ns()) event.route_word_count = 0;
+  const std::uint32_t code = event.get_route_code(event.hop_count);
+  if (code < kDownlinkCode) return state_.transmitters.get_first(event.node)[code];
+  if (code == kDownlinkCode) return *state_.transmitters.get_downlink(event.get_destination());
+  return is_routable(event) ? look_up_route(event) : unplanned_;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "network/agents/router_agents.h"
+
+namespace orbitwarp {
+
+/// Finds the planned transmitter of each event of a calendar bucket before the first one executes,
+/// and starts loading what their execution will read. It changes no state of the network.
+class BucketRouter {
+ public:
+  /// `agents` is null unless the routing scheme is distributed.
+  BucketRouter(PartitionState& state, const RouterAgents* agents)
+      : state_(state), agents_(agents) {}
+
+  void begin_epoch() {
+    route_lookup_count_ = 0;
+    std::ranges::fill(sorted_transmitters_, &unplanned_);
+  }
+
+  /// Opens the selected bucket of the calendar.
+  void open_bucket();
+
+  /// Parallel to SortedEvents::events, and followed by valid pointers for two more HopBatches.
+  Transmitter* const* get_transmitters() const { return sorted_transmitters_.data(); }
+  /// The same for an event that is not among them.
+  Transmitter& find_transmitter(Event& event);
+
+  /// False for the result of an event that needs all the rules: one that is no packet, ends at its
+  /// node, or has a next hop that the plan does not give.
+  bool is_planned(const Transmitter& transmitter) const { return &transmitter != &unplanned_; }
+
+ private:
+  void follow_steps(std::span<const RouteStep> steps);
+  void look_up_routes(std::span<Event* const> events, std::span<const std::uint32_t> indices);
+  Transmitter& look_up_route(const Event& event);
+  void prefetch_scheme_input(std::span<Event* const> events);
+
+  Transmitter unplanned_{.link = {.flags = LinkEnd::kNeedsChecks}};
+  PartitionState& state_;
+  const RouterAgents* agents_;
+  /// By the index of an event.
+  std::vector<Transmitter*> transmitters_;
+  std::vector<Transmitter*> sorted_transmitters_;
+  /// Each element is its index.
+  std::vector<std::uint32_t> all_indices_;
+  std::vector<std::uint32_t> selected_indices_;
+  std::uint64_t route_lookup_count_ = 0;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,112 @@
+// The queue rule runs packet by packet: it is a tenth of a hop's instructions, and in this form
+// several packets for one transmitter, and schemes that read queues, need no special case.
+#include "network/packet_queues.h"
+
+namespace orbitwarp {
+
+void PacketQueues::hold_packet(Event& packet, const LinkClass& link_class) {
+  const TimeNs setup_end_ns = state_.start_ns + link_class.setup_ns;
+  // Only the end of the run can precede that of a set-up.
+  if (!link_class.hold_during_setup || (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns))
+    return scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kLinkSetup);
+  if (scheduler_.drop_at_failure(packet, setup_end_ns)) return;
+  packet.time_ns = setup_end_ns;
+  if (!packet.is_flow_packet()) packet.key = make_control_key(packet.node, held_packet_count_++);
+  scheduler_.schedule_packet(packet);
+}
+
+inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmitter,
+                                       TimeNs wait_ns) {
+  if (wait_ns <= transmitter.max_queue_ns) return true;
+  if (wait_ns <= state_.model.link_classes[transmitter.link.link_class].max_wait_ns) {
+    if (packet.is_flow_packet()) transmitter.max_queue_ns = wait_ns;
+    return true;
+  }
+  if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
+  scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kQueueFull);
+  return false;
+}
+
+void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
+  const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
+  if (packet.time_ns < state_.start_ns + link_class.setup_ns &&
+      transmitter.has_flag(LinkEnd::kHasSetup)) {
+    return hold_packet(packet, link_class);
+  }
+  Transmitter& queue = state_.transmitters.get_queue(transmitter);
+  const TimeNs wait_ns = queue.get_wait_ns(packet.time_ns);
+  if (!admit_packet(packet, transmitter, wait_ns)) return;
+  const TimeNs send_ns = queue.busy_until_ns =
+      packet.time_ns + wait_ns +
+      state_.model.serialization_ns[get_serialization_index(transmitter, packet)];
+  if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns)) {
+    return;
+  }
+  // Unlike a counter, this id does not depend on the past, so time ranges can converge.
+  if (!packet.is_flow_packet()) packet.key = make_control_key(packet.node, send_ns);
+  propagator_.send_packet(packet, transmitter, send_ns);
+}
+
+template <bool kHasBypassLimits>
+[[gnu::noinline]] std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
+                                                        TimeNs limit_ns) {
+  HopBatch& batch = propagator_.get_sorted_batch();
+  Transmitter* const* const transmitters = batch.transmitters;
+  Transmitter* const queues = state_.transmitters.get_array();
+  const TimeNs* const bypass_limits_ns = state_.transmitters.get_bypass_limits_ns().data();
+  const TimeNs* const serialization_ns = state_.model.serialization_ns.data();
+  TimeNs clock_ns = state_.queue.get_clock_ns();
+  for (; hop < end_hop; ++hop) {
+    const TimeNs now_ns = batch.enqueue_ns[hop];
+    const auto [queue_index, serialization_index] = batch.queue_entries[hop];
+    TimeNs& busy_until_ns = queues[queue_index].busy_until_ns;
+    const TimeNs start_ns = std::max(busy_until_ns, now_ns);
+    if (now_ns >= limit_ns || now_ns < clock_ns || start_ns > batch.latest_start_ns[hop] ||
+        (kHasBypassLimits && start_ns - now_ns > bypass_limits_ns[queue_index])) [[unlikely]] {
+      break;
+    }
+    clock_ns = now_ns;
+    batch.send_ns[hop] = busy_until_ns = start_ns + serialization_ns[serialization_index];
+    transmitters[hop]->bytes_sent += serialization_index % (1 << kSizeBits);
+  }
+  state_.queue.advance_clock(clock_ns);
+  return hop;
+}
+
+bool PacketQueues::fill_batches(TimeNs limit_ns) {
+  SortedEvents& sorted = state_.queue.get_sorted_events();
+  HopBatch& batch = propagator_.get_sorted_batch();
+  while (!sorted.is_empty()) {
+    const std::size_t first_hop = sorted.position % HopBatch::kCapacity;
+    const std::size_t batch_start = sorted.position - first_hop;
+    if (sorted.position >= batch_end_) {
+      batch_end_ = std::min(batch_start + HopBatch::kCapacity, sorted.events.size());
+      propagator_.load_sorted_batch(sorted.events.subspan(batch_start, batch_end_ - batch_start),
+                                    transmitters_ + batch_start, stop_flags_);
+    }
+    const std::size_t hop = state_.model.has_packet_decisions
+                                ? accept_hops<true>(first_hop, batch_end_ - batch_start, limit_ns)
+                                : accept_hops<false>(first_hop, batch_end_ - batch_start, limit_ns);
+    if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);
+    sorted.position = batch_start + hop;
+    if (sorted.position == batch_end_) continue;
+
+    const Event& packet = sorted.get_next_event();
+    Transmitter& transmitter = *batch.transmitters[hop];
+    if (packet.time_ns >= limit_ns) return false;
+    if (batch.latest_start_ns[hop] < 0 ||
+        state_.transmitters.needs_decision(transmitter, packet.time_ns)) {
+      return true;
+    }
+    state_.queue.advance_clock(packet.time_ns);
+    const TimeNs wait_ns = state_.transmitters.get_queue(transmitter).get_wait_ns(packet.time_ns);
+    if (admit_packet(packet, transmitter, wait_ns)) {
+      batch.latest_start_ns[hop] = kInfiniteTime;
+    } else {
+      ++sorted.position;
+    }
+  }
+  return false;
+}
+
+}  // namespace orbitwarp

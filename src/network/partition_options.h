@@ -1,0 +1,26 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace orbitwarp {
+
+/// Constant during a generation.
+struct PartitionOptions {
+  /// False if another process records the output of the same nodes.
+  bool records_output = true;
+  /// See PacketEndBuffer.
+  std::size_t max_buffered_ends = 1;
+  /// See LoadSampler.
+  std::uint64_t load_sample_period = 1;
+  /// For the passes over the sources and over the packets' ends.
+  unsigned max_thread_count = 1;
+
+  unsigned choose_thread_count(std::size_t packet_count) const {
+    // A millisecond or more of work, which outweighs starting a thread.
+    constexpr std::size_t kMinPacketsPerThread = 1 << 16;
+    return std::clamp<std::size_t>(packet_count / kMinPacketsPerThread, 1, max_thread_count);
+  }
+};
+
+}  // namespace orbitwarp
