@@ -8,6 +8,7 @@ import csv
 import io
 import itertools
 import json
+import os
 import shutil
 import sys
 from argparse import Namespace
@@ -46,11 +47,16 @@ SHELLS: dict[str, dict[str, float]] = {
     "kuiper": dict(
         altitude_km=630, inclination_deg=51.9, planes=34, satellites_per_plane=34, phasing=17
     ),
+    "walker": dict(
+        altitude_km=780, inclination_deg=60, planes=30, satellites_per_plane=30, phasing=7
+    ),
 }
 PAIRS = {
     "starlink": "London-NewYork Tokyo-Singapore SaoPaulo-Lagos Madrid-Delhi",
     "kuiper": "Sydney-LosAngeles Chicago-Bogota Lima-Lisbon Rome-Dubai Cairo-Johannesburg "
     "Seoul-Mumbai",
+    "walker": "Toronto-MexicoCity Stockholm-Istanbul Nairobi-Karachi Jakarta-Perth "
+    "Santiago-Miami Osaka-Vancouver",
 }
 # Lasers are the bottleneck when routing varies, and the downlink when handover does.
 CAPACITIES = {
@@ -97,6 +103,7 @@ class Comparison(NamedTuple):
     orbitwarp: list[list[FlowResult]]
     linux: list[list[FlowResult]]
     stalls_ns: list[int]
+    load_average: float
 
     def compute_difference(self) -> float:
         return compute_mean_mbps(self.orbitwarp) / compute_mean_mbps(self.linux) - 1
@@ -115,6 +122,7 @@ class Comparison(NamedTuple):
             *(str(sum(flow.timeout_count for flows in pairs for flow in flows)) for pairs in sides),
             str(len(self.stalls_ns)),
             f"{max(self.stalls_ns, default=0) / 1e6:.0f}",
+            f"{self.load_average:.0f}",
         ]
         return f"| {' | '.join(cells)} |"
 
@@ -135,7 +143,6 @@ def write_scenarios(arguments: Namespace, case: Case) -> list[Path]:
         duration_s=DURATION_S, epoch_s=EPOCHS_S[kind], kind=kind, scheme=scheme, shell=shell
     )
     variables["loss_probability"] = LOSS_PROBABILITIES.get(case.load, 0)
-    variables["delayed_ack"] = json.dumps(arguments.delayed_ack)
     for key, capacity in CAPACITIES[kind].items():
         variables[key] = capacity // CAPACITY_DIVISORS[case.load]
     pairs = [pair.split("-") for pair in PAIRS[constellation].split()]
@@ -182,7 +189,8 @@ def measure_linux(scenario: Path) -> Any:
     """Returns the relay's output, which is kept beside the scenario and reused."""
     result_file = scenario.with_suffix(".json")
     if not result_file.exists():
-        result_file.write_text(run_command(*HIGH_PRIORITY, RELAY, "kernel", scenario))
+        result = json.loads(run_command(*HIGH_PRIORITY, RELAY, "kernel", scenario))
+        result_file.write_text(json.dumps(result | {"load_average": os.getloadavg()[0]}))
     return json.loads(result_file.read_text())
 
 
@@ -210,6 +218,7 @@ def compare_case(arguments: Namespace, case: Case) -> Comparison:
             for result in linux
         ],
         [stall_ns for result in linux for stall_ns in result["stalls_ns"]],
+        mean(result["load_average"] for result in linux),
     )
 
 
@@ -237,20 +246,19 @@ def main() -> int:
     parser.add_argument(
         "--output", type=Path, required=True, help="keeps the kernel's results, and reuses them"
     )
-    parser.add_argument("--constellation", choices=SHELLS, default="kuiper")
+    parser.add_argument("--constellation", choices=SHELLS, default="walker")
     parser.add_argument("--schemes", nargs="+", choices=SCHEME_KINDS, default=list(SCHEME_KINDS))
     parser.add_argument(
         "--algorithms", nargs="+", choices=[*ALGORITHMS, "newreno"], default=ALGORITHMS
     )
     parser.add_argument("--loads", nargs="+", choices=CAPACITY_DIVISORS, default=LOADS)
-    parser.add_argument("--delayed-ack", action="store_true", help="sets OrbitWarp's delayed_ack")
     parser.add_argument("--jobs", type=int, default=4, help="cases that run at once")
     arguments = parser.parse_args()
 
     grid = itertools.product(arguments.schemes, arguments.algorithms, arguments.loads)
     print(
         "| scheme | algorithm | load | OrbitWarp | Linux | difference | own flows | in Linux "
-        "| timeouts | in Linux | stalls | longest, ms |\n" + "|---" * 12 + "|"
+        "| timeouts | in Linux | stalls | longest, ms | load average |\n" + "|---" * 13 + "|"
     )
     comparisons = []
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -14,6 +14,29 @@ constexpr TimeNs kMaxSampleIntervalNs = 5 * kSecond;
 constexpr double kRoundingAllowanceKm = 1e-6;
 constexpr std::uint32_t kMaxLaserLinks = 4;
 
+/// The longest projection of `offset` onto a line from `site` to the geostationary arc.
+double find_longest_gso_projection_km(const Vector3& site, const Vector3& offset) {
+  constexpr int kCoarseStepDeg = 30;
+  constexpr int kRefinementCount = 12;
+  double longest_km = -get_length(offset);
+  double best_longitude_deg = 0;
+  const auto try_longitude = [&](double longitude_deg) {
+    const auto [sine, cosine] = math::sincos(math::to_radians(longitude_deg));
+    const Vector3 line = kGeostationaryRadiusKm * Vector3{cosine, sine, 0} - site;
+    const double projection_km = dot(offset, line) / get_length(line);
+    if (projection_km > longest_km) best_longitude_deg = longitude_deg;
+    longest_km = std::max(longest_km, projection_km);
+  };
+  for (int longitude_deg = 0; longitude_deg < 360; longitude_deg += kCoarseStepDeg)
+    try_longitude(longitude_deg);
+  for (int level = 1; level <= kRefinementCount; ++level) {
+    const double center_deg = best_longitude_deg;
+    for (const double sign : {-1.0, 1.0})
+      try_longitude(center_deg + sign * kCoarseStepDeg / (1 << level));
+  }
+  return longest_km;
+}
+
 /// The positions of all nodes at one time, in the Earth-fixed frame.
 class GeometrySample {
  public:
@@ -72,6 +95,11 @@ class GeometrySample {
     const Vector3 offset = satellite.position - pose.position;
     const double range_km = get_length(offset);
     if (exceeds(range_km, scenario_.get_site_table(site).max_range_km)) return "max_range_km";
+    if (const double min_angle_deg = scenario_.get_site_table(site).gso_avoidance_deg;
+        min_angle_deg > 0 && exceeds(find_longest_gso_projection_km(pose.position, offset),
+                                     compute_sine(90 - min_angle_deg) * range_km)) {
+      return "gso_avoidance_deg";
+    }
     const double min_sine =
         site < scenario_.get_router_count() ? gateway_elevation_sine_ : terminal_elevation_sine_;
     return exceeds(min_sine * range_km, dot(offset, pose.zenith)) ? "min_elevation_deg" : nullptr;

@@ -11,10 +11,11 @@ namespace {
 
 using nlohmann::json;
 
-/// True for the values that format version 2 defines differently for the same statistics objects.
-bool is_redefined(std::string_view key) {
+/// True for the values that the current format defines differently from `version`, for the same
+/// statistics objects.
+bool is_redefined(std::string_view key, int version) {
   return key.ends_with("format_version") || key.ends_with("goodput_bps") ||
-         key.ends_with("peak_link_utilization");
+         key.ends_with(version == 1 ? "peak_link_utilization" : "active_ns");
 }
 
 // Each function returns the location of the first difference, or an empty string.
@@ -25,19 +26,20 @@ std::string compare_bytes(const Bytes& actual, const Bytes& expected) {
   return fmt::format("line {}", 1 + std::count(actual.begin(), difference, '\n'));
 }
 
-/// Format version 1 has a subset of the keys.
-std::string compare_version_1_json(const Bytes& actual, const Bytes& expected) {
+/// An earlier format version has a subset of the keys.
+std::string compare_earlier_json(const Bytes& actual, const Bytes& expected, int version) {
   const json actual_values = json::parse(actual).flatten();
   json expected_values = json::parse(expected).flatten();
   for (const auto& item : actual_values.items()) {
-    if (!is_redefined(item.key()) && item.value() != expected_values[item.key()]) return item.key();
+    if (!is_redefined(item.key(), version) && item.value() != expected_values[item.key()])
+      return item.key();
   }
   return "";
 }
 
 /// Format version 1 has the first columns, and only its last one can be redefined.
 std::string compare_version_1_csv(const Bytes& actual, const Bytes& expected) {
-  const bool skips_last_column = is_redefined(ByteView(actual).substr(0, actual.find('\n')));
+  const bool skips_last_column = is_redefined(ByteView(actual).substr(0, actual.find('\n')), 1);
   std::istringstream actual_lines(actual);
   std::istringstream expected_lines(expected);
   std::size_t line_number = 1;
@@ -55,12 +57,13 @@ std::string compare_version_1_csv(const Bytes& actual, const Bytes& expected) {
 
 void verify_statistics_files(const std::filesystem::path& directory,
                              const VerificationContext& context) {
-  const bool is_version_1 = has_version_1_statistics(directory);
+  const int version = read_statistics_format_version(directory);
   for (const auto& [name, expected] : format_statistics_files(context.reader, context.statistics)) {
-    auto* compare_content = compare_bytes;
-    if (is_version_1)
-      compare_content = name.ends_with(".json") ? compare_version_1_json : compare_version_1_csv;
-    const std::string location = compare_content(read_file(directory / name), expected);
+    const Bytes actual = read_file(directory / name);
+    const std::string location =
+        version < kSummaryFormatVersion && name.ends_with(".json")
+            ? compare_earlier_json(actual, expected, version)
+            : (version == 1 ? compare_version_1_csv : compare_bytes)(actual, expected);
     if (location.empty()) continue;
     throw Error("{} differs from the saved statistics at {}", (directory / name).string(),
                 location);

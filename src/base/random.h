@@ -26,6 +26,8 @@ enum class RandomPurpose : std::uint32_t {
   kRouting = 14,
   kPartition = 15,
   kTerminalOrder = 16,
+  kSendJitter = 17,
+  kHandoverHistory = 18,
   kLaserFailures = 20,
   kControlLoss = 21,
   kRouterAgents = 22,

@@ -184,8 +184,8 @@ inline Event& FlowEndpoints::add_response(Responder& responder, const Event& pro
 void FlowEndpoints::consume_tcp_output(TcpLocation& location, const Event& cause) {
   Responder& responder = responders_[location.index];
   location.heap_state = responder.endpoint->get_heap_state();
-  if (!tcp_output_.packets.empty()) {
-    const Event prototype = make_routed_prototype(responder, cause.node, cause.time_ns);
+  if (!tcp_output_.packets.empty() && tcp_output_.send_ns < plan_->end_ns) {
+    const Event prototype = make_routed_prototype(responder, cause.node, tcp_output_.send_ns);
     for (const TcpPacket& segment : tcp_output_.packets) {
       Event& packet = add_response(responder, prototype, responder.packet_count++);
       packet.size_bytes = segment.size_bytes;

@@ -15,6 +15,7 @@ inline constexpr double kEarthFlattening = 1 / 298.257223563;
 /// In km^3/s^2.
 inline constexpr double kGravitationalParameter = 398600.4418;
 inline constexpr double kEarthRotationRadPerS = 7.2921150e-5;
+inline constexpr double kGeostationaryRadiusKm = 42164.17;
 inline constexpr double kSpeedOfLightKmPerS = 299792.458;
 inline constexpr double kLightNsPerKm = kSecond / kSpeedOfLightKmPerS;
 /// The least distance of a laser link from the centre of the Earth.

@@ -2,6 +2,7 @@
 
 #include "base/byte_stream.h"
 #include "base/instruction_set.h"
+#include "results/goodput.h"
 #include "results/run_statistics.h"
 
 namespace orbitwarp {
@@ -50,7 +51,8 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
     tables_.push_back(
         {.protocol = table.protocol,
          .has_sized_transfers = table.tcp.transfer_bytes.has_value(),
-         .end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows});
+         .end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows,
+         .stop_ns = find_table_stop_ns(scenario, table)});
   }
   for (const FlowId flow : scenario.output.trace_flows) {
     std::uint64_t& end_flow = tables_[scenario.flows[flow].table].end_series_flow;
@@ -152,6 +154,9 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
     } else {
       summary.merge({delay_ns, delay_ns, delay_ns});
       delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
+      if (packet.ended_ns >= table.stop_ns) [[unlikely]] {
+        statistics_.add_late_delivery(packet.get_flow(), packet.ended_ns);
+      }
     }
   }
   delays.summary = summary;

@@ -118,6 +118,7 @@ class EpochRecorder {
     bool has_sized_transfers = false;
     /// No flow of the table from this one on has a time series.
     std::uint64_t end_series_flow = 0;
+    TimeNs stop_ns = kInfiniteTime;
   };
 
   struct FlowLosses {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "results/goodput.h"
 #include "results/run_statistics.h"
 #include "scenario/loader.h"
 #include "storage/object_file.h"
@@ -115,8 +116,10 @@ std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {
 }
 
 Statistics RunReader::read_statistics() const {
-  return read_statistics_objects(directory_ / kObjectDirectoryName, get_statistics_shape(catalog_),
-                                 manifest_.statistics);
+  Statistics statistics = read_statistics_objects(
+      directory_ / kObjectDirectoryName, get_statistics_shape(catalog_), manifest_.statistics);
+  if (manifest_.model_version <= 2) add_late_deliveries_from_trace(*this, statistics);
+  return statistics;
 }
 
 }  // namespace orbitwarp

@@ -115,6 +115,11 @@ void Statistics::append_delay_ends(std::size_t index, const DelayEnds& later) {
   if (later.last_ns >= 0) ends.last_ns = later.last_ns;
 }
 
+void Statistics::add_late_delivery(FlowId flow, TimeNs time_ns) {
+  late_deliveries_ns.resize(flows.size());
+  late_deliveries_ns[flow] = std::max(late_deliveries_ns[flow], time_ns);
+}
+
 void Statistics::append(const Statistics& later) {
   merge_elements(epochs, later.epochs);
   merge_elements(profiles, later.profiles);
@@ -122,6 +127,8 @@ void Statistics::append(const Statistics& later) {
   merge_elements(tables, later.tables);
   for (std::size_t index = 0; index < later.delay_ends.size(); ++index)
     append_delay_ends(index, later.delay_ends[index]);
+  for (FlowId flow = 0; flow < later.late_deliveries_ns.size(); ++flow)
+    add_late_delivery(flow, later.late_deliveries_ns[flow]);
   has_tcp_counts &= later.has_tcp_counts;
 }
 

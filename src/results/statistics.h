@@ -144,6 +144,7 @@ struct Statistics {
 
   /// `index` is that of `delay_ends`.
   void append_delay_ends(std::size_t index, const DelayEnds& later);
+  void add_late_delivery(FlowId flow, TimeNs time_ns);
   void append(const Statistics& later);
 
   EpochStatistics sum_epochs(Epoch first_epoch, Epoch end_epoch) const;
@@ -154,6 +155,9 @@ struct Statistics {
   std::vector<TableStatistics> tables;
   /// By `2 * flow + direction`. Empty until the first is appended.
   LargeVector<DelayEnds> delay_ends;
+  /// By flow: the time of its last measured delivery if its traffic table had stopped by then, and
+  /// otherwise 0. Empty until the first is added.
+  std::vector<TimeNs> late_deliveries_ns;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.
   bool has_tcp_counts = true;

@@ -12,7 +12,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x5453574f;  // "OWST"
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
 
 enum {
   kEpochs,
@@ -21,7 +21,8 @@ enum {
   kTableCounts,
   kHistogramSummaries,
   kHistogramBuckets,
-  kDelayEnds
+  kDelayEnds,
+  kLateDeliveries
 };
 enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
 
@@ -37,7 +38,7 @@ constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
 constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<EpochProfile>,
                                     kWordCount<FlowStatistics>,  kWordCount<TableCounts>,
                                     kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
-                                    kWordCount<DelayEnds>};
+                                    kWordCount<DelayEnds>,       kWordCount<TimeNs>};
 
 /// Decodes the sections of an object in their stored order.
 class SectionReader {
@@ -191,7 +192,14 @@ void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends)
   append_row(sections_[kDelayEnds], index, ends);
 }
 
+void StatisticsEncoder::add_late_delivery(FlowId flow, TimeNs time_ns) {
+  TimeNs& latest_ns = late_deliveries_ns_[flow];
+  latest_ns = std::max(latest_ns, time_ns);
+}
+
 Bytes StatisticsEncoder::finish_object() {
+  for (const auto& [flow, time_ns] : std::exchange(late_deliveries_ns_, {}))
+    append_row(sections_[kLateDeliveries], flow, time_ns);
   Bytes encoded;
   append_value(encoded, kMagic);
   append_value(encoded, kFormatVersion);
@@ -223,6 +231,10 @@ static void merge_objects(ByteView encoded, Statistics& statistics, std::mutex& 
                             [&](std::size_t index, const DelayEnds& ends) {
                               statistics.append_delay_ends(index, ends);
                             });
+    if (reader.get_version() == 2) continue;
+    read_section<TimeNs>(reader, statistics.flows.size(), [&](std::size_t flow, TimeNs time_ns) {
+      statistics.add_late_delivery(flow, time_ns);
+    });
   } while (!bytes.is_empty());
 }
 

@@ -1,6 +1,7 @@
 // The format of statistics objects, and of a worker's statistics for one epoch.
 #pragma once
 
+#include <unordered_map>
 #include <vector>
 
 #include "results/column_codec.h"
@@ -19,12 +20,14 @@ class StatisticsEncoder {
   void add_table(std::size_t table, const TableStatistics& statistics);
 
   void add_delay_ends(std::size_t index, const DelayEnds& ends);
+  void add_late_delivery(FlowId flow, TimeNs time_ns);
 
   /// The encoder is empty afterwards.
   Bytes finish_object();
 
  private:
   std::vector<ColumnEncoder> sections_;
+  std::unordered_map<FlowId, TimeNs> late_deliveries_ns_;
 };
 
 /// `encoded` is one or more results of finish_object, in the order of time. Throws Error if it is

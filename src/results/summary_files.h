@@ -14,7 +14,7 @@ namespace orbitwarp {
 
 inline constexpr const char* kStatisticsDirectoryName = "stats";
 /// The version of all files of stats/.
-inline constexpr int kSummaryFormatVersion = 2;
+inline constexpr int kSummaryFormatVersion = 3;
 inline constexpr int kRunJsonFormatVersion = 1;
 
 /// What the link blocks of one epoch add to its statistics.
@@ -28,8 +28,9 @@ struct EpochLinkSummary {
 std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
                                                      const Statistics& statistics);
 
-/// True if `directory`, the stats/ of a run, has a valid summary of format version 1.
-bool has_version_1_statistics(const std::filesystem::path& directory);
+/// The version of `directory`, the stats/ of a run: kSummaryFormatVersion, unless it has a valid
+/// summary of an earlier one.
+int read_statistics_format_version(const std::filesystem::path& directory);
 
 /// stats/summary.json. `links` has an element per committed epoch.
 Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,

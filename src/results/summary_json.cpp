@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "results/goodput.h"
 #include "results/summary_files.h"
 
 namespace orbitwarp {
@@ -22,6 +23,7 @@ struct TrafficTotals {
   /// From the start of the first flow to the stop of the last.
   TimeNs start_ns = kInfiniteTime;
   TimeNs stop_ns = 0;
+  TimeNs longest_arrival_interval_ns = 0;
   bool includes_acks = false;
 
   void add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index) {
@@ -39,6 +41,9 @@ struct TrafficTotals {
       start_ns = std::min(start_ns, flow.start_ns);
       stop_ns = std::max(stop_ns, flow.stop_ns);
     }
+    longest_arrival_interval_ns =
+        std::max(longest_arrival_interval_ns,
+                 find_longest_arrival_interval_ns(catalog, statistics, traffic));
     includes_acks |= traffic.protocol == Protocol::kTcp && !statistics.has_tcp_counts;
   }
 };
@@ -90,7 +95,7 @@ Json describe_measured_counts(const Scenario& catalog, const TrafficTotals& tota
   const TableCounts& counts = totals.table.counts;
   const TimeNs active_ns =
       std::min(totals.stop_ns, end_ns) - std::max(totals.start_ns, catalog.output.warmup_ns);
-  return {{"active_ns", std::max<TimeNs>(active_ns, 0)},
+  return {{"active_ns", std::max(active_ns, totals.longest_arrival_interval_ns)},
           {"packets_delivered", flows.count_measured_deliveries()},
           {"packets_dropped", describe_drops(counts.packets_dropped, counts.unmeasured_drops)},
           {"packets_in_flight",
@@ -206,10 +211,13 @@ Json describe_profile(Epoch epoch, const EpochProfile& profile) {
 
 }  // namespace
 
-bool has_version_1_statistics(const std::filesystem::path& directory) {
+int read_statistics_format_version(const std::filesystem::path& directory) {
   const Json summary =
       Json::parse(read_file(directory / "summary.json"), nullptr, /*allow_exceptions=*/false);
-  return summary.contains("digest") && summary.value("format_version", Json()) == 1;
+  for (int version = 1; version < kSummaryFormatVersion && summary.contains("digest"); ++version) {
+    if (summary.value("format_version", Json()) == version) return version;
+  }
+  return kSummaryFormatVersion;
 }
 
 Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,

@@ -16,7 +16,7 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
 std::string describe_model_changes(const Scenario& scenario, int model_version);
 
 /// Throws InputError unless this program can continue a run of `scenario` that `model_version`
-/// started. `subject` names the run in the message.
+/// started, which needs only equal packets. `subject` names the run in the message.
 void check_model_unchanged(const Scenario& scenario, int model_version, const std::string& subject);
 
 }  // namespace orbitwarp

@@ -91,7 +91,7 @@ void read_handover(const TableReader& table, Scenario& scenario) {
   HandoverSettings& handover = scenario.handover;
   handover.options =
       table.read_scheme_options({"scheme", "location_update_ms", "forward", "make_before_break",
-                                 "max_terminals_per_satellite"});
+                                 "max_terminals_per_satellite", "steady_start"});
   scenario.terminals.handover_scheme =
       table.read_string("scheme", scenario.terminals.handover_scheme.value);
   handover.location_update_ns = table.read_time("location_update_ms", {0, kMaxEpochNs}, 0);
@@ -100,6 +100,7 @@ void read_handover(const TableReader& table, Scenario& scenario) {
                      handover.location_update_ns / 1e6, scenario.epoch_ns / 1e9);
   }
   handover.forward = table.read_boolean("forward", handover.forward);
+  handover.steady_start = table.read_boolean("steady_start", handover.steady_start);
   handover.make_before_break = table.read_boolean("make_before_break", handover.make_before_break);
   if (table.read_presence("max_terminals_per_satellite")) {
     handover.max_terminals_per_satellite =
@@ -139,6 +140,7 @@ void read_ground_links(const TableReader& table, TimeNs epoch_ns, SiteTable& sit
       table.read_number("min_elevation_deg", {0, 90}, sites.min_elevation_deg);
   if (table.read_presence("max_range_km"))
     sites.max_range_km = table.read_number("max_range_km", kRangeKm);
+  sites.gso_avoidance_deg = table.read_number("gso_avoidance_deg", {0, 60}, 0);
   sites.uplink_bps = read_rate_bps(table, "uplink_mbps", sites.uplink_bps);
   sites.downlink_bps = read_rate_bps(table, "downlink_mbps", sites.downlink_bps);
   sites.queue_bytes = read_queue_bytes(table, {sites.uplink_bps, sites.downlink_bps});
@@ -198,9 +200,10 @@ void read_network_settings(const TableReader& root, Scenario& scenario) {
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario) {
   const bool is_gateway = kind == NodeKind::kGateway;
   const TableReader table = root.read_table(is_gateway ? "gateways" : "terminals");
-  std::vector<std::string> keys = {
-      "min_elevation_deg", "max_range_km", "uplink_mbps",      "downlink_mbps",     "queue_bytes",
-      "setup_ms",          "during_setup", "loss_probability", "rate_by_elevation", "antennas"};
+  std::vector<std::string> keys = {"min_elevation_deg", "max_range_km",     "uplink_mbps",
+                                   "downlink_mbps",     "queue_bytes",      "setup_ms",
+                                   "during_setup",      "loss_probability", "rate_by_elevation",
+                                   "antennas",          "gso_avoidance_deg"};
   if (is_gateway) keys.insert(keys.end(), {"relay", "handover"});
   if (!is_gateway) keys.emplace_back("access_delay_ms");
   table.allow_keys(add_site_source_keys(keys));

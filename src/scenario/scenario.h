@@ -85,6 +85,8 @@ struct SiteTable {
   std::vector<Site> sites;
   double min_elevation_deg = 25;
   double max_range_km = std::numeric_limits<double>::infinity();
+  /// The least angle at the site between a link and the geostationary arc.
+  double gso_avoidance_deg = 0;
   std::int64_t uplink_bps = 100'000'000;
   std::int64_t downlink_bps = 100'000'000;
   /// If absent, get_queue_bytes() derives it from the rate of each direction.
@@ -140,6 +142,14 @@ struct HandoverSettings {
   /// Only if terminals have two antennas.
   bool make_before_break = false;
   std::optional<std::uint32_t> max_terminals_per_satellite;
+  bool steady_start = true;
+
+  /// True if the sites of `table` start as if their scheme had been running before time 0.
+  bool has_history(const SiteTable& table) const {
+    const std::string& scheme = table.handover_scheme.value;
+    return steady_start && !table.sites.empty() &&
+           (scheme == "longest_visibility" || scheme == "hysteresis");
+  }
 };
 
 enum class Protocol : std::uint8_t { kUdp, kPing, kTcp };
@@ -152,8 +162,13 @@ struct TcpSettings {
   std::optional<TimeNs> think_ns;
   std::optional<std::int64_t> receive_window_bytes;
   TimeNs min_rto_ns = 200 * kMillisecond;
-  bool delayed_ack = false;
+  /// The interval of a network adapter's interrupts under bulk traffic
+  /// (journal/tcp-host-timing.md).
+  TimeNs send_jitter_ns = 250 * kMicrosecond;
+  bool delayed_ack = true;
   bool sack = true;
+  /// False if `delayed_ack` is the default.
+  bool is_delayed_ack_stated = false;
 };
 
 struct TrafficTable {

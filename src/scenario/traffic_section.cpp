@@ -25,7 +25,9 @@ TcpSettings read_tcp_settings(const TableReader& table) {
     tcp.receive_window_bytes = table.read_integer("receive_window_bytes", {1, kMaxTransferBytes});
   }
   tcp.min_rto_ns = table.read_time("min_rto_ms", {kMillisecond, 60 * kSecond}, tcp.min_rto_ns);
+  tcp.send_jitter_ns = table.read_time("send_jitter_ms", {0, kSecond}, tcp.send_jitter_ns);
   tcp.delayed_ack = table.read_boolean("delayed_ack", tcp.delayed_ack);
+  tcp.is_delayed_ack_stated = table.has_key("delayed_ack");
   tcp.sack = table.read_boolean("sack", tcp.sack);
   return tcp;
 }
@@ -46,7 +48,7 @@ TrafficTable read_traffic_table(const TableReader& table) {
     return traffic;
   }
   table.warn_unused({"congestion_control", "transfer_bytes", "think_s", "receive_window_bytes",
-                     "min_rto_ms", "delayed_ack", "sack"},
+                     "min_rto_ms", "send_jitter_ms", "delayed_ack", "sack"},
                     kWithThisProtocol);
   if (traffic.arrivals != ArrivalProcess::kOnOff)
     table.warn_unused({"on_s", "off_s"}, "unless arrivals = \"on_off\"");
@@ -150,7 +152,7 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
         "columns", "header_lines",
         "start_s", "stop_s", "packet_bytes", "rate_pps", "rate_skew", "arrivals", "on_s", "off_s",
         "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
-        "delayed_ack", "sack"});
+        "send_jitter_ms", "delayed_ack", "sack"});
     // clang-format on
     TrafficTable traffic = read_traffic_table(table);
     FlowSource& source = sources.emplace_back(read_flow_source(table, traffic.protocol));

@@ -23,6 +23,17 @@ Bytes derive_statistics_file(const std::filesystem::path& path) {
   return format_statistics_files(reader, reader.read_statistics()).at(path.filename());
 }
 
+/// Format version 3 changed only the goodput of traffic that is not active until the run's end.
+bool has_redefined_metrics(const nlohmann::json& summary) {
+  const int version = summary.at("format_version");
+  if (version == kSummaryFormatVersion || !summary.contains("digest")) return false;
+  return version == 1 ||
+         std::ranges::any_of(summary.at("traffic"), [&](const nlohmann::json& table) {
+           return table.at("measured").at("active_ns") !=
+                  summary.at("simulated_ns").get<TimeNs>() - summary.at("warmup_ns").get<TimeNs>();
+         });
+}
+
 }  // namespace
 
 void visit_json_file(const std::filesystem::path& path, int max_format_version,
@@ -44,7 +55,7 @@ void visit_summary(const std::filesystem::path& run_directory,
                    const std::function<void(const nlohmann::json&)>& visit_content) {
   const std::filesystem::path path = run_directory / kSummaryPath;
   visit_json_file(path, kSummaryFormatVersion, [&](const nlohmann::json& stored) {
-    visit_content(has_version_1_statistics(path.parent_path())
+    visit_content(has_redefined_metrics(stored)
                       ? nlohmann::json::parse(derive_statistics_file(path))
                       : stored);
   });
@@ -52,8 +63,9 @@ void visit_summary(const std::filesystem::path& run_directory,
 
 void visit_csv_rows(const std::filesystem::path& path, const std::vector<std::string>& columns,
                     const std::function<void(std::span<const double>)>& visit_row) {
-  const Bytes text =
-      has_version_1_statistics(path.parent_path()) ? derive_statistics_file(path) : read_file(path);
+  const Bytes text = read_statistics_format_version(path.parent_path()) == 1
+                         ? derive_statistics_file(path)
+                         : read_file(path);
   CsvTokenizer tokenizer(text, ',', 0);
   std::vector<std::string> fields;
   tokenizer.read_row(fields);

@@ -20,4 +20,14 @@ inline std::int64_t get_segment_bytes(const Flow& flow) {
   return flow.packet_bytes - kTcpHeaderBytes;
 }
 
+/// The constants that an endpoint passes to its role. Reading them through the flow would miss the
+/// cache, and storing them in the role would enlarge it.
+struct FlowContext {
+  const Scenario& scenario;
+  FlowId flow;
+  std::uint16_t table;
+
+  const TcpSettings& get_settings() const { return scenario.traffic[table].tcp; }
+};
+
 }  // namespace orbitwarp

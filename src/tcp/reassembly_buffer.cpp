@@ -17,6 +17,14 @@ bool ReassemblyBuffer::insert_segment(SegmentNumber segment) {
   return true;
 }
 
+bool ReassemblyBuffer::displaces_recent_block(SegmentNumber segment) const {
+  const auto is_separate = [&](const SegmentRange& block) {
+    return block.begin < block.end && (segment + 1 < block.begin || block.end < segment);
+  };
+  return segment != get_next_expected() && is_separate(recent_blocks_[0]) &&
+         is_separate(recent_blocks_[1]);
+}
+
 void ReassemblyBuffer::write_sack_blocks(TcpHeader& ack) const {
   unsigned index = ack.get_first_sack_index();
   for (const SegmentRange& block : recent_blocks_) {

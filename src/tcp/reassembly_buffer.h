@@ -20,6 +20,8 @@ class ReassemblyBuffer : public PooledState {
   /// Requires `segment >= get_next_expected()`. Returns false for a duplicate, which changes
   /// nothing.
   bool insert_segment(SegmentNumber segment);
+  /// True if inserting `segment` would move the second most recent block to the last position.
+  bool displaces_recent_block(SegmentNumber segment) const;
   /// Fills the free blocks of `ack` with the most recently changed ones, newest first.
   void write_sack_blocks(TcpHeader& ack) const;
 

@@ -14,34 +14,56 @@ struct StatePrefix {
 }  // namespace
 
 TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
-    : id_(2 * flow + direction),
-      role_(direction == 0 ? Role(TcpSender(scenario, flow)) : Role(TcpReceiver(scenario, flow))) {}
+    : scenario_(&scenario),
+      role_(direction == 0 ? Role(TcpSender({scenario, flow, scenario.flows[flow].table}))
+                           : Role(TcpReceiver(scenario.flows[flow]))),
+      table_(scenario.flows[flow].table),
+      id_(2 * flow + direction) {}
 
 TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction,
                          ByteReader& state)
-    : id_(2 * flow + direction), role_(restore_role(scenario, flow, direction, state)) {}
-
-void TcpEndpoint::save_state(Bytes& state) const {
-  const std::size_t prefix_offset = state.size();
-  append_value(state, StatePrefix{});
-  TcpStateArchive archive(state);
-  // A saving archive only reads the fields.
-  std::visit([&](auto& role) { role.serialize_state(archive); }, const_cast<Role&>(role_));
-  const ByteView payload = ByteView(state).substr(prefix_offset + sizeof(StatePrefix));
-  const StatePrefix prefix{static_cast<std::uint32_t>(payload.size()), compute_checksum(payload)};
-  std::memcpy(&state[prefix_offset], &prefix, sizeof prefix);
-}
-
-TcpEndpoint::Role TcpEndpoint::restore_role(const Scenario& scenario, FlowId flow,
-                                            unsigned direction, ByteReader& state) const {
+    : scenario_(&scenario),
+      role_(direction == 0 ? Role(TcpSender()) : Role(TcpReceiver())),
+      id_(2 * flow + direction) {
   const auto prefix = state.read_value<StatePrefix>();
   const ByteView payload = state.read_bytes(prefix.payload_bytes);
   if (compute_checksum(payload) != prefix.checksum) {
     throw Error("corrupt TCP state of flow {}, direction {}: checksum mismatch", flow, direction);
   }
   TcpStateArchive archive(payload);
-  if (direction == 0) return Role(std::in_place_type<TcpSender>, scenario, flow, archive);
-  return Role(std::in_place_type<TcpReceiver>, archive);
+  serialize_state(archive);
+}
+
+void TcpEndpoint::save_state(Bytes& state) const {
+  const std::size_t prefix_offset = state.size();
+  append_value(state, StatePrefix{});
+  TcpStateArchive archive(state);
+  // A saving archive only reads the fields.
+  const_cast<TcpEndpoint&>(*this).serialize_state(archive);
+  const ByteView payload = ByteView(state).substr(prefix_offset + sizeof(StatePrefix));
+  const StatePrefix prefix{static_cast<std::uint32_t>(payload.size()), compute_checksum(payload)};
+  std::memcpy(&state[prefix_offset], &prefix, sizeof prefix);
+}
+
+void TcpEndpoint::call_role(TimeNs now_ns, TcpOutput& output, const auto& handle_event) {
+  const std::size_t prior_packet_count = output.packets.size();
+  std::visit(handle_event, role_);
+  if (output.packets.size() == prior_packet_count) return;
+  output.send_ns = jitter_.draw_send_ns(*scenario_, get_context().get_settings(), id_, now_ns);
+}
+
+void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output) {
+  call_role(now_ns, output, [&](auto& role) { role.expire_timer(get_context(), now_ns, output); });
+}
+
+void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
+  call_role(now_ns, output,
+            [&](auto& role) { role.receive_packet(get_context(), now_ns, packet, output); });
+}
+
+void TcpEndpoint::serialize_state(TcpStateArchive& archive) {
+  archive(jitter_, table_);
+  std::visit([&](auto& role) { role.serialize_state(get_context(), archive); }, role_);
 }
 
 std::uint32_t TcpEndpoint::compute_checksum(ByteView payload) const {

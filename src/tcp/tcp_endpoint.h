@@ -4,6 +4,7 @@
 
 #include "base/byte_stream.h"
 #include "scenario/scenario.h"
+#include "tcp/send_jitter.h"
 #include "tcp/tcp_output.h"
 #include "tcp/tcp_receiver.h"
 #include "tcp/tcp_sender.h"
@@ -37,25 +38,27 @@ class TcpEndpoint {
   }
 
   /// Requires `now_ns == get_timer_ns()`.
-  void expire_timer(TimeNs now_ns, TcpOutput& output) {
-    std::visit([&](auto& role) { role.expire_timer(now_ns, output); }, role_);
-  }
+  void expire_timer(TimeNs now_ns, TcpOutput& output);
 
   /// `packet` must come from the other end of the flow.
-  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
-    std::visit([&](auto& role) { role.receive_packet(now_ns, packet, output); }, role_);
-  }
+  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
 
  private:
   using Role = std::variant<TcpSender, TcpReceiver>;
 
-  Role restore_role(const Scenario& scenario, FlowId flow, unsigned direction,
-                    ByteReader& state) const;
+  FlowContext get_context() const { return {*scenario_, id_ / 2, table_}; }
+  /// Calls `handle_event(role)`, and sets the send time of the packets that this appends.
+  void call_role(TimeNs now_ns, TcpOutput& output, const auto& handle_event);
+  void serialize_state(TcpStateArchive& archive);
   std::uint32_t compute_checksum(ByteView payload) const;
 
+  const Scenario* scenario_;
+  SendJitter jitter_;
+  /// The next two members use its padding.
+  [[no_unique_address]] Role role_;
+  std::uint16_t table_ = 0;
   /// `2 * flow + direction`.
   std::uint32_t id_;
-  Role role_;
 };
 static_assert(sizeof(TcpEndpoint) <= 64);
 

@@ -15,8 +15,11 @@ struct TcpPacket {
 
 /// What one call to an endpoint produced. The endpoint appends, and the caller clears.
 struct TcpOutput {
-  /// To be created at the time of the call, in this order.
+  /// To be created at `send_ns`, in this order.
   std::vector<TcpPacket> packets;
+  /// Set by each call that appends a packet. It is not before the call, and is in the same nominal
+  /// epoch. If it is not before the duration, the packets are never created.
+  TimeNs send_ns = 0;
   std::vector<TcpSampleRecord> samples;
   std::vector<TransferRecord> transfers;
   /// Payload newly handed to the receiving application, in order.

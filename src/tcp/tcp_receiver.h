@@ -2,7 +2,8 @@
 
 #include <memory>
 
-#include "scenario/scenario.h"
+#include "tcp/ack_policy.h"
+#include "tcp/flow_settings.h"
 #include "tcp/reassembly_buffer.h"
 #include "tcp/tcp_output.h"
 
@@ -12,39 +13,41 @@ namespace orbitwarp {
 /// from the first gap of a transfer to the end of that transfer.
 class TcpReceiver {
  public:
-  TcpReceiver(const Scenario& scenario, FlowId flow);
-  explicit TcpReceiver(TcpStateArchive& archive) { serialize_state(archive); }
+  explicit TcpReceiver(const Flow& flow) : segment_bytes_(get_segment_bytes(flow)) {}
+  /// Restore a state next.
+  TcpReceiver() = default;
 
-  TimeNs get_timer_ns() const { return ack_timer_ns_; }
+  TimeNs get_timer_ns() const { return ack_policy_.get_timer_ns(); }
   HeapStateHint get_heap_state() const { return buffer_ ? buffer_->get_hint() : HeapStateHint{}; }
-  void expire_timer(TimeNs /*now_ns*/, TcpOutput& output) { send_ack(output); }
-  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
-  void serialize_state(TcpStateArchive& archive);
+  void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
+  void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+                      TcpOutput& output);
+  void serialize_state(FlowContext context, TcpStateArchive& archive);
 
  private:
   bool has_gap() const { return buffer_ && !buffer_->is_empty(); }
-  std::int64_t get_received_bytes() const {
-    return std::min(next_expected_ * segment_bytes_, transfer_bytes_);
+  std::int64_t get_received_bytes(const TcpSettings& settings) const {
+    return std::min(next_expected_ * segment_bytes_,
+                    settings.transfer_bytes.value_or(kUnlimitedBytes));
   }
 
-  void receive_segment(TimeNs now_ns, const TcpHeader& header, TcpOutput& output);
-  /// Returns false for a duplicate.
-  bool buffer_segment(SegmentNumber segment);
-  void send_ack(TcpOutput& output, SegmentNumber duplicate = kNoSegment);
+  void receive_segment(const TcpSettings& settings, TimeNs now_ns, const TcpHeader& header,
+                       TcpOutput& output);
+  /// Takes a segment that is not the next expected one, or that arrives while there is a gap.
+  void receive_out_of_order(const TcpSettings& settings, TimeNs now_ns, SegmentNumber segment,
+                            TcpOutput& output);
+  void send_ack(const TcpSettings& settings, TcpOutput& output,
+                SegmentNumber duplicate = kNoSegment);
 
   std::unique_ptr<ReassemblyBuffer> buffer_;
   SegmentNumber next_expected_ = 0;
-  TimeNs ack_timer_ns_ = kInfiniteTime;
+  AckPolicy ack_policy_;
   /// The timestamp that ACKs echo: TS.Recent of RFC 7323.
   std::int32_t recent_timestamp_ms_ = 0;
   /// The low bits of the current transfer's index. It starts just before transfer 0.
   std::uint16_t transfer_ = UINT16_MAX;
-
-  // Constants, saved with the state because reading them from the scenario misses the cache.
+  /// Saved with the state, because reading it from the flow misses the cache.
   std::uint16_t segment_bytes_ = 0;
-  bool uses_sack_ = false;
-  bool delays_acks_ = false;
-  std::int64_t transfer_bytes_ = 0;
 };
 
 }  // namespace orbitwarp

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "tcp/flow_settings.h"
 #include "tcp/tcp_transfer.h"
 
 namespace orbitwarp {
@@ -10,26 +11,26 @@ namespace orbitwarp {
 /// It owns heap memory only during a transfer.
 class TcpSender {
  public:
-  TcpSender(const Scenario& scenario, FlowId flow);
-  TcpSender(const Scenario& scenario, FlowId flow, TcpStateArchive& archive);
+  explicit TcpSender(FlowContext context);
+  /// Restore a state next.
+  TcpSender() = default;
 
   TimeNs get_timer_ns() const { return timer_ns_; }
   HeapStateHint get_heap_state() const {
     return transfer_ ? transfer_->get_hint() : HeapStateHint{};
   }
-  void expire_timer(TimeNs now_ns, TcpOutput& output);
-  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
-  void serialize_state(TcpStateArchive& archive);
+  void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
+  void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+                      TcpOutput& output);
+  void serialize_state(FlowContext context, TcpStateArchive& archive);
 
  private:
-  void schedule_transfer(TimeNs earliest_ns);
+  void schedule_transfer(FlowContext context, TimeNs earliest_ns);
   /// Records rows and updates the timer after each call to the transfer.
-  void observe_transfer(TimeNs now_ns, TcpOutput& output);
-  void record_sample(TimeNs now_ns, TcpOutput& output);
-  void finish_transfer(TimeNs now_ns, TcpOutput& output);
+  void observe_transfer(FlowContext context, TimeNs now_ns, TcpOutput& output);
+  void record_sample(FlowContext context, TimeNs now_ns, TcpOutput& output);
+  void finish_transfer(FlowContext context, TimeNs now_ns, TcpOutput& output);
 
-  const Scenario* scenario_;
-  FlowId flow_;
   /// The index of the current transfer, or of the next one during a think time.
   std::uint32_t transfer_index_ = 0;
   TimeNs timer_ns_ = kInfiniteTime;

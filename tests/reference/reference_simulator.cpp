@@ -108,7 +108,13 @@ class Simulator {
   void send_tcp_output(TcpSite& site, const TcpOutput& output) {
     for (const TcpPacket& tcp_packet : output.packets) {
       tcp_packets_[{site.flow, site.next_packet}] = tcp_packet;
-      create_packet(site.flow, site.next_packet, tcp_packet.size_bytes);
+      const auto send_packet = std::bind_front(&Simulator::create_packet, this, site.flow,
+                                               site.next_packet, tcp_packet.size_bytes);
+      if (output.send_ns == now_ns_) {
+        send_packet();
+      } else {
+        schedule_event(output.send_ns, site.flow, site.next_packet, send_packet);
+      }
       site.next_packet += 2;
     }
     schedule_timer(site);

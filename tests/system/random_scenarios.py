@@ -132,7 +132,7 @@ class ScenarioGenerator(random.Random):
             "packet_bytes": self.choice([500, 1000]),
             "transfer_bytes": self.choice([1, 20000, 100000]),
             "think_s": self.draw_optional(self.duration_ms / 3000, 0.6),
-            "delayed_ack": self.draw_optional(True),
+            "delayed_ack": self.draw_optional(False),
             "sack": self.draw_optional(False),
             "min_rto_ms": self.draw_optional(10),
             "receive_window_bytes": self.draw_optional(4000),
@@ -229,6 +229,14 @@ def add_ground_link_options(scenario, generator):
         ]
 
 
+def add_timing_options(scenario, generator):
+    """Varies TCP's send jitter, and the start of the handover schemes."""
+    for table in scenario["traffic"]:
+        if table["protocol"] == "tcp":
+            table["send_jitter_ms"] = generator.choice([None, None, 0, 0.000003, 20])
+    scenario["handover"]["steady_start"] = generator.choice([None, None, False])
+
+
 def add_ground_segment(scenario, generator):
     """Adds servers, terrestrial links and an access delay, and varies the orbits and lasers."""
     delays_ms = [0, 0.3, 4, 35]
@@ -275,15 +283,19 @@ def add_link_failures(scenario, generator):
 
 
 def write_random_scenario(
-    directory, seed, is_dense=False, varies_ground_links=False, has_servers=False
+    directory, seed, is_dense=False, varies_ground_links=False, has_servers=False, avoids_gso=False
 ):
     """Returns the path of the scenario and its settings."""
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
     scenario = generator.draw_scenario()
+    add_timing_options(scenario, random.Random(f"timing {seed}"))
     if varies_ground_links:
         add_ground_link_options(scenario, random.Random(f"ground links {seed}"))
     if has_servers:
         add_ground_segment(scenario, generator)
+    if avoids_gso:
+        for table in ("gateways", "terminals"):
+            scenario[table]["gso_avoidance_deg"] = generator.choice([2, 10, 18])
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")
     return directory / "random.toml", scenario

@@ -139,7 +139,7 @@ def check_seed(compare_scenario, seed, is_dense, cluster):
     directory = Path(tempfile.mkdtemp(prefix=f"orbitwarp-seed{seed}-"))
     try:
         features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
-        compare_scenario(directory, seed, is_dense, cluster, **features)
+        compare_scenario(directory, seed, is_dense, cluster, avoids_gso=seed % 4 == 1, **features)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)
         return False

@@ -26,6 +26,7 @@ SETTINGS = {
     "lasers.rate_mbps": 0.2,
     "lasers.queue_bytes": 3000,
 }
+LONGEST_VISIBILITY = {"handover.scheme": "longest_visibility", "handover.steady_start": False}
 SOFT_HANDOVER = {"terminals.antennas": 2, "handover.make_before_break": True}
 
 
@@ -153,7 +154,7 @@ def test_warmup_changes_no_step_and_applies_to_the_saved_run(tmp_path):
     [
         ("handover", {"handover.scheme": "highest_elevation"}, choose_highest),
         ("handover", {"handover.scheme": "nearest", "routing.update_delay_ms": 90}, choose_nearest),
-        ("handover", {"handover.scheme": "longest_visibility"}, choose_longest_visible),
+        ("handover", LONGEST_VISIBILITY, choose_longest_visible),
         ("handover", SOFT_HANDOVER, choose_two_highest),
         ("routing", {}, lambda observation: observation["delay_ms"]),
     ],

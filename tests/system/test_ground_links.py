@@ -66,6 +66,21 @@ def test_secondary_link_becomes_primary_without_a_setup_or_a_lost_queue(tmp_path
     assert run.read_summary()["time_in_setup_s"] == 0
 
 
+def test_old_link_drains_after_a_handover_to_the_secondary_satellite(tmp_path):
+    # With 1,000 satellites, the target's two highest are 105 and 104, and at 5 s 104 and 103.
+    shells = "[{planes = 1, satellites_per_plane = 1000, altitude_km = 1000, inclination_deg = 0}]"
+    run = RingRun(
+        tmp_path,
+        *(f"shells={shells}", "epoch_s=5", "duration_s=7", "terminals.downlink_mbps=0.96"),
+        *("terminals.antennas=2", "handover.make_before_break=true"),
+        traffic=PERIODIC_TRAFFIC + "start_s = 4.7\nstop_s = 4.9",
+        terminals="name,latitude_deg,longitude_deg\nsource,0,0\ntarget,0,37.65\n",
+    )
+    assert list_satellites(run, 1001) == 2 * [[104, 105]]
+    assert [1, 1001, 105, 104] in run.export_table("handovers").values.tolist()
+    assert run.read_summary()["packets_delivered"] == 100
+
+
 def test_hysteresis_applies_between_the_two_links(tmp_path):
     run = RingRun(tmp_path, "terminals.antennas=2", "handover.scheme=hysteresis")
     assert list_satellites(run, TARGET) == 4 * [[2, 3]]
@@ -100,6 +115,7 @@ def test_rate_follows_the_elevation_at_the_midpoint_of_each_epoch(tmp_path):
     "setting, message",
     [
         ("terminals.antennas=3", "terminals.antennas: expected an integer from 1 to 2"),
+        ("gateways.gso_avoidance_deg=61", "gso_avoidance_deg: expected a number from 0 to 60"),
         ("handover.make_before_break=true", "antennas: must be 2 for handover.make_before_break"),
         (format_rates("gateways", (40, 1), (40, 1)), "1.elevation_deg: 40 is not above the 40"),
         (format_rates("terminals", (40, 0)), "0.fraction: expected a number from 0.001 to 1"),

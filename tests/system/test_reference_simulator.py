@@ -75,3 +75,8 @@ def test_engine_agrees_when_terminals_send_on_two_links(tmp_path, seed, is_dense
         if hop[3] >= first_terminal
     }
     assert len({(epoch, terminal) for epoch, terminal, _ in uplinks}) < len(uplinks)
+
+
+@pytest.mark.parametrize("seed", [4, 16, 48])
+def test_engine_agrees_when_links_avoid_the_geostationary_arc(tmp_path, seed):
+    assert compare_random_scenario(tmp_path, seed, avoids_gso=True)["hops"]

@@ -136,10 +136,18 @@ def test_metrics_cover_the_data_packets_after_the_warmup(runs, warmup_s):
 
 @pytest.mark.parametrize("warmup_s", [0, 4])
 def test_goodput_is_per_second_of_the_measured_interval(runs, warmup_s):
-    tables = get_tables(runs[warmup_s])
-    for name, table in tables.items():
+    packets = read_data_packets(runs[warmup_s])
+    packets = packets[(packets.outcome == "delivered") & (packets.ended_ns >= warmup_s * SECOND)]
+    for name, table in get_tables(runs[warmup_s]).items():
         start_s, stop_s = INTERVALS_S.get(name, (0, DURATION_S))
-        expected_bps = 8 * table["measured"]["goodput_bytes"] / (stop_s - max(start_s, warmup_s))
+        flows = packets[packets.traffic == name].groupby("flow")
+        first_s = (start_s + flows.delay_ns.min() / SECOND).clip(lower=warmup_s)
+        arrival_s = (flows.ended_ns.max() / SECOND - first_s).max()
+        expected_s = max(stop_s - max(start_s, warmup_s), arrival_s)
+        active_s = table["measured"]["active_ns"] / SECOND
+        packet_s = 0.0096 if arrival_s == expected_s else 0
+        assert expected_s - 1e-9 <= active_s <= expected_s + packet_s + 1e-9
+        expected_bps = 8 * table["measured"]["goodput_bytes"] / active_s
         assert table["goodput_bps"] == pytest.approx(expected_bps)
 
 

@@ -32,15 +32,17 @@ EmulatedNetwork::EmulatedNetwork(const Scenario& scenario, Deliver deliver)
   start_next_epoch();
 }
 
-void EmulatedNetwork::send_packet(TimeNs now_ns, FlowId flow, unsigned direction,
+void EmulatedNetwork::send_packet(TimeNs now_ns, TimeNs send_ns, FlowId flow, unsigned direction,
                                   std::uint16_t size_bytes, ByteView content) {
   const PacketId id = 2 * packet_counts_[2 * flow + direction]++ + direction;
-  route_packet(
-      {now_ns, std::make_unique<Packet>(Packet{.flow = flow,
-                                               .id = id,
-                                               .node = get_packet_source(scenario_.flows[flow], id),
-                                               .size_bytes = size_bytes,
-                                               .content = Bytes(content)})});
+  Event event{send_ns,
+              std::make_unique<Packet>(Packet{.flow = flow,
+                                              .id = id,
+                                              .node = get_packet_source(scenario_.flows[flow], id),
+                                              .size_bytes = size_bytes,
+                                              .content = Bytes(content)})};
+  if (send_ns == now_ns) return route_packet(std::move(event));
+  schedule_event(std::move(event));
 }
 
 void EmulatedNetwork::schedule_timer(TimeNs time_ns, FlowId flow, unsigned direction) {

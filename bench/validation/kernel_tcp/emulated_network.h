@@ -20,9 +20,9 @@ class EmulatedNetwork {
   /// The scenario must outlive the network.
   EmulatedNetwork(const Scenario& scenario, Deliver deliver);
 
-  /// Requires that no event after `now_ns` has run.
-  void send_packet(TimeNs now_ns, FlowId flow, unsigned direction, std::uint16_t size_bytes,
-                   ByteView content);
+  /// Requires that no event after `now_ns` has run. The packet enters at `send_ns`.
+  void send_packet(TimeNs now_ns, TimeNs send_ns, FlowId flow, unsigned direction,
+                   std::uint16_t size_bytes, ByteView content);
   /// Delivers empty content to the endpoint at `time_ns`, after the packets of its flow.
   void schedule_timer(TimeNs time_ns, FlowId flow, unsigned direction);
   /// The time of the next event, or kInfiniteTime.

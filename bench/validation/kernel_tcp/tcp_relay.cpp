@@ -17,12 +17,16 @@
 namespace orbitwarp {
 namespace {
 
-/// The relay sleeps this long between two rounds, so a packet is late by half of it on average.
+/// The relay sleeps this long between two rounds.
 constexpr std::chrono::microseconds kRoundInterval{250};
+/// The greatest age of the time that a packet is given. The kernel's RTT samples are too short by
+/// at most this much.
+constexpr TimeNs kMaxBackdatingNs = kMillisecond;
 /// A round that starts this long after the previous one counts as a scheduling stall.
 constexpr TimeNs kStallNs = 5 * kMillisecond;
 
-/// The flows of one scenario in the kernel.
+/// The flows of one scenario in the kernel. A response is sent at the simulated arrival time of its
+/// cause plus the model's send jitter, so the relay's rounds add no timing of their own.
 class KernelRun {
  public:
   explicit KernelRun(const char* scenario_file) : scenario_(load_scenario(scenario_file).scenario) {
@@ -34,11 +38,13 @@ class KernelRun {
   nlohmann::json run_flows() {
     start_time_ = std::chrono::steady_clock::now();
     std::vector<TimeNs> stalls_ns;
-    for (TimeNs round_start_ns = 0; advance_network();
-         std::this_thread::sleep_for(kRoundInterval)) {
-      const TimeNs interval_ns = now_ns_ - std::exchange(round_start_ns, now_ns_);
-      if (interval_ns >= kStallNs) stalls_ns.push_back(interval_ns);
-      serve_endpoints();
+    for (TimeNs previous_ns = 0;; std::this_thread::sleep_for(kRoundInterval)) {
+      const TimeNs now_ns = read_clock_ns();
+      if (now_ns - previous_ns >= kStallNs) stalls_ns.push_back(now_ns - previous_ns);
+      serve_endpoints(previous_ns);
+      network_.run_through(std::min(now_ns, scenario_.duration_ns - 1));
+      if (now_ns >= scenario_.duration_ns) break;
+      previous_ns = now_ns;
     }
     nlohmann::json flows;
     for (FlowId flow = 0; flow < scenario_.flows.size(); ++flow) {
@@ -49,15 +55,12 @@ class KernelRun {
   }
 
  private:
-  /// Runs the network up to the present. Returns false once the scenario has ended.
-  bool advance_network() {
-    now_ns_ = std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count();
-    if (now_ns_ >= scenario_.duration_ns) return false;
-    network_.run_through(now_ns_);
-    return true;
+  TimeNs read_clock_ns() const {
+    return std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count();
   }
 
-  void serve_endpoints() {
+  /// Sends what the applications and the kernel's timers have produced since `previous_round_ns`.
+  void serve_endpoints(TimeNs previous_round_ns) {
     std::vector<pollfd> requests;
     for (const KernelEndpoint& endpoint : endpoints_) {
       requests.push_back(endpoint.get_socket_request());
@@ -67,28 +70,40 @@ class KernelRun {
     for (std::uint32_t index = 0; index < endpoints_.size(); ++index) {
       const bool is_socket_ready = requests[2 * index].revents != 0;
       if (is_socket_ready) endpoints_[index].run_application();
-      if (is_socket_ready || requests[2 * index + 1].revents != 0) send_packets(index);
+      if (is_socket_ready || requests[2 * index + 1].revents != 0)
+        send_packets(previous_round_ns, index);
     }
   }
 
-  /// A packet enters the network no earlier than it is read, or its RTT could be too short.
-  void send_packets(std::uint32_t index) {
-    for (;;) {
-      const KernelEndpoint::Packet packet = endpoints_[index].read_packet();
-      if (packet.content.empty() || !advance_network()) return;
-      network_.send_packet(now_ns_, index / 2, index % 2, packet.size_bytes, packet.content);
+  /// The kernel processes the packet within the write.
+  void deliver_packet(TimeNs time_ns, std::uint32_t index, ByteView content) {
+    endpoints_[index].write_packet(content);
+    // As in the model, the receiving application reads each segment at once.
+    if (index % 2 == 1) endpoints_[index].run_application();
+    send_packets(time_ns, index);
+  }
+
+  void send_packets(TimeNs cause_ns, std::uint32_t index) {
+    KernelEndpoint::Packet packet = endpoints_[index].read_packet();
+    if (packet.content.empty()) return;
+    const TimeNs send_ns =
+        jitters_[index].draw_send_ns(scenario_, get_traffic_table(scenario_, index / 2).tcp, index,
+                                     std::max(cause_ns, read_clock_ns() - kMaxBackdatingNs));
+    for (; !packet.content.empty(); packet = endpoints_[index].read_packet()) {
+      network_.send_packet(cause_ns, send_ns, index / 2, index % 2, packet.size_bytes,
+                           packet.content);
     }
   }
 
   const Scenario scenario_;
-  /// By `2 * flow + direction`.
+  // Both by `2 * flow + direction`.
   std::vector<KernelEndpoint> endpoints_;
+  std::vector<SendJitter> jitters_ = std::vector<SendJitter>(2 * scenario_.flows.size());
   std::chrono::steady_clock::time_point start_time_;
-  TimeNs now_ns_ = 0;
-  EmulatedNetwork network_{scenario_,
-                           [this](TimeNs, FlowId flow, unsigned direction, ByteView content) {
-                             endpoints_[2 * flow + direction].write_packet(content);
-                           }};
+  EmulatedNetwork network_{
+      scenario_, [this](TimeNs time_ns, FlowId flow, unsigned direction, ByteView content) {
+        deliver_packet(time_ns, 2 * flow + direction, content);
+      }};
 };
 
 /// The flows of one scenario in OrbitWarp's TCP, in simulated time.
@@ -120,7 +135,8 @@ class ModelRun {
       if (endpoint.get_timer_ns() == now_ns) endpoint.expire_timer(now_ns, output);
     }
     for (const TcpPacket& packet : output.packets) {
-      network_.send_packet(now_ns, index / 2, index % 2, packet.size_bytes, view_bytes(packet));
+      network_.send_packet(now_ns, output.send_ns, index / 2, index % 2, packet.size_bytes,
+                           view_bytes(packet));
     }
     goodput_bytes_[index / 2] += output.goodput_bytes;
     if (endpoint.get_timer_ns() >= scheduled_timers_ns_[index]) return;

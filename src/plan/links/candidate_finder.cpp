@@ -29,14 +29,19 @@ class GroupSearch {
     NodeId* highest_end = highest_candidates_.data();
     for (std::size_t index = 0; index < blocks_.size(); ++index) {
       const auto& satellites = blocks_[index].satellites;
-      LaneMask visible = visibilities_[index].visible;
-      visit_lanes(visibilities_[index].undecided, [&](std::size_t lane) {
+      BlockVisibility& lanes = visibilities_[index];
+      if (conditions_.avoids_gso_arc()) {
+        // The classification covers only the elevation and the range.
+        lanes.undecided |= std::exchange(lanes.visible, 0);
+        lanes.highest = lanes.undecided;
+      }
+      LaneMask visible = lanes.visible;
+      visit_lanes(lanes.undecided, [&](std::size_t lane) {
         if (conditions_.is_visible_throughout_epoch(track, satellites[lane]))
           visible |= LaneMask{1} << lane;
       });
       candidates_end = copy_satellites(blocks_[index], visible, candidates_end);
-      highest_end =
-          copy_satellites(blocks_[index], visible & visibilities_[index].highest, highest_end);
+      highest_end = copy_satellites(blocks_[index], visible & lanes.highest, highest_end);
     }
     return {{candidates_.data(), candidates_end}, {highest_candidates_.data(), highest_end}};
   }

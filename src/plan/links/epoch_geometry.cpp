@@ -11,15 +11,27 @@ EpochGeometry::EpochGeometry(const Scenario& scenario, const Ephemeris& ephemeri
       samples_(scenario.get_satellite_count()),
       start_positions_(samples_.size()),
       end_positions_(samples_.size()) {
-  std::ranges::transform(kSampleFractions, sample_offsets_ns_.begin(), [&](double fraction) {
-    return static_cast<TimeNs>(fraction * scenario.epoch_ns);
-  });
+  update_sample_offsets();
 }
 
 void EpochGeometry::set_epoch(Epoch epoch) {
   epoch_ = epoch;
-  sample_satellites();
+  const TimeNs start_ns = epoch * scenario_.epoch_ns;
+  set_interval(start_ns, start_ns + scenario_.epoch_ns);
   update_availability();
+}
+
+void EpochGeometry::set_interval(TimeNs start_ns, TimeNs end_ns) {
+  start_ns_ = start_ns;
+  end_ns_ = end_ns;
+  update_sample_offsets();
+  sample_satellites();
+}
+
+void EpochGeometry::update_sample_offsets() {
+  std::ranges::transform(kSampleFractions, sample_offsets_ns_.begin(), [&](double fraction) {
+    return static_cast<TimeNs>(fraction * (end_ns_ - start_ns_));
+  });
 }
 
 void EpochGeometry::sample_satellites() {

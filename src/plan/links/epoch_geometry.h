@@ -27,6 +27,9 @@ class EpochGeometry {
 
   /// Computes everything for `epoch`. The result does not depend on earlier calls.
   void set_epoch(Epoch epoch);
+  /// Replaces the times and the positions, and keeps the epoch's number and availabilities.
+  void set_interval(TimeNs start_ns, TimeNs end_ns);
+  void set_site_availability(NodeId site, bool is_available) { is_available_[site] = is_available; }
 
   const Scenario& get_scenario() const { return scenario_; }
   const Ephemeris& get_ephemeris() const { return ephemeris_; }
@@ -35,9 +38,9 @@ class EpochGeometry {
   const MotionBounds& get_satellite_bounds() const { return satellite_bounds_; }
 
   Epoch get_epoch() const { return epoch_; }
-  TimeNs get_start_ns() const { return epoch_ * scenario_.epoch_ns; }
+  TimeNs get_start_ns() const { return start_ns_; }
   /// The nominal end, even if the run ends earlier.
-  TimeNs get_end_ns() const { return get_start_ns() + scenario_.epoch_ns; }
+  TimeNs get_end_ns() const { return end_ns_; }
   TimeNs get_sample_offset_ns(std::size_t sample) const { return sample_offsets_ns_[sample]; }
 
   const PositionSamples& get_samples(NodeId satellite) const { return samples_[satellite]; }
@@ -53,7 +56,7 @@ class EpochGeometry {
   bool is_available(NodeId node) const { return is_available_[node] != 0; }
   /// False during a detected failure of the link itself.
   bool is_link_available(NodeId node, NodeId other_node) const {
-    return !link_failures_.is_detected(node, other_node, get_start_ns());
+    return !link_failures_.is_detected(node, other_node, epoch_ * scenario_.epoch_ns);
   }
   /// True if a detected failure lists a link of `site`.
   bool has_failed_link(NodeId site) const { return sites_with_failed_links_.contains(site); }
@@ -61,6 +64,7 @@ class EpochGeometry {
   std::span<const NodeId> get_available_satellites() const { return available_satellites_; }
 
  private:
+  void update_sample_offsets();
   void sample_satellites();
   void update_availability();
 
@@ -70,6 +74,8 @@ class EpochGeometry {
   MotionBounds satellite_bounds_;
   std::array<TimeNs, kSampleCount> sample_offsets_ns_{};
   Epoch epoch_ = 0;
+  TimeNs start_ns_ = 0;
+  TimeNs end_ns_ = scenario_.epoch_ns;
   std::vector<PositionSamples> samples_;
   std::vector<Vector3> start_positions_;
   std::vector<Vector3> end_positions_;

@@ -1,6 +1,7 @@
 #include "plan/links/ground_conditions.h"
 
 #include "orbitwarp/handover.h"
+#include "plan/links/gso_arc.h"
 
 namespace orbitwarp {
 
@@ -8,15 +9,18 @@ namespace {
 
 /// The height `dot(offset, zenith)` has a second derivative with three terms. The range is a convex
 /// function of the offset, so it exceeds its chord only by the acceleration of the offset.
+/// The margin to the geostationary arc adds the range instead, so its convexity counts as well.
 double bound_margin_curvature(const MotionBounds& satellites, const MotionBounds& sites,
-                              double min_elevation_sine) {
+                              double min_elevation_sine, bool avoids_gso_arc) {
   const double acceleration =
       satellites.max_acceleration_km_per_s2 + sites.max_acceleration_km_per_s2;
   const double speed = satellites.max_speed_km_per_s + sites.max_speed_km_per_s;
   const double range_km = satellites.max_radius_km + sites.max_radius_km;
   const double rate = sites.max_angular_rate_rad_per_s;
+  const double min_range_km = std::max(satellites.min_radius_km - sites.max_radius_km, 1.0);
   return acceleration + 2 * speed * rate + range_km * rate * rate +
-         min_elevation_sine * acceleration;
+         (avoids_gso_arc ? acceleration + speed * speed / min_range_km
+                         : min_elevation_sine * acceleration);
 }
 
 }  // namespace
@@ -26,10 +30,21 @@ GroundConditions::GroundConditions(const EpochGeometry& geometry, const SiteTabl
     : geometry_(geometry),
       min_elevation_sine_(math::sin(math::to_radians(table.min_elevation_deg))),
       max_range_km_(table.max_range_km),
+      max_gso_cosine_(math::sincos(math::to_radians(table.gso_avoidance_deg)).cosine),
       max_curvature_(bound_margin_curvature(
           geometry.get_satellite_bounds(),
           geometry.get_ephemeris().get_motion_bounds(sites.first_site, sites.end_site),
-          min_elevation_sine_)) {}
+          min_elevation_sine_, avoids_gso_arc())) {}
+
+double GroundConditions::compute_gso_margin_km(const Vector3& site, const Vector3& offset) const {
+  // A lower bound serves as the margin, unless it is so small that it would cost bisections.
+  constexpr double kMinBoundedMarginKm = 10;
+  const double range_km = get_length(offset);
+  const Vector3 direction = (1 / range_km) * offset;
+  const double bound_km = range_km * (max_gso_cosine_ - bound_gso_cosine(site, direction));
+  if (bound_km >= kMinBoundedMarginKm) return bound_km;
+  return range_km * (max_gso_cosine_ - compute_gso_cosine(site, direction));
+}
 
 double GroundConditions::compute_margin_km(const SiteTrack& site, NodeId satellite,
                                            TimeNs time_ns) const {

@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "base/serialization.h"
 #include "plan/links/epoch_handover_context.h"
+#include "plan/links/handover_history.h"
 
 namespace orbitwarp {
 
@@ -22,12 +23,14 @@ SiteRange get_site_range(const Scenario& scenario, NodeKind kind) {
   return {first_site, end_site};
 }
 
-/// The first previous satellite that is a candidate, if the primary link is new. Otherwise kNoNode.
+/// After a handover, the first previous satellite that is a candidate and not the new primary one.
+/// Otherwise kNoNode.
 NodeId find_old_satellite(const SiteSelection& selection) {
   const std::span<const NodeId> selected = selection.get_selected_satellites();
-  if (selected.empty() || selection.is_previous_satellite(selected.front())) return kNoNode;
-  for (const NodeId satellite : selection.get_previous_satellites()) {
-    if (selection.is_candidate(satellite)) return satellite;
+  const std::span<const NodeId> previous = selection.get_previous_satellites();
+  if (selected.empty() || previous.empty() || selected.front() == previous.front()) return kNoNode;
+  for (const NodeId satellite : previous) {
+    if (satellite != selected.front() && selection.is_candidate(satellite)) return satellite;
   }
   return kNoNode;
 }
@@ -37,6 +40,7 @@ NodeId find_old_satellite(const SiteSelection& selection) {
 HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry,
                                  NodeKind kind)
     : geometry_(geometry),
+      registry_(registry),
       kind_(kind),
       table_(kind == NodeKind::kGateway ? geometry.get_scenario().gateways
                                         : geometry.get_scenario().terminals),
@@ -62,6 +66,9 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
 void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
                                         std::span<const NodePair> gateway_links) {
   if (batches_.empty()) return;
+  const bool follows_history =
+      geometry_.get_start_ns() == 0 && geometry_.get_scenario().handover.has_history(table_);
+  if (follows_history) assignment_ = simulate_handover_history(geometry_, registry_, kind_);
   std::swap(assignment_, previous_assignment_);
   assignment_.clear();
   if (kind_ == NodeKind::kTerminal && geometry_.get_scenario().handover.make_before_break)
@@ -96,6 +103,8 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
     }
   });
   retain_old_links();
+  // Epoch 0 has no handovers.
+  if (follows_history) previous_assignment_.clear();
 }
 
 void HandoverPlanner::retain_old_links() {

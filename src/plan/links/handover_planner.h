@@ -59,6 +59,7 @@ class HandoverPlanner {
   bool is_sequential() const { return independent_scheme_ == nullptr || max_sites_per_satellite_; }
 
   const EpochGeometry& geometry_;
+  SchemeRegistry registry_;
   NodeKind kind_;
   const SiteTable& table_;
   SiteRange sites_;

@@ -25,7 +25,7 @@ class LongestVisibility : public HandoverScheme {
     selection.select_best_satellites([&](NodeId satellite) -> TimeNs {
       if (latest_ends_ns.size() == count &&
           !context.is_visible(site, satellite, latest_ends_ns.top())) {
-        return 0;
+        return -kInfiniteTime;
       }
       const TimeNs end_ns = context.predict_visibility_end_ns(site, satellite);
       latest_ends_ns.push(end_ns);

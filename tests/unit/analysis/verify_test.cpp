@@ -178,6 +178,11 @@ TEST_F(VerifyTest, RejectsLinkThroughTheEarth) {
   expect_violation("min_elevation_deg");
 }
 
+TEST_F(VerifyTest, RejectsLinkTowardTheGeostationaryArc) {
+  loaded_ = load_scenario(path_ / "scenario.toml", {"terminals.gso_avoidance_deg=5"});
+  expect_violation("gso_avoidance_deg");
+}
+
 TEST_F(VerifyTest, RejectsLostPacket) {
   packets_created_ = 2;
   expect_violation("not conserved");

@@ -97,6 +97,21 @@ class Snapshot {
     return std::asin(std::clamp(height_km / get_range_km(site, satellite), -1.0, 1.0)) / kDegree;
   }
 
+  /// The least angle at `site` between `satellite` and 3,600 points of the geostationary arc.
+  double get_gso_angle_deg(NodeId site, NodeId satellite) const {
+    const Vector3 link = get_position(satellite) - get_position(site);
+    const auto get_cosine = [&](int index) {
+      const Vector3 line =
+          rotate_about_z({42164.17, 0, 0}, index * kDegree / 10) - get_position(site);
+      return dot(line, link) / (get_length(line) * get_length(link));
+    };
+    int best_index = 0;
+    for (const int step : {300, -300, 20, -20, 1, -1}) {
+      while (get_cosine(best_index + step) > get_cosine(best_index)) best_index += step;
+    }
+    return std::acos(get_cosine(best_index)) / kDegree;
+  }
+
   double get_absolute_latitude_deg(NodeId node) const {
     return std::asin(std::abs(get_position(node).z) / get_length(get_position(node))) / kDegree;
   }

@@ -25,7 +25,9 @@ class SampledEpoch {
     for (NodeId satellite = 0; satellite < scenario_.get_satellite_count(); ++satellite) {
       const auto is_visible = [&](const Snapshot& snapshot) {
         return snapshot.get_elevation_deg(site, satellite) >= table.min_elevation_deg &&
-               snapshot.get_range_km(site, satellite) <= table.max_range_km;
+               snapshot.get_range_km(site, satellite) <= table.max_range_km &&
+               (table.gso_avoidance_deg == 0 ||
+                snapshot.get_gso_angle_deg(site, satellite) >= table.gso_avoidance_deg);
       };
       if (std::ranges::all_of(snapshots_, is_visible)) candidates.push_back(satellite);
     }

@@ -11,8 +11,8 @@ namespace {
 using Satellites = std::vector<NodeId>;
 
 Scenario load_handover_scenario(const std::string& scheme) {
-  return load_link_scenario(
-      {"epoch_s=60", "handover.scheme=" + scheme, "gateways.handover=" + scheme});
+  return load_link_scenario({"epoch_s=60", "handover.steady_start=false",
+                             "handover.scheme=" + scheme, "gateways.handover=" + scheme});
 }
 
 /// A terminal at latitude and longitude 0 below eastbound equatorial satellites. The values follow
@@ -30,6 +30,7 @@ Scenario create_equatorial_scenario(const std::string& scheme) {
                          {.semi_major_axis_km = 7378.137, .mean_anomaly_deg = 2},
                          {.semi_major_axis_km = 7878.137, .mean_anomaly_deg = -4}};
   scenario.terminals.sites.resize(1);
+  scenario.handover.steady_start = false;
   scenario.terminals.handover_scheme.value = scheme;
   return scenario;
 }
@@ -200,6 +201,35 @@ TEST(HandoverSchemesTest, RandomIsUniformAndDependsOnSeedEpochAndSite) {
   EXPECT_EQ(trace_satellites(scenario, 2), trace);
   ++scenario.seed;
   EXPECT_NE(trace_satellites(scenario, 2), trace);
+}
+
+TEST(HandoverSchemesTest, HandoverRateOfTheFirstMinutesIsThatOfTheLaterOnes) {
+  for (const std::string scheme : {"longest_visibility", "hysteresis"}) {
+    LinkTestNetwork network(load_link_scenario(
+        {"handover.scheme=" + scheme, "handover.hysteresis.margin_deg=40", "epoch_s=15",
+         "shells.main.planes=60", "shells.main.altitude_km=550", "lasers.topology=none",
+         "terminals.count=1000", "terminals.min_elevation_deg=25"}));
+    const auto measure_handover_rate = [&](int epoch_count) {
+      double count = 0;
+      for (int epoch = 0; epoch < epoch_count; ++epoch)
+        count += network.plan_next_epoch().handovers;
+      return count / epoch_count;
+    };
+    EXPECT_EQ(measure_handover_rate(1), 0);
+    const double first_rate = measure_handover_rate(8);
+    EXPECT_NEAR(first_rate / measure_handover_rate(60), 1, 0.1) << scheme;
+  }
+}
+
+TEST(HandoverSchemesTest, CandidatesAvoidTheGeostationaryArc) {
+  Scenario scenario = load_handover_scenario("highest_elevation");
+  scenario.terminals.gso_avoidance_deg = 18;
+  scenario.gateways.gso_avoidance_deg = 2;
+  scenario.gateways.antennas = 100;
+  for (Site& site : std::span(scenario.terminals.sites).first(5)) site.speed_kmh = 900;
+  expect_best_scores(scenario, [](const Choice& choice, NodeId satellite) {
+    return choice.start.get_elevation_deg(choice.site, satellite);
+  });
 }
 
 struct SchemeTotals {

@@ -21,7 +21,7 @@ double measure_rate(TestNetwork& network, TimeNs begin_ns, TimeNs end_ns) {
 /// The mean window when one segment in `loss_period` is lost.
 double measure_mean_window(CongestionAlgorithm algorithm, TimeNs rtt_ns, int loss_period) {
   int segment_count = 0;
-  TestNetwork network(make_tcp_scenario({.congestion_control = algorithm}),
+  TestNetwork network(make_tcp_scenario({.congestion_control = algorithm, .send_jitter_ns = 0}),
                       [&](const SentPacket& packet) -> std::optional<TimeNs> {
                         if (packet.has_payload() && ++segment_count % loss_period == 0) return {};
                         return rtt_ns / 2;

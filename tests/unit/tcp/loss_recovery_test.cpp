@@ -48,7 +48,9 @@ class LossRecoveryTest : public testing::Test {
 
  private:
   static Scenario make_scenario() {
-    Scenario scenario = make_tcp_scenario({.congestion_control = CongestionAlgorithm::kNewReno});
+    Scenario scenario = make_tcp_scenario({.congestion_control = CongestionAlgorithm::kNewReno,
+                                           .send_jitter_ns = 0,
+                                           .delayed_ack = false});
     scenario.output.series_interval_ns = 1;
     return scenario;
   }

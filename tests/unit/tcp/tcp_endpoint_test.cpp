@@ -16,9 +16,14 @@ using ::testing::Pair;
 
 constexpr TimeNs kRttNs = 100 * kMillisecond;
 
+/// Without jitter and delayed ACKs, every packet is sent at a multiple of half the RTT.
+constexpr TcpSettings kExactSettings{.send_jitter_ns = 0, .delayed_ack = false};
+
 TcpSettings make_reno_settings(std::int64_t segment_count) {
-  return {.congestion_control = CongestionAlgorithm::kNewReno,
-          .transfer_bytes = segment_count * kSegmentBytes};
+  TcpSettings settings = kExactSettings;
+  settings.congestion_control = CongestionAlgorithm::kNewReno;
+  settings.transfer_bytes = segment_count * kSegmentBytes;
+  return settings;
 }
 
 /// A channel of constant delay that drops one transmission for each element of `drops`. With drops,
@@ -70,14 +75,6 @@ TEST(TcpEndpoint, ReceiveWindowLimitsTheFlight) {
   settings.receive_window_bytes = 4500;
   EXPECT_THAT(run_exchange(settings).data_counts,
               ElementsAre(Pair(100, 4), Pair(200, 4), Pair(300, 2)));
-}
-
-TEST(TcpEndpoint, DelayedAckCoversTwoSegmentsOrWaits40Milliseconds) {
-  TcpSettings settings = make_reno_settings(4);
-  settings.delayed_ack = true;
-  settings.receive_window_bytes = 3 * kSegmentBytes;
-  EXPECT_THAT(run_exchange(settings).ack_counts,
-              ElementsAre(Pair(150, 1), Pair(190, 1), Pair(250, 1)));
 }
 
 TEST(TcpEndpoint, SackRepairsSeveralLossesInOneRoundTrip) {
@@ -136,7 +133,8 @@ TEST(TcpEndpoint, TimeoutExceedsTheRttByTheMinimumAndDoubles) {
 }
 
 TEST(TcpEndpoint, SynTimeoutDoublesUpTo60Seconds) {
-  TestNetwork network(make_tcp_scenario({}), [](const SentPacket&) { return std::nullopt; });
+  TestNetwork network(make_tcp_scenario(kExactSettings),
+                      [](const SentPacket&) { return std::nullopt; });
   network.run_until(200 * kSecond);
   std::vector<TimeNs> times_s;
   for (const SentPacket& packet : network.get_trace()) times_s.push_back(packet.time_ns / kSecond);
@@ -144,7 +142,7 @@ TEST(TcpEndpoint, SynTimeoutDoublesUpTo60Seconds) {
 }
 
 TEST(TcpEndpoint, UnlimitedTransferSendsNoNewDataFromTheStopTime) {
-  Scenario scenario = make_tcp_scenario({});
+  Scenario scenario = make_tcp_scenario(kExactSettings);
   scenario.flows[0].start_ns = kSecond;
   scenario.flows[0].stop_ns = kSecond + 3 * kRttNs;
   TestNetwork network(scenario, make_dropping_channel());
@@ -207,8 +205,9 @@ TEST(TcpHeader, RecoversTheEchoedTimestampAcrossAWrapOfItsLowBits) {
 }
 
 TEST(TcpWireFields, CountBytesWithSynAndFin) {
-  TestNetwork network(make_tcp_scenario({.transfer_bytes = 1500, .think_ns = 0}),
-                      make_dropping_channel());
+  TestNetwork network(
+      make_tcp_scenario({.transfer_bytes = 1500, .think_ns = 0, .send_jitter_ns = 0}),
+      make_dropping_channel());
   network.run_until(2 * kRttNs + kMillisecond);
   std::vector<TcpWireFields> fields;
   for (const SentPacket& packet : network.get_trace()) {

@@ -29,6 +29,7 @@ Scenario draw_scenario() {
   if (draw_integer(0, 3) == 0) settings.receive_window_bytes = draw_integer(1, 30'000);
   Scenario scenario = make_tcp_scenario(settings);
   scenario.seed = draw_integer(0, 1'000'000);
+  if (scenario.seed % 2 == 0) scenario.traffic[0].tcp.send_jitter_ns = 0;
   scenario.flows[0].stop_ns = kStopNs;
   return scenario;
 }
@@ -94,7 +95,7 @@ RC_GTEST_PROP(TcpProperty, EveryTransferFinishesAndDeliversEachByteOnce, ()) {
 
 RC_GTEST_PROP(TcpProperty, AcksReportExactlyTheSegmentsThatWereAccepted, (std::uint64_t seed)) {
   std::mt19937_64 random(seed);
-  const Scenario scenario = make_tcp_scenario({});
+  const Scenario scenario = make_tcp_scenario({.delayed_ack = false});
   TcpEndpoint receiver(scenario, 0, 1);
   const auto exchange_packet = [&](TcpPacketKind kind, SegmentNumber segment, int timestamp_ms) {
     TcpOutput input;

@@ -88,9 +88,9 @@ class TestNetwork {
       throw Error("the timer of direction {} is before {} ns", direction, min_timer_ns);
     }
     for (const TcpPacket& packet : std::exchange(output_.packets, {})) {
-      trace_.push_back({packet, now_ns, direction});
+      trace_.push_back({packet, output_.send_ns, direction});
       if (const auto delay_ns = channel_(trace_.back())) {
-        schedule_arrival(now_ns + *delay_ns, trace_.back());
+        schedule_arrival(output_.send_ns + *delay_ns, trace_.back());
       }
     }
   }

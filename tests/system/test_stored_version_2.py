@@ -1,0 +1,93 @@
+"""What release 0.2.0 stored. The expected digests are those of that release."""
+
+import shutil
+
+import pytest
+from inspection import read_files
+from program import REPOSITORY, run_orbitwarp
+from studies import compare_as_json, read_summary
+
+import orbitwarp
+
+SAMPLES = REPOSITORY / "tests/samples"
+UDP_RUN = SAMPLES / "sweep-v2/01-seed1"
+SCENARIO = UDP_RUN / "input/scenario.toml"
+TCP_RUN = SAMPLES / "tcp-sweep-v2/01-seed1"
+TCP_OVERRIDES = [
+    "--set=traffic.probe.protocol=tcp",
+    "--set=terminals.antennas=2",
+    "--set=handover.make_before_break=true",
+    "--set=handover.scheme=hysteresis",
+    "--set=output.packet_sample=10",
+]
+
+
+@pytest.mark.parametrize("run_directory", [UDP_RUN, TCP_RUN, SAMPLES / "checkpoint-v2"])
+def test_run_verifies_and_opens_in_python(run_directory):
+    assert "stats/ matches" in run_orbitwarp("verify", run_directory).stdout
+    run_orbitwarp("explain", run_directory)
+    run = orbitwarp.Run(run_directory)
+    assert len(run.read_table("packets")) > 0
+    delivered_count = run.read_statistics("flows").packets_delivered.sum()
+    assert delivered_count == run.read_summary()["packets_delivered"]
+
+
+def test_changed_peak_utilization_fails_verification(tmp_path):
+    path = shutil.copytree(UDP_RUN, tmp_path / "run") / "stats/summary.json"
+    path.write_text(path.read_text().replace('utilization": ', 'utilization": 1'))
+    assert "utilization" in run_orbitwarp("verify", tmp_path / "run", expected_status=1).stderr
+
+
+@pytest.mark.parametrize(
+    "sample, digest",
+    [("udp-checkpoint-v2", "fbcf65a1197fc38a"), ("agent-checkpoint-v2", "846b76b510ec25ac")],
+)
+def test_unaffected_checkpoint_resumes_to_the_statistics_of_a_new_run(tmp_path, sample, digest):
+    shutil.copytree(SAMPLES / sample, tmp_path / "resumed")
+    for name in ("resumed", "new"):
+        options = ["--output", tmp_path / name, "--processes=2", "--resume"]
+        run_orbitwarp("run", SAMPLES / sample, *options)
+    assert read_summary(tmp_path / "resumed")["digest"] == digest
+    assert read_files(tmp_path / "resumed/stats") == read_files(tmp_path / "new/stats")
+    run_orbitwarp("verify", tmp_path / "resumed")
+
+
+def test_affected_checkpoint_is_refused_and_kept(tmp_path):
+    sample = SAMPLES / "checkpoint-v2"
+    output = shutil.copytree(sample, tmp_path / "run")
+    result = run_orbitwarp("run", sample, "--output", output, "--resume", expected_status=2)
+    assert "model version 2, and version 3 changed TCP" in result.stderr
+    assert read_files(output) == read_files(sample)
+
+
+def test_unaffected_sweep_continues_with_the_current_goodput(tmp_path):
+    shutil.copytree(UDP_RUN.parent, tmp_path / "continued")
+    for name in ("continued", "new"):
+        run_orbitwarp("sweep", SCENARIO, "--seeds=2", "--output", tmp_path / name)
+    assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)
+    continued, new = (compare_as_json(tmp_path / name) for name in ("continued", "new"))
+    assert continued["results"] == new["results"]
+    uplink_bps = 200_000
+    assert read_summary(UDP_RUN)["traffic"][2]["goodput_bps"] > uplink_bps
+    assert read_summary(tmp_path / "new" / UDP_RUN.name)["traffic"][2]["goodput_bps"] <= uplink_bps
+
+
+def test_affected_sweep_opens_but_does_not_continue(tmp_path):
+    output = shutil.copytree(TCP_RUN.parent, tmp_path / "sweep")
+    command = ["sweep", SCENARIO, *TCP_OVERRIDES, "--output", output]
+    assert "the runs have model version 2" in run_orbitwarp(*command).stderr
+    message = run_orbitwarp(*command, "--seeds=2", expected_status=2).stderr
+    for change in ("changed TCP", "make_before_break", "hysteresis", "goodput"):
+        assert change in message
+
+
+def test_affected_run_is_compared_only_within_its_version(tmp_path):
+    run_orbitwarp("run", TCP_RUN, "--output", tmp_path / "new", "--processes=1")
+    for other_run in (tmp_path / "new", SAMPLES / "tcp-sweep-v1/01-seed1"):
+        result = run_orbitwarp("compare", TCP_RUN, other_run, expected_status=2)
+        assert "version 3 changed TCP" in result.stderr
+
+
+def test_stored_run_keeps_the_default_ack_policy_of_its_version():
+    comparison = compare_as_json(TCP_RUN, SAMPLES / "delayed-ack-v2")
+    assert comparison["varied_settings"] == ["traffic.probe.delayed_ack"]
