@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
+#include <utility>
 
 #include "plan/links/thread_budget.h"
 #include "plan/routes/route_table.h"
@@ -26,28 +28,40 @@ struct TargetPoint {
   float projection = 0;
 };
 
+struct RoundedArc {
+  NodeId neighbor : 26;
+  std::uint32_t step_count : 6;
+};
+
 /// By router: its distance from `landmark`, at most kUnreachedSteps. This is Dial's algorithm.
+/// `arcs` is parallel to `graph.ports`.
 std::vector<std::uint32_t> measure_distances(const PortGraph& graph,
-                                             std::span<const std::uint8_t> port_steps,
-                                             NodeId landmark) {
+                                             std::span<const RoundedArc> arcs, NodeId landmark) {
+  constexpr std::size_t kBucketCount = kMaxStepCount + 1;
   std::vector distances(graph.get_router_count(), kUnreachedSteps);
-  std::array<std::vector<NodeId>, kMaxStepCount + 1> buckets{{{landmark}}};
+  // Row `i` has element `i` of every bucket, so only the first rows are ever touched.
+  const auto rows =
+      std::make_unique_for_overwrite<std::array<NodeId, kBucketCount>[]>(distances.size() + 1);
+  std::array<std::size_t, kBucketCount> bucket_sizes{1};
+  rows[0][0] = landmark;
   distances[landmark] = 0;
-  for (std::uint32_t distance = 0, max_distance = 0; distance <= max_distance; ++distance) {
-    std::vector<NodeId>& bucket = buckets[distance % buckets.size()];
-    for (const NodeId router : bucket) {
+  for (std::uint32_t distance = 0, empty_count = 0; empty_count < kBucketCount; ++distance) {
+    const std::size_t size = std::exchange(bucket_sizes[distance % kBucketCount], 0);
+    empty_count = size == 0 ? empty_count + 1 : 0;
+    for (std::size_t index = 0; index < size; ++index) {
+      const NodeId router = rows[index][distance % kBucketCount];
       if (distances[router] < distance || (router >= graph.relay_count && distance > 0)) continue;
-      for (std::size_t port = graph.first_port[router]; port < graph.first_port[router + 1];
-           ++port) {
-        const NodeId neighbor = graph.ports[port].neighbor;
-        const std::uint32_t candidate = distance + port_steps[port];
-        if (candidate >= distances[neighbor]) continue;
-        distances[neighbor] = candidate;
-        max_distance = std::max(max_distance, candidate);
-        buckets[candidate % buckets.size()].push_back(neighbor);
+      const std::uint32_t first_port = graph.first_port[router];
+      for (const RoundedArc arc :
+           arcs.subspan(first_port, graph.first_port[router + 1] - first_port)) {
+        const std::uint32_t candidate = distance + arc.step_count;
+        const std::uint32_t previous = distances[arc.neighbor];
+        distances[arc.neighbor] = std::min(candidate, previous);
+        std::size_t& bucket_size = bucket_sizes[candidate % kBucketCount];
+        rows[bucket_size][candidate % kBucketCount] = arc.neighbor;
+        bucket_size += candidate < previous;
       }
     }
-    bucket.clear();
   }
   return distances;
 }
@@ -120,10 +134,12 @@ std::vector<NodeId> order_targets_in_batches(const PortGraph& graph,
   std::vector ordered_targets(targets.begin(), targets.end());
   if (targets.size() <= kBatchColumns) return ordered_targets;
 
-  std::vector<std::uint8_t> port_steps(graph.ports.size());
+  std::vector<RoundedArc> arcs(graph.ports.size());
   const double steps_per_weight = kTypicalStepCount / static_cast<double>(typical_weight);
-  std::ranges::transform(graph.ports, port_steps.begin(), [&](const ForwardingPort& port) {
-    return std::clamp<double>(port.weight * steps_per_weight + 0.5, 1, kMaxStepCount);
+  std::ranges::transform(graph.ports, arcs.begin(), [&](const ForwardingPort& port) {
+    const std::uint32_t step_count =
+        std::clamp<double>(port.weight * steps_per_weight + 0.5, 1, kMaxStepCount);
+    return RoundedArc{port.neighbor, step_count};
   });
   constexpr std::size_t kRouterCostNs = 20;
   std::array<std::vector<std::uint32_t>, kLandmarkCount> distances;
@@ -131,7 +147,7 @@ std::vector<NodeId> order_targets_in_batches(const PortGraph& graph,
       .run_tasks(kLandmarkCount, kLandmarkCount * graph.get_router_count() * kRouterCostNs,
                  [&](std::size_t index) {
                    distances[index] = measure_distances(
-                       graph, port_steps, targets[index * targets.size() / kLandmarkCount]);
+                       graph, arcs, targets[index * targets.size() / kLandmarkCount]);
                  });
 
   std::vector<TargetPoint> points;
