@@ -61,3 +61,26 @@ Spinning 20 times longer, and never falling back to the futex, changed nothing (
 
 Workers still wait about a quarter of the time. The planner's threads account for at most half of that; the rest is the
 variation of the load between rounds, and between virtual cores.
+
+## Overlapping the stages
+
+With a faster event loop, the machine process matters again. Its CPU ms per epoch, in 120 s of the reference (partitioned, 3 processes,
+a checkpoint after most epochs, start-up included), were 299:
+
+| routes | links | merging statistics | encoding them and the links | placement | hashes | kernel and copying |
+|---|---|---|---|---|---|---|
+| 93 | about 40 | 31 | about 25 | about 17 | 7 | 55 |
+
+Their rooflines add up to about 40: 17 for routes, 8 for links, and one pass each over 30 MB of statistics and 33 MB of output. But the serial share mattered more than the sum.
+One thread merged, encoded and wrote under the lock that the planner needed, and the planner ran links, routes, placement and its own output in sequence.
+
+| change | effect on the structure |
+|---|---|
+| the links of the next epoch are planned beside the routes of this one | they leave the planner's critical path. They need arenas of their own: two more of 11 MB |
+| the link blocks are encoded on another thread | the same |
+| statistics are merged by a thread per worker report, and encoded in parts of 8,192 flows | 56 serial ms become parallel. Threads decode 512 rows, and lock only to add them |
+| the collector's lock is never held during I/O | the planner no longer waits for the disk |
+| not built: routes ahead too | a third route table is 600 MB for `mega.toml`, and one search already fills the cores |
+
+Links are not planned ahead with feedback, or with plugins, whose schemes may share data. These changes save little CPU time. Their effect on the wall time
+needs idle cores, and was not measured apart.

@@ -69,3 +69,14 @@ each (3 ms), 84,000 positions at 45 cycles (1.3 ms), 86,400 fits at 70 cycles (2
 core-seconds per reference run. Not tried: sampling circular orbits by angle addition, which would change the
 last bits of positions; building the full candidate list only when a scheme asks for it; merging the link lists
 of consecutive epochs in parallel.
+
+## Two stalls
+
+From a profile of both builds sharing one busy core, in ms per reference epoch:
+
+| change | before | after |
+|---|---|---|
+| the kernel takes its test by reference; the copy read 16 bytes that had just been stored as 4 | 13.6 | about 10 |
+| culling tests all blocks in one call, and sizes its result once | 11.3 | 6.4 |
+
+Reusing the culled lists for several short epochs could save at most that 6.4, and was not built.

@@ -47,3 +47,28 @@ event was stale, and the first window tripped the causality check. It is now res
 
 An owner with feeders waits for no other owner, so a short cut link costs it nothing. Without contraction, on 8 machines, the greatest load of `hotspot.toml` fell from 1.31 to 1.21
 on 256 processes and from 1.22 to 1.17 on 1,000. That of `polar.toml` fell from 4.6 and 11.5 to 1.18. Wall times fell by 0 to 13%.
+
+## Refining the previous partition
+
+METIS ran in every epoch, on one thread, and moved 40% of the routers although the load had hardly changed. Now each group starts in the previous part of its
+busiest router, and three passes move single groups wherever that lowers the cut plus a quadratic penalty on the loads. METIS runs only if the
+result is 5% worse than its own last cut, or 5% out of balance.
+
+Means over the first 24 epochs of the reference for 8 parts, and 16 for 32, from the planner alone on a busy machine. Cut and balance are judged by
+a load prediction with 200,000 samples, not by a run. The time includes the contraction.
+
+| parts | variant | traffic cut | imbalance | routers moved | CPU ms | METIS calls |
+|---|---|---|---|---|---|---|
+| 8 | always METIS | 10.5% | 1.043 | 5,274 | 22.1 | 24 |
+| 8 | **refined** | 10.5% | 1.037 | 1,206 | 6.1 | 3 |
+| 8 | 0.3 times the penalty | 10.5% | 1.046 | 1,132 | 6.7 | 4 |
+| 8 | 3 times the penalty | 10.9% | 1.038 | 1,639 | 7.6 | 5 |
+| 8 | no worse cut accepted | 10.5% | 1.042 | 3,189 | 14.4 | 14 |
+| 8 | any cut accepted | 10.5% | 1.040 | 725 | 4.5 | 1 |
+| 32 | always METIS | 19.7% | 1.062 | 6,987 | 55.2 | 16 |
+| 32 | **refined** | 20.6% | 1.046 | 1,860 | 13.1 | 3 |
+
+The limit on the cut gains nothing here. It stays because single moves cannot follow a surge, or hours of drift.
+
+The load prediction now walks its samples by batch of route targets, and reads the links' rates in a loop of their own. With both builds sharing a core,
+the walk fell from 20 to 12 ms per epoch.

@@ -78,3 +78,15 @@ distributed plugin, so the engine scales that value instead. The first guess for
 An advertisement of more than 744 links exceeded a control packet, and from about 630 it could overflow a message with other records. Several
 independent advertisements per router, as in IS-IS, would have changed the saved state of every run. Fragments that are joined outside the
 declared state leave every earlier result and checkpoint as it was.
+
+## The cost of the estimate
+
+`submit` waits for the estimate, and the fluid model took 0.74 CPU seconds of it on one thread. It followed each flow through the 36 MB route table
+in the order of ids, and solved eight intervals of which the reference has three distinct ones. Now flows are traced by batch of targets, in parallel, transmitters are
+32 bytes with dense indices, and distinct intervals are solved in parallel. That takes 0.31 CPU seconds, of which about 0.07 are on the critical path.
+For `reference`, `hotspot` and `tcp-100k`, every estimate stayed within 0.001%.
+
+Also parallel now are the scenario's trigonometry and the clustering of the sites, about 60 ms each, which the machine process repeats.
+
+Not built: a sample of the flows, whose noise would overstate congestion; and submitting a rough estimate that is corrected later, since the
+layout and the admission would already depend on it.

@@ -3,7 +3,10 @@
 #include <metis.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <ranges>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/grouped_values.h"
@@ -18,6 +21,10 @@ constexpr double kTotalWeight = 1 << 22;
 /// METIS multiplies the target weight of a part by the actual weight of another in 32 bits.
 constexpr double kMaxPartWeight = 1 << 14;
 constexpr double kImbalanceTolerance = 1.05;
+/// By pass of refine_parts. Early passes follow the traffic, and late ones restore the balance.
+constexpr std::array kBalancePenalties = {1.0, 3.0, 9.0};
+/// A refined partition is kept while its cut is at most this multiple of METIS's last one.
+constexpr double kCutTolerance = 1.05;
 
 struct MetisGraph {
   std::vector<idx_t> offsets{0};
@@ -98,6 +105,52 @@ void move_overload(std::span<const double> group_shares, std::span<const double>
   }
 }
 
+/// The share of the edge weight that joins different parts.
+double compute_cut_share(const MetisGraph& graph, std::span<const std::uint32_t> parts) {
+  std::int64_t cut_weight = 0;
+  for (std::size_t group = 0; group < parts.size(); ++group) {
+    for (idx_t edge = graph.offsets[group]; edge < graph.offsets[group + 1]; ++edge)
+      cut_weight += parts[graph.neighbors[edge]] != parts[group] ? graph.edge_weights[edge] : 0;
+  }
+  return cut_weight / std::reduce(graph.edge_weights.begin(), graph.edge_weights.end(), 1.0);
+}
+
+/// Moves single groups to neighboring parts, wherever that lowers the sum of the cut and a
+/// quadratic penalty on the loads. Returns the greatest load of a part over its share.
+double refine_parts(const MetisGraph& graph, std::span<const double> group_shares,
+                    std::span<const double> part_shares, std::span<std::uint32_t> parts) {
+  std::vector<double> fills(part_shares.size());
+  for (std::size_t group = 0; group < parts.size(); ++group)
+    fills[parts[group]] += group_shares[group] / part_shares[parts[group]];
+  // By part: the weight of its edges to the current group.
+  std::vector<idx_t> connections(part_shares.size());
+  for (const double penalty : kBalancePenalties) {
+    for (std::size_t group = 0; group < parts.size(); ++group) {
+      const auto edges = std::views::iota(graph.offsets[group], graph.offsets[group + 1]);
+      for (const idx_t edge : edges)
+        connections[parts[graph.neighbors[edge]]] += graph.edge_weights[edge];
+      const double share = group_shares[group];
+      const auto take_score = [&](std::uint32_t part) {
+        return std::exchange(connections[part], 0) -
+               penalty * kTotalWeight * share * (fills[part] + share / (2 * part_shares[part]));
+      };
+      std::uint32_t& best_part = parts[group];
+      fills[best_part] -= share / part_shares[best_part];
+      double best_score = take_score(best_part);
+      for (const idx_t edge : edges) {
+        const std::uint32_t part = parts[graph.neighbors[edge]];
+        if (connections[part] == 0) continue;
+        if (const double score = take_score(part); score > best_score) {
+          best_score = score;
+          best_part = part;
+        }
+      }
+      fills[best_part] += share / part_shares[best_part];
+    }
+  }
+  return std::ranges::max(fills);
+}
+
 template <typename Range>
 std::vector<double> to_shares(const Range& values) {
   const double total = std::reduce(values.begin(), values.end(), 0.0);
@@ -140,16 +193,23 @@ std::vector<std::int32_t> compute_vertex_weights(std::span<const double> group_s
   return weights;
 }
 
-std::vector<std::uint32_t> partition_groups(const RouterGraph& graph, const RouterGroups& groups,
-                                            std::span<const double> part_sizes) {
+GroupPartition partition_groups(const RouterGraph& graph, const RouterGroups& groups,
+                                std::span<const double> part_sizes, GroupPartition previous) {
   const std::vector<double> group_shares = to_shares(groups.loads);
   const std::vector<double> part_shares = to_shares(part_sizes);
+  const MetisGraph metis_graph = build_metis_graph(graph, groups);
+  if (!previous.parts.empty() &&
+      refine_parts(metis_graph, group_shares, part_shares, previous.parts) <= kImbalanceTolerance &&
+      compute_cut_share(metis_graph, previous.parts) <=
+          kCutTolerance * previous.initial_cut_share) {
+    return previous;
+  }
   std::vector<std::uint32_t> parts(group_shares.size());
   if (group_shares.size() >= kMinGroupsPerPart * part_shares.size()) {
-    parts = run_metis(build_metis_graph(graph, groups), group_shares, part_shares);
+    parts = run_metis(metis_graph, group_shares, part_shares);
   }
   move_overload(group_shares, part_shares, parts);
-  return parts;
+  return {parts, compute_cut_share(metis_graph, parts)};
 }
 
 }  // namespace orbitwarp

@@ -22,6 +22,26 @@ RouterGroups make_single_groups(const RouterGraph& graph, std::span<const NodeId
   return result;
 }
 
+/// By group: the previous part of its busiest router that had one, or else 0. Empty if
+/// `previous_parts` is.
+std::vector<std::uint32_t> find_previous_group_parts(
+    const RouterGraph& graph, const RouterGroups& groups,
+    std::span<const std::uint32_t> previous_parts) {
+  if (previous_parts.empty()) return {};
+  std::vector<std::uint32_t> parts(groups.loads.size());
+  std::vector<double> max_loads(parts.size());
+  for (NodeId router = 0; router < previous_parts.size(); ++router) {
+    const std::uint32_t group = groups.groups[router];
+    const double load = graph.get_load().router_events[router];
+    if (group == RouterGroups::kNoGroup || previous_parts[router] == kNoPart ||
+        load <= max_loads[group])
+      continue;
+    max_loads[group] = load;
+    parts[group] = previous_parts[router];
+  }
+  return parts;
+}
+
 }  // namespace
 
 Partitioner::Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes,
@@ -40,7 +60,7 @@ const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
   for (const NodeId router : routers_) parts_[router] = 0;
   if (part_sizes_.size() == 1) return parts_;
 
-  assign_routers(graph);
+  assign_routers(graph, previous_parts);
   supply_satellites(graph);
   if (mode_ == PartitionMode::kDynamic && !previous_parts.empty()) relabel_parts(previous_parts);
   computed_ns_ = graph.get_plan().start_ns;
@@ -57,7 +77,8 @@ bool Partitioner::is_outdated(const RouterGraph& graph) const {
          graph.get_min_cut_delay_ns(parts_) < required_lookahead_ns;
 }
 
-void Partitioner::assign_routers(const RouterGraph& graph) {
+void Partitioner::assign_routers(const RouterGraph& graph,
+                                 std::span<const std::uint32_t> previous_parts) {
   const std::size_t part_count = part_sizes_.size();
   if (mode_ == PartitionMode::kById) {
     for (std::size_t index = 0; index < routers_.size(); ++index) {
@@ -76,7 +97,11 @@ void Partitioner::assign_routers(const RouterGraph& graph) {
       group_parts.push_back(to_bounded_integer(bits[0], part_count));
     }
   } else {
-    group_parts = partition_groups(graph, groups, speeds_);
+    GroupPartition partition = partition_groups(
+        graph, groups, speeds_,
+        {find_previous_group_parts(graph, groups, previous_parts), initial_cut_share_});
+    group_parts = std::move(partition.parts);
+    initial_cut_share_ = partition.initial_cut_share;
   }
   for (const NodeId router : routers_) parts_[router] = group_parts[groups.groups[router]];
 }
@@ -111,7 +136,7 @@ void Partitioner::supply_satellites(const RouterGraph& graph) {
   }
 }
 
-/// Renumbers parts of equal size so that many routers keep their previous part.
+/// Renumbers parts of equal size and speed so that many routers keep their previous part.
 void Partitioner::relabel_parts(std::span<const std::uint32_t> previous_parts) {
   using PartAndLabel = std::pair<std::uint32_t, std::uint32_t>;
   std::map<PartAndLabel, std::uint32_t> router_counts;
@@ -128,7 +153,9 @@ void Partitioner::relabel_parts(std::span<const std::uint32_t> previous_parts) {
   std::vector<bool> is_final(labels.size());
   for (const auto& overlap : overlaps) {
     const auto [part, label] = overlap.first;
-    if (is_final[part] || part_sizes_[part] != part_sizes_[label]) continue;
+    if (is_final[part] || part_sizes_[part] != part_sizes_[label] ||
+        speeds_[part] != speeds_[label])
+      continue;
     const std::size_t holder = std::ranges::find(labels, label) - labels.begin();
     if (is_final[holder]) continue;
     std::swap(labels[part], labels[holder]);

@@ -26,7 +26,7 @@ class Partitioner {
 
  private:
   bool is_outdated(const RouterGraph& graph) const;
-  void assign_routers(const RouterGraph& graph);
+  void assign_routers(const RouterGraph& graph, std::span<const std::uint32_t> previous_parts);
   void supply_satellites(const RouterGraph& graph);
   void relabel_parts(std::span<const std::uint32_t> previous_parts);
 
@@ -37,6 +37,8 @@ class Partitioner {
   bool needs_lookahead_ = true;
   std::vector<NodeId> routers_;
   std::vector<std::uint32_t> parts_;
+  /// See GroupPartition.
+  double initial_cut_share_ = 0;
   /// The start of the epoch for which `parts_` was computed, and its lookahead in that epoch.
   TimeNs computed_ns_ = 0;
   TimeNs computed_lookahead_ns_ = 0;
