@@ -4,7 +4,7 @@
 #include "base/hash.h"
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
-#include "cluster/leader/marker_adoption.h"
+#include "cluster/leader/records/marker_adoption.h"
 #include "metadata/member_state.h"
 #include "storage/object_file.h"
 

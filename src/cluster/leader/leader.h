@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/leader/leader_host.h"
-#include "cluster/leader/replicator.h"
-#include "cluster/leader/scheduler.h"
+#include "cluster/leader/queue/scheduler.h"
+#include "cluster/leader/replication/replicator.h"
 
 namespace orbitwarp {
 

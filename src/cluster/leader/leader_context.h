@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/leader/link_monitor.h"
-#include "cluster/leader/run_table.h"
+#include "cluster/leader/records/run_table.h"
 
 namespace orbitwarp {
 

@@ -1,4 +1,4 @@
-#include "cluster/leader/admission.h"
+#include "cluster/leader/queue/admission.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/leader/layout_choice.h"
+#include "cluster/leader/queue/layout_choice.h"
 
 #include <gtest/gtest.h>
 

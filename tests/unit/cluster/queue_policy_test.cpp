@@ -1,4 +1,4 @@
-#include "cluster/leader/queue_policy.h"
+#include "cluster/leader/queue/queue_policy.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

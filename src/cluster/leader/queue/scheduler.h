@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/leader/coordinator.h"
-#include "cluster/leader/queue_policy.h"
+#include "cluster/leader/execution/coordinator.h"
+#include "cluster/leader/queue/queue_policy.h"
 
 namespace orbitwarp {
 

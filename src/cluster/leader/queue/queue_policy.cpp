@@ -1,9 +1,9 @@
-#include "cluster/leader/queue_policy.h"
+#include "cluster/leader/queue/queue_policy.h"
 
 #include <algorithm>
 #include <tuple>
 
-#include "cluster/leader/fair_allocation.h"
+#include "cluster/leader/queue/fair_allocation.h"
 
 namespace orbitwarp {
 namespace {

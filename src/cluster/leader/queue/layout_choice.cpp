@@ -1,4 +1,4 @@
-#include "cluster/leader/layout_choice.h"
+#include "cluster/leader/queue/layout_choice.h"
 
 #include "engine/node_map.h"
 #include "placement/execution_model.h"

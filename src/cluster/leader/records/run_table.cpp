@@ -1,4 +1,4 @@
-#include "cluster/leader/run_table.h"
+#include "cluster/leader/records/run_table.h"
 
 #include "base/failpoint.h"
 

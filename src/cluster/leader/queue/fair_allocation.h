@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "cluster/leader/queue_entry.h"
+#include "cluster/leader/queue/queue_entry.h"
 
 namespace orbitwarp {
 

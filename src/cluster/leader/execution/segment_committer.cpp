@@ -1,7 +1,7 @@
-#include "cluster/leader/segment_committer.h"
+#include "cluster/leader/execution/segment_committer.h"
 
 #include "base/failpoint.h"
-#include "cluster/leader/object_locations.h"
+#include "cluster/leader/replication/object_locations.h"
 #include "run/generation_monitor.h"
 
 namespace orbitwarp {

@@ -1,4 +1,4 @@
-#include "cluster/leader/remote_generation.h"
+#include "cluster/leader/execution/remote_generation.h"
 
 namespace orbitwarp {
 

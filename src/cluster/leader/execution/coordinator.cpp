@@ -1,12 +1,12 @@
-#include "cluster/leader/coordinator.h"
+#include "cluster/leader/execution/coordinator.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <ranges>
 
-#include "cluster/leader/cluster_range_host.h"
-#include "cluster/leader/remote_generation.h"
+#include "cluster/leader/execution/cluster_range_host.h"
+#include "cluster/leader/execution/remote_generation.h"
 #include "run/time_ranges/range_execution.h"
 
 namespace orbitwarp {

@@ -2,7 +2,7 @@
 
 #include "cluster/leader/leader_context.h"
 #include "cluster/leader/periodic_thread.h"
-#include "cluster/leader/run_copies.h"
+#include "cluster/leader/replication/run_copies.h"
 
 namespace orbitwarp {
 

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "cluster/leader/admission.h"
+#include "cluster/leader/queue/admission.h"
 
 namespace orbitwarp {
 

@@ -1,9 +1,9 @@
-#include "cluster/leader/replicator.h"
+#include "cluster/leader/replication/replicator.h"
 
 #include <spdlog/spdlog.h>
 
 #include "base/version.h"
-#include "cluster/leader/marker_adoption.h"
+#include "cluster/leader/records/marker_adoption.h"
 
 namespace orbitwarp {
 namespace {

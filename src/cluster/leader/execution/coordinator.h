@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/leader/admission.h"
-#include "cluster/leader/object_locations.h"
-#include "cluster/leader/segment_committer.h"
+#include "cluster/leader/execution/segment_committer.h"
+#include "cluster/leader/queue/admission.h"
+#include "cluster/leader/replication/object_locations.h"
 #include "run/execution.h"
 #include "run/generation_monitor.h"
 

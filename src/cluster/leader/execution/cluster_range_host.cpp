@@ -1,8 +1,8 @@
-#include "cluster/leader/cluster_range_host.h"
+#include "cluster/leader/execution/cluster_range_host.h"
 
-#include "cluster/leader/object_locations.h"
-#include "cluster/leader/remote_machine.h"
-#include "cluster/leader/segment_committer.h"
+#include "cluster/leader/execution/remote_machine.h"
+#include "cluster/leader/execution/segment_committer.h"
+#include "cluster/leader/replication/object_locations.h"
 #include "cluster/range_requests.h"
 
 namespace orbitwarp {

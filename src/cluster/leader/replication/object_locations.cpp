@@ -1,4 +1,4 @@
-#include "cluster/leader/object_locations.h"
+#include "cluster/leader/replication/object_locations.h"
 
 #include "base/compression.h"
 #include "storage/object_file.h"

@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "cluster/leader/execution/remote_machine.h"
 #include "cluster/leader/link_monitor.h"
-#include "cluster/leader/remote_machine.h"
 #include "run/execution.h"
 #include "run/generation_monitor.h"
 

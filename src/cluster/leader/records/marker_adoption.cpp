@@ -1,4 +1,4 @@
-#include "cluster/leader/marker_adoption.h"
+#include "cluster/leader/records/marker_adoption.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,9 +1,9 @@
-#include "cluster/leader/scheduler.h"
+#include "cluster/leader/queue/scheduler.h"
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/leader/generation_adoption.h"
-#include "cluster/leader/layout_choice.h"
+#include "cluster/leader/execution/generation_adoption.h"
+#include "cluster/leader/queue/layout_choice.h"
 
 namespace orbitwarp {
 namespace {

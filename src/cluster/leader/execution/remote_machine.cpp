@@ -1,4 +1,4 @@
-#include "cluster/leader/remote_machine.h"
+#include "cluster/leader/execution/remote_machine.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/leader/run_history.h"
+#include "cluster/leader/records/run_history.h"
 
 #include <spdlog/spdlog.h>
 

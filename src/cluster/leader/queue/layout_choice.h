@@ -1,7 +1,7 @@
 // Chooses what a submission leaves open about the number of its machines. Pure functions.
 #pragma once
 
-#include "cluster/leader/admission.h"
+#include "cluster/leader/queue/admission.h"
 
 namespace orbitwarp {
 

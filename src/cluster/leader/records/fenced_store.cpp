@@ -1,4 +1,4 @@
-#include "cluster/leader/fenced_store.h"
+#include "cluster/leader/records/fenced_store.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/leader/object_locations.h"
+#include "cluster/leader/replication/object_locations.h"
 
 namespace orbitwarp {
 

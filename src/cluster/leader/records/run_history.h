@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/history_requests.h"
-#include "cluster/leader/fenced_store.h"
+#include "cluster/leader/records/fenced_store.h"
 
 namespace orbitwarp {
 

@@ -1,4 +1,4 @@
-#include "cluster/leader/generation_adoption.h"
+#include "cluster/leader/execution/generation_adoption.h"
 
 #include "run/generation_monitor.h"
 

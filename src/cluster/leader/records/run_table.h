@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "cluster/leader/run_history.h"
+#include "cluster/leader/records/run_history.h"
 
 namespace orbitwarp {
 

@@ -1,4 +1,4 @@
-#include "cluster/leader/run_copies.h"
+#include "cluster/leader/replication/run_copies.h"
 
 #include <set>
 

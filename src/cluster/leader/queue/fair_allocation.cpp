@@ -1,4 +1,4 @@
-#include "cluster/leader/fair_allocation.h"
+#include "cluster/leader/queue/fair_allocation.h"
 
 #include <algorithm>
 #include <deque>
