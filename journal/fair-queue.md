@@ -46,3 +46,37 @@ A restart is taken to cost 2 s, and further cores to give 60% of their ideal gai
 
 In the simulated queue of `queue_policy_test.cpp` (200 s per run on one core, 59% efficiency on eight, 1.5 s per start), 24
 runs on 8 machines end within 100 s. By arithmetic, whole machines would take 132 s, and packing without widening 112 s.
+
+## A run on several machines starved
+
+Under a stream of small runs, a run on two machines waited 1,376 s while 673 others passed it. The properties tested only finite queues, in which everything
+ends. The new one keeps up to three streams going, and bounds the time until a run of any layout has ended.
+
+| cause | change |
+|---|---|
+| a run that is forced to be partitioned held the cores of the replicated mode | it holds its processes and the spare cores |
+| only the first blocked run of the whole queue had a reservation | that of each user and priority has one |
+| a reservation binds only the users who come later, so those with fewer cores took the emptied node, which they even preferred | after eight passes, the run takes the first step of its priority |
+| a run that cannot shrink again widened into reserved cores | only resizable runs borrow them |
+| the reservation waited for the oldest runs, even for an endless one. The new property found this after 20 cases | runs that last an order of magnitude longer come last |
+
+With all of them, 5,000 random cases pass. Two designs were rejected on paper. Reserving for the oldest waiting run is first come, first served, and so puts
+a second user behind a whole sweep. Aging by time would make every run of a plain backlog overdue, and so immune to a fair preemption. Counting passes changes nothing
+while no run starts, so suspensions still cease.
+
+## Time ranges
+
+An uncommitted segment keeps its checkpoint and statistics: 7.7 MB for the reference and 28.4 MB for `heavy`, which have the same 182,000 flows. Admission takes that as 45 bytes per flow
+and 0.08 per event per second, a fit to these two points, and adds eight segments of overlap per range. Packets in long queues are not counted.
+
+A suspension discards all ranges but the first. So only a greater priority preempts such a run, and prefers other victims.
+
+## Why packing gained nothing on real machines
+
+24 references took 64 s of a machine each, where eight one-process runs of `orbitwarp run` need 38 s. This is from reading, not from a profile.
+
+- 24 runs on 64 cores cannot be one-process runs. They get 3, 3 and 2 workers, in lockstep.
+- The spare core went only to a run that had a whole machine, so packed runs had eight workers on eight cores. For one run, that cost 12%
+  ([replication-cost.md](replication-cost.md)). Packed runs now have seven workers together, unless each has only one. The gain is not measured yet.
+- The 38 s include no copies. Sending a reference costs about 22 CPU s on those machines, and in a backlog each also receives one.
+- The backlog ends with its slowest machine.

@@ -73,3 +73,45 @@ JSON, and every idle poll is executed.
 Schedule 237 found a fault that was already in version 0.1.0. A forwarded `submit` waited behind a cut link, the client retried elsewhere,
 the user deleted the run, and the healed link then delivered the first request, which created a new run. A key that the client generated
 is now never reused. With `--key`, such a request cannot be told from a deliberate resubmission.
+
+## Where the remaining seconds went
+
+On eight real machines, version 0.2.0 missed four targets: a lost leader once took 8.8 s (8), a slow partner up to 3.6 s (2), a minority 9.1 to
+11.7 s (10), and a lost machine 8.2 and 12.2 s (8). The simulated tests met all four, for two reasons. They read the commits from etcd, while the real
+measurement asks `status`. And they injected each fault at one instant of the commit cycle.
+
+The table has virtual times on eight simulated nodes with one run each, as the median and the maximum of 40 seeds. An epoch takes 1 s there, a process
+starts at once, and etcd has no election of its own. No run restarted without a cause, before or after.
+
+| fault | measure | before | after | cause, and change |
+|---|---|---|---|---|
+| the leader is lost | until `status` answers | 10.1, 10.3 s | 4.1, 5.4 s | a node forwards a request to the leader with a timeout of 10 s. It now cancels such requests when it sees another leader |
+| the same | no commit | 4.15, 5.5 s | 4.2, 4.45 s | a candidate whose transaction had an unknown outcome gave up its lease, and probed again. It now reads the key back |
+| minority | until `status` answers | 10.1, 16.7 s | 5.1, 16.7 s | as in the first row. The maximum is the simulated client's, which unlike the real one asks one node at a time, also in the minority |
+| the same | no commit | 5.6, 7.3 s | 4.1, 4.5 s | the new leader waited 1.5 s for the old one's partner. The candidate now probes all nodes during its challenge |
+| a machine is lost | no commit | 6.95, 7.55 s | 5.65, 6.45 s | after the timeout of 4 s, 0.7 s passed in waiting for a better cause, and 0.5 s for the node directory, which already knew |
+| the same, during a commit | no commit | 9.7, 9.75 s | 6.3, 6.5 s | the copy was hedged to further nodes, each of which waited 5 s for the lost source, and the coordinator waited for all. A copy now ends when its source is down |
+| slow partner | no commit | 1.2, 1.35 s | 1.1, 1.35 s | nothing in the leader |
+
+A client asks a further node after 0.25, 0.75, 1.5, 2.5, 3.75, 5.25, 7 and 9 s, and each earlier request hung. That would explain the real 8.8 s and the
+minority's 9.1 to 11.7 s, and the lost commit the 12.2 s. These attributions are inferences: the logs of those trials are gone.
+
+Three changes cannot show in the simulation, and their gains were not measured:
+
+- After an adoption, the first commit takes one segment, instead of copying all that accumulated meanwhile.
+- A slow answer of etcd made the client prefer the next member, which could be the lost one, at up to 1.6 s a time. It now skips the member that last timed out.
+- etcd's leader tested its disk by a write, and handed over only once that write had *finished*. It now does so after 300 ms.
+
+The slow partner's 3.6 s also occurred without a fault. A segment ends at the first epoch boundary after a second, so its length depends on the
+speed of the slowest machine, and no change here shortens it.
+
+The timeout of 4 s stays. Using the node directory's verdict, after 3 s, would save up to a second, but nothing shows that load never silences a daemon for that long.
+
+A recomputation that ends at the committed time is now no failure, so a run that loses both copies counts one restart, not two.
+
+## From a submission to the machine process
+
+`strace` of four local nodes, at a load average of 10, showed no polling interval on this path or in the last commit. The first write of the inputs came 92 ms before
+the machine process's `execve`, and the last segment's sync 62 ms before `submit --wait` returned (one trial). On the run's node, 13 of 19 syncs, spread over 17 ms, were
+for the unpacked inputs and for directories that were already durable. They are gone, since every start compares those files with the bundle. The rest is about 20 serial round
+trips, by reading the code.

@@ -47,3 +47,16 @@ An unoptimized Clang build, on 8 cores with a load average of 35 to 100.
 After a change of the nodes, the leader asks for the copies of every run that is not deleted, one after another, and `cluster drain`
 waits for that. A node with an empty disk receives the whole history in the background. A sweep lists the failed and cancelled runs once.
 None of these was timed with a million runs.
+
+## Flipped bits
+
+Of 6,464 single-bit flips in `history.db`, 126 hid runs without an error, and 11 kept the store from opening. Only the records had checksums, not the indexes or the schema.
+
+| option | outcome |
+|---|---|
+| `PRAGMA integrity_check` at every start | rejected on paper: it reads the whole history, and misses a flip after the start |
+| the leader compares the answers of two nodes | rejected on paper: every `submit` would wait for a second node, and two answers do not say which is wrong |
+| **a checksum in every page** | chosen. SQLite's own `cksumvfs` is an extension outside the library, so a VFS of 80 lines does it |
+
+A node that reads a wrong page empties its copy and refuses the request, as it did for a wrong record. The leader then asks the next node, and refills the first.
+A page that nothing reads is not checked.

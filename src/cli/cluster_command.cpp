@@ -46,8 +46,9 @@ void print_cluster_status(const nlohmann::json& status) {
                     report.disk_total_bytes / 1e9),
         is_up ? report.metadata_status : node.at("error").get<std::string>());
   }
-  fmt::print("leader: {}, under-replicated objects: {}\n", status.at("leader").get<std::string>(),
-             status.at("under_replicated_objects").dump());
+  fmt::print("leader: {}, under-replicated objects: {}{}\n", status.at("leader").get<std::string>(),
+             status.at("under_replicated_objects").dump(),
+             status.at("is_checking_copies") ? " so far (the copies are being checked)" : "");
 }
 
 void change_membership(const ClusterArguments& arguments, Membership membership) {

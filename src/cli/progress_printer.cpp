@@ -18,9 +18,10 @@ std::string format_progress(const RunStatus& status, std::string_view durability
   const auto convert_to_seconds = [](TimeNs time_ns) {
     return static_cast<double>(time_ns) / kSecond;
   };
-  std::string line = fmt::format("{}: {:g} of {:g} s {}", get_state_name(status.state),
-                                 convert_to_seconds(status.committed_ns),
-                                 convert_to_seconds(status.duration_ns), durability);
+  std::string line =
+      fmt::format("{}: {:g} of {:g} s {}", get_state_name(status.state),
+                  convert_to_seconds(status.committed_ns), convert_to_seconds(status.duration_ns),
+                  status.is_output_lost ? "lost" : durability);
   if (status.state == RunState::kRunning) {
     line += fmt::format(", {:.2f} M events/s", status.events_per_s / 1e6);
   }

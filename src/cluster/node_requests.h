@@ -212,7 +212,8 @@ struct ClaimedMachine {
   ORBITWARP_JSON_MEMBERS(ClaimedMachine, run_id, generation, job, committed_epoch)
 };
 
-/// Transfers all machine processes of the node to the leader of `term`.
+/// Transfers the machine processes of the node to the leader of `term`, apart from those of a later
+/// leader.
 struct ClaimMachinesRequest {
   static constexpr const char* kMethod = "claim_machines";
   using Response = std::vector<ClaimedMachine>;

@@ -9,8 +9,8 @@ RunRecord decode_run_record(std::string_view text) {
     throw Error("a run record has format version {}; expected 1 to {}", version,
                 kRunRecordFormatVersion);
   }
-  if (version == 1) {
-    // Version 2 only adds members, and `insert` keeps the existing ones.
+  if (version < kRunRecordFormatVersion) {
+    // Each version only adds members, and `insert` keeps the existing ones.
     const nlohmann::json defaults = RunRecord();
     stored.erase("format_version");
     stored.insert(defaults.begin(), defaults.end());

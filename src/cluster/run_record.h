@@ -11,7 +11,7 @@
 
 namespace orbitwarp {
 
-inline constexpr int kRunRecordFormatVersion = 2;
+inline constexpr int kRunRecordFormatVersion = 3;
 
 /// What a run needs from the scheduler.
 struct RunDemand {
@@ -56,7 +56,7 @@ struct RunRecord {
   std::uint32_t generation = 0;
   std::uint32_t restarts = 0;
   std::uint32_t suspensions = 0;
-  /// The scheduler ended the last generation at a checkpoint, so the next one is no restart.
+  /// The last generation ended at a checkpoint without a failure, so the next one is no restart.
   bool is_suspended = false;
   TimeNs committed_ns = 0;
   Epoch committed_epoch = 0;
@@ -68,6 +68,9 @@ struct RunRecord {
   std::optional<std::uint64_t> size_bytes;
   /// No copy of some committed object is left.
   bool needs_recomputation = false;
+  /// If not empty, the run is *lost*: no node has some saved object, and nothing can recompute it.
+  /// That ends only if a disk with a copy returns.
+  std::string loss_reason;
 
   /// kFinished, kFailed or kCancelled.
   std::optional<RunState> end_state;
@@ -75,7 +78,10 @@ struct RunRecord {
   /// The record of a deleted run stays, so that an old disk cannot bring the run back.
   bool is_deleted = false;
 
-  bool needs_execution() const { return !is_deleted && (!end_state || needs_recomputation); }
+  bool is_lost() const { return !loss_reason.empty(); }
+  bool needs_execution() const {
+    return !is_deleted && !is_lost() && (!end_state || needs_recomputation);
+  }
 
   /// Whether the next generation starts without a failure before it.
   bool is_queued() const { return generation == 0 || is_suspended; }
@@ -123,6 +129,11 @@ struct RunRecord {
       status.state = RunState::kRecovering;
       status.reason = "recomputing output of which both copies are lost";
     }
+    if (is_lost()) {
+      status.state = RunState::kFailed;
+      status.reason = loss_reason;
+      status.is_output_lost = true;
+    }
     return status;
   }
 
@@ -131,7 +142,7 @@ struct RunRecord {
                          initial_manifest, generation, restarts, committed_ns, committed_epoch,
                          committed_digest, manifest, mode, needs_recomputation, end_state,
                          failure_reason, is_deleted, tags, submission_time_s, suspensions,
-                         is_suspended, size_bytes)
+                         is_suspended, size_bytes, loss_reason)
 };
 
 [[noreturn]] inline void throw_unknown_run(const std::string& id) {

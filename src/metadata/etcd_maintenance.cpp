@@ -20,8 +20,24 @@ constexpr auto kSlowWriteTime = 300ms;
 constexpr auto kMinTransferInterval = 60s;
 constexpr auto kRequestTimeout = 5s;
 constexpr std::int64_t kMinFreedBytes = 4 << 20;
+/// etcd preallocates each file of its log with this size.
+constexpr std::int64_t kLogFileBytes = 64'000'000;
+constexpr auto kDefragmentationInterval = 20s;
+constexpr const char* kDefragmentationKey = "metadata/defragmentation";
 
 }  // namespace
+
+bool claim_defragmentation(MetadataStore& store, const EtcdDiskUsage& usage) {
+  // etcd copies the used pages to a new file, and exits if that fails.
+  if (usage.file_bytes < 2 * usage.used_bytes + kMinFreedBytes ||
+      usage.available_bytes < 2 * usage.used_bytes + kLogFileBytes ||
+      store.get_entry(kDefragmentationKey))
+    return false;
+  const Transaction claim{
+      .conditions = {{kDefragmentationKey, kAbsentRevision}},
+      .puts = {{kDefragmentationKey, "", store.grant_lease(kDefragmentationInterval)}}};
+  return store.commit_transaction(claim).outcome == TransactionOutcome::kCommitted;
+}
 
 void EtcdMaintenance::maintain_member(Clock::duration read_duration) {
   if (Clock::now() < next_time_ && read_duration < kSlowReadTime) return;
@@ -37,16 +53,21 @@ void EtcdMaintenance::maintain_member(Clock::duration read_duration) {
 void EtcdMaintenance::defragment_if_sparse(const nlohmann::json& status) {
   const std::int64_t file_bytes = get_integer_field(status, "dbSize");
   const std::int64_t used_bytes = get_integer_field(status, "dbSizeInUse");
-  if (file_bytes < 2 * used_bytes + kMinFreedBytes) return;
+  const std::int64_t available_bytes = std::filesystem::space(options_.data_directory).available;
+  if (!claim_defragmentation(store_, {file_bytes, used_bytes, available_bytes})) return;
   spdlog::info("metadata: defragmenting etcd, which uses {} of {} bytes", used_bytes, file_bytes);
   post_request("maintenance/defragment", nlohmann::json::object());
 }
 
 void EtcdMaintenance::transfer_leadership_if_slow(const std::string& own_id) {
-  const Clock::time_point start_time = Clock::now();
-  if (start_time < next_transfer_time_) return;
-  write_file_durably(options_.data_directory / "scratch/probe", "probe");
-  if (Clock::now() - start_time < kSlowWriteTime) return;
+  if (Clock::now() < next_transfer_time_) return;
+  // Behind the writes of a run, the probe can take many seconds, for which all commits would wait.
+  if (!probe_write_.valid() || probe_write_.wait_for(0s) == std::future_status::ready) {
+    probe_write_ = std::async(
+        std::launch::async,
+        [path = options_.data_directory / "scratch/probe"] { write_file_durably(path, "probe"); });
+  }
+  if (probe_write_.wait_for(kSlowWriteTime) == std::future_status::ready) return probe_write_.get();
   std::vector<RaftMember> others = EtcdMembership(gateway_, options_.self).list_members();
   std::erase_if(others,
                 [&](const RaftMember& other) { return other.is_learner || other.id == own_id; });

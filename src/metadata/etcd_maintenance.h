@@ -1,16 +1,30 @@
 #pragma once
 
 #include <chrono>
+#include <future>
 
 #include "metadata/etcd_gateway.h"
+#include "metadata/metadata_store.h"
 
 namespace orbitwarp {
+
+struct EtcdDiskUsage {
+  std::int64_t file_bytes = 0;
+  /// The part of the file that etcd uses.
+  std::int64_t used_bytes = 0;
+  /// On the file's disk.
+  std::int64_t available_bytes = 0;
+};
+
+/// Whether a member should defragment now. If so, no other member may for some seconds, since a
+/// member answers nothing meanwhile.
+bool claim_defragmentation(MetadataStore& store, const EtcdDiskUsage& usage);
 
 /// Keeps this node's running etcd member fast. Not thread-safe.
 class EtcdMaintenance {
  public:
-  EtcdMaintenance(EtcdGateway& gateway, const MemberOptions& options)
-      : gateway_(gateway), options_(options) {}
+  EtcdMaintenance(EtcdGateway& gateway, MetadataStore& store, const MemberOptions& options)
+      : gateway_(gateway), store_(store), options_(options) {}
 
   /// Call about twice a second while the member is a voter, with the duration of a read from it.
   void maintain_member(std::chrono::steady_clock::duration read_duration);
@@ -23,9 +37,11 @@ class EtcdMaintenance {
   void post_request(const std::string& method, const nlohmann::json& request);
 
   EtcdGateway& gateway_;
+  MetadataStore& store_;
   const MemberOptions& options_;
   std::chrono::steady_clock::time_point next_time_;
   std::chrono::steady_clock::time_point next_transfer_time_;
+  std::future<void> probe_write_;
 };
 
 }  // namespace orbitwarp

@@ -164,9 +164,12 @@ EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, c
     if (is_answer(result.reply)) {
       const auto elapsed = std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - start_time);
       answer_time_ = (3 * answer_time_.load() + elapsed) / 4;
-      preferred_index_ = index + (elapsed > kSlowAnswerTime ? 1 : 0);
+      const std::size_t next_index =
+          index + ((index + 1) % members.size() == failed_index_ ? 2 : 1);
+      preferred_index_ = elapsed > kSlowAnswerTime ? next_index : index;
       break;
     }
+    if (Clock::now() - start_time >= timeout) failed_index_ = index;
     if (result.reply.status == Status::kUnknown) {
       result.has_unknown_attempt = true;
       if (!is_idempotent) break;

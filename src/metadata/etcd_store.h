@@ -47,6 +47,8 @@ class EtcdStore final : public MetadataStore {
   const MemberProvider get_members_;
   /// The index of the member that answered last, or of the next one if that answer was slow.
   std::atomic<std::size_t> preferred_index_ = 0;
+  /// The member that last timed out. A slow answer does not make it the preferred one.
+  std::atomic<std::size_t> failed_index_ = SIZE_MAX;
   /// A moving average, which extends the timeouts under load. An attempt that times out costs a new
   /// TLS handshake, and so adds to that load.
   std::atomic<std::chrono::milliseconds> answer_time_{};

@@ -68,7 +68,7 @@ MemberSupervisor::MemberSupervisor(const MemberOptions& options, EtcdInstance& e
       exchange_(exchange),
       gateway_(gateway),
       store_(store),
-      maintenance_(gateway, options),
+      maintenance_(gateway, store, options),
       thread_([this](const std::stop_token& stop_token) {
         stop_token_ = stop_token;
         run_sessions();

@@ -58,7 +58,8 @@ MetadataStatus MetadataService::get_status() const {
   return implementation_->supervisor.get_status();
 }
 
-void MetadataService::set_members(const std::vector<MemberAddress>& members) {
+void MetadataService::set_members(const std::vector<MemberAddress>& members,
+                                  const Transaction::Condition& fence) {
   check_member_count(members);
   MemberExchange& exchange = implementation_->exchange;
   while (true) {
@@ -66,13 +67,16 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members) {
     if (entry) exchange.adopt_member_set(decode_member_set(entry->value));
     const MemberSet current = exchange.get_member_set();
     if (std::ranges::is_permutation(current.members, members)) return;
+    const std::optional<MetadataEntry> fence_entry = get_store().get_entry(fence.key);
+    if ((fence_entry ? fence_entry->revision : kAbsentRevision) != fence.expected_revision)
+      throw MetadataUnavailableError("the key {} has changed", fence.key);
 
     const MemberSet next{
         current.version + 1, members,
         current.previous_members.empty() ? current.members : current.previous_members};
     // The next iteration reads the outcome back.
     std::ignore = get_store().commit_transaction(
-        {.conditions = {{kMemberSetKey, entry ? entry->revision : kAbsentRevision}},
+        {.conditions = {{kMemberSetKey, entry ? entry->revision : kAbsentRevision}, fence},
          .puts = {{kMemberSetKey, encode_member_set(next)}}});
   }
 }

@@ -40,8 +40,9 @@ class MetadataCluster {
 
   /// Records that these one or three nodes are to be the members; they take over in the background.
   /// Needs a quorum. Idempotent. A replaced node that is alive should keep running until its
-  /// `is_voter` is false.
-  virtual void set_members(const std::vector<MemberAddress>& members) = 0;
+  /// `is_voter` is false. Throws Error, and changes nothing, unless `fence` holds.
+  virtual void set_members(const std::vector<MemberAddress>& members,
+                           const Transaction::Condition& fence) = 0;
 };
 
 /// Every node daemon has one, member or not. Thread-safe.
@@ -53,7 +54,8 @@ class MetadataService final : public MetadataCluster {
 
   MetadataStore& get_store() override;
   MetadataStatus get_status() const override;
-  void set_members(const std::vector<MemberAddress>& members) override;
+  void set_members(const std::vector<MemberAddress>& members,
+                   const Transaction::Condition& fence) override;
 
   /// Answers another node's PeerCaller, without blocking on the network. The daemon must serve this
   /// from its start, while the store is still unavailable.

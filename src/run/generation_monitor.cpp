@@ -124,9 +124,10 @@ bool GenerationMonitor::has_available_segments() const {
   });
 }
 
-std::optional<MachineFailed> GenerationMonitor::get_failure() const {
+std::optional<MachineFailed> GenerationMonitor::get_failure(bool is_cause_known) const {
   const std::lock_guard lock(mutex_);
-  const bool awaits_cause = failure_ && failure_->kind == FailureKind::kPeerLost &&
+  const bool awaits_cause = !is_cause_known && failure_ &&
+                            failure_->kind == FailureKind::kPeerLost &&
                             !has_elapsed(failure_time_, kRootCauseTimeout);
   return awaits_cause ? std::nullopt : failure_;
 }

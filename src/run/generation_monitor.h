@@ -35,8 +35,8 @@ class GenerationMonitor {
   std::vector<CompleteSegment> take_segments(Milliseconds timeout);
 
   /// The reason why the generation must end. A broken connection is withheld for a moment, because
-  /// the report of its cause usually follows from another machine.
-  std::optional<MachineFailed> get_failure() const;
+  /// the report of its cause usually follows from another machine, unless `is_cause_known`.
+  std::optional<MachineFailed> get_failure(bool is_cause_known = false) const;
 
   /// Sets the workers and the progress of `status`. Sets its state and reason unless the workers
   /// are still starting.

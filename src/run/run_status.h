@@ -66,6 +66,8 @@ struct RunStatus {
   std::optional<std::uint32_t> queue_position;
   /// How often the scheduler has stopped the run at a checkpoint, to preempt or resize it.
   std::uint32_t suspensions = 0;
+  /// The output before `committed_ns` has lost all copies, and cannot be recomputed.
+  bool is_output_lost = false;
 
   bool has_ended() const { return state >= RunState::kFinished; }
 };

@@ -11,6 +11,7 @@ void FakeEtcd::expire_leases() {
 }
 
 TransactionResult FakeEtcd::apply_transaction(const Transaction& transaction) {
+  observe_transaction(transaction);
   for (const auto& [key, expected_revision] : transaction.conditions) {
     if ((entries.contains(key) ? entries.at(key).revision : kAbsentRevision) != expected_revision)
       return {TransactionOutcome::kConflict};

@@ -20,6 +20,8 @@ struct FakeEtcd {
   std::map<std::string, Entry> entries;
   std::map<LeaseId, Lease> leases;
   Revision revision = 0;
+  /// Called before the conditions of each transaction are tested.
+  std::function<void(const Transaction&)> observe_transaction = [](const Transaction&) {};
   /// Called before each put.
   std::function<void(const Transaction::Put&)> observe_put;
 
@@ -35,7 +37,8 @@ class FakeMetadata final : public MetadataCluster, private MetadataStore {
 
   MetadataStore& get_store() override { return *this; }
   MetadataStatus get_status() const override { return status_; }
-  void set_members(const std::vector<MemberAddress>& members) override {
+  void set_members(const std::vector<MemberAddress>& members,
+                   const Transaction::Condition& /*fence*/) override {
     status_.members = members;
   }
 

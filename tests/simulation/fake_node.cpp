@@ -9,7 +9,7 @@ namespace {
 
 constexpr Milliseconds kStepDuration = 500ms;
 constexpr int kStepsPerEpoch = 2;
-constexpr Milliseconds kConnectTimeout = 3s;
+constexpr std::uint64_t kMaxWrongEpochs = 4;
 
 }  // namespace
 
@@ -37,6 +37,8 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::acknowledge_commit);
   add_handler(&FakeNode::stop_machine);
   add_handler(&FakeNode::claim_machines);
+  add_handler(&FakeNode::compare_checkpoints);
+  add_handler(&FakeNode::merge_statistics);
 }
 
 nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
@@ -100,20 +102,24 @@ RunInventory FakeNode::list_objects(const ListObjectsRequest& request) {
   return inventory;
 }
 
+Bytes FakeNode::download_object(const std::string& run_id, const LocatedObject& located) {
+  const auto& [object, sources] = located;
+  const Bytes* content = find_object(run_id, object.name);
+  for (auto source = sources.begin(); content == nullptr; ++source) {
+    if (source == sources.end()) throw UnavailableError("cannot read object {}", object.name);
+    if (FakeNode* peer = find_peer_(source->host)) {
+      content = peer->find_object(run_id, object.name);
+    } else {
+      sleep_for(machine_.source_timeout);
+    }
+  }
+  return *content;
+}
+
 EmptyMessage FakeNode::copy_objects(const CopyObjectsRequest& request) {
   std::map<std::string, Bytes> contents;
-  for (const auto& [object, sources] : request.objects) {
-    const Bytes* content = find_object(request.run_id, object.name);
-    for (auto source = sources.begin(); content == nullptr; ++source) {
-      if (source == sources.end()) throw UnavailableError("cannot read object {}", object.name);
-      if (FakeNode* peer = find_peer_(source->host)) {
-        content = peer->find_object(request.run_id, object.name);
-      } else {
-        sleep_for(kConnectTimeout);
-      }
-    }
-    contents[object.name] = *content;
-  }
+  for (const LocatedObject& located : request.objects)
+    contents[located.object.name] = download_object(request.run_id, located);
   wait_for_write();
   for (const auto& [name, content] : contents) store_object(request.run_id, name, content);
   return {};
@@ -172,10 +178,16 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   process.job = job;
   process.next_epoch = job.first_epoch;
   process.reports.add_report(WorkersStarted{{1}});
+  if (job.is_time_range() && job.checkpoints.empty() && job.first_epoch > 0) {
+    process.wrong_epoch_count = 1 + draw_index(kMaxWrongEpochs);
+    return {};
+  }
   EXPECT_EQ(job.checkpoints.empty(), job.first_epoch == 0);
   for (const ObjectInfo& checkpoint : job.checkpoints) {
     EXPECT_EQ(std::stoul(checkpoint.name) + 1, job.first_epoch);
-    if (find_object(process.run_id, checkpoint.name) == nullptr)
+    if (const Bytes* content = find_object(process.run_id, checkpoint.name))
+      process.wrong_epoch_count = std::stoull(*content);
+    else
       process.reports.add_report(MachineFailed{MachineFailed::Kind::kCrash, "no checkpoint"});
   }
   return {};
@@ -209,12 +221,31 @@ EmptyMessage FakeNode::stop_machine(const StopMachineRequest& request) {
 std::vector<ClaimedMachine> FakeNode::claim_machines(const ClaimMachinesRequest& request) {
   std::vector<ClaimedMachine> machines;
   for (const auto& [generation, process] : processes_) {
+    if (process->term > request.term) continue;
     process->term = request.term;
     machines.push_back({process->run_id, generation,
                         process->job ? encode_machine_job(*process->job) : "",
                         process->reports.get_committed_epoch()});
   }
   return machines;
+}
+
+bool FakeNode::compare_checkpoints(const CompareCheckpointsRequest& request) {
+  for (const ObjectInfo& checkpoint : {request.local_checkpoint, request.other_checkpoint.object})
+    EXPECT_EQ(std::stoul(checkpoint.name) + 1, request.epoch);
+  const Bytes local_state = download_object(request.run_id, {request.local_checkpoint});
+  const bool is_equal = local_state == download_object(request.run_id, request.other_checkpoint);
+  machine_.equal_comparison_count += is_equal;
+  return is_equal;
+}
+
+ObjectInfo FakeNode::merge_statistics(const MergeStatisticsRequest& request) {
+  Bytes content;
+  for (const ObjectInfo& object : request.merge.objects)
+    content = download_object(request.run_id, {object});
+  wait_for_write();
+  store_object(request.run_id, request.merge.name, content);
+  return {request.merge.name, content.size()};
 }
 
 void FakeNode::run_process(const std::string& generation, Process& process) {
@@ -234,7 +265,8 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
     process.reports.add_report(heartbeat);
     const Epoch committed_epoch = std::max(job.first_epoch, process.reports.get_committed_epoch());
     if (silent_peers.empty() && step_count % kStepsPerEpoch == 0 &&
-        process.next_epoch < std::min(job.end_epoch, committed_epoch + kMaxUncommittedSegments))
+        process.next_epoch < job.end_epoch &&
+        (job.is_time_range() || process.next_epoch < committed_epoch + kMaxUncommittedSegments))
       write_segment(process);
   }
 }
@@ -254,20 +286,26 @@ void FakeNode::write_segment(Process& process) {
     return process.reports.add_report(MachineFailed{MachineFailed::Kind::kDiskFull, "disk full"});
   const MachineJob& job = *process.job;
   const Epoch epoch = process.next_epoch++;
+  const bool is_wrong = process.wrong_epoch_count > 0;
+  process.wrong_epoch_count -= is_wrong;
   const auto write_object = [&](const std::string& kind) {
     const std::string name =
         fmt::format("{:08}-{}-{}.{}", epoch, job.generation, job.machine_index, kind);
-    store_object(process.run_id, name, kind);
-    return ObjectInfo{name, kind.size()};
+    const Bytes content = kind == "checkpoint" ? std::to_string(process.wrong_epoch_count) : kind;
+    store_object(process.run_id, name, content);
+    return ObjectInfo{name, content.size()};
   };
-  process.reports.add_report(
-      SegmentWritten{.first_epoch = epoch,
-                     .end_epoch = epoch + 1,
-                     .end_ns = (epoch + 1) * kSecond,
-                     .digest = job.machine_index == 0 ? get_epoch_digest(epoch) : 0,
-                     .trace = write_object("trace"),
-                     .statistics = write_object("statistics"),
-                     .checkpoint = write_object("checkpoint")});
+  process.reports.add_report(SegmentWritten{
+      .first_epoch = epoch,
+      .end_epoch = epoch + 1,
+      .end_ns = (epoch + 1) * kSecond,
+      .digest = job.machine_index == 0 ? get_epoch_digest(epoch) + is_wrong : 0,
+      .trace = write_object("trace"),
+      .statistics = write_object("statistics"),
+      .checkpoint = write_object("checkpoint"),
+      // The last wrong state collides with the true one.
+      .state_digest = process.wrong_epoch_count / 2,
+      .mode = job.is_time_range() ? ExecutionMode::kTimeRanges : ExecutionMode::kPartitioned});
 }
 
 }  // namespace orbitwarp

@@ -2,6 +2,7 @@
 
 #include "cluster/node/history_store.h"
 #include "cluster/node/report_log.h"
+#include "cluster/range_requests.h"
 #include "simulation/storage_checker.h"
 #include "simulation/virtual_time.h"
 
@@ -21,9 +22,13 @@ struct FakeMachine {
   FakeDisk disk;
   ThreadGroup threads;
   Milliseconds write_duration = 2ms;
+  /// How long a copy waits for a source that is unreachable.
+  Milliseconds source_timeout = 3s;
   bool is_disk_full = false;
   /// Requests with this method fail as they would because of a defect of the program.
   std::string failing_method;
+  /// Of the checkpoints of two time ranges.
+  std::size_t equal_comparison_count = 0;
 };
 
 class FakeNode;
@@ -32,7 +37,8 @@ class FakeNode;
 using PeerFinder = std::function<FakeNode*(const std::string&)>;
 
 /// A node daemon from its start until its crash, without its Election. It answers the requests of
-/// node_requests.h and history_requests.h, and its machine processes take a second per epoch.
+/// node_requests.h, history_requests.h and range_requests.h, and its machine processes take a
+/// second per epoch.
 class FakeNode {
  public:
   static constexpr std::uint32_t kCoreCount = 4;
@@ -52,6 +58,9 @@ class FakeNode {
     Epoch next_epoch = 0;
     ReportLog reports;
     SteadyClock::time_point poll_time = SteadyClock::now();
+    /// A time range that starts from an empty network has a wrong state, and writes wrong output,
+    /// for this many further epochs. It is the content of its checkpoints.
+    std::uint64_t wrong_epoch_count = 0;
   };
 
   template <typename Request>
@@ -59,6 +68,7 @@ class FakeNode {
   void wait_for_write();
   void store_object(const std::string& run_id, const std::string& name, ByteView content);
   const Bytes* find_object(const std::string& run_id, const std::string& name);
+  Bytes download_object(const std::string& run_id, const LocatedObject& located);
 
   NodeReport describe_node(const DescribeNodeRequest& request);
   bool probe_node(const ProbeNodeRequest& request);
@@ -75,6 +85,8 @@ class FakeNode {
   EmptyMessage acknowledge_commit(const AcknowledgeCommitRequest& request);
   EmptyMessage stop_machine(const StopMachineRequest& request);
   std::vector<ClaimedMachine> claim_machines(const ClaimMachinesRequest& request);
+  bool compare_checkpoints(const CompareCheckpointsRequest& request);
+  ObjectInfo merge_statistics(const MergeStatisticsRequest& request);
   void run_process(const std::string& generation, Process& process);
   std::vector<std::uint32_t> find_silent_peers(const MachineJob& job) const;
   void write_segment(Process& process);

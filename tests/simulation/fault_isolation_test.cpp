@@ -1,82 +1,11 @@
 // One fault at a time on eight nodes. All times are virtual.
-#include "simulation/simulation_checks.h"
+#include "simulation/eight_node_fixture.h"
 
 namespace orbitwarp {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr Epoch kLongRunEpochs = 1000;
-/// The time between the commits of a healthy run.
-constexpr Milliseconds kCommitInterval = 1s;
-
-class FaultIsolationTest : public testing::Test {
- protected:
-  /// One run per node. Returns their ids by node index.
-  std::map<std::size_t, std::string> fill_nodes() {
-    std::map<std::size_t, std::string> ids;
-    for (std::size_t count = 0; count < cluster_.get_node_count(); ++count) {
-      const std::string id = start_run(kLongRunEpochs);
-      ids[list_nodes_of(id).at(0)] = id;
-    }
-    EXPECT_EQ(ids.size(), cluster_.get_node_count());
-    return ids;
-  }
-
-  std::string start_run(Epoch epoch_count, std::uint32_t machine_count = 1) {
-    std::string id = cluster_.submit_run(std::to_string(run_count_++), epoch_count, machine_count);
-    wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > 0; });
-    started_ids_.push_back(id);
-    return id;
-  }
-
-  std::vector<std::size_t> list_nodes_of(const std::string& id) {
-    std::vector<std::size_t> indices;
-    for (const ProcessLocation& worker : cluster_.get_status(id).workers)
-      indices.push_back(SimulatedCluster::get_node_index(worker.node));
-    return indices;
-  }
-
-  /// The longest time without a commit during the next 20 s, by run id.
-  std::map<std::string, Milliseconds> measure_stalls() {
-    std::map<std::pair<std::string, Epoch>, Milliseconds> epoch_durations;
-    std::map<std::string, Milliseconds> stalls;
-    for (int step = 0; step < 200; ++step, sleep_for(100ms)) {
-      for (const std::string& id : started_ids_) {
-        const Epoch epoch = cluster_.get_record(id).committed_epoch;
-        stalls[id] = std::max(stalls[id], epoch_durations[{id, epoch}] += 100ms);
-      }
-    }
-    return stalls;
-  }
-
-  /// Node 2 is the only etcd member whose partner is none.
-  void elect_node_2() {
-    for (std::size_t leader = 0; (leader = cluster_.find_leader()) != 2; sleep_for(8s))
-      cluster_.get_machine(leader).threads.resume_time = SteadyClock::now() + 6s;
-  }
-
-  void archive_runs() {
-    wait_until("etcd holds no run", [&] {
-      const auto& entries = cluster_.get_etcd().entries;
-      return entries.lower_bound(kRunKeyPrefix) == entries.end();
-    });
-  }
-
-  void restart_nodes(const std::function<void()>& change) {
-    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
-      cluster_.crash_node(index);
-    change();
-    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
-      cluster_.start_node(index);
-  }
-
-  SimulatedCluster cluster_{1, 8};
-
- private:
-  int run_count_ = 0;
-  std::vector<std::string> started_ids_;
-};
+using FaultIsolationTest = EightNodeFixture;
 
 TEST_F(FaultIsolationTest, NewLeaderAdoptsTheRunsOfOtherNodes) {
   const std::size_t leader = cluster_.find_leader();
@@ -147,6 +76,42 @@ TEST_F(FaultIsolationTest, LostMachineDelaysOnlyItsOwnRun) {
     EXPECT_LE(stalls.at(id), index == 5 ? 8s : 2 * kCommitInterval);
 }
 
+TEST_F(FaultIsolationTest, CopyFromALostMachineDoesNotDelayTheReplay) {
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).source_timeout = 5s;
+  const std::string id = start_run(kLongRunEpochs);
+  const std::size_t index = list_nodes_of(id).at(0);
+  const auto& objects = cluster_.get_machine(index).disk.objects[id];
+  const auto is_new_trace = [](const auto& object) {
+    return object.first.starts_with("00000004-") && object.first.ends_with(".trace");
+  };
+  while (std::ranges::none_of(objects, is_new_trace)) sleep_for(1ms);
+  // The leader still learns of this segment, but no other node can read it.
+  const std::size_t leader = SimulatedCluster::get_node_index(
+      nlohmann::json::parse(cluster_.get_etcd().entries.at(kLeaderKey).value).at("name"));
+  cluster_.set_partitioned({index}, true);
+  cluster_.set_links_cut({index}, {leader}, false);
+  sleep_for(20ms);
+  cluster_.crash_node(index);
+  EXPECT_LE(measure_stalls().at(id), kUnreachableTimeout + 2 * kCommitInterval);
+}
+
+TEST_F(FaultIsolationTest, RequestsDoNotWaitForALeaderThatHasBeenReplaced) {
+  const std::size_t leader = cluster_.find_leader();
+  sleep_for(2s);
+  cluster_.crash_node(leader);
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  cluster_.call_leader(RunStatusRequest());
+  EXPECT_LE(get_elapsed_s(start_time), 5);
+}
+
+TEST_F(FaultIsolationTest, NewLeaderDoesNotWaitForTheRestOfAMinority) {
+  elect_node_2();
+  const std::map<std::size_t, std::string> ids = fill_nodes();
+  cluster_.set_partitioned({2, 3}, true);
+  EXPECT_LE(measure_stalls().at(ids.at(4)), 4s);
+}
+
 TEST_F(FaultIsolationTest, CancelDoesNotWaitForACommitThatLacksItsMarkers) {
   const std::string id = start_run(kLongRunEpochs);
   for (std::size_t index = 1; index < cluster_.get_node_count(); ++index)
@@ -159,7 +124,7 @@ TEST_F(FaultIsolationTest, CancelDoesNotWaitForACommitThatLacksItsMarkers) {
   EXPECT_LT(status.committed_ns, cluster_.get_record(id).committed_ns);
 }
 
-TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnlyToRecomputeAndToContinue) {
+TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnce) {
   const std::string id = start_run(10);
   sleep_for(2s);
   const std::size_t index = list_nodes_of(id).at(0);
@@ -167,7 +132,7 @@ TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnlyToRecomputeAndToCon
   cluster_.crash_node(index ^ 1);
   const RunStatus status = wait_for_end(cluster_, id);
   EXPECT_EQ(status.state, RunState::kFinished);
-  EXPECT_EQ(status.restarts, 2U);
+  EXPECT_EQ(status.restarts, 1U);
 }
 
 TEST_F(FaultIsolationTest, RunWithLostOutputIsNotReportedAsFinished) {

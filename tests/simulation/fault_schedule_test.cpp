@@ -111,17 +111,17 @@ struct ClientRun {
   }
 };
 
-ClientRun execute_client(SimulatedCluster& cluster, const std::string& key) {
+ClientRun execute_client(SimulatedCluster& cluster, const std::string& key, bool has_time_ranges) {
   sleep_for(draw_duration(4s));
-  const Epoch epoch_count = 2 + draw_index(8);
-  const std::uint32_t machine_count = 1 + draw_index(3);
-  ClientRun run{cluster.submit_run(key, epoch_count, machine_count)};
+  const Epoch epoch_count = has_time_ranges ? 8 + draw_index(24) : 2 + draw_index(8);
+  const std::uint32_t machine_count = has_time_ranges ? 2 + draw_index(2) : 1 + draw_index(3);
+  ClientRun run{cluster.submit_run(key, epoch_count, machine_count, has_time_ranges)};
   const Milliseconds cancel_delay = draw_index(3) == 0 ? draw_duration(12s) : 1h;
   const SteadyClock::time_point start_time = SteadyClock::now();
   wait_until("the run has ended", [&] {
     return run.check_status(cluster).has_ended() || has_elapsed(start_time, cancel_delay);
   });
-  EXPECT_EQ(cluster.submit_run(key, epoch_count, machine_count), run.id);
+  EXPECT_EQ(cluster.submit_run(key, epoch_count, machine_count, has_time_ranges), run.id);
   if (cancel_delay == 1h) return run;
   run.is_deleted = draw_index(2) == 0;
   cluster.call_leader(CancelRunRequest{run.id, run.is_deleted});
@@ -151,8 +151,12 @@ void check_final_state(SimulatedCluster& cluster, std::vector<ClientRun>& runs) 
   wait_until("all machine processes have ended", [&] { return cluster.count_processes() == 0; });
 }
 
-/// Returns the virtual time at its end.
-SteadyClock::time_point execute_schedule(std::uint64_t seed) {
+struct ScheduleResult {
+  SteadyClock::time_point end_time;
+  bool has_joined_ranges = false;
+};
+
+ScheduleResult execute_schedule(std::uint64_t seed, bool has_time_ranges = false) {
   SimulatedCluster cluster(seed, 3 + seed % 4);
   FaultInjector injector(cluster);
   std::vector<ClientRun> runs;
@@ -161,7 +165,8 @@ SteadyClock::time_point execute_schedule(std::uint64_t seed) {
     const std::size_t client_count = 1 + draw_index(3);
     run_concurrently(client_count + 1 + draw_index(3), [&](std::size_t index) {
       if (index < client_count) {
-        runs.push_back(execute_client(cluster, fmt::format("{}-{}", round, index)));
+        runs.push_back(
+            execute_client(cluster, fmt::format("{}-{}", round, index), has_time_ranges));
       } else {
         sleep_for(draw_duration(8s));
         injector.inject_random_fault();
@@ -170,7 +175,10 @@ SteadyClock::time_point execute_schedule(std::uint64_t seed) {
     if (round > 1) sleep_for(draw_duration(20s));
   }
   check_final_state(cluster, runs);
-  return SteadyClock::now();
+  ScheduleResult result{SteadyClock::now()};
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+    result.has_joined_ranges |= cluster.get_machine(index).equal_comparison_count > 0;
+  return result;
 }
 
 TEST(FaultScheduleTest, PromisesHold) {
@@ -182,8 +190,19 @@ TEST(FaultScheduleTest, PromisesHold) {
   }
 }
 
+TEST(FaultScheduleTest, PromisesHoldWithTimeRanges) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 4);
+  std::uint64_t joining_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(joining_count += execute_schedule(seed, true).has_joined_ranges);
+  }
+  EXPECT_GE(joining_count, count / 2);
+}
+
 TEST(FaultScheduleTest, SeedDeterminesTheSchedule) {
-  EXPECT_EQ(execute_schedule(5), execute_schedule(5));
+  EXPECT_EQ(execute_schedule(5).end_time, execute_schedule(5).end_time);
 }
 
 }  // namespace

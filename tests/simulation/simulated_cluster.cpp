@@ -158,6 +158,8 @@ void SimulatedCluster::crash_node(std::size_t index) {
   tasks_.start_task([daemon = daemons_[index]] { daemon->election.reset(); });
 }
 
+FakeNode& SimulatedCluster::get_node(std::size_t index) { return daemons_[index]->node; }
+
 std::size_t SimulatedCluster::count_processes() const {
   std::size_t process_count = 0;
   for (const std::shared_ptr<Daemon>& daemon : daemons_)
@@ -221,12 +223,14 @@ nlohmann::json SimulatedCluster::call_any_node(const RequestEnvelope& request) {
 }
 
 std::string SimulatedCluster::submit_run(const std::string& key, Epoch epoch_count,
-                                         std::uint32_t machine_count) {
-  const SubmitRunRequest request{
+                                         std::uint32_t machine_count, bool has_time_ranges) {
+  SubmitRunRequest request{
       .idempotency_key = key,
       .demand = {.process_count = machine_count, .machine_count = machine_count},
       .epoch_count = epoch_count,
       .manifest = {.model_version = kModelVersion, .duration_ns = epoch_count * kSecond}};
+  if (has_time_ranges)
+    request.demand.time_ranges = {.range_count = machine_count, .statistics_shape = {epoch_count}};
   return call_leader(request, encode_input_bundle({}));
 }
 

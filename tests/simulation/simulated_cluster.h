@@ -17,6 +17,8 @@ class SimulatedCluster {
 
   std::size_t get_node_count() const { return machines_.size(); }
   FakeMachine& get_machine(std::size_t index) { return machines_[index]; }
+  ClusterFile& get_file() { return file_; }
+  FakeNode& get_node(std::size_t index);
   FakeEtcd& get_etcd() { return etcd_; }
   const RunRecord& get_record(const std::string& run_id) const {
     return checker_.get_record(run_id);
@@ -38,9 +40,10 @@ class SimulatedCluster {
   typename Request::Response call_leader(const Request& request, ByteView attachment = {}) {
     return call_any_node(wrap_request(request, attachment));
   }
-  /// Each epoch is one second, of simulated time and of the virtual clock.
-  std::string submit_run(const std::string& key, Epoch epoch_count,
-                         std::uint32_t machine_count = 1);
+  /// Each epoch is one second, of simulated time and of the virtual clock. With
+  /// `has_time_ranges`, each machine has one.
+  std::string submit_run(const std::string& key, Epoch epoch_count, std::uint32_t machine_count = 1,
+                         bool has_time_ranges = false);
   RunStatus get_status(const std::string& run_id) {
     return call_leader(RunStatusRequest{run_id}).at(0);
   }

@@ -44,22 +44,21 @@ void Election::campaign(const std::stop_token& stop_token) {
   const bool is_voter = host_.metadata.get_status().is_voter;
   // The probe is first, so that it overlaps etcd's own election if that node also led etcd.
   const std::shared_ptr<const NodeRecord> probed = known_leader_;
-  const std::string unreachable_node =
-      is_voter && probed && !transport_->is_node_reachable(probed->name, probed->endpoint)
-          ? probed->name
-          : "";
+  NodeNames unreachable_nodes;
+  if (is_voter && probed && !transport_->is_node_reachable(probed->name, probed->endpoint))
+    unreachable_nodes.insert(probed->name);
   const std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
   if (!entry) {
-    known_leader_.store(nullptr);
-    if (is_voter) serve_term(stop_token, {{kLeaderKey, kAbsentRevision}}, unreachable_node);
+    set_known_leader(nullptr);
+    if (is_voter) serve_term(stop_token, {{kLeaderKey, kAbsentRevision}}, unreachable_nodes);
     return;
   }
   const NodeRecord leader = nlohmann::json::parse(entry->value);
-  known_leader_ = std::make_shared<const NodeRecord>(leader);
+  set_known_leader(std::make_shared<const NodeRecord>(leader));
   if (entry->value == own_record_) {
     // The key of an earlier term of this node need not expire first.
     serve_term(stop_token, {{kLeaderKey, entry->revision}});
-  } else if (leader.name == unreachable_node) {
+  } else if (unreachable_nodes.contains(leader.name)) {
     challenge_leader(stop_token, leader.name, entry->revision);
   } else {
     sleep_unless_stopped(stop_token, (is_voter ? 1 : 3) * kPollInterval / 2);
@@ -73,36 +72,73 @@ void Election::challenge_leader(const std::stop_token& stop_token, const std::st
       {.conditions = {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, kAbsentRevision}},
        .puts = {{kLeaderChallengeKey, own_record_}}});
   const std::optional<MetadataEntry> challenge = store_.get_entry(kLeaderChallengeKey);
-  if (challenge && sleep_unless_stopped(stop_token, kChallengeTimeout)) {
-    serve_term(stop_token,
-               {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, challenge->revision}},
-               leader_name);
+  if (!challenge) return;
+  NodeNames unreachable_nodes = find_unreachable_nodes(stop_token);
+  unreachable_nodes.insert(leader_name);
+  if (stop_token.stop_requested()) return;
+  serve_term(stop_token,
+             {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, challenge->revision}},
+             unreachable_nodes);
+}
+
+NodeNames Election::find_unreachable_nodes(const std::stop_token& stop_token) {
+  const std::vector<MemberAddress>& nodes = host_.cluster.nodes;
+  std::mutex mutex;
+  NodeNames names;
+  run_concurrently(nodes.size() + 1, [&](std::size_t index) {
+    if (index == nodes.size()) {
+      sleep_unless_stopped(stop_token, kChallengeTimeout);
+    } else if (!transport_->is_node_reachable(nodes[index].name, get_endpoint(nodes[index]))) {
+      const std::scoped_lock lock(mutex);
+      names.insert(nodes[index].name);
+    }
+  });
+  return names;
+}
+
+void Election::set_known_leader(const std::shared_ptr<const NodeRecord>& leader) {
+  const std::shared_ptr<const NodeRecord> previous = known_leader_.exchange(leader);
+  if (previous && (!leader || leader->name != previous->name))
+    transport_->cancel_calls(previous->endpoint);
+}
+
+std::optional<Revision> Election::commit_election(const Transaction& election) {
+  for (bool has_unknown_attempt = false;; has_unknown_attempt = true) {
+    const TransactionResult result = store_.commit_transaction(election);
+    if (result.outcome == TransactionOutcome::kCommitted) return result.revision;
+    if (result.outcome == TransactionOutcome::kConflict) return std::nullopt;
+    // Giving up would cost another probe and another challenge.
+    const std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
+    if (entry && entry->value == own_record_ &&
+        entry->revision != election.conditions.front().expected_revision)
+      return entry->revision;
+    if (has_unknown_attempt) return std::nullopt;
   }
 }
 
 void Election::serve_term(const std::stop_token& stop_token,
                           std::vector<Transaction::Condition> conditions,
-                          const std::string& unreachable_node) {
+                          const NodeNames& unreachable_nodes) {
   const LeaseId lease = store_.grant_lease(kLeaseTime);
-  const TransactionResult election =
-      store_.commit_transaction({.conditions = std::move(conditions),
-                                 .puts = {{kLeaderKey, own_record_, lease}},
-                                 .deleted_keys = {kLeaderReadyKey, kLeaderChallengeKey}});
-  if (election.outcome == TransactionOutcome::kCommitted) {
+  const std::optional<Revision> revision =
+      commit_election({.conditions = std::move(conditions),
+                       .puts = {{kLeaderKey, own_record_, lease}},
+                       .deleted_keys = {kLeaderReadyKey, kLeaderChallengeKey}});
+  if (revision) {
     spdlog::info("this node is the leader");
-    known_leader_.store(nullptr);
-    host_leader(stop_token, lease, election.revision, unreachable_node);
+    set_known_leader(nullptr);
+    host_leader(stop_token, lease, *revision, unreachable_nodes);
     spdlog::warn("this node is no longer the leader");
   }
   store_.revoke_lease(lease);
 }
 
 void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
-                           const std::string& unreachable_node) {
+                           const NodeNames& unreachable_nodes) {
   holds_term_ = true;
   const std::stop_callback on_stop(stop_token, [this] { holds_term_ = false; });
   const Thread defender([&](const std::stop_token& token) { defend_term(token, lease, revision); });
-  const auto leader = std::make_shared<Leader>(host_, revision, unreachable_node);
+  const auto leader = std::make_shared<Leader>(host_, revision, unreachable_nodes);
   leader_ = leader;
   const Transaction announcement{.conditions = {{kLeaderKey, revision}},
                                  .puts = {{kLeaderReadyKey, own_record_, lease}}};

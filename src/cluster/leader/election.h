@@ -28,11 +28,18 @@ class Election {
   void campaign(const std::stop_token& stop_token);
   void challenge_leader(const std::stop_token& stop_token, const std::string& leader_name,
                         Revision leader_revision);
-  /// Leads until the term ends, if `conditions` hold. It does not wait for `unreachable_node`.
+  /// Takes kChallengeTimeout.
+  NodeNames find_unreachable_nodes(const std::stop_token& stop_token);
+  /// Also ends the requests that were forwarded to another leader, so that their clients retry.
+  void set_known_leader(const std::shared_ptr<const NodeRecord>& leader);
+  /// Leads until the term ends, if `conditions` hold, of which the first is that on kLeaderKey. It
+  /// does not wait for `unreachable_nodes`.
   void serve_term(const std::stop_token& stop_token, std::vector<Transaction::Condition> conditions,
-                  const std::string& unreachable_node = "");
+                  const NodeNames& unreachable_nodes = {});
+  /// Returns the new revision of kLeaderKey, if `election` has been applied.
+  std::optional<Revision> commit_election(const Transaction& election);
   void host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
-                   const std::string& unreachable_node);
+                   const NodeNames& unreachable_nodes);
   void defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision);
   RunStatus get_status_without_leader(const std::string& run_id, const NodeRecord& leader);
 

@@ -10,25 +10,25 @@
 
 namespace orbitwarp {
 
-Leader::Leader(const LeaderHost& host, Revision revision, const std::string& unreachable_node)
+Leader::Leader(const LeaderHost& host, Revision revision, const NodeNames& unreachable_nodes)
     : host_(host),
-      nodes_(host.create_transport()),
+      nodes_(host.create_transport(), revision),
       store_(host.metadata.get_store(), revision, nodes_, host.self.name),
       links_(nodes_),
       history_(store_, nodes_),
       runs_(store_, nodes_, history_),
       context_{host.self.name, host.append_log, nodes_, links_, history_, runs_},
-      scheduler_(recover_state(unreachable_node)),
+      scheduler_(recover_state(unreachable_nodes)),
       replicator_(context_),
       history_thread_("history", 2s, std::bind_front(&Leader::maintain_history, this)) {}
 
-const LeaderContext& Leader::recover_state(const std::string& unreachable_node) {
+const LeaderContext& Leader::recover_state(const NodeNames& unreachable_nodes) {
   for (const MemberAddress& node : host_.cluster.nodes)
     nodes_.register_node({node.name, get_endpoint(node)});
   for (;; sleep_unless_stopped({}, 100ms)) {
     store_.confirm_leadership();
     refresh_nodes();
-    nodes_.wait_for_first_contact(unreachable_node);
+    nodes_.wait_for_first_contact(unreachable_nodes);
     try {
       history_.survey_nodes();
       adopt_markers(context_);
@@ -87,10 +87,7 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   }
   decode_input_bundle(input_bundle);
   scheduler_.check_demand(request.demand);
-  const std::uint32_t limit = host_.cluster.max_unfinished_runs;
-  if (std::ranges::count_if(runs_.list_resident_records(), &RunRecord::needs_execution) >= limit) {
-    throw Error("the queue is full: it holds the limit of {} unfinished runs", limit);
-  }
+  const std::shared_ptr<const std::string> reservation = reserve_queue_slot(id);
 
   std::array<ObjectInfo, 2> inputs = {{{"input.bundle"}, {"initial.manifest"}}};
   const Bytes manifest_content = encode_manifest_object(request.manifest);
@@ -119,6 +116,26 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   crash_at_failpoint("submit_before_response");
   scheduler_.notify_change();
   return id;
+}
+
+std::shared_ptr<const std::string> Leader::reserve_queue_slot(const std::string& run_id) {
+  const std::scoped_lock lock(submission_mutex_);
+  // The reservations are read first, since each ends only after its record exists.
+  std::set<std::string> unfinished_ids = {run_id};
+  std::erase_if(pending_run_ids_, [&](const std::weak_ptr<const std::string>& pending) {
+    const std::shared_ptr<const std::string> id = pending.lock();
+    if (id) unfinished_ids.insert(*id);
+    return !id;
+  });
+  for (const RunRecord& record : runs_.list_resident_records()) {
+    if (record.needs_execution()) unfinished_ids.insert(record.id);
+  }
+  const std::uint32_t limit = host_.cluster.max_unfinished_runs;
+  if (unfinished_ids.size() > limit)
+    throw Error("the queue is full: it holds the limit of {} unfinished runs", limit);
+  auto reservation = std::make_shared<const std::string>(run_id);
+  pending_run_ids_.push_back(reservation);
+  return reservation;
 }
 
 std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) const {
@@ -165,6 +182,7 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
             locations.locate_objects(manifest.list_objects())};
   } catch (const MissingObjectError&) {
     replicator_.request_check(record.id);
+    if (record.is_lost()) throw Error("run {}: {}", record.id, record.loss_reason);
     throw;
   }
 }
@@ -201,9 +219,11 @@ nlohmann::json Leader::describe_cluster() const {
                  {"draining", node.membership == Membership::kDraining},
                  {"used_slots", scheduler_.count_used_slots(node.name)}});
   }
+  const ReplicationStatus replication = replicator_.get_status();
   return {{"leader", host_.self.name},
           {"nodes", nodes},
-          {"under_replicated_objects", replicator_.count_under_replicated_objects()}};
+          {"under_replicated_objects", replication.under_replicated_count},
+          {"is_checking_copies", replication.is_checking}};
 }
 
 bool Leader::set_membership(const SetMembershipRequest& request) {
@@ -221,14 +241,14 @@ bool Leader::set_membership(const SetMembershipRequest& request) {
     store_node_record({node.name, node.endpoint, Membership::kDraining});
   }
   if (scheduler_.count_used_slots(node.name) > 0 ||
-      replicator_.count_under_replicated_objects() > 0) {
+      replicator_.get_status().under_replicated_count > 0) {
     return false;
   }
   if (request.membership == Membership::kDraining) return true;
 
   const MetadataStatus metadata = host_.metadata.get_status();
   if (contains_member(metadata.members, node.name)) {
-    host_.metadata.set_members(select_metadata_members());
+    host_.metadata.set_members(select_metadata_members(), store_.get_fence());
     return false;
   }
   if (contains_member(metadata.previous_members, node.name)) return false;
@@ -253,16 +273,12 @@ void Leader::add_metadata_members() {
   const MetadataStatus metadata = host_.metadata.get_status();
   const std::vector<MemberAddress> selected = select_metadata_members();
   if (metadata.previous_members.empty() && selected.size() > metadata.members.size()) {
-    host_.metadata.set_members(selected);
+    host_.metadata.set_members(selected, store_.get_fence());
   }
 }
 
 void Leader::store_node_record(const NodeRecord& record) {
-  const Transaction transaction{.puts = {{kNodeKeyPrefix + record.name, encode_json(record)}}};
-  if (host_.metadata.get_store().commit_transaction(transaction).outcome !=
-      TransactionOutcome::kCommitted) {
-    throw UnavailableError("cannot record the membership of {}", record.name);
-  }
+  store_.overwrite_entry(kNodeKeyPrefix + record.name, encode_json(record));
   nodes_.register_node(record);
 }
 

@@ -10,8 +10,8 @@ namespace orbitwarp {
 /// and the repair of copies. Thread-safe.
 class Leader {
  public:
-  /// `revision` is that of kLeaderKey. It does not wait for an answer of `unreachable_node`.
-  Leader(const LeaderHost& host, Revision revision, const std::string& unreachable_node);
+  /// `revision` is that of kLeaderKey. It does not wait for answers of `unreachable_nodes`.
+  Leader(const LeaderHost& host, Revision revision, const NodeNames& unreachable_nodes);
   ~Leader() { stop(); }
 
   /// Makes all blocked and later operations fail.
@@ -28,9 +28,12 @@ class Leader {
 
  private:
   /// Contacts every node, restores the records from their markers, and returns `context_`.
-  const LeaderContext& recover_state(const std::string& unreachable_node);
+  const LeaderContext& recover_state(const NodeNames& unreachable_nodes);
   void maintain_history(const std::stop_token& stop_token);
   std::string submit_run(const SubmitRunRequest& request, ByteView input_bundle);
+  /// Counts the run toward `max_unfinished_runs` until the result is destroyed. Throws Error if the
+  /// queue is full.
+  std::shared_ptr<const std::string> reserve_queue_slot(const std::string& run_id);
   std::vector<RunStatus> list_statuses(const RunStatusRequest& request) const;
   std::vector<RunStatus> list_status_page(const RunStatusRequest& request) const;
   SavedOutput locate_output(const LocateOutputRequest& request);
@@ -50,6 +53,9 @@ class Leader {
   RunTable runs_;
   const LeaderContext context_;
   std::atomic<std::uint64_t> next_submission_index_ = 0;
+  std::mutex submission_mutex_;
+  /// The results of reserve_queue_slot.
+  std::vector<std::weak_ptr<const std::string>> pending_run_ids_;
   Scheduler scheduler_;
   Replicator replicator_;
   PeriodicThread history_thread_;

@@ -2,14 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
-#include "base/nonce.h"
-
 namespace orbitwarp {
 namespace {
 
 constexpr Milliseconds kPollInterval = 400ms;
+constexpr Milliseconds kSourceCheckInterval = 100ms;
 constexpr Milliseconds kSlowNodeDuration = 60s;
 
 /// The calls of one store_copies.
@@ -41,8 +38,8 @@ struct CopyProgress {
 
 }  // namespace
 
-NodeDirectory::NodeDirectory(std::unique_ptr<NodeTransport> transport)
-    : transport_(std::move(transport)), term_(generate_nonce()) {}
+NodeDirectory::NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint64_t term)
+    : transport_(std::move(transport)), term_(term) {}
 
 void NodeDirectory::register_node(const NodeRecord& record) {
   const std::scoped_lock lock(mutex_);
@@ -56,12 +53,12 @@ void NodeDirectory::register_node(const NodeRecord& record) {
   });
 }
 
-void NodeDirectory::wait_for_first_contact(const std::string& ignored_name) {
+void NodeDirectory::wait_for_first_contact(const NodeNames& ignored_names) {
   std::unique_lock lock(mutex_);
   node_contacted_.wait_for(lock, kRequestTimeout, [&] {
     return std::ranges::all_of(nodes_, [&](const auto& entry) {
       const NodeState& node = entry.second;
-      return node.is_contacted || node.name == ignored_name ||
+      return node.is_contacted || ignored_names.contains(node.name) ||
              node.membership == Membership::kRemoved;
     });
   });
@@ -150,7 +147,8 @@ void NodeDirectory::mark_node_slow(const std::string& name) {
 
 void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
                                  Milliseconds hedge_delay,
-                                 const std::function<void(const NodeRecord&)>& store) {
+                                 const std::function<void(const NodeRecord&)>& store,
+                                 const std::string& source_name) {
   const auto progress = std::make_shared<CopyProgress>();
   const std::set<std::size_t>& succeeded = progress->succeeded_indices;
   std::set<std::size_t>& pending = progress->pending_indices;
@@ -167,9 +165,18 @@ void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::si
       if (progress->is_disk_full) throw DiskFullError("{}", message);
       throw UnavailableError("{}", message);
     }
-    if (!progress->call_ended.wait_for(lock, hedge_delay,
-                                       [&] { return succeeded.size() >= count || needs_target(); }))
-      hedge_delay *= 2;
+    const SteadyClock::time_point hedge_time = SteadyClock::now() + hedge_delay;
+    while (succeeded.size() < count && !needs_target()) {
+      // The targets would notice that only after their own timeouts.
+      if (!source_name.empty() && !is_node_up(source_name))
+        throw UnavailableError("cannot store two copies: {} is down", source_name);
+      const SteadyClock::time_point now = SteadyClock::now();
+      if (now >= hedge_time) {
+        hedge_delay *= 2;
+        break;
+      }
+      progress->call_ended.wait_until(lock, std::min(hedge_time, now + kSourceCheckInterval));
+    }
   }
   for (const std::size_t index : pending) {
     if (index < *succeeded.rbegin()) mark_node_slow(targets[index].name);

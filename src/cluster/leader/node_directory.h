@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/metadata_keys.h"
 #include "cluster/node_transport.h"
 
@@ -14,6 +16,8 @@ inline constexpr Milliseconds kWriteHedgeDelay = 300ms;
 inline Milliseconds get_max_copy_duration(std::uint64_t size_bytes) {
   return Milliseconds(size_bytes / 20'000);
 }
+
+using NodeNames = std::set<std::string>;
 
 struct NodeState : NodeRecord {
   /// The latest one, if any.
@@ -33,17 +37,17 @@ struct NodeState : NodeRecord {
 /// The leader's view of the nodes, each polled by a thread of its own. Thread-safe.
 class NodeDirectory {
  public:
-  explicit NodeDirectory(std::unique_ptr<NodeTransport> transport);
+  NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint64_t term);
 
   /// Calls to a node fail as soon as it is found to be down.
   NodeTransport& get_transport() { return *transport_; }
-  /// A random number that identifies this leader's term to the nodes.
+  /// The revision of kLeaderKey, by which the nodes tell this leader from an earlier one.
   std::uint64_t get_term() const { return term_; }
 
   /// Adds or updates a node.
   void register_node(const NodeRecord& record);
-  /// Returns once each node but `ignored_name` has answered a poll or failed to.
-  void wait_for_first_contact(const std::string& ignored_name);
+  /// Returns once each node but `ignored_names` has answered a poll or failed to.
+  void wait_for_first_contact(const NodeNames& ignored_names);
 
   /// Increases whenever a node goes down, comes up, restarts, discards an object or changes its
   /// membership. Until then, every copy remains where it was.
@@ -69,9 +73,11 @@ class NodeDirectory {
   /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
   /// have succeeded. The next target is called after each failure, and after `hedge_delay`, which
   /// then doubles. A call may outlast this function, so `store` must own what it uses. Throws
-  /// DiskFullError or UnavailableError if the targets run out.
+  /// DiskFullError or UnavailableError if the targets run out, or once `source_name`, if given, is
+  /// down.
   void store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
-                    Milliseconds hedge_delay, const std::function<void(const NodeRecord&)>& store);
+                    Milliseconds hedge_delay, const std::function<void(const NodeRecord&)>& store,
+                    const std::string& source_name = "");
 
   template <typename Request>
   typename Request::Response call_node(const Endpoint& node, const Request& request,

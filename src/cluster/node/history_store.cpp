@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "base/compression.h"
+#include "base/files.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr std::uint64_t kHistoryFormatVersion = 1;
+/// Version 2 adds the checksums of the pages.
+constexpr std::uint64_t kHistoryFormatVersion = 2;
 /// read_batches ends with the batch that reaches this many records.
 constexpr std::uint64_t kRecordsPerRead = 1000;
 /// In the column `state`, which otherwise has the name of the end state.
@@ -44,10 +48,51 @@ RunRecord decode_record_column(const SqliteDatabase::Row& row) {
   return decode_run_record(text);
 }
 
+/// Reads two fields of SQLite's header, so that no single flipped bit changes the answer to true.
+bool has_format_version_1(const std::filesystem::path& path) {
+  constexpr std::size_t kReservedBytesOffset = 20;
+  constexpr std::size_t kUserVersionOffset = 60;
+  Bytes header(kUserVersionOffset + 4, '\0');
+  std::ifstream(path).read(header.data(), header.size());
+  return header[kReservedBytesOffset] == 0 && header.ends_with(ByteView("\0\0\0\1", 4));
+}
+
+/// Replaces the file atomically by one with the same rows.
+void migrate_from_version_1(const std::filesystem::path& path) {
+  SqliteDatabase source(path, /*has_checksums=*/false);
+  // This compares every column but `record`, which has its own checksum, with an index.
+  if (const Bytes result = source.execute_statement("PRAGMA integrity_check(1)").at(0).at(0);
+      result != "ok")
+    throw CorruptDatabaseError("{}: {}", path.string(), result);
+  const std::string temporary_path = path.string() + ".tmp";
+  std::filesystem::remove(temporary_path);
+  SqliteDatabase target(temporary_path, /*has_checksums=*/true);
+  create_tables(target);
+  target.execute_statement("BEGIN");
+  for (std::uint64_t row_id = 0;;) {
+    const std::vector<SqliteDatabase::Row> rows = source.execute_statement(
+        "SELECT id, batch, submission_index, user, label, state, record, rowid FROM runs "
+        "WHERE rowid > ? ORDER BY rowid LIMIT ?",
+        {row_id, kRecordsPerRead});
+    if (rows.empty()) break;
+    for (const SqliteDatabase::Row& row : rows) {
+      target.execute_statement(
+          "INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)",
+          {row[0], std::stoull(row[1]), std::stoull(row[2]), row[3], row[4], row[5], row[6]});
+    }
+    row_id = std::stoull(rows.back().back());
+  }
+  target.execute_statement("UPDATE progress SET batch = ?",
+                           {read_integer(source, "SELECT batch FROM progress")});
+  target.execute_statement("COMMIT");
+  rename_durably(temporary_path, path);
+}
+
 }  // namespace
 
 HistoryStore::HistoryStore(std::filesystem::path path) : path_(std::move(path)) {
   try {
+    if (has_format_version_1(path_)) migrate_from_version_1(path_);
     open_database();
   } catch (const CorruptDatabaseError& error) {
     reset_database(error);
@@ -55,7 +100,7 @@ HistoryStore::HistoryStore(std::filesystem::path path) : path_(std::move(path)) 
 }
 
 void HistoryStore::open_database() {
-  SqliteDatabase database(path_);
+  SqliteDatabase database(path_, /*has_checksums=*/true);
   // Unlike FULL, this also syncs the removal of the journal, which is the commit.
   database.execute_statement("PRAGMA synchronous = EXTRA");
   const std::uint64_t version = read_integer(database, "PRAGMA user_version");
@@ -172,7 +217,7 @@ void HistoryStore::write_record(const RunRecord& record, std::uint64_t batch_num
   database_->execute_statement(
       "REPLACE INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)",
       {record.id, batch_number, record.submission_index, record.tags.user, record.tags.label,
-       record.is_deleted ? kDeletedState : get_state_name(record.end_state.value()),
+       record.is_deleted ? kDeletedState : get_state_name(record.get_status().state),
        compress_bytes(encode_json(record))});
 }
 

@@ -9,8 +9,9 @@
 
 namespace orbitwarp {
 
-/// A node's copy of the history, in an SQLite database. No operation reads all of it. A database
-/// that is found to be corrupt is emptied, and the leader then fills it again. Thread-safe.
+/// A node's copy of the history, in an SQLite database. No operation reads all of it, but
+/// each page has a checksum. A database that is found to be corrupt is emptied, and the leader then
+/// fills it again. Thread-safe.
 class HistoryStore {
  public:
   /// Throws Error if the database has another format version.

@@ -54,11 +54,17 @@ FileDescriptor MachineSessions::listen_for_peers() const {
   }
 }
 
-std::uint16_t MachineSessions::prepare_machine(const PrepareMachineRequest& request) {
-  const Bytes bundle = read_object(
-      store_.create_run_subdirectory(request.run_id, kObjectDirectoryName), request.input_bundle);
+void MachineSessions::unpack_inputs(const PrepareMachineRequest& request) const {
+  // Every start compares the files with the bundle, so they need not survive a power loss.
+  const SyncSuspension sync_suspension;
+  const Bytes bundle = read_object(store_.get_run_directory(request.run_id) / kObjectDirectoryName,
+                                   request.input_bundle);
   write_input_files(store_.create_run_subdirectory(request.run_id, kInputDirectoryName),
                     decode_input_bundle(bundle));
+}
+
+std::uint16_t MachineSessions::prepare_machine(const PrepareMachineRequest& request) {
+  unpack_inputs(request);
   const auto session = std::make_shared<Session>();
   session->run_id = request.run_id;
   session->term = request.term;
@@ -121,8 +127,8 @@ std::shared_ptr<MachineSessions::Session> MachineSessions::find_session(
 void MachineSessions::start_machine(MachineJob job) {
   const std::shared_ptr<Session> session = find_session(job.generation);
   if (!session) return;  // The first poll reports it.
-  job.input_directory = store_.create_run_subdirectory(session->run_id, kInputDirectoryName);
-  job.object_directory = store_.create_run_subdirectory(session->run_id, kObjectDirectoryName);
+  job.input_directory = store_.get_run_directory(session->run_id) / kInputDirectoryName;
+  job.object_directory = store_.get_run_directory(session->run_id) / kObjectDirectoryName;
   job.credentials_directory = cluster_.get_credentials_directory();
   const std::scoped_lock lock(session->mutex);
   if (!session->job) session->job = std::move(job);
@@ -160,7 +166,7 @@ std::vector<ClaimedMachine> MachineSessions::claim_machines(const ClaimMachinesR
   const std::scoped_lock lock(mutex_);
   for (const auto& [generation, session] : sessions_) {
     const std::scoped_lock session_lock(session->mutex);
-    if (session->is_stopped) continue;
+    if (session->is_stopped || session->term > request.term) continue;
     session->term = request.term;
     session->last_poll_time = SteadyClock::now();
     machines.push_back({session->run_id, generation,

@@ -24,6 +24,7 @@ class MachineSessions {
  private:
   struct Session;
 
+  void unpack_inputs(const PrepareMachineRequest& request) const;
   FileDescriptor listen_for_peers() const;
   std::shared_ptr<Session> find_session(const std::string& generation);
   void supervise_machine(Session& session) const;

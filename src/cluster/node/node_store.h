@@ -16,6 +16,7 @@ class NodeStore {
   /// See NodeReport::store_version.
   std::uint64_t get_version() const { return version_ + history_.get_reset_count(); }
 
+  std::filesystem::path get_run_directory(const std::string& run_id) const;
   /// Returns a subdirectory of the run's directory, which it creates if necessary.
   std::filesystem::path create_run_subdirectory(const std::string& run_id, const char* name) const;
 
@@ -38,7 +39,6 @@ class NodeStore {
   std::string read_log(const std::string& run_id) const;
 
  private:
-  std::filesystem::path get_run_directory(const std::string& run_id) const;
   void discard_if_corrupt(const std::filesystem::path& directory, const ObjectInfo& object);
 
   const std::filesystem::path data_directory_;

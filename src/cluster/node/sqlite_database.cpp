@@ -2,6 +2,8 @@
 
 #include <sqlite3.h>
 
+#include "cluster/node/checksum_vfs.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -24,11 +26,20 @@ SqliteDatabase::Row read_row(sqlite3_stmt* statement) {
 
 }  // namespace
 
-SqliteDatabase::SqliteDatabase(std::string path) : path_(std::move(path)) {
+SqliteDatabase::SqliteDatabase(std::string path, bool has_checksums)
+    : path_(std::move(path)), has_checksums_(has_checksums) {
   sqlite3* connection = nullptr;
-  const int result = sqlite3_open(path_.c_str(), &connection);
+  const int result =
+      sqlite3_open_v2(path_.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
+                      has_checksums ? register_checksum_vfs() : nullptr);
   connection_.reset(connection, sqlite3_close);
   check_result(result);
+  if (!has_checksums) return;
+  // These two affect only a new file.
+  execute_statement(fmt::format("PRAGMA page_size = {}", kDatabasePageBytes));
+  int reserved_bytes = kPageChecksumBytes;
+  check_result(
+      sqlite3_file_control(connection, nullptr, SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes));
 }
 
 std::vector<SqliteDatabase::Row> SqliteDatabase::execute_statement(
@@ -58,7 +69,9 @@ void SqliteDatabase::roll_back_transaction() {
 void SqliteDatabase::check_result(int result) const {
   if (result == SQLITE_OK || result == SQLITE_DONE) return;
   const std::string message = fmt::format("{}: {}", path_, sqlite3_errmsg(connection_.get()));
-  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB)
+  // Without checksums, a corrupt schema shows only as an invalid statement.
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB ||
+      (result == SQLITE_ERROR && !has_checksums_))
     throw CorruptDatabaseError("{}", message);
   throw Error("{}", message);
 }

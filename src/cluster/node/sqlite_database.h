@@ -28,8 +28,8 @@ class SqliteDatabase {
   /// An integer column is in decimal.
   using Row = std::vector<Bytes>;
 
-  /// Creates the file if necessary.
-  explicit SqliteDatabase(std::string path);
+  /// Creates the file if necessary. See checksum_vfs.h for `has_checksums`.
+  SqliteDatabase(std::string path, bool has_checksums);
 
   /// Executes one statement, which is compiled once, and returns its rows. Throws Error.
   std::vector<Row> execute_statement(const std::string& sql,
@@ -41,6 +41,7 @@ class SqliteDatabase {
   void check_result(int result) const;
 
   std::string path_;
+  bool has_checksums_;
   std::shared_ptr<sqlite3> connection_;
   std::map<std::string, std::shared_ptr<sqlite3_stmt>> statements_;
 };

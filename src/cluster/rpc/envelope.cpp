@@ -7,7 +7,7 @@
 namespace orbitwarp {
 namespace {
 
-constexpr int kProtocolVersion = 2;
+constexpr int kProtocolVersion = 3;
 
 std::string_view get_error_type(const std::exception& error) {
   if (dynamic_cast<const InputError*>(&error) != nullptr) return "input";

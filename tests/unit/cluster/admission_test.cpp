@@ -58,5 +58,25 @@ TEST(AdmissionTest, ReasonNamesTheMissingResource) {
               HasSubstr("MiB of disk"));
 }
 
+TEST(AdmissionTest, PartitionedRunReservesNoCoresForReplicas) {
+  const NodeResources nodes = create_nodes(2, 1024);
+  RunDemand demand{.process_count = 2, .machine_count = 2, .useful_process_count = 26};
+  EXPECT_EQ(count_cores(choose_layout(demand, nodes, nodes).layout), 16);
+  demand.is_replicated = false;
+  EXPECT_EQ(count_cores(choose_layout(demand, nodes, nodes).layout), 4);
+}
+
+TEST(AdmissionTest, TimeRangesNeedDiskSpaceForTheirOverlapAndCheckpoints) {
+  const NodeResources nodes = create_nodes(8, 1024);
+  const TimeRangePlan plan{.range_count = 8, .statistics_shape = {.epoch_count = 80}};
+  RunDemand demand{.machine_count = 8, .disk_bytes = 4'000'000'000};
+  EXPECT_EQ(choose_layout(demand, nodes, nodes).reason, "");
+  demand.time_ranges = plan;
+  EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("MiB of disk"));
+  demand.disk_bytes = 0;
+  demand.time_ranges->statistics_shape.flow_count = 2'000'000;
+  EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("MiB of disk"));
+}
+
 }  // namespace
 }  // namespace orbitwarp

@@ -1,6 +1,9 @@
 #include "cluster/node/history_store.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <random>
 
 #include "base/files.h"
 #include "base/temporary_directory.h"
@@ -84,6 +87,46 @@ TEST_F(HistoryStoreTest, CorruptDatabaseIsEmptied) {
     store_.emplace(path_);
     EXPECT_THROW(store_->query_records({.min_number = 1, .run_ids = {"run-0"}}), UnavailableError);
     EXPECT_EQ(store_->get_batch_number(), 0U);
+  }
+}
+
+TEST_F(HistoryStoreTest, NoFlippedBitChangesAnAnswerOrPreventsOpening) {
+  const SyncSuspension sync_suspension;
+  spdlog::set_level(spdlog::level::err);
+  store_records(0, 4);
+  const auto read_all = [&] {
+    nlohmann::json answers = {store_->read_batches(0)};
+    answers.push_back(store_->query_records({1, {"run-0", "run-1", "run-2", "run-3"}}));
+    for (const RunFilter& filter : {RunFilter(), {.user = "ada"}, {.label = "early"}})
+      answers.push_back(store_->query_records({.min_number = 1, .page = RunPageQuery{filter}}));
+    return answers;
+  };
+  const nlohmann::json expected = read_all();
+  const Bytes original = read_file(path_);
+  std::minstd_rand generator(original.size());
+  // The zero bytes are mostly free space.
+  for (std::size_t offset = 0; offset < original.size(); ++offset) {
+    if (offset >= 100 && (original[offset] == 0 || generator() % 3 > 0)) continue;
+    Bytes content = original;
+    content[offset] = static_cast<char>(content[offset] ^ (1 << (generator() % 8)));
+    write_file_durably(path_, content);
+    ASSERT_NO_THROW(store_.emplace(path_)) << offset;
+    try {
+      ASSERT_TRUE(read_all() == expected) << offset;
+    } catch (const UnavailableError&) {
+      ASSERT_EQ(store_->get_reset_count(), 1U) << offset;
+    }
+  }
+}
+
+TEST_F(HistoryStoreTest, MigratesFormatVersion1) {
+  store_.reset();
+  write_file_durably(path_, read_file(ORBITWARP_SOURCE_DIRECTORY "/tests/samples/history-v1.db"));
+  for (int opening = 0; opening < 2; ++opening) {
+    store_.emplace(path_);
+    EXPECT_THAT(list_indices({}), ElementsAre(1, 0));
+    EXPECT_THAT(list_indices({{.user = "bob"}}), ElementsAre(1));
+    EXPECT_EQ(store_->read_batches(0).records.size(), 3U);
   }
 }
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <random>
+
 namespace orbitwarp {
 namespace {
 
@@ -12,6 +14,7 @@ using testing::HasSubstr;
 
 constexpr double kEndless = std::numeric_limits<double>::infinity();
 const RunDemand kElasticDemand{.useful_process_count = 26};
+const TimeRangePlan kRangePlan{.range_count = 2, .statistics_shape = {.epoch_count = 80}};
 
 /// Applies schedule_runs to simulated runs on nodes of 8 cores, in simulated time.
 class SimulatedQueue {
@@ -41,6 +44,16 @@ class SimulatedQueue {
   }
 
   bool is_empty() const { return runs_.empty(); }
+  bool has_ended(const std::string& id) const { return work_s_.at(id) <= 0; }
+  std::string get_last_id() const { return runs_.back().id; }
+  std::int64_t count_workers() const {
+    std::int64_t worker_count = 0;
+    for (const QueueEntry& run : runs_) worker_count += count_processes(run.layout);
+    return worker_count;
+  }
+  int count_runs(const std::string& user) const {
+    return std::ranges::count(runs_, user, &QueueEntry::user);
+  }
   int get_suspension_count() const { return suspension_count_; }
   const QueueDecision& get_decision(const std::string& id) const { return decisions_.at(id); }
 
@@ -77,6 +90,7 @@ class SimulatedQueue {
       run.is_suspending |= decision.suspends;
       if (run.layout.empty() && run.next_layout.empty()) run.start_index = ++start_count_;
       run.next_layout = decision.next_layout;
+      run.pass_count = decision.pass_count;
       suspension_count_ += decision.suspends;
       if (!decision.layout.empty())
         std::tie(run.layout, run.elapsed_s, run.remaining_s) =
@@ -106,6 +120,7 @@ TEST(QueuePolicyTest, BacklogIsPackedEvenlyAlthoughItArrivesGradually) {
   const std::vector<std::int64_t> counts = queue.list_core_counts();
   EXPECT_EQ(std::ranges::count(counts, 3), 16);
   EXPECT_EQ(std::ranges::count(counts, 2), 8);
+  EXPECT_EQ(queue.count_workers(), 8 * 7);
   // One run per machine at a time would take 132 s, and packing without widening 112 s.
   queue.advance_time(90);
   EXPECT_TRUE(queue.is_empty());
@@ -214,19 +229,96 @@ TEST(QueuePolicyTest, DisplacedRunSharesCoresInsteadOfWaiting) {
   EXPECT_EQ(count_cores(schedule_runs(queue, node)[1].layout), 1);
 }
 
+TEST(QueuePolicyTest, RunThatCannotShrinkDoesNotWidenIntoAReservation) {
+  SimulatedQueue queue(1);
+  for (const std::uint32_t count : {3, 6}) queue.submit_runs(1, {.demand = {count}});
+  queue.submit_runs(1, {.demand = kElasticDemand, .is_suspendable = false});
+  queue.advance_time();
+  queue.end_run("0");
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), ElementsAre(6, 2));
+}
+
+TEST(QueuePolicyTest, TimeRangesOnOneMachineGetAllOfItsCores) {
+  SimulatedQueue queue(1);
+  queue.submit_runs(1, {.demand = {.useful_process_count = 26, .time_ranges = kRangePlan}});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts(), ElementsAre(8));
+}
+
+TEST(QueuePolicyTest, PreemptionSparesTheProvisionalWorkOfTimeRanges) {
+  for (const std::int32_t priority : {0, 1}) {
+    SimulatedQueue queue(1);
+    queue.submit_runs(1, {.demand = {3}});
+    queue.submit_runs(1, {.demand = {.process_count = 5, .time_ranges = kRangePlan}});
+    queue.advance_time();
+    queue.submit_runs(1, {.demand = {2}, .user = "bob", .priority = priority});
+    queue.advance_time();
+    EXPECT_THAT(queue.list_core_counts(), ElementsAre(5));
+    EXPECT_THAT(queue.list_core_counts("bob"), ElementsAre(2));
+  }
+}
+
+std::uint32_t draw_index(std::uint32_t count) {
+  return *rc::gen::resize(100, rc::gen::inRange(0U, count));
+}
+
+RunDemand draw_any_layout(std::uint32_t node_count) {
+  RunDemand demand{.useful_process_count = 1 + draw_index(26)};
+  if (draw_index(4) > 0) demand.machine_count = 1 + draw_index(node_count);
+  if (draw_index(4) > 0)
+    demand.process_count = std::max(*rc::gen::element(2U, 7U, 256U, 1000U), node_count);
+  if (draw_index(2) == 0) demand.is_replicated = draw_index(2) == 0;
+  if (draw_index(4) == 0) demand.time_ranges = kRangePlan;
+  return demand;
+}
+
+RC_GTEST_PROP(QueuePolicyTest, EndlessStreamsOfSmallRunsStarveNoLayout, ()) {
+  constexpr std::uint32_t kNodeCount = 4;
+  constexpr std::uint32_t kMaxWorkS = 10;
+  SimulatedQueue queue(kNodeCount);
+  // Each stream keeps its user's number of unfinished runs constant.
+  std::vector<std::pair<QueueEntry, int>> streams;
+  for (std::uint32_t user = 0, user_count = 1 + draw_index(3); user < user_count; ++user) {
+    QueueEntry run{.demand = {.useful_process_count = 1 + draw_index(8)},
+                   .user = std::to_string(user),
+                   .priority = draw_index(5) == 0 ? -1 : 0};
+    if (draw_index(2) == 0) run.demand.process_count = 1 + draw_index(3);
+    if (draw_index(5) == 0) run.demand.time_ranges = kRangePlan;
+    streams.emplace_back(run, *rc::gen::element(3, 6, 40));
+  }
+  std::minstd_rand generator(draw_index(1000));
+  const auto advance_streams = [&] {
+    for (const auto& [run, run_count] : streams) {
+      while (queue.count_runs(run.user) < run_count)
+        queue.submit_runs(1, run, 1 + generator() % kMaxWorkS);
+    }
+    queue.advance_time(1);
+  };
+  // An endless run of the same user leaves one node fewer to the measured one.
+  const std::uint32_t endless_count = draw_index(2);
+  queue.submit_runs(endless_count, {.demand = {1}, .user = "0"});
+  for (int step = 0; step < 5; ++step) advance_streams();
+
+  queue.submit_runs(1, {.demand = draw_any_layout(kNodeCount - endless_count), .user = "0"},
+                    kMaxWorkS);
+  const std::string id = queue.get_last_id();
+  // The user's earlier runs, the passes, the runs that have passed, and the run itself.
+  constexpr int kMaxLatencyS = (4 + 3 + 1 + 1) * (kMaxWorkS + 2);
+  for (int step = 0; step < kMaxLatencyS && !queue.has_ended(id); ++step) advance_streams();
+  RC_ASSERT(queue.has_ended(id));
+}
+
 void submit_random_runs(SimulatedQueue& queue, bool are_endless) {
   for (int batch = *rc::gen::inRange(1, 8); batch > 0; --batch) {
-    const auto draw = [](std::uint32_t count) {
-      return *rc::gen::resize(100, rc::gen::inRange(0U, count));
-    };
-    RunDemand demand{.useful_process_count = 1 + draw(12)};
-    if (draw(3) == 0) demand.process_count = 2 + draw(10);
-    if (draw(5) == 0) demand.machine_count = 2;
+    RunDemand demand{.useful_process_count = 1 + draw_index(12)};
+    if (draw_index(3) == 0) demand.process_count = 2 + draw_index(10);
+    if (draw_index(5) == 0) demand.machine_count = 2;
     const QueueEntry run{
-        .demand = demand, .user = std::to_string(draw(3)), .priority = draw(4) == 0};
-    const double work_s = are_endless ? kEndless : 1 + draw(60);
-    queue.submit_runs(1 + draw(6), run, work_s);
-    queue.advance_time(draw(4));
+        .demand = demand, .user = std::to_string(draw_index(3)), .priority = draw_index(4) == 0};
+    const double work_s = are_endless ? kEndless : 1 + draw_index(60);
+    queue.submit_runs(1 + draw_index(6), run, work_s);
+    queue.advance_time(draw_index(4));
   }
 }
 

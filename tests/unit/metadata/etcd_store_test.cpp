@@ -1,3 +1,4 @@
+#include "metadata/etcd_maintenance.h"
 #include "unit/metadata/test_cluster.h"
 
 namespace orbitwarp {
@@ -130,6 +131,14 @@ TEST_F(EtcdFailoverTest, NeverAnswersWithoutAQuorum) {
   write_value(0, "key", "value");
   stop_nodes({1, 2});
   EXPECT_THROW(get_store(0).get_entry("key"), MetadataUnavailableError);
+}
+
+TEST_F(EtcdStoreTest, OneMemberDefragmentsAtATimeAndOnlyWithSpaceForACopy) {
+  EtcdDiskUsage usage{.file_bytes = 80 << 20, .used_bytes = 10 << 20, .available_bytes = 2 << 20};
+  EXPECT_FALSE(claim_defragmentation(get_store(0), usage));
+  usage.available_bytes = 1 << 30;
+  EXPECT_TRUE(claim_defragmentation(get_store(0), usage));
+  EXPECT_FALSE(claim_defragmentation(get_store(0), usage));
 }
 
 }  // namespace

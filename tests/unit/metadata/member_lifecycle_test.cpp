@@ -135,7 +135,7 @@ TEST_F(MemberLifecycleTest, AnotherNodeReplacesADestroyedMember) {
   write_value(3, "key", "value");
   stop_nodes({0});
   write_value(3, "other", "value");
-  get_service(1).set_members(get_addresses({1, 2, 3}));
+  get_service(1).set_members(get_addresses({1, 2, 3}), {"fence", kAbsentRevision});
   wait_for_description({3}, "voter");
 
   stop_nodes({1, 2, 3});
@@ -150,10 +150,11 @@ TEST_F(MemberLifecycleTest, GrowsToThreeMembersAndShrinksToOne) {
   initial_members_ = {0};
   start_voters({0});
   write_value(0, "key", "value");
-  get_service(0).set_members(get_addresses({0, 1, 2}));
+  EXPECT_THROW(get_service(0).set_members(get_addresses({0, 1, 2}), {"fence", 1}), Error);
+  get_service(0).set_members(get_addresses({0, 1, 2}), {"fence", kAbsentRevision});
   start_voters({1, 2});
 
-  get_service(0).set_members(get_addresses({2}));
+  get_service(0).set_members(get_addresses({2}), {"fence", kAbsentRevision});
   wait_for_description({0, 1}, "not a member");
   stop_nodes({0, 1});
   write_value(2, "other", "value");

@@ -165,16 +165,22 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
   constexpr auto kNever = SteadyClock::time_point::max();
   SteadyClock::time_point first_error_time = kNever;
   while (!failure_ && !stop_token.stop_requested() && !is_fenced()) {
-    std::ranges::move(execution_->take_segments(kFencePollInterval), std::back_inserter(segments));
+    const bool has_backlog = !segments.empty() && first_error_time == kNever;
+    std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),
+                      std::back_inserter(segments));
     std::string commit_error;
     try {
       if (!segments.empty()) {
-        committer_->commit_segments(segments);
+        // Copying all that accumulated during a change of the leader would prolong the stall.
+        const bool ends_stall =
+            adopted_job_ && committer_->get_end_epoch() == record_.committed_epoch;
+        const std::size_t count = ends_stall ? 1 : segments.size();
+        committer_->commit_segments(std::span(segments).first(count));
+        segments.erase(segments.begin(), segments.begin() + count);
         if (committer_->get_end_epoch() == job_.end_epoch) return;
         if (is_suspending_) return record_suspension();
         execution_->acknowledge_commit(committer_->get_end_epoch());
       }
-      segments.clear();
       first_error_time = kNever;
     } catch (const UnavailableError& error) {
       // The only copy may be corrupt or gone, and then only a replay helps.

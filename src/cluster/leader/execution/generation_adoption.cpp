@@ -10,7 +10,7 @@ struct LocatedMachine {
   ClaimedMachine machine;
 };
 
-/// `machines` are all processes of the run. They must be exactly one current generation.
+/// `machines` are all processes with one generation name.
 std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
                                              const std::vector<LocatedMachine>& machines) {
   const ClaimedMachine& first = machines.front().machine;
@@ -20,8 +20,7 @@ std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
     return std::nullopt;
   MachineJob job = decode_machine_job(first.job);
   const auto can_continue = [&](const LocatedMachine& located) {
-    return located.machine.generation == job.generation &&
-           located.machine.committed_epoch <= record.committed_epoch;
+    return located.machine.committed_epoch <= record.committed_epoch;
   };
   if (job.is_time_range() || job.first_epoch > record.committed_epoch ||
       job.end_epoch != record.epoch_count || machines.size() != job.machines.size() ||
@@ -34,22 +33,22 @@ std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
 
 std::map<std::string, MachineJob> claim_generations(const LeaderContext& leader) {
   NodeDirectory& nodes = leader.nodes;
-  std::map<std::string, std::vector<LocatedMachine>> machines_by_run;
+  std::map<std::string, std::vector<LocatedMachine>> machines_by_generation;
   for (const auto& [node, machines] :
        nodes.broadcast(ClaimMachinesRequest{nodes.get_term()}, kHeartbeatTimeout)) {
     for (const ClaimedMachine& machine : machines)
-      machines_by_run[machine.run_id].push_back({node.endpoint, machine});
+      machines_by_generation[machine.generation].push_back({node.endpoint, machine});
   }
+  const std::vector<RunRecord> records = leader.runs.list_resident_records();
   std::map<std::string, MachineJob> jobs;
-  for (const RunRecord& record : leader.runs.list_resident_records()) {
-    const auto machines = machines_by_run.find(record.id);
-    if (machines == machines_by_run.end()) continue;
-    if (std::optional<MachineJob> job = find_adoptable_job(record, machines->second)) {
-      jobs[record.id] = std::move(*job);
-      machines_by_run.erase(machines);
+  for (const auto& [generation, machines] : machines_by_generation) {
+    const auto record = std::ranges::find(records, machines.front().machine.run_id, &RunRecord::id);
+    if (record != records.end() && !jobs.contains(record->id)) {
+      if (std::optional<MachineJob> job = find_adoptable_job(*record, machines)) {
+        jobs[record->id] = std::move(*job);
+        continue;
+      }
     }
-  }
-  for (const auto& [run_id, machines] : machines_by_run) {
     for (const auto& [endpoint, machine] : machines)
       nodes.post_request(endpoint, StopMachineRequest{machine.generation, nodes.get_term()});
   }

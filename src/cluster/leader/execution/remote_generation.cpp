@@ -60,7 +60,9 @@ void RemoteGeneration::suspect_links(std::uint32_t machine_index, const MachineR
 std::optional<MachineFailed> RemoteGeneration::get_failure() const {
   if (const std::optional<std::string> cut_link = links_.describe_cut_link(job_.machines))
     return MachineFailed{MachineFailed::Kind::kPeerLost, *cut_link};
-  return monitor_->get_failure();
+  // A lost machine is a cause, so no other report is worth waiting for.
+  const bool is_cause_known = std::ranges::any_of(machines_, &RemoteMachine::is_unreachable);
+  return monitor_->get_failure(is_cause_known);
 }
 
 void RemoteGeneration::acknowledge_commit(Epoch end_epoch) {

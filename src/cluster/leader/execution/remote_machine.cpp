@@ -20,6 +20,7 @@ struct RemoteMachine::Supervisor {
   const Endpoint endpoint;
   const std::string generation;
   std::atomic<Epoch> committed_epoch = 0;
+  std::atomic<bool> is_unreachable = false;
   std::mutex handler_mutex;
   /// Empty once the RemoteMachine is destroyed.
   ReportHandler handle_reports;
@@ -60,6 +61,7 @@ struct RemoteMachine::Supervisor {
       unreachable_duration += std::min<SteadyClock::duration>(SteadyClock::now() - start_time,
                                                               timeout + kRetryInterval);
       if (unreachable_duration < kUnreachableTimeout) return {};
+      is_unreachable = true;
       return {MachineFailed{MachineFailed::Kind::kPeerLost,
                             fmt::format("the machine is silent: {}", error.what())}};
     }
@@ -98,6 +100,8 @@ void RemoteMachine::start_process(const MachineJob& job, ReportHandler handle_re
   supervisor_->handle_reports = std::move(handle_reports);
   nodes_.start_background_task([supervisor = supervisor_] { supervisor->forward_reports(); });
 }
+
+bool RemoteMachine::is_unreachable() const { return supervisor_->is_unreachable; }
 
 void RemoteMachine::acknowledge_commit(Epoch end_epoch) {
   // The next poll repeats it.

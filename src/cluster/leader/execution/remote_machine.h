@@ -35,6 +35,9 @@ class RemoteMachine {
   /// start with all but its committed segments.
   void start_process(const MachineJob& job, ReportHandler handle_reports);
 
+  /// Whether the node has been unreachable for kUnreachableTimeout. Thread-safe.
+  bool is_unreachable() const;
+
   /// Lets the process continue past its segments up to `end_epoch`. Returns at once. Thread-safe.
   void acknowledge_commit(Epoch end_epoch);
 

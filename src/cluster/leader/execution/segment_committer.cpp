@@ -30,11 +30,12 @@ void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const 
   std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == holder; });
   const Milliseconds max_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
-  nodes.store_copies(targets, kCopyCount - 1, std::min(hedge_delay, max_delay),
-                     [&nodes, holder, request](const NodeRecord& target) {
-                       if (!nodes.is_node_up(holder)) throw UnavailableError("{} is down", holder);
-                       nodes.call_node(target.endpoint, request, kTransferTimeout);
-                     });
+  nodes.store_copies(
+      targets, kCopyCount - 1, std::min(hedge_delay, max_delay),
+      [&nodes, request](const NodeRecord& target) {
+        nodes.call_node(target.endpoint, request, kTransferTimeout);
+      },
+      holder);
 }
 
 SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
@@ -113,6 +114,7 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
     record.committed_epoch = manifest.get_end_epoch();
     record.committed_digest = sum_digests(manifest);
     record.size_bytes = sum_sizes(manifest.list_objects());
+    if (record.needs_recomputation && !record.end_state) record.is_suspended = true;
     if (manifest.is_finished()) record.end_run(RunState::kFinished);
     record.needs_recomputation = needs_recomputation;
   });

@@ -1,11 +1,16 @@
 #include "cluster/leader/queue/admission.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "engine/node_map.h"
 
 namespace orbitwarp {
 namespace {
+
+/// The size of a checkpoint and its statistics: see journal/fair-queue.md.
+constexpr double kStateBytesPerFlow = 45;
+constexpr double kStateBytesPerEventRate = 0.08;
 
 void add_layout(NodeResources& free, const NodeResources& layout, std::int64_t factor) {
   for (const auto& [name, held] : layout) {
@@ -62,7 +67,27 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
                                 machine_count, shortage)};
 }
 
+/// What the `range_count` time ranges of one machine hold beyond its share of the saved output.
+std::int64_t estimate_provisional_bytes(const RunDemand& demand, std::int64_t machine_count,
+                                        std::int64_t range_count) {
+  const TimeRangePlan& plan = demand.time_ranges.value();
+  const double segment_count = std::max(plan.count_segments(), 1U);
+  // Every segment keeps its checkpoint and its statistics until it is committed.
+  const double state_bytes = kStateBytesPerFlow * plan.statistics_shape.flow_count +
+                             kStateBytesPerEventRate * demand.event_rate;
+  // The overlap stays until the generation ends. A surge of traffic lengthens it.
+  const double overlap_count = range_count * std::min(2 * kExpectedOverlapSegments, segment_count);
+  return std::llround(segment_count / machine_count * state_bytes +
+                      overlap_count * (state_bytes + demand.disk_bytes / segment_count));
+}
+
 }  // namespace
+
+std::int64_t count_processes(const NodeResources& layout) {
+  std::int64_t process_count = 0;
+  for (const auto& [name, resources] : layout) process_count += resources.slots;
+  return process_count;
+}
 
 std::int64_t count_cores(const NodeResources& layout) {
   std::int64_t core_count = 0;
@@ -105,21 +130,22 @@ Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count
   const std::int64_t useful_count = std::clamp<std::int64_t>(
       range_count * demand.useful_process_count / (has_peers ? machine_count : 1), 1,
       std::min(capacity.cores, capacity.slots));
-  // Preempting one worker stalls all, so the copies and the traffic between machines get cores of
-  // their own.
-  const std::int64_t spare_core_count = capacity.cores / 8;
+  const std::int64_t spare_core_count = count_spare_cores(capacity);
   const std::int64_t process_count =
       demand.process_count ? (*demand.process_count + machine_count - 1 - index) / machine_count
                            : std::min(useful_count, capacity.cores - spare_core_count);
   std::int64_t core_count = demand.process_count ? process_count : useful_count;
   if (has_peers) {
     // In the replicated mode, each machine executes all events of the run.
-    core_count =
-        std::max<std::int64_t>(process_count, demand.useful_process_count) + spare_core_count;
+    const std::int64_t replica_count =
+        demand.is_replicated.value_or(true) ? demand.useful_process_count : 0;
+    core_count = std::max(process_count, replica_count) + spare_core_count;
   }
   Resources resources = get_machine_resources(demand, machine_count, process_count,
                                               std::min(core_count, capacity.cores));
   resources.memory_bytes += (range_count - 1) * demand.machine_memory_bytes;
+  if (demand.time_ranges)
+    resources.disk_bytes += estimate_provisional_bytes(demand, machine_count, range_count);
   return resources;
 }
 

@@ -28,6 +28,11 @@ inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::c
 using NodeResources = std::map<std::string, Resources>;
 
 std::int64_t count_cores(const NodeResources& layout);
+std::int64_t count_processes(const NodeResources& layout);
+
+/// Preempting one worker stalls all of its run, so the copies and the traffic between machines get
+/// cores of their own.
+inline std::int64_t count_spare_cores(const Resources& capacity) { return capacity.cores / 8; }
 
 // These three ignore the nodes of `layout` that are not in `free`.
 void acquire_layout(NodeResources& free, const NodeResources& layout);

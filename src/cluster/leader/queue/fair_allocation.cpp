@@ -1,6 +1,7 @@
 #include "cluster/leader/queue/fair_allocation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <tuple>
 
@@ -21,7 +22,7 @@ struct Group;
 struct PlannedRun {
   const QueueEntry* entry = nullptr;
   Group* group = nullptr;
-  Admission target;
+  Allocation target;
   bool is_elastic = false;
 };
 
@@ -31,6 +32,7 @@ struct Group {
   std::size_t first_index = 0;
   std::int64_t core_count = 0;
   int blocked_count = 0;
+  const PlannedRun* first_blocked_run = nullptr;
   std::deque<PlannedRun*> waiting_runs;
   /// The placed elastic runs that may still get a core.
   std::vector<PlannedRun*> growing_runs;
@@ -38,7 +40,33 @@ struct Group {
   auto get_sort_key() const {
     return std::tuple(-std::int64_t{priority}, core_count, user_rank, first_index);
   }
+
+  /// The run that has been overdue for longest has the greatest pass count.
+  auto get_step_key() const {
+    const QueueEntry* next = waiting_runs.empty() ? nullptr : waiting_runs.front()->entry;
+    const std::int64_t pass_count = next != nullptr && next->is_overdue() ? next->pass_count : 0;
+    return std::tuple(-std::int64_t{priority}, -pass_count, get_sort_key());
+  }
 };
+
+struct Reservation {
+  const PlannedRun* run = nullptr;
+  /// For the nodes that `run` will take: what other runs may add without delaying it.
+  NodeResources unreserved;
+};
+
+/// The order of magnitude of the run's remaining time, coarse enough for a prediction's errors to
+/// rarely change it. Without a prediction, a run is taken to be at half of its time.
+int classify_remaining_time(const QueueEntry& entry) {
+  constexpr double kShortRunS = 60;
+  const double remaining_s = std::isinf(entry.remaining_s) ? entry.elapsed_s : entry.remaining_s;
+  return static_cast<int>(std::ceil(std::log10(std::max(remaining_s / kShortRunS, 1.0))));
+}
+
+/// Whether the run gives cores back on request, if it runs on one machine.
+bool is_resizable(const QueueEntry& entry) {
+  return !entry.demand.process_count && !entry.demand.time_ranges && entry.is_suspendable;
+}
 
 class Allocator {
  public:
@@ -47,7 +75,7 @@ class Allocator {
     for (std::size_t index = 0; index < queue.size(); ++index) add_run(queue[index], index);
   }
 
-  std::vector<Admission> allocate_layouts() {
+  std::vector<Allocation> allocate_layouts() {
     migrate_run();
     while (Group* const group = find_next_group()) {
       if (group->waiting_runs.empty()) {
@@ -57,7 +85,9 @@ class Allocator {
         group->waiting_runs.pop_front();
       }
     }
-    std::vector<Admission> targets;
+    count_passes();
+    leave_spare_cores();
+    std::vector<Allocation> targets;
     targets.reserve(runs_.size());
     for (PlannedRun& run : runs_) targets.push_back(std::move(run.target));
     return targets;
@@ -67,11 +97,13 @@ class Allocator {
   void add_run(const QueueEntry& entry, std::size_t index) {
     const auto key = std::pair(entry.priority, entry.user);
     if (!groups_.contains(key)) groups_[key] = {entry.priority, entry.user_rank, index};
-    PlannedRun& run = runs_[index] = {&entry, &groups_[key]};
-    if (!entry.is_running()) return run.group->waiting_runs.push_back(&run);
+    PlannedRun& run = runs_[index] = {&entry, &groups_[key], {.pass_count = entry.pass_count}};
+    if (!entry.is_running()) {
+      std::deque<PlannedRun*>& waiting_runs = run.group->waiting_runs;
+      return entry.is_overdue() ? waiting_runs.push_front(&run) : waiting_runs.push_back(&run);
+    }
     const std::string& node = entry.layout.begin()->first;
-    run.is_elastic = !entry.demand.process_count && !entry.demand.time_ranges &&
-                     entry.layout.size() == 1 && entry.is_suspendable && capacities_.contains(node);
+    run.is_elastic = is_resizable(entry) && entry.layout.size() == 1 && capacities_.contains(node);
     set_layout(run, run.is_elastic ? get_elastic_layout(run, node, 1) : entry.layout);
     if (run.is_elastic) run.group->growing_runs.push_back(&run);
   }
@@ -89,8 +121,13 @@ class Allocator {
                                    std::int64_t core_count) const {
     RunDemand demand = run.entry->demand;
     const std::int64_t max_count = get_machine_demand(demand, 1, 0, capacities_.at(node)).cores;
+    // With time ranges, the useful count is that of each range, and each needs a core.
+    demand.useful_process_count = 1;
+    core_count = std::max(core_count, get_machine_demand(demand, 1, 0, capacities_.at(node)).cores);
     demand.useful_process_count = std::min(core_count, max_count);
     Resources resources = get_machine_demand(demand, 1, 0, capacities_.at(node));
+    resources.cores = std::min(resources.cores, core_count);
+    resources.slots = std::min(resources.slots, core_count);
     resources.requested_cores = max_count;
     return {{node, resources}};
   }
@@ -99,7 +136,7 @@ class Allocator {
     Group* next = nullptr;
     for (auto& [key, group] : groups_) {
       if (group.waiting_runs.empty() && group.growing_runs.empty()) continue;
-      if (next == nullptr || group.get_sort_key() < next->get_sort_key()) next = &group;
+      if (next == nullptr || group.get_step_key() < next->get_step_key()) next = &group;
     }
     return next;
   }
@@ -116,9 +153,11 @@ class Allocator {
   /// What is free and not reserved.
   NodeResources get_available_resources() const {
     NodeResources available = free_;
-    for (const auto& [name, limit] : unreserved_) {
-      for (const auto member : kResourceAmounts)
-        available[name].*member = std::min(available[name].*member, limit.*member);
+    for (const Reservation& reservation : reservations_) {
+      for (const auto& [name, limit] : reservation.unreserved) {
+        for (const auto member : kResourceAmounts)
+          available[name].*member = std::min(available[name].*member, limit.*member);
+      }
     }
     return available;
   }
@@ -157,7 +196,8 @@ class Allocator {
       admission = choose();
     }
     if (admission.layout.empty()) return block_run(run);
-    acquire_layout(unreserved_, admission.layout);
+    for (Reservation& reservation : reservations_)
+      acquire_layout(reservation.unreserved, admission.layout);
     set_layout(run, std::move(admission.layout));
     if (run.is_elastic) run.group->growing_runs.push_back(&run);
   }
@@ -165,29 +205,63 @@ class Allocator {
   void block_run(PlannedRun& run) {
     ++run.group->blocked_count;
     const Admission admission = choose_least_layout(run, free_);
-    run.target.reason = admission.layout.empty() ? admission.reason
-                                                 : fmt::format("it would delay the earlier run {}",
-                                                               reserving_run_->entry->id);
-    if (reserving_run_ == nullptr) reserve_resources(run);
+    const Reservation* reservation = find_violated_reservation(admission.layout);
+    run.target.reason =
+        admission.layout.empty() ? admission.reason : "it would delay an earlier run";
+    if (reservation != nullptr)
+      run.target.reason = "it would delay the earlier run " + reservation->run->entry->id;
+    if (run.group->first_blocked_run == nullptr) run.group->first_blocked_run = &run;
+    if (run.group->first_blocked_run == &run || run.entry->is_overdue()) reserve_resources(run);
+  }
+
+  /// Returns null if a run can take `layout` without delaying a blocked one.
+  const Reservation* find_violated_reservation(const NodeResources& layout) const {
+    const auto violated = std::ranges::find_if(reservations_, [&](const Reservation& reservation) {
+      return !has_room(reservation.unreserved, layout);
+    });
+    return violated == reservations_.end() ? nullptr : &*violated;
+  }
+
+  void count_passes() {
+    for (PlannedRun& run : runs_) {
+      if (!run.target.layout.empty() ||
+          !(run.entry->is_overdue() || run.group->first_blocked_run == &run))
+        continue;
+      std::int64_t earlier_core_count = 0;
+      std::uint64_t start_count = 0;
+      for (const PlannedRun& other : runs_) {
+        if (other.group == run.group && &other < &run) {
+          earlier_core_count += count_cores(other.target.layout);
+        } else if (other.group->priority <= run.group->priority) {
+          start_count += !other.entry->is_running() && !other.target.layout.empty();
+        }
+      }
+      const std::int64_t group_count = std::ranges::count(
+          groups_, run.group->priority, [](const auto& entry) { return entry.second.priority; });
+      if (run.entry->is_overdue() ||
+          2 * group_count * earlier_core_count <= count_cores(capacities_))
+        run.target.pass_count += start_count;
+    }
   }
 
   /// A run that passes `blocked` is younger than those for which it waits, so that set only
-  /// shrinks.
+  /// shrinks, or is replaced by one that ends much sooner.
   void reserve_resources(const PlannedRun& blocked) {
-    reserving_run_ = &blocked;
+    NodeResources& unreserved = reservations_.emplace_back(Reservation{&blocked}).unreserved;
     std::vector<const PlannedRun*> holders;
     for (const PlannedRun& run : runs_) {
       if (!run.target.layout.empty()) holders.push_back(&run);
     }
     std::ranges::sort(holders, {}, [](const PlannedRun* run) {
-      return std::tuple(!run->entry->is_running(), run->entry->start_index, run);
+      return std::tuple(classify_remaining_time(*run->entry), !run->entry->is_running(),
+                        run->entry->start_index, run);
     });
     NodeResources future_free = free_;
     for (const PlannedRun* holder : holders) {
       release_layout(future_free, holder->target.layout);
       const NodeResources layout = choose_least_layout(blocked, future_free).layout;
       acquire_layout(future_free, layout);
-      for (const auto& [name, resources] : layout) unreserved_[name] = future_free[name];
+      for (const auto& [name, resources] : layout) unreserved[name] = future_free[name];
       if (!layout.empty()) return;
     }
   }
@@ -196,6 +270,8 @@ class Allocator {
                           const PlannedRun& victim) {
     if (!keeps_running(victim) || !victim.entry->is_suspendable) return false;
     if (victim.group->priority != group.priority) return victim.group->priority < group.priority;
+    if (victim.entry->is_overdue() || victim.entry->get_provisional_s() > kRestartCostS)
+      return false;
     return victim.group->core_count - count_cores(victim.target.layout) >=
            group.core_count + added_core_count;
   }
@@ -211,7 +287,10 @@ class Allocator {
         victims.push_back(&other);
     }
     std::ranges::sort(victims, std::greater(), [](const PlannedRun* victim) {
-      return std::tuple(victim->group->get_sort_key(),
+      const double lost_core_s =
+          victim->entry->get_provisional_s() * count_cores(victim->target.layout);
+      return std::tuple(-std::int64_t{victim->group->priority}, -lost_core_s,
+                        victim->group->get_sort_key(),
                         std::string_view(victim->target.layout.begin()->first), victim);
     });
     return victims;
@@ -254,11 +333,42 @@ class Allocator {
       release_layout(node_free, run.target.layout);
       return has_room(node_free, layout);
     };
-    if (count_cores(layout) == core_count &&
+    // A resizable run may borrow reserved cores, since it shrinks once the blocked run fits.
+    NodeResources retained = is_resizable(*run.entry) ? NodeResources() : layout;
+    acquire_layout(retained, run.target.layout);
+    if (count_cores(layout) == core_count && find_violated_reservation(retained) == nullptr &&
         (fits() || (is_worth_preempting(run, layout) && preempt_until(run, 1, fits)))) {
+      for (Reservation& reservation : reservations_)
+        acquire_layout(reservation.unreserved, retained);
       set_layout(run, layout);
     } else {
       std::erase(group.growing_runs, &run);
+    }
+  }
+
+  /// Runs that fill a node together start as few workers as one run on all of it would. A run
+  /// that keeps its cores also keeps its workers.
+  void leave_spare_cores() {
+    std::map<std::string, std::int64_t> worker_counts;
+    std::map<std::string, std::vector<Resources*>> new_layouts;
+    for (PlannedRun& run : runs_) {
+      for (auto& [node, resources] : run.target.layout) {
+        const NodeResources& held = run.entry->layout;
+        if (keeps_running(run) && held.contains(node) && held.at(node).cores == resources.cores) {
+          resources.slots = held.at(node).slots;
+        } else if (run.is_elastic && is_resizable(*run.entry)) {
+          new_layouts[node].push_back(&resources);
+        }
+        worker_counts[node] += std::min(resources.slots, resources.cores);
+      }
+    }
+    for (const auto& [node, layouts] : new_layouts) {
+      const Resources& capacity = capacities_.at(node);
+      for (std::int64_t count = worker_counts[node];
+           count > capacity.cores - count_spare_cores(capacity); --count) {
+        Resources& widest = *std::ranges::max(layouts, {}, &Resources::slots);
+        if (widest.slots > 1) --widest.slots;
+      }
     }
   }
 
@@ -300,15 +410,13 @@ class Allocator {
   NodeResources free_;
   std::vector<PlannedRun> runs_;
   std::map<std::pair<std::int32_t, std::string>, Group> groups_;
-  const PlannedRun* reserving_run_ = nullptr;
-  /// For the nodes that `reserving_run_` will take: what other runs may add without delaying it.
-  NodeResources unreserved_;
+  std::vector<Reservation> reservations_;
 };
 
 }  // namespace
 
-std::vector<Admission> allocate_layouts(std::span<const QueueEntry> queue,
-                                        const NodeResources& capacities) {
+std::vector<Allocation> allocate_layouts(std::span<const QueueEntry> queue,
+                                         const NodeResources& capacities) {
   return Allocator(queue, capacities).allocate_layouts();
 }
 

@@ -6,6 +6,9 @@
 
 namespace orbitwarp {
 
+/// A run that this many others have passed is *overdue*.
+inline constexpr std::uint64_t kMaxPassCount = 8;
+
 /// What the scheduling policy knows about a run that needs execution.
 struct QueueEntry {
   std::string id;
@@ -27,11 +30,16 @@ struct QueueEntry {
   bool is_displaced = false;
   /// Increases whenever a waiting run gets a layout. Resizing keeps it.
   std::uint64_t start_index = 0;
+  /// QueueDecision::pass_count of the previous decision.
+  std::uint64_t pass_count = 0;
   /// The wall time since its generation started, and the predicted wall time until it ends.
   double elapsed_s = 0;
   double remaining_s = std::numeric_limits<double>::infinity();
 
   bool is_running() const { return !layout.empty() && !is_suspending; }
+  bool is_overdue() const { return pass_count >= kMaxPassCount; }
+  /// The wall time whose work a suspension may discard: only the first time range is committed.
+  double get_provisional_s() const { return demand.time_ranges ? elapsed_s : 0; }
 };
 
 }  // namespace orbitwarp

@@ -27,11 +27,11 @@ bool has_same_nodes(const NodeResources& first, const NodeResources& second) {
 /// Whether `run` starts or restarts in its own interest to get `target`.
 bool needs_target(const QueueEntry& run, const NodeResources& target) {
   return !run.is_running() || !has_same_nodes(run.layout, target) ||
-         is_widening_profitable(run,
-                                static_cast<double>(count_cores(target)) / count_cores(run.layout));
+         is_widening_profitable(
+             run, static_cast<double>(count_processes(target)) / count_processes(run.layout));
 }
 
-void decide_suspensions(std::span<const QueueEntry> queue, std::span<const Admission> targets,
+void decide_suspensions(std::span<const QueueEntry> queue, std::span<const Allocation> targets,
                         NodeResources free, std::span<QueueDecision> decisions) {
   // A run shrinks only on a node that lacks room for the targets that are needed there.
   NodeResources needed;
@@ -46,7 +46,7 @@ void decide_suspensions(std::span<const QueueEntry> queue, std::span<const Admis
   }
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const QueueEntry& run = queue[index];
-    const auto& [target, reason] = targets[index];
+    const auto& [target, reason, pass_count] = targets[index];
     if (!run.is_running()) continue;
     if (target.empty()) {
       decisions[index] = {.suspends = true, .reason = reason};
@@ -72,14 +72,14 @@ NodeResources choose_shared_layout(RunDemand demand, const NodeResources& capaci
   return choose_layout(demand, capacities, free).layout;
 }
 
-void decide_starts(std::span<const QueueEntry> queue, std::span<const Admission> targets,
+void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation> targets,
                    const NodeResources& capacities, std::span<QueueDecision> decisions) {
   NodeResources free = capacities;
   for (const QueueEntry& run : queue) acquire_layout(free, run.layout);
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const QueueEntry& run = queue[index];
     if (!run.layout.empty()) continue;
-    const auto& [target, reason] = targets[index];
+    const auto& [target, reason, pass_count] = targets[index];
     QueueDecision& decision = decisions[index];
     if (target.empty() && run.is_displaced) {
       decision.layout = choose_shared_layout(run.demand, capacities, free);
@@ -94,7 +94,7 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Admission>
   }
 }
 
-void assign_queue_positions(std::span<const QueueEntry> queue, std::span<const Admission> targets,
+void assign_queue_positions(std::span<const QueueEntry> queue, std::span<const Allocation> targets,
                             std::span<QueueDecision> decisions) {
   std::map<std::pair<std::int32_t, std::string>, std::int64_t> group_core_counts;
   for (std::size_t index = 0; index < queue.size(); ++index) {
@@ -125,7 +125,7 @@ std::vector<QueueDecision> schedule_runs(std::span<const QueueEntry> queue,
     run.layout = run.next_layout;
     run.is_suspending = false;
   }
-  const std::vector<Admission> targets = allocate_layouts(future_queue, capacities);
+  const std::vector<Allocation> targets = allocate_layouts(future_queue, capacities);
   std::vector<QueueDecision> decisions(queue.size());
   for (std::size_t index = 0; index < queue.size(); ++index) {
     if (!queue[index].is_running()) decisions[index].next_layout = targets[index].layout;
@@ -133,6 +133,8 @@ std::vector<QueueDecision> schedule_runs(std::span<const QueueEntry> queue,
   decide_suspensions(queue, targets, capacities, decisions);
   decide_starts(queue, targets, capacities, decisions);
   assign_queue_positions(queue, targets, decisions);
+  for (std::size_t index = 0; index < queue.size(); ++index)
+    decisions[index].pass_count = targets[index].pass_count;
   return decisions;
 }
 

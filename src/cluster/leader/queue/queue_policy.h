@@ -18,6 +18,8 @@ struct QueueDecision {
   std::string reason;
   /// Of a run that keeps waiting, from 1: the order of the starts if no run ended or arrived.
   std::optional<std::uint32_t> queue_position;
+  /// The runs that have passed it while it was blocked. See allocate_layouts.
+  std::uint64_t pass_count = 0;
 };
 
 /// Returns, for each run of `queue`, the next step toward the result of allocate_layouts. `queue`

@@ -28,6 +28,12 @@ double get_remaining_share(const RunRecord& record) {
              : 1 - static_cast<double>(record.committed_ns) / record.duration_ns;
 }
 
+Milliseconds get_restart_delay(const Coordinator& failed, const NodeDirectory& nodes) {
+  if (failed.is_blocked()) return kBlockedRestartDelay;
+  const auto is_up = [&](const auto& node) { return nodes.is_node_up(node.first); };
+  return std::ranges::all_of(failed.get_layout(), is_up) ? kRestartDelay : 0ms;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const LeaderContext& leader)
@@ -91,9 +97,21 @@ void Scheduler::check_demand(const RunDemand& demand) const {
     throw InputError("the run can never fit this cluster: {}", admission.reason);
 }
 
+void Scheduler::remove_archived_runs(const std::vector<RunRecord>& resident_records) {
+  std::set<std::string_view> resident_ids;
+  for (const RunRecord& record : resident_records) resident_ids.insert(record.id);
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(runs_, [&](const auto& entry) {
+    const auto& [id, run] = entry;
+    return !resident_ids.contains(id) && (!run.coordinator || run.coordinator->has_ended());
+  });
+}
+
 void Scheduler::handle_ended_generations() {
+  const std::vector<RunRecord> records = leader_.runs.list_resident_records();
+  remove_archived_runs(records);
   std::map<std::string, std::string> failure_reasons;
-  for (const RunRecord& record : leader_.runs.list_resident_records()) {
+  for (const RunRecord& record : records) {
     const std::scoped_lock lock(mutex_);
     const auto entry = runs_.find(record.id);
     if (entry == runs_.end()) continue;
@@ -110,8 +128,7 @@ void Scheduler::handle_ended_generations() {
       leader_.append_log(
           record.id, fmt::format("generation {} failed: {}", record.generation, failure.message));
       run.is_blocked = ended->is_blocked();
-      run.next_start_time =
-          SteadyClock::now() + (run.is_blocked ? kBlockedRestartDelay : kRestartDelay);
+      run.next_start_time = SteadyClock::now() + get_restart_delay(*ended, leader_.nodes);
       if (const auto reason = run.restart_policy.record_failure(failure, record.committed_epoch)) {
         failure_reasons[record.id] = *reason;
       }
@@ -156,6 +173,7 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   const ActiveRun& run = runs_[record.id];
   entry.next_layout = run.next_layout;
   entry.start_index = run.start_index;
+  entry.pass_count = run.pass_count;
   if (!run.coordinator) return entry;
   entry.layout = run.coordinator->get_layout();
   for (auto& [name, resources] : entry.layout) resources.disk_bytes *= get_remaining_share(record);
@@ -195,6 +213,7 @@ void Scheduler::apply_queue_policy() {
     if (decision.suspends) run.coordinator->request_suspension();
     if (!run.coordinator && run.next_layout.empty()) run.start_index = ++start_count_;
     run.next_layout = decision.next_layout;
+    run.pass_count = decision.pass_count;
     if (run.coordinator) continue;
     run.waiting_reason = decision.reason;
     run.queue_position = decision.queue_position;
@@ -209,9 +228,19 @@ bool Scheduler::has_coordinator(const std::string& run_id) const {
 }
 
 RunStatus Scheduler::get_status(const RunRecord& record) const {
+  RunStatus recorded = record.get_status();
+  if (!record.needs_execution()) return recorded;
+  RunStatus status = get_generation_status(record);
+  if (record.needs_recomputation &&
+      (status.state == RunState::kQueued || status.state == RunState::kRunning)) {
+    status.state = recorded.state;
+    status.reason = recorded.reason + (status.reason.empty() ? "" : "; ") + status.reason;
+  }
+  return status;
+}
+
+RunStatus Scheduler::get_generation_status(const RunRecord& record) const {
   RunStatus status = record.get_status();
-  if (!record.needs_execution()) return status;
-  const RunStatus recorded = status;
   const bool has_failed =
       record.restarts > 0 || (record.committed_ns > 0 && record.suspensions == 0);
   status.state = has_failed && !record.is_suspended ? RunState::kRecovering : RunState::kQueued;
@@ -237,10 +266,6 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
     status.reason =
         (status.state == RunState::kHalted ? status.reason + "; " : "") + kTooFewNodesReason;
     status.state = RunState::kHalted;
-  }
-  if (record.needs_recomputation && status.state == RunState::kRunning) {
-    status.state = recorded.state;
-    status.reason = recorded.reason;
   }
   return status;
 }

@@ -34,6 +34,7 @@ class Scheduler {
     std::optional<std::uint32_t> queue_position;
     NodeResources next_layout;
     std::uint64_t start_index = 0;
+    std::uint64_t pass_count = 0;
     SteadyClock::time_point start_time;
   };
 
@@ -42,8 +43,11 @@ class Scheduler {
   void start_coordinator(ActiveRun& run, const std::string& run_id, const NodeResources& layout,
                          std::optional<MachineJob> adopted_job = {});
   void handle_ended_generations();
+  /// Forgets the runs that moved to the history before their coordinators had ended.
+  void remove_archived_runs(const std::vector<RunRecord>& resident_records);
   void apply_queue_policy();
   QueueEntry create_queue_entry(const RunRecord& record, const NodeResources& capacities);
+  RunStatus get_generation_status(const RunRecord& record) const;
   bool has_coordinator(const std::string& run_id) const;
   NodeResources get_capacities() const;
 

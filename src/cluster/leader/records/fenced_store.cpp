@@ -31,10 +31,9 @@ void FencedStore::throw_lost_leadership() {
 Revision FencedStore::write_entry(const std::string& key, const Bytes& value,
                                   Revision expected_revision,
                                   std::vector<std::string> deleted_keys) {
-  const Transaction transaction{
-      .conditions = {{kLeaderKey, leader_revision_}, {key, expected_revision}},
-      .puts = {{key, value}},
-      .deleted_keys = std::move(deleted_keys)};
+  const Transaction transaction{.conditions = {get_fence(), {key, expected_revision}},
+                                .puts = {{key, value}},
+                                .deleted_keys = std::move(deleted_keys)};
   Revision revision = kAbsentRevision;
   retry_until_success([&] {
     const TransactionResult result = store_.commit_transaction(transaction);
@@ -51,6 +50,14 @@ Revision FencedStore::write_entry(const std::string& key, const Bytes& value,
     revision = stored->revision;
   });
   return revision;
+}
+
+void FencedStore::overwrite_entry(const std::string& key, const Bytes& value) {
+  const TransactionResult result =
+      store_.commit_transaction({.conditions = {get_fence()}, .puts = {{key, value}}});
+  if (result.outcome == TransactionOutcome::kConflict) throw_lost_leadership();
+  if (result.outcome != TransactionOutcome::kCommitted)
+    throw UnavailableError("etcd did not confirm the write of {}", key);
 }
 
 void FencedStore::retry_until_success(const std::function<void()>& attempt) {

@@ -14,6 +14,8 @@ class FencedStore {
 
   MetadataStore& get_store() { return store_; }
   const std::string& get_leader_name() const { return leader_name_; }
+  /// The condition that every write of this leader must have.
+  Transaction::Condition get_fence() const { return {kLeaderKey, leader_revision_}; }
 
   /// Throws UnavailableError if another node leads, or etcd cannot tell.
   void confirm_leadership();
@@ -26,6 +28,9 @@ class FencedStore {
   /// Blocks like retry_until_success.
   Revision write_entry(const std::string& key, const Bytes& value, Revision expected_revision,
                        std::vector<std::string> deleted_keys = {});
+
+  /// Replaces any value of `key`. Throws UnavailableError if that is not confirmed.
+  void overwrite_entry(const std::string& key, const Bytes& value);
 
   /// Repeats `attempt` while it throws Error. Throws UnavailableError if the leadership ends first.
   void retry_until_success(const std::function<void()>& attempt);

@@ -14,6 +14,10 @@ constexpr std::uint64_t kScrubRequestBytes = 32 << 20;
 constexpr Milliseconds kMinScrubInterval = 500ms;
 constexpr Milliseconds kRecheckInterval = 1s;
 constexpr Milliseconds kHistoryRecheckInterval = 5s;
+/// A changed record returns to etcd for a while, which must not fill it with the whole history.
+constexpr Milliseconds kArchivedLossInterval = 100ms;
+/// A check mostly waits for round trips.
+constexpr std::size_t kConcurrentCheckCount = 8;
 /// Two nodes that are down must not fill the queue with the recomputation of years of output.
 constexpr std::ptrdiff_t kMaxUnrequestedRecomputations = 16;
 
@@ -22,30 +26,45 @@ constexpr std::ptrdiff_t kMaxUnrequestedRecomputations = 16;
 Replicator::Replicator(const LeaderContext& leader)
     : leader_(leader),
       check_thread_("replicator", 250ms, std::bind_front(&Replicator::check_due_runs, this)),
-      repair_thread_("repair", 250ms, std::bind_front(&Replicator::repair_runs, this)),
-      history_thread_("repair of the history", 500ms,
-                      std::bind_front(&Replicator::check_archived_runs, this)),
+      input_repair_thread_("repair of inputs", 250ms,
+                           std::bind_front(&Replicator::repair_runs, this, ObjectKind::kInput)),
+      output_repair_thread_("repair of output", 250ms,
+                            std::bind_front(&Replicator::repair_runs, this, ObjectKind::kOutput)),
+      archive_check_thread_("check of the history", 500ms,
+                            std::bind_front(&Replicator::check_archived_runs, this)),
+      archive_repair_thread_("repair of the history", 500ms,
+                             std::bind_front(&Replicator::repair_archived_runs, this)),
       scrub_thread_("scrub", 2s, std::bind_front(&Replicator::scrub_runs, this)) {}
 
-std::uint64_t Replicator::count_under_replicated_objects() const {
+void Replicator::Check::record_copies(const RunCopies& copies) {
+  under_replicated_count = copies.count_under_replicated_objects();
+  for (const ObjectKind kind : {ObjectKind::kInput, ObjectKind::kOutput}) {
+    if (copies.needs_repair(kind)) damaged_kinds.insert(kind);
+  }
+}
+
+ReplicationStatus Replicator::get_status() const {
   const std::uint64_t change_count = leader_.nodes.get_change_count();
   // A run that has just left a draining node may have written to it since the last check.
   const bool is_draining = std::ranges::count(leader_.nodes.list_nodes(), Membership::kDraining,
                                               &NodeState::membership) > 0;
-  const auto count_objects = [&](const Check& check) {
-    return std::max<std::uint64_t>(check.under_replicated_count,
-                                   check.change_count != change_count);
-  };
   const std::vector<RunRecord> records = leader_.runs.list_resident_records();
   const std::scoped_lock lock(mutex_);
-  std::uint64_t object_count = count_objects(history_check_) + !leader_.history.is_replicated();
-  for (const auto& [id, check] : checks_) object_count += count_objects(check);
+  bool is_checking = archive_change_count_ != change_count;
+  std::uint64_t object_count = leader_.history.is_replicated() ? 0 : 1;
+  for (const auto& [id, check] : archived_checks_) {
+    if (!checks_.contains(id)) object_count += check.under_replicated_count;
+  }
+  for (const auto& [id, check] : checks_) {
+    object_count += check.under_replicated_count;
+    is_checking |= check.change_count != change_count;
+  }
   for (const RunRecord& record : records) {
     const auto check = checks_.find(record.id);
-    object_count +=
+    is_checking |=
         check == checks_.end() || (is_draining && check->second.generation != record.generation);
   }
-  return object_count;
+  return {std::max<std::uint64_t>(object_count, is_checking), is_checking};
 }
 
 void Replicator::request_check(const std::string& run_id) {
@@ -65,7 +84,7 @@ std::vector<std::string> Replicator::take_due_runs() {
   }
   for (auto entry = checks_.begin(); entry != checks_.end();) {
     const auto& [id, check] = *entry;
-    const bool has_defect = check.under_replicated_count > 0 || check.needs_repair;
+    const bool has_defect = check.has_defect();
     if (check.change_count != change_count ||
         (has_defect && has_elapsed(check.time, kRecheckInterval)))
       due_ids.insert(id);
@@ -94,6 +113,7 @@ void Replicator::check_due_runs(const std::stop_token& stop_token) {
     check.time = SteadyClock::now();
     lock.lock();
     checks_[run_id] = check;
+    archived_checks_.erase(run_id);
   }
 }
 
@@ -108,8 +128,8 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
     return;
   }
   RunCopies copies(leader_.nodes, *record);
-  check.under_replicated_count = copies.count_under_replicated_objects();
-  check.needs_repair = copies.needs_repair();
+  check.record_copies(copies);
+  if (update_loss(*record, copies)) return;
   if (!copies.has_markers()) leader_.runs.store_markers(*record);
   if (copies.is_complete()) {
     check.loss_time.reset();
@@ -149,19 +169,45 @@ void Replicator::set_recomputation(const RunRecord& record, bool needs_recomputa
   }
 }
 
-void Replicator::repair_runs(const std::stop_token& stop_token) {
+bool Replicator::update_loss(const RunRecord& record, const RunCopies& copies) {
+  const std::optional<std::string> missing_name = copies.find_missing_object();
+  const bool is_recoverable =
+      can_recompute(record, copies) || (record.needs_recomputation && copies.has_inputs());
+  const bool is_lost =
+      missing_name && !is_recoverable && (record.is_lost() || copies.have_all_nodes_answered());
+  if (is_lost == record.is_lost()) return false;
+  const char* obstacle = !copies.has_inputs()                    ? "without the inputs"
+                         : record.model_version != kModelVersion ? "with this model version"
+                                                                 : "after a failed attempt";
+  const std::string reason =
+      is_lost ? fmt::format(
+                    "saved data is lost: no node has a copy of {}, and the run cannot be "
+                    "recomputed {}",
+                    *missing_name, obstacle)
+              : "";
+  leader_.runs.update_record(record.id, [&](RunRecord& current) {
+    if (current.sequence != record.sequence)
+      throw UnavailableError("the record of run {} has changed", record.id);
+    current.loss_reason = reason;
+    ++current.generation;
+  });
+  leader_.append_log(record.id, is_lost ? reason : "a copy of the lost data is back");
+  return true;
+}
+
+void Replicator::repair_runs(ObjectKind kind, const std::stop_token& stop_token) {
   std::vector<std::string> run_ids;
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [id, check] : checks_) {
-      if (check.needs_repair && !requested_ids_.contains(id)) run_ids.push_back(id);
+      if (check.damaged_kinds.contains(kind) && !requested_ids_.contains(id)) run_ids.push_back(id);
     }
   }
   for (const std::string& run_id : run_ids) {
     if (stop_token.stop_requested()) return;
     try {
       const std::optional<RunRecord> record = leader_.runs.find_record(run_id);
-      if (record && !record->is_deleted) RunCopies(leader_.nodes, *record).repair_objects();
+      if (record && !record->is_deleted) RunCopies(leader_.nodes, *record).repair_objects(kind);
     } catch (const Error& error) {
       spdlog::warn("repair: {}", error.what());
     }
@@ -169,60 +215,89 @@ void Replicator::repair_runs(const std::stop_token& stop_token) {
   }
 }
 
-void Replicator::for_each_archived_run(const std::stop_token& stop_token,
+void Replicator::for_each_archived_run(const std::stop_token& stop_token, std::size_t thread_count,
                                        const std::function<void(const RunRecord&)>& visit) const {
   for (RunPageQuery query;;) {
     const std::vector<RunRecord> records = leader_.history.list_page(query);
-    for (const RunRecord& record : records) {
-      if (stop_token.stop_requested()) return;
-      visit(record);
-    }
-    if (records.size() < query.max_count) return;
+    std::atomic<std::size_t> next_index = 0;
+    run_concurrently(std::min(thread_count, records.size()), [&](std::size_t) {
+      for (std::size_t index = next_index++; index < records.size() && !stop_token.stop_requested();
+           index = next_index++)
+        visit(records[index]);
+    });
+    if (records.size() < query.max_count || stop_token.stop_requested()) return;
     query.end_position = get_run_position(records.back());
   }
 }
 
 void Replicator::check_archived_runs(const std::stop_token& stop_token) {
-  Check check{.change_count = leader_.nodes.get_change_count()};
-  if (history_check_.change_count == check.change_count &&
-      (history_check_.under_replicated_count == 0 ||
-       !has_elapsed(history_check_.time, kHistoryRecheckInterval)))
-    return;
-  for_each_archived_run(stop_token, [&](const RunRecord& record) {
-    check.under_replicated_count += check_archived_run(record);
+  const std::uint64_t change_count = leader_.nodes.get_change_count();
+  if (archive_change_count_ == change_count) return;
+  for_each_archived_run(stop_token, kConcurrentCheckCount, [&](const RunRecord& record) {
+    check_archived_run(record, ObjectKind::kInput);
   });
-  check.time = SteadyClock::now();
-  const std::scoped_lock lock(mutex_);
-  history_check_ = check;
+  archive_change_count_ = change_count;
 }
 
-std::uint64_t Replicator::check_archived_run(const RunRecord& record) {
+void Replicator::check_archived_run(const RunRecord& record, ObjectKind kind) {
   std::unique_lock lock(mutex_);
-  if (checks_.contains(record.id)) return 0;
+  if (checks_.contains(record.id)) return;
   lock.unlock();
+  Check check{.change_count = leader_.nodes.get_change_count()};
+  bool needs_recomputation = false;
   try {
     std::optional<RunCopies> copies(std::in_place, leader_.nodes, record);
-    if (copies->needs_repair()) {
-      copies->repair_objects();
+    if (copies->needs_repair(kind)) {
+      check.under_replicated_count = copies->count_under_replicated_objects();
+      copies->repair_objects(kind);
       copies.emplace(leader_.nodes, record);
     }
-    if (!copies->is_complete() && can_recompute(record, *copies)) {
-      lock.lock();
-      const auto is_lost = [](const auto& entry) { return entry.second.loss_time.has_value(); };
-      if (std::ranges::count_if(checks_, is_lost) + std::ssize(requested_ids_) <
-          kMaxUnrequestedRecomputations)
-        requested_ids_.insert(record.id);
-    }
-    return copies->count_under_replicated_objects();
+    check.record_copies(*copies);
+    needs_recomputation = !copies->is_complete() && can_recompute(record, *copies);
+    if ((kind == ObjectKind::kOutput || record.is_lost()) && update_loss(record, *copies))
+      sleep_unless_stopped({}, kArchivedLossInterval);
   } catch (const Error&) {
-    return 1;
+    check.under_replicated_count = std::max<std::uint64_t>(check.under_replicated_count, 1);
+  }
+  // Without a time, the repair of the output is due at once.
+  if (kind == ObjectKind::kOutput) check.time = SteadyClock::now();
+  lock.lock();
+  const auto has_loss = [](const auto& entry) { return entry.second.loss_time.has_value(); };
+  if (needs_recomputation && std::ranges::count_if(checks_, has_loss) + std::ssize(requested_ids_) <
+                                 kMaxUnrequestedRecomputations)
+    requested_ids_.insert(record.id);
+  // After a change of the nodes, the other thread may have found a newer defect.
+  if (check.has_defect()) {
+    archived_checks_[record.id] = check;
+  } else if (check.change_count == leader_.nodes.get_change_count()) {
+    archived_checks_.erase(record.id);
+  }
+}
+
+void Replicator::repair_archived_runs(const std::stop_token& stop_token) {
+  std::vector<std::string> run_ids;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, check] : archived_checks_) {
+      if (has_elapsed(check.time, kHistoryRecheckInterval)) run_ids.push_back(id);
+    }
+  }
+  for (const std::string& run_id : run_ids) {
+    if (stop_token.stop_requested()) return;
+    const std::optional<RunRecord> record = leader_.runs.find_record(run_id);
+    if (!record || record->is_deleted) {
+      request_check(run_id);
+      continue;
+    }
+    for (const ObjectKind kind : {ObjectKind::kInput, ObjectKind::kOutput})
+      check_archived_run(*record, kind);
   }
 }
 
 void Replicator::scrub_runs(const std::stop_token& stop_token) {
   for (const RunRecord& record : leader_.runs.list_resident_records())
     scrub_run(stop_token, record.id);
-  for_each_archived_run(stop_token,
+  for_each_archived_run(stop_token, 1,
                         [&](const RunRecord& record) { scrub_run(stop_token, record.id); });
 }
 

@@ -6,18 +6,25 @@
 
 namespace orbitwarp {
 
+struct ReplicationStatus {
+  /// Saved objects with fewer than two copies on active nodes that are up. It is at least 1 while
+  /// `is_checking`, so that 0 proves that there are none.
+  std::uint64_t under_replicated_count = 0;
+  /// Some run, or the history, is still to be checked after a change of the nodes.
+  bool is_checking = false;
+};
+
 /// Keeps two intact copies of all saved data, and removes the rest. Thread-safe.
 ///
 /// It checks a run when its generation changes, and every run when a node changes. It also scrubs
-/// one run after another, at a limited rate. Checks of the resident runs have a thread of their
-/// own, so that neither a long repair nor a long history delays the detection of a loss.
+/// one run after another, at a limited rate. Checks, repairs of inputs and repairs of output have
+/// threads of their own, so that a long copy delays neither the detection of a loss nor the repair
+/// of what cannot be recomputed.
 class Replicator {
  public:
   explicit Replicator(const LeaderContext& leader);
 
-  /// Saved objects with fewer than two copies on active nodes that are up. A run that is still to
-  /// be checked after a change of the nodes counts as at least one, and so does the history.
-  std::uint64_t count_under_replicated_objects() const;
+  ReplicationStatus get_status() const;
 
   /// Checks the run soon, even if it is in the history.
   void request_check(const std::string& run_id);
@@ -28,10 +35,14 @@ class Replicator {
     std::uint64_t change_count = 0;
     std::uint32_t generation = 0;
     std::uint64_t under_replicated_count = 0;
-    bool needs_repair = false;
+    /// The kinds of its objects that need a repair.
+    std::set<ObjectKind> damaged_kinds;
     SteadyClock::time_point time;
     /// Since when an object that can be recomputed has had no copy on any node that is up.
     std::optional<SteadyClock::time_point> loss_time;
+
+    void record_copies(const RunCopies& copies);
+    bool has_defect() const { return under_replicated_count > 0 || !damaged_kinds.empty(); }
   };
 
   void check_due_runs(const std::stop_token& stop_token);
@@ -39,13 +50,17 @@ class Replicator {
   void check_run(const std::string& run_id, Check& check);
   bool can_recompute(const RunRecord& record, const RunCopies& copies) const;
   void set_recomputation(const RunRecord& record, bool needs_recomputation);
-  void repair_runs(const std::stop_token& stop_token);
+  /// Records that the run is lost, or no longer is. Returns false if the record was right.
+  bool update_loss(const RunRecord& record, const RunCopies& copies);
+  void repair_runs(ObjectKind kind, const std::stop_token& stop_token);
   void check_archived_runs(const std::stop_token& stop_token);
-  /// Returns its count of under-replicated objects.
-  std::uint64_t check_archived_run(const RunRecord& record);
+  /// Repairs the objects of `kind` first.
+  void check_archived_run(const RunRecord& record, ObjectKind kind);
+  void repair_archived_runs(const std::stop_token& stop_token);
   void scrub_runs(const std::stop_token& stop_token);
   void scrub_run(const std::stop_token& stop_token, const std::string& run_id);
-  void for_each_archived_run(const std::stop_token& stop_token,
+  /// Calls `visit` on `thread_count` threads.
+  void for_each_archived_run(const std::stop_token& stop_token, std::size_t thread_count,
                              const std::function<void(const RunRecord&)>& visit) const;
 
   const LeaderContext& leader_;
@@ -58,11 +73,15 @@ class Replicator {
   std::set<std::string> recomputed_checksums_;
   /// NodeDirectory::get_change_count at the last adoption of markers.
   std::uint64_t adopted_change_count_ = 0;
-  /// The sum over the runs of the history.
-  Check history_check_;
+  /// The runs of the history that have under-replicated objects, and no entry in `checks_`.
+  std::map<std::string, Check> archived_checks_;
+  /// NodeDirectory::get_change_count before the last complete check of the history's runs.
+  std::atomic<std::uint64_t> archive_change_count_ = 0;
   PeriodicThread check_thread_;
-  PeriodicThread repair_thread_;
-  PeriodicThread history_thread_;
+  PeriodicThread input_repair_thread_;
+  PeriodicThread output_repair_thread_;
+  PeriodicThread archive_check_thread_;
+  PeriodicThread archive_repair_thread_;
   PeriodicThread scrub_thread_;
 };
 

@@ -28,14 +28,16 @@ std::size_t count_active_copies(const ObjectLocations& locations, const ObjectIn
 RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
     : nodes_(nodes),
       record_(std::move(record)),
+      node_count_(nodes.list_nodes().size()),
       active_node_count_(nodes.count_active_nodes()),
       locations_(nodes, record_.id, kRequestTimeout),
       objects_{record_.input_bundle, record_.initial_manifest} {
   if (record_.manifest == record_.initial_manifest) return;
   objects_.push_back(record_.manifest);
   if (locations_.has_objects({record_.manifest})) {
-    std::ranges::move(locations_.download_manifest(record_.manifest).list_objects(),
-                      std::back_inserter(objects_));
+    const Manifest manifest = locations_.download_manifest(record_.manifest);
+    std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
+    checkpoints_ = manifest.checkpoints;
   }
 }
 
@@ -53,13 +55,25 @@ bool RunCopies::has_markers() const {
          }) >= std::min(kCopyCount, active_node_count_);
 }
 
+std::optional<std::string> RunCopies::find_missing_object() const {
+  for (const ObjectInfo& object : objects_) {
+    const bool is_needed = (object != record_.initial_manifest || object == record_.manifest ||
+                            record_.needs_recomputation) &&
+                           (!record_.end_state || std::ranges::count(checkpoints_, object) == 0);
+    if (is_needed && !locations_.has_objects({object})) return object.name;
+  }
+  return std::nullopt;
+}
+
 std::uint64_t RunCopies::count_under_replicated_objects() const {
   return std::ranges::count_if(objects_, [&](const ObjectInfo& object) {
-    return count_active_copies(locations_, object) < kCopyCount;
+    return count_active_copies(locations_, object) < kCopyCount &&
+           (!record_.is_lost() || locations_.has_objects({object}));
   });
 }
 
-std::size_t RunCopies::count_missing_copies(const ObjectInfo& object) const {
+std::size_t RunCopies::count_missing_copies(ObjectKind kind, const ObjectInfo& object) const {
+  if (is_input(object) != (kind == ObjectKind::kInput)) return 0;
   const std::size_t expected_count =
       std::min(is_input(object) ? kInputCopyCount : kCopyCount, active_node_count_);
   const std::size_t copy_count = count_active_copies(locations_, object);
@@ -68,15 +82,16 @@ std::size_t RunCopies::count_missing_copies(const ObjectInfo& object) const {
              : 0;
 }
 
-bool RunCopies::needs_repair() const {
-  return std::ranges::any_of(objects_, std::bind_front(&RunCopies::count_missing_copies, this));
+bool RunCopies::needs_repair(ObjectKind kind) const {
+  return std::ranges::any_of(objects_,
+                             std::bind_front(&RunCopies::count_missing_copies, this, kind));
 }
 
-void RunCopies::repair_objects() {
+void RunCopies::repair_objects(ObjectKind kind) {
   const std::uint64_t change_count = nodes_.get_change_count();
   std::string failure;
   for (const ObjectInfo& object : objects_) {
-    const std::size_t missing_count = count_missing_copies(object);
+    const std::size_t missing_count = count_missing_copies(kind, object);
     if (missing_count == 0) continue;
     const std::vector<NodeState> holders = locations_.find_holders(object);
     std::vector<NodeRecord> targets = nodes_.rank_copy_targets(holders.front().name);
@@ -104,7 +119,7 @@ void RunCopies::repair_objects() {
 /// even on a leader that has been replaced without knowing it.
 void RunCopies::remove_garbage() {
   // A repair and a starting generation copy objects of fenced ones through temporary files.
-  const bool may_be_copying = record_.needs_execution() || needs_repair();
+  const bool may_be_copying = record_.needs_execution() || needs_repair(ObjectKind::kOutput);
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations_.get_inventories()) {
     for (const auto& [name, size_bytes] : inventory.object_sizes) {

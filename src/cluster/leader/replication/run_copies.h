@@ -4,6 +4,9 @@
 
 namespace orbitwarp {
 
+/// The inputs of a run are small, and nothing can recompute them.
+enum class ObjectKind : std::uint8_t { kInput, kOutput };
+
 /// The copies of one run's saved objects, as they were when this was constructed.
 class RunCopies {
  public:
@@ -17,23 +20,32 @@ class RunCopies {
   bool is_complete() const { return locations_.has_objects(objects_); }
   bool has_inputs() const;
   bool has_markers() const;
-  /// The objects with fewer than two copies on active nodes.
+  /// The name of an object without a copy that a fetch or the next generation needs.
+  std::optional<std::string> find_missing_object() const;
+  /// Otherwise a node that is down may hold further copies.
+  bool have_all_nodes_answered() const {
+    return locations_.get_inventories().size() >= node_count_;
+  }
+  /// The objects with fewer than two copies on active nodes, apart from those that a lost run
+  /// lacks.
   std::uint64_t count_under_replicated_objects() const;
-  bool needs_repair() const;
+  bool needs_repair(ObjectKind kind) const;
 
   /// Makes the missing copies. Throws UnavailableError if one fails.
-  void repair_objects();
+  void repair_objects(ObjectKind kind);
   void remove_garbage();
 
  private:
   bool is_input(const ObjectInfo& object) const;
-  std::size_t count_missing_copies(const ObjectInfo& object) const;
+  std::size_t count_missing_copies(ObjectKind kind, const ObjectInfo& object) const;
 
   NodeDirectory& nodes_;
   const RunRecord record_;
+  const std::size_t node_count_;
   const std::size_t active_node_count_;
   ObjectLocations locations_;
   std::vector<ObjectInfo> objects_;
+  std::vector<ObjectInfo> checkpoints_;
 };
 
 }  // namespace orbitwarp

@@ -1,0 +1,14 @@
+// An SQLite VFS that detects every change of a database file that it did not make.
+#pragma once
+
+namespace orbitwarp {
+
+inline constexpr int kDatabasePageBytes = 4096;
+/// The last bytes of a page, which the database must reserve: the XXH3-64 of the others, seeded
+/// with the page's offset in the file.
+inline constexpr int kPageChecksumBytes = 8;
+
+/// Returns the name of the VFS. With it, reading a page whose checksum is wrong is SQLITE_CORRUPT.
+const char* register_checksum_vfs();
+
+}  // namespace orbitwarp

@@ -1,0 +1,70 @@
+// Races between the leader, its clients and its predecessor. All times are virtual.
+#include "simulation/eight_node_fixture.h"
+
+namespace orbitwarp {
+namespace {
+
+using LeaderTest = EightNodeFixture;
+
+TEST_F(LeaderTest, ConcurrentSubmissionsDoNotExceedTheLimitOfTheQueue) {
+  cluster_.get_file().max_unfinished_runs = 4;
+  cluster_.find_leader();
+  sleep_for(2s);
+  EXPECT_THROW(run_concurrently(12,
+                                [&](std::size_t index) {
+                                  cluster_.submit_run(std::to_string(index), kLongRunEpochs);
+                                }),
+               Error);
+  EXPECT_EQ(cluster_.call_leader(RunStatusRequest()).size(), 4U);
+}
+
+TEST_F(LeaderTest, RunThatIsCancelledDuringASlowStartReleasesItsSlots) {
+  const auto count_used_slots = [&] {
+    return cluster_.call_leader(ClusterStatusRequest())
+        .at("nodes")
+        .at(7)
+        .at("used_slots")
+        .get<int>();
+  };
+  cluster_.get_machine(7).write_duration = 30s;
+  const std::string id = cluster_.submit_run("slow", kLongRunEpochs, 8);
+  wait_until("the run starts", [&] { return count_used_slots() > 0; });
+  cluster_.call_leader(CancelRunRequest{id});
+  archive_runs();
+  cluster_.get_machine(7).write_duration = FakeMachine().write_duration;
+  wait_until("the node is drained", [&] {
+    return cluster_.call_leader(SetMembershipRequest{"node7", Membership::kDraining});
+  });
+  EXPECT_EQ(count_used_slots(), 0);
+}
+
+TEST_F(LeaderTest, OrphanOfAnEarlierGenerationDoesNotPreventAnAdoption) {
+  const std::string id = start_run(kLongRunEpochs);
+  cluster_.get_node(7).handle_request(wrap_request(
+      PrepareMachineRequest{id, "g0-orphan", 0, cluster_.get_record(id).input_bundle}));
+  cluster_.crash_node(cluster_.find_leader());
+  EXPECT_LE(measure_stalls().at(id), 8s);
+  EXPECT_EQ(cluster_.get_record(id).restarts, 0U);
+}
+
+TEST_F(LeaderTest, DeposedLeaderCannotChangeAMembership) {
+  cluster_.find_leader();
+  sleep_for(2s);
+  FakeEtcd& etcd = cluster_.get_etcd();
+  const std::string key = kNodeKeyPrefix + "node7";
+  std::optional<Transaction> membership_write;
+  etcd.observe_transaction = [&](const Transaction& transaction) {
+    if (!transaction.puts.empty() && transaction.puts.front().key == key)
+      membership_write = transaction;
+  };
+  cluster_.call_leader(SetMembershipRequest{"node7", Membership::kDraining});
+  etcd.observe_transaction = FakeEtcd().observe_transaction;
+  cluster_.crash_node(cluster_.find_leader());
+  cluster_.call_leader(SetMembershipRequest{"node7", Membership::kActive});
+  // A delayed repetition of the first request arrives.
+  EXPECT_EQ(etcd.apply_transaction(membership_write.value()).outcome,
+            TransactionOutcome::kConflict);
+}
+
+}  // namespace
+}  // namespace orbitwarp
