@@ -8,19 +8,36 @@ are finished. Their objects do not exist, so the leader checks them during the w
 import argparse
 import contextlib
 import json
-import os
+import mmap
 import shutil
 import signal
 import sqlite3
 import statistics
+import struct
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import xxhash
 import zstandard
 from cluster import PROGRAM, REPOSITORY, run_command, start_cluster, time_command
+
+sys.path.append(str(REPOSITORY / "tools/audit"))
+from process_signals import send_signal  # noqa: E402
+
+PAGE_BYTES = 4096
+
+
+def write_page_checksums(path: Path) -> None:
+    """As src/cluster/node/checksum_vfs.h defines them."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+        for offset in range(0, len(content), PAGE_BYTES):
+            end = offset + PAGE_BYTES - 8
+            checksum = xxhash.xxh3_64_intdigest(content[offset:end], seed=offset)
+            struct.pack_into("<Q", content, end, checksum)
 
 
 def generate_rows(record: Any, run_count: int) -> Iterator[tuple[Any, ...]]:
@@ -51,6 +68,7 @@ def create_history(directory: Path, run_count: int) -> str:
         statement = "INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)"
         database.executemany(statement, generate_rows(record, run_count))
         database.execute("UPDATE progress SET batch = (SELECT max(batch) FROM runs)")
+    write_page_checksums(paths[0])
     for path in paths[1:]:
         shutil.copyfile(paths[0], path)
     run_command("sync", *paths)
@@ -68,7 +86,7 @@ def time_operations(directory: Path, run_id: str) -> dict[str, float]:
             times_s[name] = statistics.median(samples_s)
         cluster = json.loads(run_command(PROGRAM, "cluster", "status", "--json"))
         (leader,) = (node for node in cluster["nodes"] if node["name"] == cluster["leader"])
-        os.kill(leader["pid"], signal.SIGKILL)
+        assert send_signal([leader["pid"]], signal.SIGKILL, "node")
         times_s["failover"] = time_command(PROGRAM, "status")
     return times_s
 

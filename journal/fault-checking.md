@@ -110,3 +110,5 @@ nodes kept finishing runs. Another 462 pauses in 66 campaigns did not reproduce 
 
 A `status` call tries that node first, and waits 250 ms for a stopped one. Calls were faster than that from 3 s before SIGCONT, so its listener had already closed, and only SIGKILL ends a stopped process.
 The sender is unknown: it was neither the injector nor the out-of-memory killer. Process ids wrapped about once a minute then, so a signal to a stale id is plausible. A campaign that times out now prints the daemons' exit statuses and the cluster's status.
+
+The tests did signal ids from cached statuses. They now open a pidfd and check the process's environment and command first (`tools/audit/process_signals.py`). That removes a possible sender, but does not prove that it was the one.

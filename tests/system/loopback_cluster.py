@@ -6,6 +6,7 @@ import signal
 import tomllib
 
 from inspection import is_running, read_files, read_json
+from process_signals import send_signal
 from program import FAILPOINT_PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 
 SHORT_RUN = [SCENARIOS / "small.toml", "--set=duration_s=4", "--set=epoch_s=1"]
@@ -67,8 +68,7 @@ class LoopbackCluster:
 
     def kill_nodes(self, *names):
         pids = [node["pid"] for node in self.get_cluster_status()["nodes"] if node["name"] in names]
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
+        assert send_signal(pids, signal.SIGKILL, "node") == pids
         wait_until(lambda: not any(map(is_running, pids)))
 
     def get_node_port(self, node_index):

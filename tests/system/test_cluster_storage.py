@@ -1,6 +1,5 @@
 """Saved output through lost copies, lost disks and restarts."""
 
-import os
 import re
 import shutil
 import signal
@@ -11,6 +10,7 @@ import pytest
 from inspection import is_running, read_files
 from loopback_cluster import LONG_RUN, SHORT_RUN, FailpointCluster, LoopbackCluster, SavedRun
 from plugin_projects import build_forwarding_plugin
+from process_signals import send_signal
 from program import PROGRAM, run_orbitwarp, wait_until
 
 
@@ -34,7 +34,8 @@ def test_garbage_collection_keeps_partial_copies_until_the_run_has_ended(tmp_pat
         uncommitted_trace = trace.with_name(f"9{trace.name}")
         partial_copy.touch()
         uncommitted_trace.touch()
-        os.kill(cluster.get_run_status(run_id)["workers"][0]["pid"], signal.SIGKILL)
+        worker_pid = cluster.get_run_status(run_id)["workers"][0]["pid"]
+        assert send_signal([worker_pid], signal.SIGKILL, "machine")
         wait_until(lambda: not uncommitted_trace.exists())
         assert partial_copy.exists()
         cluster.run_command("cancel", run_id)
@@ -53,6 +54,19 @@ def test_output_is_recomputed_when_both_copies_are_lost(tmp_path):
         assert cluster.get_run_status(run.id)["committed_ns"] == 4_000_000_000
         cluster.wait_for_state(run.id, "finished")
         run.check_output()
+
+
+def test_run_without_any_copy_is_reported_as_lost(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 2) as cluster:
+        run_id = cluster.submit_run(*SHORT_RUN, "--wait")
+        cluster.stop_nodes()
+        for copy in cluster.list_copies(run_id):
+            copy.unlink()
+        cluster.start_nodes()
+        result = cluster.run_command("fetch", run_id, f"--output={tmp_path}/run", expected_status=1)
+        assert "saved data is lost" in result.stderr and "unavailable" not in result.stderr
+        assert "failed: 4 of 4 s lost" in cluster.run_command("status", run_id).stdout
+        assert cluster.get_run_status(run_id)["is_output_lost"]
 
 
 def test_lost_output_of_failed_and_cancelled_runs_is_recomputed(tmp_path):

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from inspection import is_running, list_child_pids, read_files, read_json
+from process_signals import send_signal
 from program import FAILPOINT_PROGRAM, PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 
 RUN_ARGUMENTS = [
@@ -37,7 +38,7 @@ def start_halted_run(output_directory):
             (machine_pid,) = list_child_pids(process.pid)
             worker_pids = list_child_pids(machine_pid)
             assert len(worker_pids) == 2
-            os.kill(worker_pids[0], signal.SIGSTOP)
+            assert send_signal(worker_pids[:1], signal.SIGSTOP, "machine")
             yield process, worker_pids
         finally:
             process.kill()
@@ -83,7 +84,7 @@ def test_stopped_worker_is_named_and_killed_worker_is_replaced(tmp_path, expecte
         halted_line = next(line for line in process.stderr if line.startswith("halted"))
         assert f"{worker_pids[0]} is silent" in halted_line
         assert "checkpointed on this machine" in halted_line
-        os.kill(worker_pids[0], signal.SIGKILL)
+        assert send_signal(worker_pids[:1], signal.SIGKILL, "machine")
         process.communicate(timeout=300)
     assert process.returncode == 0
     assert read_json(tmp_path / "run.json")["restarts"] == 1

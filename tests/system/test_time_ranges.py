@@ -1,6 +1,5 @@
 """--time-ranges gives the bytes of a normal run, with any layout and through faults."""
 
-import os
 import signal
 from pathlib import Path
 
@@ -8,6 +7,7 @@ import pytest
 from inspection import read_json, read_results
 from loopback_cluster import FailpointCluster, SavedRun
 from plugin_projects import build_example_plugins
+from process_signals import send_signal
 from program import SCENARIOS, run_orbitwarp, wait_until
 from reference_comparison import run_with_failpoints
 
@@ -146,7 +146,8 @@ def test_only_proved_output_is_reported_through_a_fault(tmp_path, expected_resul
             assert cluster.get_run_status(run_id)["committed_ns"] == 2 * SECOND_NS
             return
         if fault in ("kill", "pause"):
-            os.kill(worker["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+            signal_number = signal.SIGKILL if fault == "kill" else signal.SIGSTOP
+            assert send_signal([worker["pid"]], signal_number, "machine")
         elif fault != "none":
             cluster.kill_nodes(leader if fault == "lose_leader" else worker["node"])
         cluster.set_failpoints([])

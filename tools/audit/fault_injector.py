@@ -14,16 +14,11 @@ from typing import Any
 
 from history import Fault, append_record
 from isolated_cluster import SLOTS_PER_NODE, IsolatedCluster, Node, wait_until
+from process_signals import send_signal
 
 # Shorter and longer than the time after which the cluster gives an unresponsive process up.
 SHORT_FAULT_S = 7
 LONG_FAULT_S = 16
-
-
-def send_signal(pids: list[int], signal: Signals) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal)
 
 
 def has_active_thread(pid: int) -> bool:
@@ -36,10 +31,10 @@ def has_active_thread(pid: int) -> bool:
 
 
 @contextlib.contextmanager
-def pause_processes(pids: list[int]) -> Iterator[None]:
-    send_signal(pids, SIGSTOP)
+def pause_processes(pids: list[int], argument: str | None = None) -> Iterator[None]:
+    send_signal(pids, SIGSTOP, argument)
     yield
-    send_signal(pids, SIGCONT)
+    send_signal(pids, SIGCONT, argument)
 
 
 @contextlib.contextmanager
@@ -119,13 +114,13 @@ class FaultInjector:
 
     def kill_worker(self) -> None:
         node, pid = self._select_worker()
-        send_signal([pid], SIGKILL)
+        send_signal([pid], SIGKILL, "machine")
         with self._record_fault("kill worker", [node], pid=pid, stops_workers=True):
             time.sleep(1)
 
     def pause_worker(self, duration_s: float) -> None:
         node, pid = self._select_worker()
-        with pause_processes([pid]):
+        with pause_processes([pid], "machine"):
             with self._record_fault("pause worker", [node], pid=pid, stops_workers=True):
                 time.sleep(duration_s)
 
@@ -144,7 +139,7 @@ class FaultInjector:
     def pause_coordinator(self) -> None:
         """Its workers and its etcd member continue, and it resumes after a failover."""
         coordinator = self._select_run()["coordinator"]
-        with pause_processes([coordinator["pid"]]):
+        with pause_processes([coordinator["pid"]], "node"):
             with self._record_fault("pause coordinator", [self.cluster.nodes[coordinator["node"]]]):
                 time.sleep(LONG_FAULT_S)
 
@@ -175,13 +170,13 @@ class FaultInjector:
 
     def kill_etcd(self, member_count: int) -> None:
         nodes, pids = self._select_etcd_members(member_count)
-        send_signal(pids, SIGKILL)
+        send_signal(pids, SIGKILL, "etcd")
         with self._record_fault("kill etcd", nodes):
             time.sleep(2)
 
     def pause_etcd(self, member_count: int) -> None:
         nodes, pids = self._select_etcd_members(member_count)
-        with pause_processes(pids), self._record_fault("pause etcd", nodes):
+        with pause_processes(pids, "etcd"), self._record_fault("pause etcd", nodes):
             time.sleep(SHORT_FAULT_S)
 
     def restart_cluster(self, signal: Signals) -> None:

@@ -21,8 +21,9 @@ from pathlib import Path
 from signal import SIGKILL, SIGSTOP
 from typing import Any
 
-from fault_injector import pause_processes, send_signal
+from fault_injector import pause_processes
 from isolated_cluster import IsolatedCluster, Node, enter_namespaces, wait_until
+from process_signals import send_signal
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 DEFAULT_WORKLOAD = f"{REPOSITORY}/scenarios/reference.toml --set duration_s=3600"

@@ -2,12 +2,17 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <shared_mutex>
+#include <sstream>
 #include <thread>
 
+#include "base/files.h"
 #include "base/nonce.h"
 #include "base/temporary_directory.h"
 #include "metadata/credentials.h"
@@ -21,6 +26,16 @@ inline void wait_until(std::string_view description, const std::function<bool()>
     if (std::chrono::steady_clock::now() > deadline) throw Error("timeout: {}", description);
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
+}
+
+/// Does nothing unless the command line of the process contains `marker`, since a reported pid may
+/// have been reused.
+inline void signal_process(int pid, const std::string& marker, int signal) {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  std::ostringstream command_line;
+  command_line << std::ifstream(fmt::format("/proc/{}/cmdline", pid)).rdbuf();
+  if (command_line.view().find(marker) != std::string_view::npos)
+    syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0);
 }
 
 class TestCluster : public testing::Test {
@@ -77,7 +92,7 @@ class TestCluster : public testing::Test {
   void signal_etcd(const Indices& indices, int signal) {
     for (const int index : indices) {
       const int pid = services_[index] ? get_service(index).get_status().etcd_pid : 0;
-      if (pid != 0) kill(pid, signal);
+      if (pid != 0) signal_process(pid, get_data_directory(index), signal);
     }
   }
 

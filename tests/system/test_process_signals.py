@@ -1,0 +1,21 @@
+"""The tests signal only the processes that they mean."""
+
+import os
+import signal
+import subprocess
+
+from process_signals import send_signal
+
+
+def test_process_with_another_owner_or_command_is_not_signalled():
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with (
+        subprocess.Popen(["cat"], **options) as own,
+        subprocess.Popen(["cat"], env={"PATH": os.environ["PATH"]}, **options) as foreign,
+    ):
+        for process in (own, foreign):
+            process.stdin.write(b"x")
+            assert process.stdout.read(1) == b"x"
+        assert send_signal([own.pid], signal.SIGKILL, "node") == []
+        assert send_signal([own.pid, foreign.pid], signal.SIGKILL, "cat") == [own.pid]
+    assert (own.returncode, foreign.returncode) == (-signal.SIGKILL, 0)
