@@ -9,32 +9,45 @@ from pathlib import Path
 import pytest
 from inspection import list_child_pids, read_json
 from loopback_cluster import FailpointCluster
+from process_signals import send_signal
 from program import FAILPOINT_PROGRAM, wait_until
 from time_range_comparison import compare_time_ranges
 
 # The states of these scenarios converge within a few epochs. Not every run joins, since a crash or
 # a late start may let the front overtake a range.
-LOCAL_SEEDS = [4, 11, 14, 17, 19, 22]
-CLUSTER_SEEDS = [1040, 1041, 1043, 1044]
+LOCAL_SEEDS = [4, 5, 10, 11, 14, 17]
+CLUSTER_SEEDS = [1002, 1003]
 
 
-def count_joining_seeds(directory, seeds, cluster=None):
+def count_joining_seeds(directory, seeds, **options):
     join_count = 0
     for seed in seeds:
         (directory / str(seed)).mkdir()
         features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
-        join_count += compare_time_ranges(directory / str(seed), seed, cluster=cluster, **features)
+        join_count += compare_time_ranges(directory / str(seed), seed, **options, **features)
     return join_count
 
 
-def test_random_scenarios_agree_on_one_machine(tmp_path):
-    assert count_joining_seeds(tmp_path, LOCAL_SEEDS) >= len(LOCAL_SEEDS) // 3
+@pytest.mark.parametrize("seeds", [LOCAL_SEEDS, [19, 22]], ids=str)
+def test_random_scenarios_agree_on_one_machine(tmp_path, seeds):
+    assert count_joining_seeds(tmp_path, seeds) >= len(seeds) / 2
 
 
 @pytest.mark.release_only
-def test_random_scenarios_agree_on_a_cluster(tmp_path):
+@pytest.mark.parametrize("seeds", [CLUSTER_SEEDS, [1040, 1041, 1043, 1044]], ids=str)
+def test_random_scenarios_agree_on_a_cluster(tmp_path, seeds):
     with FailpointCluster(tmp_path) as cluster:
-        assert count_joining_seeds(tmp_path, CLUSTER_SEEDS, cluster) >= len(CLUSTER_SEEDS) // 3
+        assert count_joining_seeds(tmp_path, seeds, cluster=cluster) >= len(seeds) / 2
+
+
+def test_every_forced_join_agrees_on_one_machine(tmp_path):
+    assert count_joining_seeds(tmp_path, [4, 10, 22], forces_join=True) == 3
+
+
+@pytest.mark.release_only
+def test_every_forced_join_agrees_on_a_cluster(tmp_path):
+    with FailpointCluster(tmp_path) as cluster:
+        assert count_joining_seeds(tmp_path, CLUSTER_SEEDS, cluster=cluster, forces_join=True) == 2
 
 
 @pytest.fixture
@@ -61,7 +74,6 @@ def test_no_range_is_discarded_if_all_are_briefly_unresponsive(blocked_run):
     machine_pids = list_child_pids(blocked_run.pid)
     assert len(machine_pids) == 2
     for signal_number, duration_s in [(signal.SIGSTOP, 3), (signal.SIGCONT, 1)]:
-        for pid in machine_pids:
-            os.kill(pid, signal_number)
+        assert send_signal(machine_pids, signal_number, "machine") == machine_pids
         time.sleep(duration_s)
         assert list_child_pids(blocked_run.pid) == machine_pids

@@ -4,6 +4,7 @@ Each run has a random range count and layout, and a worker of one range crashes.
 killed at one or two random epochs, and resumes with another range count, which may be 1.
 """
 
+import math
 import os
 import random
 import re
@@ -11,6 +12,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from inspection import read_json, read_results
@@ -135,6 +137,55 @@ def run_on_cluster(cluster, scenario, settings, generator, output):
     return object_paths
 
 
+class ForcedJoin:
+    """Holds the first of two ranges in epoch 1 until the second one has reached the last epoch."""
+
+    OPTIONS = ["--time-ranges=2", "--processes=2", "--checkpoint-interval-s=0"]
+
+    def __init__(self, failpoint_directory, settings):
+        self.last_epoch = math.ceil(round(settings["duration_s"] / settings["epoch_s"], 3)) - 1
+        self.first_pause = failpoint_directory / "before_epoch_1"
+        self.last_pause = failpoint_directory / f"before_epoch_{self.last_epoch}"
+        self.crash = failpoint_directory / "before_handoff"
+        self.first_pause.touch()
+        self.last_pause.touch()
+
+    def release_ranges(self, list_objects):
+        """The first range crashes once. Returns the paths of the traces before that."""
+        for epoch in (0, self.last_epoch - 1):
+            wait_until(lambda: list(list_objects(f"{epoch:08}-*.statistics")))
+        object_paths = set(list_objects("*.trace"))
+        self.crash.touch()
+        self.first_pause.unlink()
+        wait_until(lambda: not self.crash.exists())
+        self.last_pause.unlink()
+        return object_paths
+
+
+def force_join_locally(scenario, settings, output):
+    with tempfile.TemporaryDirectory() as directory:
+        join = ForcedJoin(Path(directory), settings)
+        with subprocess.Popen(
+            [FAILPOINT_PROGRAM, "run", scenario, *join.OPTIONS, "--output", output],
+            env=os.environ | {"ORBITWARP_FAILPOINTS": directory},
+        ) as process:
+            try:
+                object_paths = join.release_ranges((output / "objects").glob)
+                assert process.wait(timeout=600) == 0
+            finally:
+                process.kill()
+    return object_paths
+
+
+def force_join_on_cluster(cluster, scenario, settings, output):
+    join = ForcedJoin(cluster.failpoint_directory, settings)
+    run_id = cluster.submit_run(scenario, "--machines=2", *join.OPTIONS)
+    object_paths = join.release_ranges(lambda pattern: cluster.list_copies(run_id, pattern))
+    cluster.wait_for_state(run_id, "finished")
+    cluster.run_command("fetch", run_id, "--output", output)
+    return object_paths
+
+
 def has_joined(output, object_paths):
     """True if `output` has segments of a range, but not the earlier ones that this range wrote."""
 
@@ -148,12 +199,17 @@ def has_joined(output, object_paths):
     return any(written.get(name, epoch) < epoch for name, epoch in committed.items())
 
 
-def compare_time_ranges(directory, seed, is_dense=False, cluster=None, **features):
+def compare_time_ranges(
+    directory, seed, is_dense=False, cluster=None, forces_join=False, **features
+):
     """Asserts that the results are equal, and returns has_joined."""
     generator = random.Random(f"time ranges {seed}")
     scenario, settings = write_range_scenario(directory, seed, is_dense, generator, **features)
     output = directory / "run"
-    if cluster is None:
+    if forces_join:
+        force_join = partial(force_join_on_cluster, cluster) if cluster else force_join_locally
+        object_paths = force_join(scenario, settings, output)
+    elif cluster is None:
         object_paths = run_locally(scenario, settings, generator, output)
     else:
         object_paths = run_on_cluster(cluster, scenario, settings, generator, output)
