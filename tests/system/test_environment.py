@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from inspection import is_running, read_files
 from loopback_cluster import FailpointCluster
+from process_signals import send_signal
 from program import PROGRAM, REPOSITORY, SCENARIOS, run_orbitwarp, wait_until
 
 import orbitwarp
@@ -371,7 +372,7 @@ def test_no_process_or_file_outlives_the_environment(tmp_path, ending):
 def test_crash_of_a_worker_ends_the_episode_with_an_error():
     with Environment(SCENARIO, settings=SETTINGS, processes=1) as environment:
         observation, _ = environment.reset()
-        os.kill(list_descendants(environment._episode._process.pid)[-1], signal.SIGKILL)
+        assert send_signal(list_descendants(environment._episode._process.pid)[-1:], signal.SIGKILL)
         with pytest.raises(OrbitWarpError, match="worker 0 .* was killed by signal 9"):
             environment.step(choose_highest(observation))
         assert len(run_episode(environment, choose_highest)) == 4

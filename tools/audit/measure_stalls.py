@@ -39,7 +39,8 @@ class Observation:
         self.state_counts: Counter[str] = Counter()
 
     def add_status(self, status: Any) -> None:
-        self.stall_s = max(self.stall_s, time.monotonic() - self.commit_s)
+        if self.last_status["state"] != "finished":
+            self.stall_s = max(self.stall_s, time.monotonic() - self.commit_s)
         if status["committed_ns"] > self.last_status["committed_ns"]:
             self.commit_s = time.monotonic()
         self.state_counts[status["state"]] += 1
