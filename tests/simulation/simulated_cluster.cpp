@@ -33,6 +33,8 @@ struct SimulatedCluster::Daemon {
   nlohmann::json handle_request(const RequestEnvelope& request) {
     if (std::ranges::count(kLeaderMethods, request.method) == 0)
       return node.handle_request(request);
+    // Other threads run while start_node destroys the previous daemon.
+    if (!election) throw UnavailableError("connection refused");
     return std::shared_ptr(election)->route_request(request);
   }
 };
