@@ -84,3 +84,10 @@ One thread merged, encoded and wrote under the lock that the planner needed, and
 
 Links are not planned ahead with feedback, or with plugins, whose schemes may share data. These changes save little CPU time. Their effect on the wall time
 needs idle cores, and was not measured apart.
+
+CPU ms of the machine process per epoch, start-up included, with both builds sharing one core (partitioned, 2 processes, one run each, equal digests).
+The later build has these changes and those of the other planning entries, except the route search's prefetching.
+
+| reference, 6 epochs | with `epoch_s = 0.1`: reference, 40 | storm, 10 | polar, 10 | mega, 3 |
+|---|---|---|---|---|
+| 320, 312 | 154, 146 | 422, 406 | 111, 91 | 7,020, 6,840 |

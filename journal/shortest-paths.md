@@ -126,8 +126,18 @@ A scan moves ten cache lines from the second-level cache or beyond, and that see
 | the same, then exchanging targets between batches | 1.81 | 1.51 | 2.25 | |
 
 I had expected one shell's targets to have similar trees. The gateways are such good shortcuts that the position matters and the shell does not.
-The eight scalar searches take 4 ms, in parallel. The plan hash now covers the weights instead of the 36 MB of next hops, which saves about 3 ms.
-With both builds sharing one core, the medians fell from 80 to 68 ms, and from 3,020 to 2,680 ms on `mega.toml`. The roofline of 17 ms is still far.
+The eight scalar searches took 4.2 ms, and 2.3 without branches. The plan hash now covers the weights instead of the 36 MB of next hops, which saves about 3 ms.
+
+**More prefetching did too**, probably because other programs had taken the shared cache, as the workers do. Prefetching labels and output in the next-hop pass gave 0.95x, and
+a router's own row twelve scans ahead 0.97x. Streaming stores (1.01x), prefetching the gateways' arcs (1.02x) and the queue (1.07x) were not kept.
+
+| median ms, the builds sharing one core | reference | storm | polar | mega |
+|---|---|---|---|---|
+| before | 89 | 146 | 65 | 3,870 |
+| new batches and hash | 71 | 122 | 51 | |
+| and prefetching | 65 | 114 | 48 | 2,850 |
+
+Mega's are medians of three, whose minima were equal. The roofline of 17 ms is still far.
 
 **Searching only what short epochs need** was measured and not built. With `epoch_s = 0.1`, 81% of the targets receive a packet in one epoch,
 and 93% in the three that could be in flight. A batch that stops at its farthest source still visits 92 to 94% of the routers, because

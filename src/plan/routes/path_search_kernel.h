@@ -10,6 +10,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "plan/routes/path_search.h"
 
 namespace orbitwarp {
@@ -96,6 +97,12 @@ class PathSearchKernel {
     }
   }
 
+  void prefetch_label(NodeId router) const {
+    static_assert(kLabelBytes == 2 * kCacheLineBytes);
+    prefetch(&labels_[router].vectors[0]);
+    prefetch(&labels_[router].vectors[kVectorCount - 1]);
+  }
+
   void enqueue_router_if(bool condition, NodeId router) {
     const std::uint8_t was_queued = is_queued_[router];
     queue_[queue_size_] = router;
@@ -107,7 +114,7 @@ class PathSearchKernel {
   ORBITWARP_KERNEL std::size_t release_routers(Distance threshold) {
     std::size_t released_count = 0;
     for (const NodeId router : std::span(queue_, std::exchange(queue_size_, 0))) {
-      __builtin_prefetch(&incoming_rows_[router]);
+      prefetch(&incoming_rows_[router]);
       Label thresholds = add_weight({}, threshold);
       const bool is_released = lower_label(thresholds, labels_[router]);
       released_[released_count] = router;
@@ -121,12 +128,13 @@ class PathSearchKernel {
   ORBITWARP_KERNEL void scan_released_routers(std::size_t released_count) {
     std::size_t extra_count = 0;
     for (std::size_t index = 0; index < released_count; ++index) {
+      const NodeId distant_router = released_[std::min(index + 2 * kLookahead, released_count)];
+      prefetch(&incoming_rows_[distant_router]);
+      prefetch(&search_.incoming_arcs.first_extra_arc[distant_router]);
+      prefetch_label(distant_router);
 #pragma GCC unroll 8
-      for (const Arc& arc : incoming_rows_[released_[index + kLookahead]]) {
-        static_assert(kLabelBytes == 2 * kCacheLineBytes);
-        __builtin_prefetch(&labels_[arc.neighbor].vectors[0]);
-        __builtin_prefetch(&labels_[arc.neighbor].vectors[kVectorCount - 1]);
-      }
+      for (const Arc& arc : incoming_rows_[released_[index + kLookahead]])
+        prefetch_label(arc.neighbor);
       const NodeId router = released_[index];
       is_queued_[router] = 0;
       released_with_extra_arcs_[extra_count] = router;
@@ -153,6 +161,10 @@ class PathSearchKernel {
     const auto* rows = search_.outgoing_arcs.rows.data();
     Vector max_distances{};
     for (NodeId router = 0; router < router_count_; ++router) {
+      // A router reads its neighbor in the next orbital plane, which is up to about 150 ids ahead.
+      prefetch_label(std::min(router + 192, router_count_ - 1));
+      prefetch(search_.low_bytes +
+               std::min<std::size_t>(router + 32, router_count_ - 1) * RouteTable::kBatchColumns);
       PortChoice choice{add_weight(labels_[router], 1), {}};
       lower_label(choice.distances, add_weight({}, infinity));
       Distance port_number = 0;
