@@ -90,3 +90,6 @@ Also parallel now are the scenario's trigonometry and the clustering of the site
 
 Not built: a sample of the flows, whose noise would overstate congestion; and submitting a rough estimate that is corrected later, since the
 layout and the admission would already depend on it.
+
+On two busy cores, `check` of the reference fell from 1.38 to 1.48 s to 0.39 to 0.53 s, in three alternated runs each. `run`, which needs no fluid model, had its
+first plan after 0.56 to 0.62 s instead of 0.57 to 0.70 s. It and its machine process still load the scenario one after the other.

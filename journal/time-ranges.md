@@ -130,3 +130,9 @@ uses the scheduler's own model of the slowdown, so it checks the accounting and 
 
 The bound costs the good case about 10%. Where no wave is affordable, the trial is pure loss, so `auto` no longer shares machines there.
 With one range per machine nothing changes.
+
+## A cheaper fast-forward
+
+Advancing the reference's sources to 1,100 s passes 353 million packets. Summing whole blocks of gaps, instead of listing send times, cut that from 1.45, 1.44 and 1.14
+CPU seconds to 1.17, 1.17 and 0.98, with both builds sharing a core. Drawing the random numbers alone takes 0.82 to 0.99, and the send times depend on every one of them.
+The planner now guesses the state before the range's first epoch, not the one before, which spares one of four choices of links.

@@ -55,6 +55,25 @@ inline void add_gap(const Scenario& scenario, ArrivalState& state, double drawn_
   if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
 }
 
+/// Passes a whole block of Poisson gaps if that ends before `end_ns` and the state's limit.
+bool try_skip_block(const Scenario& scenario, ArrivalState& state, TimeNs end_ns) {
+  constexpr std::size_t kGapCount = poisson::GapBlock::kCapacity;
+  const TimeNs limit_ns = std::min({end_ns, state.limit_ns, scenario.duration_ns});
+  // This also bounds the gaps, so that their sum cannot overflow.
+  if (state.is_periodic != 0 || limit_ns - state.next_ns < 1.1 * kGapCount * state.mean_gap_ns)
+    return false;
+  poisson::GapBlock block;
+  poisson::draw_gaps({scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns},
+                     kGapCount, block);
+  TimeNs time_ns = state.next_ns;
+#pragma GCC unroll 8
+  for (const double gap_ns : block.gaps_ns) time_ns += static_cast<TimeNs>(gap_ns);
+  if (time_ns >= limit_ns) return false;
+  state.next_ns = time_ns;
+  state.packet_count += kGapCount;
+  return true;
+}
+
 }  // namespace
 
 ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
@@ -125,7 +144,10 @@ std::size_t draw_send_times(const Scenario& scenario, ArrivalState& state, TimeN
 
 void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns) {
   SendTimes times_ns;
-  while (state.next_ns < time_ns) draw_send_times(scenario, state, time_ns, times_ns);
+  while (state.next_ns < time_ns) {
+    if (!try_skip_block(scenario, state, time_ns))
+      draw_send_times(scenario, state, time_ns, times_ns);
+  }
 }
 
 }  // namespace orbitwarp
