@@ -28,7 +28,8 @@ class HugePageResource final : public std::pmr::memory_resource {
 
 std::pmr::memory_resource& get_pool() {
   static HugePageResource chunks;
-  static std::pmr::synchronized_pool_resource pool({.max_blocks_per_chunk = 1 << 14}, &chunks);
+  static std::pmr::synchronized_pool_resource pool(
+      {.max_blocks_per_chunk = 1 << 14, .largest_required_pool_block = 1 << 13}, &chunks);
   return pool;
 }
 

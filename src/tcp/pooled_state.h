@@ -11,6 +11,13 @@ struct PooledState {
   static void operator delete(void* memory, std::size_t size_bytes);
 };
 
+/// Frees memory from PooledState::operator new.
+struct PoolDeleter {
+  std::size_t size_bytes = 0;
+
+  void operator()(void* memory) const { PooledState::operator delete(memory, size_bytes); }
+};
+
 /// The addresses that the next call to an endpoint will probably read. Only for prefetching.
 struct HeapStateHint {
   /// A PooledState, or null.

@@ -2,9 +2,13 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace orbitwarp {
 
 AckSample Scoreboard::record_ack(TimeNs now_ns, const TcpHeader& ack, TimeNs ambiguous_after_ns) {
+  // A burst of ACKs shares one hint, so each loads the cache line that the later ones will read.
+  prefetch(&segments_[highest_delivered_ + 2 * kCacheLineBytes / sizeof(Entry)]);
   AckSample sample;
   const SegmentNumber prior_highest = highest_delivered_;
   const std::int32_t prior_retransmitted_count = counts_[kResent] + counts_[kResentLost];

@@ -5,6 +5,7 @@
 #include <bit>
 #include <memory>
 
+#include "tcp/pooled_state.h"
 #include "tcp/state_archive.h"
 #include "tcp/tcp_header.h"
 
@@ -51,9 +52,12 @@ class SegmentWindow {
   }
 
  private:
+  using HeapEntries = std::unique_ptr<Entry[], PoolDeleter>;
+
   void reserve(std::uint32_t entry_count) {
     const std::int32_t mask = std::bit_ceil(entry_count) - 1;
-    auto entries = std::make_unique_for_overwrite<Entry[]>(mask + 1);
+    const std::size_t size_bytes = (mask + 1) * sizeof(Entry);
+    HeapEntries entries(static_cast<Entry*>(PooledState::operator new(size_bytes)), {size_bytes});
     for (SegmentNumber segment = begin_; segment < get_end(); ++segment) {
       entries[segment & mask] = (*this)[segment];
     }
@@ -63,7 +67,7 @@ class SegmentWindow {
   }
 
   std::array<Entry, kInlineCapacity> inline_entries_;
-  std::unique_ptr<Entry[]> heap_entries_;
+  HeapEntries heap_entries_;
   Entry* entries_ = inline_entries_.data();
   SegmentNumber begin_ = 0;
   std::int32_t size_ = 0;

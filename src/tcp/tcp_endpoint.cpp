@@ -56,7 +56,8 @@ void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output) {
   call_role(now_ns, output, [&](auto& role) { role.expire_timer(get_context(), now_ns, output); });
 }
 
-void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
+[[gnu::flatten]] void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet,
+                                                  TcpOutput& output) {
   call_role(now_ns, output,
             [&](auto& role) { role.receive_packet(get_context(), now_ns, packet, output); });
 }
