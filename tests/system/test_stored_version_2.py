@@ -4,8 +4,10 @@ import shutil
 
 import pytest
 from inspection import read_files
+from loopback_cluster import LoopbackCluster
 from program import REPOSITORY, run_orbitwarp
 from studies import compare_as_json, read_summary
+from test_stored_formats import fetch_verified_summary, get_run_ids_by_name
 
 import orbitwarp
 
@@ -91,3 +93,20 @@ def test_affected_run_is_compared_only_within_its_version(tmp_path):
 def test_stored_run_keeps_the_default_ack_policy_of_its_version():
     comparison = compare_as_json(TCP_RUN, SAMPLES / "delayed-ack-v2")
     assert comparison["varied_settings"] == ["traffic.probe.delayed_ack"]
+
+
+def test_node_data_opens_and_the_unaffected_run_continues(tmp_path):
+    shutil.unpack_archive(SAMPLES / "cluster-v2.tar.xz", tmp_path / "cluster")
+    with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
+        run_ids = get_run_ids_by_name(cluster)
+        affected_id = run_ids.pop("running-tcp")
+        cluster.wait_for_state(affected_id, "failed")
+        assert "version 3 changed TCP" in cluster.get_run_status(affected_id)["reason"]
+        # The sample has 5 s.
+        cluster.wait_for_commit(run_ids["running"], after_ns=10 * 10**9)
+        cluster.run_command("cancel", run_ids["running"])
+        summaries = {
+            name: fetch_verified_summary(cluster, run_ids[name], tmp_path / name)
+            for name in ("finished", "finished-tcp", "running")
+        }
+    assert summaries["finished"]["digest"] == "fbcf65a1197fc38a"
