@@ -63,3 +63,9 @@ of the reference without traffic, on one process (one run each, same build and m
 | `highest_elevation` | 2.9 | 3.3 | 19.5% |
 | `maximum_matching`, one breadth-first search per terminal | 6.0 | 60.3 | 8.0% |
 | `maximum_matching`, in phases | 4.4 | 9.2 | 8.0% |
+
+## A handover to the secondary satellite
+
+Make-before-break at first kept an old link only if the primary link was new, since only that has a set-up. On a dense shell the
+secondary satellite usually becomes the primary one and a third takes the other antenna, so the old link vanished with its queue:
+486 packets of ten TCP flows in 120 s. Every handover now keeps the old link, and that scenario loses none.

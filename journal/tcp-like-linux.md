@@ -58,7 +58,9 @@ The tolerance applies to the mean of all flows. I chose that after the Starlink 
 pair's own flows was too noisy under BBR: 3.0 and 2.0 Mbit/s in two Linux runs (with different relays), against our 2.7. The script
 prints both.
 
-## Not explained: CUBIC with data in both directions
+## Not explained then: CUBIC with data in both directions
+
+`tcp-host-timing.md` has the cause, which was found later.
 
 Under `hysteresis`, the worst case, Linux reaches 8.93 Mbit/s per flow.
 
