@@ -96,6 +96,9 @@ starts at once, and etcd has no election of its own. No run restarted without a 
 A client asks a further node after 0.25, 0.75, 1.5, 2.5, 3.75, 5.25, 7 and 9 s, and each earlier request hung. That would explain the real 8.8 s and the
 minority's 9.1 to 11.7 s, and the lost commit the 12.2 s. These attributions are inferences: the logs of those trials are gone.
 
+With real processes (`measure_stalls.py --fault`: six local nodes, the small workload, a load average of 8 to 20, one alternated trial each), `status` showed these
+stalls before and after: a lost leader 4.4 and 4.8 s, the majority 8.7 and 5.1 s, a lost machine 6.2 and 5.8 s, and beside a slow partner 1.7 and 1.6 s.
+
 Three changes cannot show in the simulation, and their gains were not measured:
 
 - After an adoption, the first commit takes one segment, instead of copying all that accumulated meanwhile.
