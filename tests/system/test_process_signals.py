@@ -1,4 +1,4 @@
-"""The tests signal only the processes that they mean."""
+"""send_signal skips a process whose owner or command is not the expected one."""
 
 import os
 import signal

@@ -1,0 +1,109 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and what failed. Its figures are those of the
+version that it describes. [The architecture](../docs/architecture.md) describes the current design.
+
+## Engine
+
+| entry | decision |
+|---|---|
+| [vector-engine](vector-engine.md) | The design and the measurements of the current engine, which stores events by value and completes their hops in vector batches |
+| [event-loop](event-loop.md) | The first engine: events stay in a pool, behind a software pipeline of prefetches. The vector engine replaces it |
+| [source-routes](source-routes.md) | A packet carries its route as 4-bit ports, and a hop is split into short loops over a batch |
+| [fast-path-options](fast-path-options.md) | Failures, loss, update delays and `queue_aware` slow only the hops that they affect |
+| [per-packet-forwarding](per-packet-forwarding.md) | A scheme gets cached downstream ports instead of a table of distances |
+| [router-agents](router-agents.md) | Bytes beyond an event are attachments, and every agent is saved and recreated at each epoch boundary |
+| [send-times](send-times.md) | A gap is a function of the seed, the flow and the packet index, so gaps are drawn in vectors |
+
+## Parallel execution
+
+| entry | decision |
+|---|---|
+| [partitioning](partitioning.md) | Placement follows the predicted load, contracts short links, and refines the previous partition |
+| [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
+| [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
+| [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
+| [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
+| [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
+| [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
+| [time-ranges](time-ranges.md) | Machines run different epochs from an empty network, and their output counts once the states are proved equal |
+
+## Planning
+
+| entry | decision |
+|---|---|
+| [link-conditions](link-conditions.md) | A curvature bound and bisection decide exactly whether a link holds throughout an epoch |
+| [link-planning-speed](link-planning-speed.md) | Sites are clustered once, and satellites are culled per cluster in single precision |
+| [delay-curves](delay-curves.md) | A quartic of the squared delay replaces exact positions for each packet |
+| [shortest-paths](shortest-paths.md) | Threshold rounds search batches of 32 similar targets in vectors, from nothing in every epoch |
+| [run-estimates](run-estimates.md) | A fluid model on the first epoch's routes estimates events, disk and memory |
+
+## Network model and schemes
+
+| entry | decision |
+|---|---|
+| [scheme-api](scheme-api.md) | The interface rules out results that depend on the layout or on a restart, and a plugin's files are hashed inputs |
+| [mesh-topology](mesh-topology.md) | Without planes, lasers join the satellites that stay close over an orbit, one per direction |
+| [ground-segment](ground-segment.md) | Servers are routers, and a terrestrial link has a constant delay curve |
+| [second-link](second-link.md) | A scheme picks a primary and a secondary satellite, and a rate by elevation is a link class per epoch |
+| [steady-start](steady-start.md) | Schemes that keep a satellite first run through the time before 0. The geostationary arc is a term of a link's margin |
+| [model-versions](model-versions.md) | Each model change lists the scenarios that it affects, so that all other stored runs continue |
+
+## TCP
+
+| entry | decision |
+|---|---|
+| [tcp-endpoint](tcp-endpoint.md) | Segment numbers and counters give a 64-byte idle endpoint and constant time per packet |
+| [tcp-ns3-comparison](tcp-ns3-comparison.md) | Each difference between the first sender and ns-3 was traced by changing ns-3, without tuning OrbitWarp |
+| [tcp-like-linux](tcp-like-linux.md) | The sender follows Linux instead of RFC 6675, and is validated against the kernel |
+| [tcp-host-timing](tcp-host-timing.md) | Linux's ACK policy and a seeded send jitter of 250 µs are the defaults |
+
+## Cluster and durability
+
+| entry | decision |
+|---|---|
+| [control-plane](control-plane.md) | One fenced leader coordinates all runs, and commit markers keep the committed time from falling |
+| [metadata-recovery](metadata-recovery.md) | An etcd member never restarts on its own data: it rejoins empty, or all members restore the newest log |
+| [fault-isolation](fault-isolation.md) | Challenges, adoption and hedged writes limit a fault to the runs that it touches |
+| [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |
+| [run-history](run-history.md) | Ended runs move from etcd to an SQLite database with page checksums on every node |
+| [lost-data](lost-data.md) | Inputs are repaired first, and a run is reported as lost only after every node has answered |
+| [replication-cost](replication-cost.md) | The default layout leaves a core to the copies, since attempts to hide their cost failed |
+| [durability-assumptions](durability-assumptions.md) | The syncs and TLS calls that changed after a comparison with the manuals and sources |
+
+## Inputs and installation
+
+| entry | decision |
+|---|---|
+| [scenario-input](scenario-input.md) | A run stores its input files and regenerates the rest, and limits are checked before any generation |
+| [csv-columns](csv-columns.md) | A title is a known stem and a unit, and any other unit is refused instead of converted |
+| [catalog-import](catalog-import.md) | Orbits with J2 drift are fitted to SGP4, and shells are found by density |
+| [portable-installation](portable-installation.md) | The tarball is built against glibc 2.28, and mappings grow in place instead of being reserved |
+
+## Outputs and analysis
+
+| entry | decision |
+|---|---|
+| [trace-format](trace-format.md) | Rows are differences within a flow, coded as a bit width and a mantissa |
+| [long-runs](long-runs.md) | The least checkpoint interval grows with the epoch count, which bounds the share of the time that commits take |
+| [export-and-verify](export-and-verify.md) | Export is a k-way merge, and verification has one task per range of flows |
+| [measured-statistics](measured-statistics.md) | Each count also stores its unmeasured part, and a verdict is qualified by the evidence of a bias |
+| [goodput](goodput.md) | Goodput divides by the longest arrival time of any flow, so that it cannot exceed the link rate |
+| [explain](explain.md) | The transmitter that dropped a packet is deduced from link counters and hops, instead of being stored |
+| [paired-comparison](paired-comparison.md) | Confidence intervals are paired by seed, and a delay is shown with its loss |
+| [sweep-scheduling](sweep-scheduling.md) | A sweep runs one run per core, and has no state but its runs |
+| [report-size](report-size.md) | Each part of the offline report has a size limit, and the map's frames follow from a byte budget |
+| [report-interaction](report-interaction.md) | The URL's fragment is the report's only state, and the page and its downloads share their drawing code |
+| [python-tables](python-tables.md) | Integer tables reach pandas as binary rows instead of CSV |
+| [python-environment](python-environment.md) | An episode is a normal local run whose workers report before they hand off |
+
+## Verification and baselines
+
+| entry | decision |
+|---|---|
+| [reference-simulator](reference-simulator.md) | A sequential simulator, written from the packet rules, checks the engine on random scenarios |
+| [fault-checking](fault-checking.md) | Clients' calls are recorded during faults, and the record is checked against the promises afterwards |
+| [time-range-checks](time-range-checks.md) | Mutations, random scenarios and ThreadSanitizer check the joins of time ranges |
+| [library-assumptions](library-assumptions.md) | The uses of METIS and zstd that changed after a comparison with their sources |
+| [baseline](baseline.md) | The commit that later speed figures are compared with, and its measurements |
+| [ns3-baseline](ns3-baseline.md) | ns-3 is timed with its fastest scheduler, and without IP or output |
