@@ -5,8 +5,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
+#include "orbitwarp/beams.h"
 #include "orbitwarp/link_context.h"
 #include "orbitwarp/site_selection.h"
 
@@ -33,13 +35,21 @@ class HandoverContext : public LinkContext {
   /// gateways' own scheme.
   virtual std::span<const NodePair> get_gateway_links() const = 0;
 
+  /// Empty without `[beams]`, and for the gateways' scheme.
+  virtual std::optional<BeamSettings> get_beams() const = 0;
+  /// The cell of `site` in this epoch, or kNoCell if get_beams() is empty.
+  virtual CellId get_cell(NodeId site) const = 0;
+  /// In the previous epoch. Zero if get_beams() is empty.
+  virtual BeamUse get_beam_use(NodeId satellite) const = 0;
+
   /// The bytes that `site` sent and received over all its links in epoch `k - 2`. Zero unless the
   /// scheme sets `needs_link_counters`.
   virtual std::uint64_t get_site_bytes(NodeId site) const = 0;
 
   virtual double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const = 0;
   /// The rates that a link between `site` and `satellite` would have in this epoch, toward the
-  /// satellite and from it. They differ between satellites only with `rate_by_elevation`.
+  /// satellite and from it. They differ between satellites only with `rate_by_elevation`. With
+  /// `[beams]`, a terminal's downlink rate is that of a whole beam.
   virtual std::int64_t get_uplink_bps(NodeId site, NodeId satellite) const = 0;
   virtual std::int64_t get_downlink_bps(NodeId site, NodeId satellite) const = 0;
   /// True if the elevation and range conditions hold at `time_ns`.

@@ -73,8 +73,13 @@ std::vector<DropGroup> read_drop_groups(const RunReader& reader, Epoch epoch, Fl
   return groups;
 }
 
-/// The links of one epoch: by sender and then by receiver, the counted drops.
-using LinkDrops = std::map<NodeId, std::map<NodeId, std::uint64_t>>;
+struct LinkDirection {
+  TransmitterId transmitter;
+  std::uint64_t drop_count = 0;
+};
+
+/// The links of one epoch, by sender and then by receiver.
+using LinkDrops = std::map<NodeId, std::map<NodeId, LinkDirection>>;
 
 class EpochDropLocator {
  public:
@@ -117,8 +122,13 @@ class EpochDropLocator {
       for (const NodeId site : get_sites(group)) drops.try_emplace(site);
     }
     for (const LinkRecord& link : reader_.read_links(epoch)) {
-      if (drops.contains(link.node_a)) drops[link.node_a][link.node_b] = link.counters[0].drops;
-      if (drops.contains(link.node_b)) drops[link.node_b][link.node_a] = link.counters[1].drops;
+      const std::array ends = {link.node_a, link.node_b};
+      for (const std::size_t direction : {0, 1}) {
+        const NodeId sender = ends[direction];
+        if (!drops.contains(sender)) continue;
+        drops[sender][ends[1 - direction]] = {get_transmitter_id(catalog_, link, sender),
+                                              link.counters[direction].drops};
+      }
     }
     return drops;
   }
@@ -133,10 +143,11 @@ class EpochDropLocator {
     };
     std::vector<NodeId> candidates;
     LinkDrops& links = group.routing_epoch == epoch_ ? links_ : previous_links_;
-    for (const auto& [neighbor, drop_count] : links[node]) {
+    for (const auto& [neighbor, direction] : links[node]) {
       const bool can_receive = catalog_.get_node_kind(neighbor) != NodeKind::kTerminal ||
                                neighbor == get_sites(group)[1];
-      if (can_receive && is_possible_cause(neighbor, drop_count)) candidates.push_back(neighbor);
+      if (can_receive && is_possible_cause(neighbor, direction.drop_count))
+        candidates.push_back(neighbor);
     }
     return candidates;
   }
@@ -151,7 +162,7 @@ class EpochDropLocator {
       }
     }
     return catalog_.get_boundary_ns(epoch_) +
-           max_backlogs_ns_[get_transmitter_id(catalog_, node, neighbor)];
+           max_backlogs_ns_[previous_links_.at(node).at(neighbor).transmitter];
   }
 
   /// Adds the links that exist, but have been failed since the previous epoch, to the candidates.
@@ -160,7 +171,7 @@ class EpochDropLocator {
     const TimeNs from_ns = catalog_.get_boundary_ns(group.routing_epoch.value_or(0));
     const NodeId node = group.origin.node;
     std::vector<NodeId> failed_neighbors;
-    for (const auto& [neighbor, drop_count] : links_[node]) {
+    for (const auto& [neighbor, direction] : links_[node]) {
       if (downtimes_.find_link_failure(node, neighbor, from_ns, group.totals.last_ns))
         failed_neighbors.push_back(neighbor);
     }
@@ -226,7 +237,7 @@ class EpochDropLocator {
   /// A failure of a link or a neighbor that the group's node knew of at its first drop.
   std::optional<DowntimeId> find_detected_failure(const DropGroup& group) const {
     const TimeNs time_ns = group.totals.first_ns;
-    for (const auto& [neighbor, drop_count] : links_.at(group.origin.node)) {
+    for (const auto& [neighbor, direction] : links_.at(group.origin.node)) {
       for (const std::optional id :
            {downtimes_.find_link_failure(group.origin.node, neighbor, time_ns, time_ns),
             downtimes_.find_node_failure(neighbor, time_ns, time_ns)}) {
@@ -249,15 +260,23 @@ class EpochDropLocator {
     return find_link_downtime(group, next_node ? std::vector{*next_node} : group.candidates);
   }
 
+  /// The transmitter toward a candidate, in `routing_epoch` if the link existed then.
+  TransmitterId find_transmitter(const DropGroup& group, NodeId candidate) const {
+    const NodeId node = group.origin.node;
+    const bool is_previous =
+        group.routing_epoch != epoch_ && epoch_ > 0 && previous_links_.at(node).contains(candidate);
+    return (is_previous ? previous_links_ : links_).at(node).at(candidate).transmitter;
+  }
+
   void add_group(const DropGroup& group, DropsByLocation& drops) const {
     const NodeId node = group.origin.node;
     DropLocation location{
         .reason = group.reason, .node = node, .is_reverse = group.origin.is_reverse};
     DropTotals totals = group.totals;
     if (group.candidates.size() == 1) {
-      location.transmitter = get_transmitter_id(catalog_, node, group.candidates.front());
+      location.transmitter = find_transmitter(group, group.candidates.front());
     } else if (const std::optional next_node = infer_next_node(group)) {
-      location.transmitter = get_transmitter_id(catalog_, node, *next_node);
+      location.transmitter = find_transmitter(group, *next_node);
       totals.inferred_count = totals.packet_count;
     } else if (group.reason == Outcome::kNoRoute) {
       for (const NodeId site : get_sites(group)) {

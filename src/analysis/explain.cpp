@@ -54,15 +54,16 @@ class Explainer {
   Json encode_transmitter(TransmitterId id) const {
     return {{"from_node", id.from_node},
             {"to_node", id.to_node == kNoNode ? Json() : Json(id.to_node)},
+            {"cell", id.cell == kNoCell ? Json() : Json(id.cell)},
             {"label", format_transmitter(catalog_, id)}};
   }
 
-  /// The terminals to which `satellite` sent bytes, the busiest first.
-  std::vector<NodeId> list_served_terminals(std::vector<LinkRecord> links, NodeId satellite) const {
+  /// The terminals to which `downlink` sent bytes, the busiest first.
+  std::vector<NodeId> list_served_terminals(std::vector<LinkRecord> links,
+                                            TransmitterId downlink) const {
     std::erase_if(links, [&](const LinkRecord& link) {
       return link.counters[0].bytes == 0 ||
-             get_transmitter_id(catalog_, link.node_a, link.node_b) !=
-                 TransmitterId{satellite, kNoNode};
+             get_transmitter_id(catalog_, link, link.node_a) != downlink;
     });
     std::ranges::stable_sort(links, std::greater(),
                              [](const LinkRecord& link) { return link.counters[0].bytes; });
@@ -82,7 +83,7 @@ class Explainer {
                  {"rate_bps", record->rate_bps},
                  {"utilization", record->utilization}};
     if (id.to_node != kNoNode) return json;
-    const std::vector<NodeId> terminals = list_served_terminals(links, id.from_node);
+    const std::vector<NodeId> terminals = list_served_terminals(links, id);
     json["terminal_count"] = terminals.size();
     for (std::size_t i = 0; i < std::min(terminals.size(), kMaxNamedTerminals); ++i) {
       json["busiest_terminals"].push_back(encode_node(terminals[i]));

@@ -8,6 +8,7 @@
 #include "analysis/packet_capture.h"
 #include "analysis/transmitters.h"
 #include "base/errors.h"
+#include "orbit/cell_grid.h"
 #include "orbit/ephemeris.h"
 #include "results/csv_writer.h"
 
@@ -73,13 +74,38 @@ void export_links(const ExportRequest& request) {
 }
 
 void export_transmitters(const ExportRequest& request) {
-  constexpr auto kHeader = "epoch,from_node,to_node,rate_bps,bytes,drops,utilization,max_queue_ns";
-  export_epochs(request, kHeader, [&](CsvWriter& csv, Epoch epoch) {
-    for (const auto& [id, rate_bps, counters, utilization] :
+  const bool has_cells = request.catalog.beams.has_value();
+  const std::string header =
+      fmt::format("epoch,from_node,to_node,rate_bps,bytes,drops,utilization,max_queue_ns{}",
+                  has_cells ? ",cell" : "");
+  export_epochs(request, header, [&](CsvWriter& csv, Epoch epoch) {
+    for (const TransmitterRecord& record :
          list_transmitters(request.catalog, epoch, request.reader.read_links(epoch))) {
-      csv.write_row(epoch, id.from_node,
-                    id.to_node == kNoNode ? std::nullopt : std::optional(id.to_node), rate_bps,
-                    counters.bytes, counters.drops, utilization, counters.max_queue_ns);
+      const TransmitterId& id = record.id;
+      const auto write_row = [&](auto... last_fields) {
+        csv.write_row(epoch, id.from_node,
+                      id.to_node == kNoNode ? std::nullopt : std::optional(id.to_node),
+                      record.rate_bps, record.counters.bytes, record.counters.drops,
+                      record.utilization, record.counters.max_queue_ns, last_fields...);
+      };
+      if (has_cells) {
+        write_row(id.cell == kNoCell ? std::nullopt : std::optional(id.cell));
+      } else {
+        write_row();
+      }
+    }
+  });
+}
+
+void export_beams(const ExportRequest& request) {
+  constexpr auto kHeader = "epoch,satellite,terminal,cell,latitude_deg,longitude_deg,rate_bps";
+  const CellGrid grid(request.catalog.beams.value_or(BeamSettings()).cell_diameter_km);
+  export_epochs(request, kHeader, [&](CsvWriter& csv, Epoch epoch) {
+    for (const LinkRecord& link : request.reader.read_links_without_counters(epoch)) {
+      if (link.cell == kNoCell) continue;
+      const sphere::Coordinates center = grid.get_center(link.cell);
+      csv.write_row(epoch, link.node_a, link.node_b, link.cell, center.latitude_deg,
+                    center.longitude_deg, link.cell_bps);
     }
   });
 }
@@ -203,6 +229,7 @@ constexpr ExportTable kTables[] = {
     {"nodes", kNone, export_nodes},
     {"links", kTime, export_links},
     {"transmitters", kTime, export_transmitters},
+    {"beams", kTime, export_beams},
     {"handovers", kTime, export_handovers},
     {"positions", kTime, export_positions},
     {"packets", kTimeAndFlow, export_packets, true},

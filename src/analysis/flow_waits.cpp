@@ -34,26 +34,32 @@ class WaitAccumulator {
   }
 
  private:
-  /// The rate of a ground link can differ from the nominal one, by the epoch of `enqueue_ns`.
-  std::int64_t find_rate_bps(const HopRecord& hop) {
-    const std::int64_t nominal_bps = get_link_rate_bps(catalog_, hop.from_node, hop.to_node);
+  /// The link of `hop` in the epoch of `enqueue_ns`, which determines its rate and its cell.
+  LinkRecord find_link(const HopRecord& hop) {
     const LinkEnds ends{std::min(hop.from_node, hop.to_node), std::max(hop.from_node, hop.to_node)};
-    if (ends.node_b < catalog_.get_satellite_count()) return nominal_bps;
+    const LinkRecord nominal_link{ends, {}, {}};
+    if (ends.node_b < catalog_.get_satellite_count()) return nominal_link;
     const Epoch epoch = hop.enqueue_ns / catalog_.epoch_ns;
-    const auto [entry, is_new] = rates_ppm_.try_emplace({epoch, ends}, kNominalRatePpm);
+    const auto [entry, is_new] = ground_links_.try_emplace({epoch, ends}, nominal_link);
     if (is_new) {
-      for (const LinkRecord& link : reader_.read_links_without_counters(epoch)) {
-        if (link == ends) entry->second = link.attributes.rate_ppm;
-      }
+      const std::vector<LinkRecord> links = reader_.read_links_without_counters(epoch);
+      if (const LinkRecord* link = find_link_record(links, hop.from_node, hop.to_node))
+        entry->second = *link;
     }
-    return scale_by_ppm(nominal_bps, entry->second);
+    return entry->second;
+  }
+
+  std::int64_t find_rate_bps(const HopRecord& hop) {
+    const LinkRecord link = find_link(hop);
+    return scale_rate_bps(get_nominal_rate_bps(catalog_, link, hop.from_node),
+                          link.attributes.rate_ppm);
   }
 
   void add_wait(const HopRecord& hop, bool is_held, TimeNs start_ns, TimeNs end_ns) {
     const TimeNs wait_ns = end_ns - start_ns;
     if (wait_ns <= 0) return;
     (is_held ? result_.held_ns : result_.queueing_ns) += wait_ns;
-    const TransmitterId transmitter = get_transmitter_id(catalog_, hop.from_node, hop.to_node);
+    const TransmitterId transmitter = get_transmitter_id(catalog_, find_link(hop), hop.from_node);
     const bool is_reverse = hop.packet % 2 == 1;
     const auto [entry, is_new] =
         indices_.try_emplace({transmitter, is_reverse, is_held}, result_.waits.size());
@@ -68,7 +74,7 @@ class WaitAccumulator {
 
   const RunReader& reader_;
   const Scenario& catalog_ = reader_.get_catalog();
-  std::map<std::pair<Epoch, LinkEnds>, std::uint32_t> rates_ppm_;
+  std::map<std::pair<Epoch, LinkEnds>, LinkRecord> ground_links_;
   FlowWaits result_;
   /// Indices into `result_.waits`.
   std::map<std::tuple<TransmitterId, bool, bool>, std::size_t> indices_;

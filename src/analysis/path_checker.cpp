@@ -1,6 +1,7 @@
 #include "analysis/path_checker.h"
 
 #include "orbit/epoch_link_class.h"
+#include "results/link_utilization.h"
 #include "results/record_hash.h"
 
 namespace orbitwarp {
@@ -68,7 +69,10 @@ PathChecker::PathChecker(const VerificationContext& context)
       link_cache_(kLinkCacheSize) {}
 
 void PathChecker::begin_epoch(Epoch epoch) {
-  links_.add_epoch(context_.reader.read_links_without_counters(epoch));
+  std::vector<LinkRecord> links = context_.reader.read_links_without_counters(epoch);
+  links_.add_epoch(links);
+  std::erase_if(enqueue_links_, [&](const auto& entry) { return entry.first + 1 < epoch; });
+  if (scenario_.beams) enqueue_links_[epoch] = std::move(links);
   epoch_start_ns_ = scenario_.get_boundary_ns(epoch);
   epoch_end_ns_ = scenario_.get_boundary_ns(epoch + 1);
 }
@@ -83,7 +87,15 @@ bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) cons
          ends_hold(scenario_.terminals);
 }
 
-[[gnu::noinline]] PathChecker::CachedLink PathChecker::describe_link(const HopRecord& hop) const {
+std::int64_t PathChecker::find_cell_bps(const HopRecord& hop) {
+  const auto [entry, is_new] = enqueue_links_.try_emplace(hop.enqueue_ns / scenario_.epoch_ns);
+  if (is_new) entry->second = context_.reader.read_links_without_counters(entry->first);
+  const LinkRecord* const link = find_link_record(entry->second, hop.from_node, hop.to_node);
+  if (link == nullptr) reject_record(hop, "the link does not exist at enqueue_ns");
+  return link->cell_bps;
+}
+
+[[gnu::noinline]] PathChecker::CachedLink PathChecker::describe_link(const HopRecord& hop) {
   const Epoch epoch = hop.send_ns / scenario_.epoch_ns;
   const std::optional<Epoch> first_epoch =
       links_.find_first_epoch(epoch, hop.from_node, hop.to_node);
@@ -97,9 +109,11 @@ bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) cons
   link.usable_ns = *first_epoch * scenario_.epoch_ns;
   const Epoch enqueue_epoch = hop.enqueue_ns / scenario_.epoch_ns;
   link.enqueue_epoch_start_ns = enqueue_epoch * scenario_.epoch_ns;
-  const LinkParameters parameters = get_link_parameters(
+  LinkParameters parameters = get_link_parameters(
       scenario_, find_epoch_link_class(scenario_, context_.ephemeris, enqueue_epoch, hop.from_node,
                                        hop.to_node));
+  if (scenario_.beams && hop.to_node >= scenario_.get_router_count())
+    parameters = apply_cell_rate(parameters, find_cell_bps(hop), scenario_.terminals.queue_bytes);
   link.terrestrial_link = scenario_.find_terrestrial_link(hop.from_node, hop.to_node);
   link.access_delay_ns = scenario_.get_access_delay_ns(std::max(hop.from_node, hop.to_node));
   link.rate_bps = parameters.rate_bps;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "analysis/distance_interpolator.h"
 #include "analysis/link_history.h"
 #include "analysis/verify_checks.h"
@@ -54,8 +56,10 @@ class PathChecker {
   };
 
   /// Both reject `hop` if its link does not exist.
-  CachedLink describe_link(const HopRecord& hop) const;
+  CachedLink describe_link(const HopRecord& hop);
   CachedLink& find_link(const HopRecord& hop);
+  /// The rate of the cell's downlink in the epoch of `enqueue_ns`. `hop` ends at a terminal.
+  std::int64_t find_cell_bps(const HopRecord& hop);
   void check_propagation(const HopRecord& hop, CachedLink& link) const;
   void check_transmission(const HopRecord& hop, CachedLink& link) const;
   /// True if a packet that reaches a node at `ready_ns` can be queued there at `enqueue_ns`.
@@ -66,6 +70,8 @@ class PathChecker {
   /// Only the nodes below this may relay.
   NodeId relay_count_;
   LinkHistory links_;
+  /// With `[beams]`: the links of each epoch in which a hop of the current one was enqueued.
+  std::map<Epoch, std::vector<LinkRecord>> enqueue_links_;
   LinkFailures link_failures_{scenario_};
   /// Direct-mapped. The packets of a flow mostly repeat one path.
   std::vector<CachedLink> link_cache_;

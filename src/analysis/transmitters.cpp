@@ -14,7 +14,7 @@ namespace {
 
 struct TransmitterHash {
   std::size_t operator()(TransmitterId id) const {
-    return hash_words(id.from_node, id.to_node, 0, 0, 0, 0);
+    return hash_words(id.from_node, id.to_node, id.cell, 0, 0, 0);
   }
 };
 
@@ -28,13 +28,12 @@ void visit_link_directions(const Scenario& catalog, Epoch epoch, std::span<const
     const LinkCounters& counters = link.counters[index % 2];
     if (counters.bytes == 0 && counters.drops == 0 && counters.max_queue_ns == 0) continue;
     const NodeId from_node = index % 2 == 0 ? link.node_a : link.node_b;
-    const NodeId to_node = index % 2 == 0 ? link.node_b : link.node_a;
-    const TransmitterId id = get_transmitter_id(catalog, from_node, to_node);
+    const TransmitterId id = get_transmitter_id(catalog, link, from_node);
     const std::uint32_t rate_ppm =
         id.to_node == kNoNode ? kNominalRatePpm : link.attributes.rate_ppm;
-    visit(TransmitterRecord{id,
-                            scale_by_ppm(get_link_rate_bps(catalog, from_node, to_node), rate_ppm),
-                            counters, utilizations[index]});
+    visit(TransmitterRecord{
+        id, scale_rate_bps(get_nominal_rate_bps(catalog, link, from_node), rate_ppm), counters,
+        utilizations[index]});
   }
 }
 
@@ -56,11 +55,15 @@ void add_record(const TransmitterRecord& record, Epoch epoch, TransmitterTotals&
 
 }  // namespace
 
-TransmitterId get_transmitter_id(const Scenario& catalog, NodeId from_node, NodeId to_node) {
-  return {from_node, catalog.get_node_kind(to_node) == NodeKind::kTerminal ? kNoNode : to_node};
+TransmitterId get_transmitter_id(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
+  if (sender == link.node_b) return {sender, link.node_a};
+  if (link.node_b < catalog.get_router_count()) return {sender, link.node_b};
+  return {sender, kNoNode, link.cell};
 }
 
 std::string format_transmitter(const Scenario& catalog, TransmitterId id) {
+  if (id.cell != kNoCell)
+    return format_node(catalog, id.from_node) + " downlink to cell " + std::to_string(id.cell);
   return format_node(catalog, id.from_node) +
          (id.to_node == kNoNode ? " shared downlink" : " -> " + format_node(catalog, id.to_node));
 }

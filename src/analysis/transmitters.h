@@ -11,17 +11,20 @@ namespace orbitwarp {
 
 struct TransmitterId {
   NodeId from_node = 0;
-  /// kNoNode for the downlink that a satellite's terminals share.
+  /// kNoNode for a downlink that terminals share.
   NodeId to_node = 0;
+  /// With `[beams]`, the cell of such a downlink.
+  CellId cell = kNoCell;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares with 0
   auto operator<=>(const TransmitterId&) const = default;
 };
 
 /// The transmitter that serves one direction of a link.
-TransmitterId get_transmitter_id(const Scenario& catalog, NodeId from_node, NodeId to_node);
+TransmitterId get_transmitter_id(const Scenario& catalog, const LinkRecord& link, NodeId sender);
 
-/// Such as "Paris (1590) -> main-3-7 (73)" or "main-3-7 (73) shared downlink".
+/// Such as "Paris (1590) -> main-3-7 (73)", "main-3-7 (73) shared downlink" or
+/// "main-3-7 (73) downlink to cell 885010".
 std::string format_transmitter(const Scenario& catalog, TransmitterId id);
 
 /// One transmitter in one epoch.

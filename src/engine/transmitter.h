@@ -15,11 +15,13 @@ struct LinkEnd {
   /// The sender or the link may fail, the link has no fitted curve, or a packet may arrive within
   /// the calendar bucket in which it is sent.
   static constexpr std::uint32_t kNeedsChecks = 4;
+  /// The rate and the queue limit are those of a cell, not those of `link_class`.
+  static constexpr std::uint32_t kHasCellRate = 8;
 
   NodeId receiver : 24 = 0;
   std::uint32_t link_class : 8 = 0;
   std::uint32_t flags : 4 = 0;
-  /// The index of the transmitter whose `busy_until_ns` applies: this one, or the shared downlink.
+  /// The index of the transmitter whose `busy_until_ns` applies: this one, or a shared downlink.
   std::uint32_t queue_index : 28 = 0;
 };
 

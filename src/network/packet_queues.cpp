@@ -2,6 +2,8 @@
 // several packets for one transmitter, and schemes that read queues, need no special case.
 #include "network/packet_queues.h"
 
+#include "scenario/serialization_time.h"
+
 namespace orbitwarp {
 
 void PacketQueues::hold_packet(Event& packet, const LinkClass& link_class) {
@@ -18,7 +20,11 @@ void PacketQueues::hold_packet(Event& packet, const LinkClass& link_class) {
 inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmitter,
                                        TimeNs wait_ns) {
   if (wait_ns <= transmitter.max_queue_ns) return true;
-  if (wait_ns <= state_.model.link_classes[transmitter.link.link_class].max_wait_ns) {
+  const TimeNs max_wait_ns =
+      transmitter.has_flag(LinkEnd::kHasCellRate)
+          ? state_.transmitters.get_cell_rate(transmitter).max_wait_ns
+          : state_.model.link_classes[transmitter.link.link_class].max_wait_ns;
+  if (wait_ns <= max_wait_ns) {
     if (packet.is_flow_packet()) transmitter.max_queue_ns = wait_ns;
     return true;
   }
@@ -36,9 +42,12 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   Transmitter& queue = state_.transmitters.get_queue(transmitter);
   const TimeNs wait_ns = queue.get_wait_ns(packet.time_ns);
   if (!admit_packet(packet, transmitter, wait_ns)) return;
-  const TimeNs send_ns = queue.busy_until_ns =
-      packet.time_ns + wait_ns +
-      state_.model.serialization_ns[get_serialization_index(transmitter, packet)];
+  const TimeNs serialization_ns =
+      transmitter.has_flag(LinkEnd::kHasCellRate)
+          ? get_serialization_ns(packet.size_bytes,
+                                 state_.transmitters.get_cell_rate(transmitter).rate_bps)
+          : state_.model.serialization_ns[get_serialization_index(transmitter, packet)];
+  const TimeNs send_ns = queue.busy_until_ns = packet.time_ns + wait_ns + serialization_ns;
   if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns)) {
     return;
   }
@@ -47,7 +56,7 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   propagator_.send_packet(packet, transmitter, send_ns);
 }
 
-template <bool kHasBypassLimits>
+template <bool kHasBypassLimits, bool kHasCellRates>
 [[gnu::noinline]] std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
                                                         TimeNs limit_ns) {
   HopBatch& batch = propagator_.get_sorted_batch();
@@ -66,11 +75,29 @@ template <bool kHasBypassLimits>
       break;
     }
     clock_ns = now_ns;
-    batch.send_ns[hop] = busy_until_ns = start_ns + serialization_ns[serialization_index];
-    transmitters[hop]->bytes_sent += serialization_index % (1 << kSizeBits);
+    Transmitter& transmitter = *transmitters[hop];
+    const std::uint32_t size_bytes = serialization_index % (1 << kSizeBits);
+    const TimeNs duration_ns =
+        kHasCellRates && transmitter.has_flag(LinkEnd::kHasCellRate)
+            ? get_serialization_ns(size_bytes,
+                                   state_.transmitters.get_cell_rate(transmitter).rate_bps)
+            : serialization_ns[serialization_index];
+    batch.send_ns[hop] = busy_until_ns = start_ns + duration_ns;
+    transmitter.bytes_sent += size_bytes;
   }
   state_.queue.advance_clock(clock_ns);
   return hop;
+}
+
+inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
+                                             TimeNs limit_ns) {
+  const bool has_bypass_limits = state_.model.has_packet_decisions;
+  if (state_.transmitters.has_cell_rates()) {
+    return has_bypass_limits ? accept_hops<true, true>(hop, end_hop, limit_ns)
+                             : accept_hops<false, true>(hop, end_hop, limit_ns);
+  }
+  return has_bypass_limits ? accept_hops<true, false>(hop, end_hop, limit_ns)
+                           : accept_hops<false, false>(hop, end_hop, limit_ns);
 }
 
 bool PacketQueues::fill_batches(TimeNs limit_ns) {
@@ -84,9 +111,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       propagator_.load_sorted_batch(sorted.events.subspan(batch_start, batch_end_ - batch_start),
                                     transmitters_ + batch_start, stop_flags_);
     }
-    const std::size_t hop = state_.model.has_packet_decisions
-                                ? accept_hops<true>(first_hop, batch_end_ - batch_start, limit_ns)
-                                : accept_hops<false>(first_hop, batch_end_ - batch_start, limit_ns);
+    const std::size_t hop = accept_hops(first_hop, batch_end_ - batch_start, limit_ns);
     if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);
     sorted.position = batch_start + hop;
     if (sorted.position == batch_end_) continue;

@@ -31,7 +31,8 @@ class PacketQueues {
  private:
   /// Accepts the hops of the sorted batch from `hop` on, and returns the first one that it does
   /// not.
-  template <bool kHasBypassLimits>
+  std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
+  template <bool kHasBypassLimits, bool kHasCellRates>
   std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
   bool fill_batches(TimeNs limit_ns);
   /// Returns false, having dropped the packet, if the queue is full.

@@ -4,6 +4,7 @@
 
 #include "orbitwarp/distributed.h"
 #include "plan/routes/route_target.h"
+#include "scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -18,6 +19,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   bucket_ns_ = bucket_ns;
   transmitters_.clear();
   details_.clear();
+  cell_rates_.clear();
   secondary_indices_.clear();
   receivers_.offsets.assign(1, 0);
   receivers_.values.clear();
@@ -90,17 +92,40 @@ Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkInde
   return transmitter;
 }
 
+Transmitter* TransmitterTable::find_cell_queue(NodeId satellite, CellId cell) {
+  const std::span downlinks = plan_->get_cell_downlinks(satellite);
+  const auto downlink = std::ranges::lower_bound(downlinks, cell, {}, &CellDownlink::cell);
+  if (downlink == downlinks.end() || downlink->cell != cell) return nullptr;
+  return &transmitters_[get_shared_downlink_index(satellite, downlink - downlinks.begin())];
+}
+
+void TransmitterTable::attach_downlink(LinkIndex link) {
+  const NodeId satellite = plan_->links[link].node_a;
+  LinkEnd& link_end = transmitters_.back().link;
+  link_end.queue_index = get_shared_downlink_index(satellite, 0);
+  if (!model_.scenario.beams) return;
+  const CellId cell = plan_->cell_downlinks[plan_->get_downlink_index(link)].cell;
+  link_end.queue_index = find_cell_queue(satellite, cell) - transmitters_.data();
+  link_end.flags |= LinkEnd::kHasCellRate;
+  const LinkParameters parameters = plan_->get_parameters(link, satellite);
+  cell_rates_.resize(transmitters_.size());
+  cell_rates_.back() = {parameters.rate_bps,
+                        get_serialization_ns(parameters.queue_bytes, parameters.rate_bps)};
+}
+
 void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_receivers) {
-  details_.push_back({router});
-  transmitters_.emplace_back();
+  for (std::size_t count = count_shared_downlinks(router); count > 0; --count) {
+    details_.push_back({router});
+    transmitters_.emplace_back();
+  }
   first_indices_[router] = transmitters_.size();
   for (const Port& port : plan_->get_ports(router))
     add_exporting_transmitter(router, port.link, list_receivers);
   if (plan_->secondary_links.empty()) return;
   for (const Link& link : std::ranges::equal_range(plan_->links, router, {}, &Link::node_a)) {
     if (!link.is_secondary) continue;
-    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers)
-        .link.queue_index = get_shared_downlink_index(router);
+    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers);
+    attach_downlink(&link - plan_->links.data());
   }
 }
 
@@ -110,7 +135,8 @@ void TransmitterTable::add_terminal(NodeId terminal, const ListLinkReceivers& li
   if (link == kNoLink) return;
   const NodeId satellite = plan_->links[link].node_a;
   add_transmitter(terminal, link);
-  add_transmitter(satellite, link).link.queue_index = get_shared_downlink_index(satellite);
+  add_transmitter(satellite, link);
+  attach_downlink(link);
   const LinkIndex secondary_link = plan_->get_secondary_link(terminal - plan_->routes.router_count);
   if (secondary_link != kNoLink)
     add_exporting_transmitter(terminal, secondary_link, list_receivers);
@@ -140,7 +166,7 @@ TimeNs TransmitterTable::get_delay_ns(const Transmitter& transmitter, TimeNs sen
 
 void TransmitterTable::clear_queues(NodeId node) {
   const bool is_router = node < plan_->routes.router_count;
-  for (std::size_t index = is_router ? get_shared_downlink_index(node) : first_indices_[node];
+  for (std::size_t index = first_indices_[node] - (is_router ? count_shared_downlinks(node) : 0);
        index < details_.size() && details_[index].sender == node; ++index) {
     transmitters_[index].busy_until_ns = 0;
   }
@@ -167,10 +193,12 @@ void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
     if (transmitter.busy_until_ns <= plan_->end_ns) continue;
     const Details& details = details_[index];
     writer.write_record(details.sender, SnapshotKind::kTransmitter, [&](Bytes& payload) {
-      append_value(payload, details.counter_index == kNoCounter
-                                ? kNoNode
-                                : NodeId{transmitter.link.receiver});
+      const bool is_shared = details.counter_index == kNoCounter;
+      append_value(payload, is_shared ? kNoNode : NodeId{transmitter.link.receiver});
       append_value(payload, transmitter.busy_until_ns);
+      if (!is_shared || !model_.scenario.beams) return;
+      const std::size_t cell_index = get_shared_downlink_index(details.sender, 0) - index;
+      append_value(payload, plan_->get_cell_downlinks(details.sender)[cell_index].cell);
     });
   }
 }
@@ -178,8 +206,14 @@ void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
 void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
   const auto receiver = payload.read_value<NodeId>();
   const auto busy_until_ns = payload.read_value<TimeNs>();
-  Transmitter* transmitter = receiver == kNoNode ? &transmitters_[get_shared_downlink_index(node)]
-                                                 : find_transmitter(node, receiver);
+  Transmitter* transmitter = nullptr;
+  if (receiver != kNoNode) {
+    transmitter = find_transmitter(node, receiver);
+  } else if (model_.scenario.beams) {
+    transmitter = find_cell_queue(node, payload.read_value<CellId>());
+  } else {
+    transmitter = &transmitters_[get_shared_downlink_index(node, 0)];
+  }
   if (transmitter != nullptr) transmitter->busy_until_ns = busy_until_ns;
 }
 

@@ -26,9 +26,10 @@ inline constexpr ReceiverIndex kOwnPartition = std::numeric_limits<ReceiverIndex
 
 /// The transmitters of one worker's nodes during one epoch.
 ///
-/// A router has one per port, preceded by the queue of its shared downlink. A terminal has its
-/// uplink, followed by the downlink from its satellite, which runs in the same worker. The ends of
-/// a secondary link may run in different workers, so each direction follows those of its sender.
+/// A router has one per port, preceded by the queue of its shared downlink, or by those of its
+/// cells in descending order. A terminal has its uplink, followed by the downlink from its
+/// satellite, which runs in the same worker. The ends of a secondary link may run in different
+/// workers, so each direction follows those of its sender.
 class TransmitterTable {
  public:
   explicit TransmitterTable(const NetworkModel& model);
@@ -76,6 +77,17 @@ class TransmitterTable {
     return transmitters_[transmitter.link.queue_index];
   }
 
+  struct CellRate {
+    std::int64_t rate_bps = 0;
+    /// The serialization time of a full queue.
+    TimeNs max_wait_ns = 0;
+  };
+  /// `transmitter` has LinkEnd::kHasCellRate.
+  const CellRate& get_cell_rate(const Transmitter& transmitter) const {
+    return cell_rates_[&transmitter - transmitters_.data()];
+  }
+  bool has_cell_rates() const { return !cell_rates_.empty(); }
+
   void count_drop(const Transmitter& transmitter) {
     ++details_[&transmitter - transmitters_.data()].drops;
   }
@@ -110,9 +122,17 @@ class TransmitterTable {
                                          const ListLinkReceivers& list_receivers);
   void add_router(NodeId router, const ListLinkReceivers& list_receivers);
   void add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers);
-  std::uint32_t get_shared_downlink_index(NodeId router) const {
-    return first_indices_[router] - 1;
+  /// Gives the last transmitter, which sends over `link` to a terminal, its queue and its rate.
+  void attach_downlink(LinkIndex link);
+  /// `cell_index` refers to LinkPlan::get_cell_downlinks, and is 0 without `[beams]`.
+  std::uint32_t get_shared_downlink_index(NodeId router, std::size_t cell_index) const {
+    return first_indices_[router] - 1 - cell_index;
   }
+  std::size_t count_shared_downlinks(NodeId router) const {
+    return std::max<std::size_t>(1, plan_->get_cell_downlinks(router).size());
+  }
+  /// Null if `satellite` does not serve `cell` in this epoch.
+  Transmitter* find_cell_queue(NodeId satellite, CellId cell);
 
   const NetworkModel& model_;
   const EpochPlan* plan_ = nullptr;
@@ -124,6 +144,8 @@ class TransmitterTable {
   LargeVector<Transmitter> transmitters_;
   std::vector<Details> details_;
   LargeVector<TimeNs> bypass_limits_ns_;
+  /// By the index of a transmitter with LinkEnd::kHasCellRate.
+  std::vector<CellRate> cell_rates_;
   /// By the index of an exporting transmitter.
   GroupedValues<ReceiverIndex> receivers_;
   std::vector<ReceiverIndex> only_receivers_;

@@ -117,8 +117,8 @@ void append_path(const EpochPlan& plan, const SampledFlow& flow, std::vector<Ste
   if (end == RouteEnd::kNoRoute && steps.size() == first_routed_step) steps.resize(first_step);
   if (end == RouteEnd::kTarget && flow.destination >= router_count) {
     const NodeId target = get_access_router(plan, flow.destination);
-    add_step(plan.terminal_links[flow.destination - router_count], 2 * plan.links.size() + target,
-             target);
+    const LinkIndex link = plan.terminal_links[flow.destination - router_count];
+    add_step(link, 2 * plan.links.size() + plan.get_downlink_index(link), target);
   }
 }
 
@@ -173,16 +173,16 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
     }
     // In a loop of their own, the cache misses on the links overlap.
     for (Step& step : batch.steps) {
-      const LinkClassIndex link_class =
-          plan.links[step.link].classes[step.queue == 2 * step.link + 1 ? 1 : 0];
-      step.seconds_per_byte = 8 / static_cast<float>(plan.link_classes[link_class].rate_bps);
+      const Link& link = plan.links[step.link];
+      const NodeId sender = step.queue == 2 * step.link + 1 ? link.node_b : link.node_a;
+      step.seconds_per_byte = 8 / static_cast<float>(plan.get_rate_bps(step.link, sender));
     }
     batches[index] = std::move(batch);
   });
 
   const NodeId router_count = scenario.get_router_count();
   const std::vector<float> accepted_shares =
-      find_accepted_shares(batches, 2 * plan.links.size() + router_count);
+      find_accepted_shares(batches, 2 * plan.links.size() + plan.get_downlink_index_limit());
   // An idle router still costs its share of each hand-off.
   constexpr double kIdleEventsPerSecond = 1;
   const double agent_events_per_second = 1.0 * plan.agent_events * kSecond / scenario.epoch_ns;

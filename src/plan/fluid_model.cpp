@@ -54,12 +54,15 @@ double estimate_tcp_demand(const Scenario& scenario, const Flow& flow, double ro
       std::min(bottleneck_bps, 8.0 * flow.packet_bytes * window_packets / round_trip_s));
 }
 
-/// The paths of all flows. The transmitters are the ports, then the shared downlink of each router,
-/// then the uplink of each terminal.
+/// The paths of all flows. The transmitters are the ports, then the uplink of each terminal, then
+/// the shared downlinks.
 class FluidNetwork {
  public:
   FluidNetwork(const Scenario& scenario, const EpochPlan& plan)
-      : scenario_(scenario), plan_(plan), classes_(plan.ports.size() + scenario.get_node_count()) {
+      : scenario_(scenario),
+        plan_(plan),
+        first_downlink_(plan.ports.size() + plan.terminal_links.size()),
+        classes_(first_downlink_ + plan.get_downlink_index_limit()) {
     find_link_classes();
     const std::size_t batch_count = get_max_route_batches(plan);
     const auto flow_ids = group_values<FlowId>(batch_count, [&](auto emit) {
@@ -76,12 +79,20 @@ class FluidNetwork {
   const Scenario& get_scenario() const { return scenario_; }
   std::span<const FlowBatch> get_batches() const { return batches_; }
   std::size_t get_transmitter_count() const { return classes_.size(); }
-  const LinkParameters& get_parameters(std::size_t transmitter) const {
-    return plan_.link_classes[classes_[transmitter]];
+  LinkParameters get_parameters(std::size_t transmitter) const {
+    const LinkParameters& parameters = plan_.link_classes[classes_[transmitter]];
+    if (plan_.cell_downlinks.empty() || transmitter < first_downlink_) return parameters;
+    return apply_cell_rate(parameters, plan_.cell_downlinks[transmitter - first_downlink_].rate_bps,
+                           plan_.cell_queue_bytes);
   }
 
  private:
-  std::uint32_t get_ground_transmitter(NodeId sender) const { return plan_.ports.size() + sender; }
+  std::uint32_t get_uplink(NodeId terminal) const {
+    return plan_.ports.size() + terminal - plan_.routes.router_count;
+  }
+  std::uint32_t get_downlink(LinkIndex link) const {
+    return first_downlink_ + plan_.get_downlink_index(link);
+  }
 
   void find_link_classes() {
     for (NodeId router = 0; router < scenario_.get_router_count(); ++router) {
@@ -90,8 +101,8 @@ class FluidNetwork {
     }
     for (const Link& link : plan_.links) {
       if (link.node_b < scenario_.get_router_count() || link.is_secondary) continue;
-      for (const NodeId sender : {link.node_a, link.node_b})
-        classes_[get_ground_transmitter(sender)] = link.get_class(sender);
+      classes_[get_uplink(link.node_b)] = link.get_class(link.node_b);
+      classes_[get_downlink(&link - plan_.links.data())] = link.get_class(link.node_a);
     }
   }
 
@@ -126,7 +137,7 @@ class FluidNetwork {
       paths.push_back(transmitter);
       ++fluid.hop_count;
       if (!fluid.is_tcp) return;
-      const LinkParameters& parameters = get_parameters(transmitter);
+      const LinkParameters parameters = get_parameters(transmitter);
       delay_s +=
           plan_.links[link].midpoint_delay_ns / 1e9 + 8.0 * flow.packet_bytes / parameters.rate_bps;
       bottleneck_bps = std::min(bottleneck_bps, parameters.rate_bps);
@@ -136,16 +147,16 @@ class FluidNetwork {
     const NodeId target = get_access_router(plan_, flow.destination);
     if (flow.source >= router_count && get_access_router(plan_, flow.source) != kNoNode &&
         target != kNoNode)
-      add_hop(get_ground_transmitter(flow.source),
-              plan_.terminal_links[flow.source - router_count]);
+      add_hop(get_uplink(flow.source), plan_.terminal_links[flow.source - router_count]);
     fluid.is_routed =
         walk_route(plan_, flow.source, flow.destination, [&](NodeId, const Port& port) {
           add_hop(&port - plan_.ports.data(), port.link);
         }) == RouteEnd::kTarget;
     if (!fluid.is_routed) return fluid;
-    if (flow.destination >= router_count)
-      add_hop(get_ground_transmitter(target),
-              plan_.terminal_links[flow.destination - router_count]);
+    if (flow.destination >= router_count) {
+      const LinkIndex link = plan_.terminal_links[flow.destination - router_count];
+      add_hop(get_downlink(link), link);
+    }
     if (fluid.is_tcp) {
       fluid.demand_pps =
           estimate_tcp_demand(scenario_, flow, 2 * delay_s, loss_probability, bottleneck_bps);
@@ -155,6 +166,7 @@ class FluidNetwork {
 
   const Scenario& scenario_;
   const EpochPlan& plan_;
+  std::uint32_t first_downlink_;
   /// By transmitter.
   std::vector<LinkClassIndex> classes_;
   std::vector<FlowBatch> batches_;
@@ -290,7 +302,7 @@ class IntervalSolver {
     for (std::size_t index = 0; index < transmitters_.size(); ++index) {
       const Transmitter& transmitter = transmitters_[index];
       if (transmitter.offered_bps == 0) continue;
-      const LinkParameters& parameters = network_.get_parameters(index);
+      const LinkParameters parameters = network_.get_parameters(index);
       const double excess_bps =
           transmitter.offered_bps + transmitter.window_growth_bps - parameters.rate_bps;
       packet_count += std::clamp(excess_bps * length_s, 0.0, 8.0 * parameters.queue_bytes) *

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/links/thread_budget.h"
+#include "results/link_utilization.h"
 
 namespace orbitwarp {
 
@@ -16,6 +17,8 @@ PolicyMessage HandoverObservation::observe_epoch(const HandoverContext& context,
   PolicyMessage message;
   allocate_candidate_arrays(session.receive_observation_memory(), message);
   observe_loads(context, session.get_link_loads());
+  if (const std::optional beams = context.get_beams())
+    observe_beams(context, session, *beams, message);
   constexpr std::size_t kColumnCostNs = 300;
   ThreadBudget(count_available_cores())
       .run_chunks(
@@ -61,6 +64,34 @@ void HandoverObservation::observe_loads(const HandoverContext& context, const Li
         link.counters[0].bytes + link.counters[1].bytes;
     downlink_utilizations_[link.node_a] = loads.utilizations[2 * index];
     ++terminal_counts_[link.node_a];
+  }
+}
+
+void HandoverObservation::observe_beams(const HandoverContext& context,
+                                        const PolicySession& session, const BeamSettings& beams,
+                                        PolicyMessage& message) {
+  cells_.resize(context.get_site_count());
+  for (NodeId index = 0; index < cells_.size(); ++index)
+    cells_[index] = context.get_cell(context.get_first_site() + index);
+  cell_counts_.resize(context.get_satellite_count());
+  beam_counts_.resize(context.get_satellite_count());
+  for (NodeId satellite = 0; satellite < cell_counts_.size(); ++satellite) {
+    const BeamUse use = context.get_beam_use(satellite);
+    cell_counts_[satellite] = use.cell_count;
+    beam_counts_[satellite] = use.beam_count;
+  }
+  message.add_array("cell", cells_);
+  message.add_array("cell_count", cell_counts_);
+  message.add_array("beam_count", beam_counts_);
+
+  const Scenario& scenario = session.get_scenario();
+  const double capacity_bytes = convert_to_seconds(scenario.epoch_ns) * beams.per_satellite *
+                                scenario.terminals.downlink_bps / 8;
+  std::ranges::fill(downlink_utilizations_, 0);
+  for (const LinkRecord& link : session.get_link_loads().links) {
+    if (link.cell == kNoCell) continue;
+    float& utilization = downlink_utilizations_[link.node_a];
+    utilization = std::min(1.0, utilization + compute_nominal_bytes(link, 0) / capacity_bytes);
   }
 }
 

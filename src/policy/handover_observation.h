@@ -27,6 +27,9 @@ class HandoverObservation {
 
   void allocate_candidate_arrays(std::span<std::byte> memory, PolicyMessage& message);
   void observe_loads(const HandoverContext& context, const LinkLoads& loads);
+  /// Follows observe_loads, and replaces its utilizations by those of all beams of a satellite.
+  void observe_beams(const HandoverContext& context, const PolicySession& session,
+                     const BeamSettings& beams, PolicyMessage& message);
   void observe_terminals(const HandoverContext& context, std::size_t begin, std::size_t end);
   /// Sets `ranking` to the candidates that have a column, in column order.
   void rank_candidates(const HandoverContext& context, const SiteCandidates& site,
@@ -51,10 +54,13 @@ class HandoverObservation {
   std::vector<std::int32_t> candidate_counts_;
   std::vector<std::int32_t> current_columns_;
   std::vector<float> terminal_bytes_;
+  std::vector<CellId> cells_;
   // By satellite.
   std::vector<float> downlink_utilizations_;
   std::vector<std::int32_t> terminal_counts_;
   std::vector<std::int32_t> gateway_counts_;
+  std::vector<std::int32_t> cell_counts_;
+  std::vector<float> beam_counts_;
 };
 
 /// An estimate from above of the candidates that a terminal can have, wherever it is.

@@ -105,6 +105,7 @@ void PolicySession::report_epoch(const LinkPlan& plan, std::span<const LinkCount
                                  {counters[2 * index], counters[2 * index + 1]},
                                  {link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm}});
   }
+  add_cell_downlinks(scenario_, plan.epoch, link_loads_.links);
   link_loads_.utilizations = compute_link_utilizations(scenario_, plan.epoch, link_loads_.links);
 }
 

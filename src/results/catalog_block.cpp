@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "results/column_codec.h"
 #include "results/topology_blocks.h"
+#include "scenario/limits.h"
 
 namespace orbitwarp {
 namespace {
@@ -57,6 +58,12 @@ class CatalogCodec {
     for (auto& link : code_length(catalog.terrestrial_links)) {
       code_record(link.node_a, link.node_b, link.table, link.delay_ns);
     }
+    // A catalog without `[beams]` ends here.
+    if constexpr (kIsDecoder) {
+      if (coder_.count_remaining_values(kFirstField) > 0) catalog.beams.emplace();
+    }
+    if (auto& beams = catalog.beams)
+      code_record(beams->per_satellite, beams->per_cell, beams->cell_diameter_km);
   }
 
  private:
@@ -149,6 +156,12 @@ bool has_valid_terrestrial_links(const Scenario& catalog) {
   });
 }
 
+bool has_valid_beams(const Scenario& catalog) {
+  const BeamSettings beams = catalog.beams.value_or(BeamSettings());
+  return std::max(beams.per_satellite, beams.per_cell) <= kMaxBeams &&
+         beams.cell_diameter_km >= kMinCellDiameterKm;
+}
+
 bool has_valid_traffic(const Scenario& catalog) {
   const auto is_valid_table = [&](const TrafficTable& table) {
     return table.protocol <= Protocol::kTcp &&
@@ -176,7 +189,7 @@ Scenario decode_catalog_block(const BlockLocation& block) {
   Scenario catalog;
   CatalogCodec(columns).code_catalog(catalog);
   if (!has_valid_times(catalog) || !has_valid_shells(catalog) || !has_valid_traffic(catalog) ||
-      !has_valid_terrestrial_links(catalog)) {
+      !has_valid_terrestrial_links(catalog) || !has_valid_beams(catalog)) {
     throw Error("{} has an inconsistent catalog", block.file->path.string());
   }
   return catalog;

@@ -9,13 +9,24 @@
 
 namespace orbitwarp {
 
-/// The nominal rate of the transmitter for one direction of a link.
-inline std::int64_t get_link_rate_bps(const Scenario& scenario, NodeId from_node, NodeId to_node) {
-  return get_link_parameters(scenario, find_link_class(scenario, from_node, to_node)).rate_bps;
+/// The bytes that would occupy the transmitter equally long at its nominal rate.
+inline double compute_nominal_bytes(const LinkRecord& link, std::size_t direction) {
+  return link.counters[direction].bytes * (1.0 * kNominalRatePpm / link.attributes.rate_ppm);
 }
 
+/// The rate of `link` from `sender`, before any reduction by `rate_by_elevation`.
+std::int64_t get_nominal_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender);
+
+/// The link between two nodes in either order, or null. `links` are sorted.
+const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId node,
+                                   NodeId other_node);
+
+/// Sets the cells and their rates. `links` are all those of `epoch`.
+void add_cell_downlinks(const Scenario& catalog, Epoch epoch, std::span<LinkRecord> links);
+
 /// Two values per link, from node_a and then from node_b: the share of `epoch` for which the
-/// direction's transmitter was sending. A satellite's links to terminals share one transmitter.
+/// direction's transmitter was sending. A satellite's links to terminals share one transmitter,
+/// or one for each cell.
 std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epoch,
                                               std::span<const LinkRecord> links);
 

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "results/goodput.h"
+#include "results/link_utilization.h"
 #include "results/run_statistics.h"
 #include "scenario/loader.h"
 #include "storage/object_file.h"
@@ -104,6 +105,7 @@ std::vector<LinkRecord> RunReader::read_links_without_counters(Epoch epoch) cons
   for (const BlockLocation& block : list_blocks(BlockKind::kLinkAttributes, {epoch, epoch + 1})) {
     add_link_attribute_block(block, links);
   }
+  add_cell_downlinks(catalog_, epoch, links);
   return links;
 }
 

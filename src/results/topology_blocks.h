@@ -33,6 +33,9 @@ struct LinkRecord : LinkEnds {
   /// From node_a, then from node_b.
   std::array<LinkCounters, 2> counters;
   LinkAttributes attributes;
+  /// With `[beams]`, the CellDownlink of a link to a terminal. Set by add_cell_downlinks.
+  CellId cell = kNoCell;
+  std::int64_t cell_bps = 0;
 };
 
 /// The nodes and flows of the run. Written once, by one machine, into the first segment.

@@ -117,6 +117,7 @@ std::string describe_episode(const EpisodeRequest& request) {
                         {"first_terminal", scenario.get_router_count()},
                         {"terminal_count", terminal_count},
                         {"antenna_count", scenario.terminals.antennas},
+                        {"has_beams", scenario.beams.has_value()},
                         {"max_terminals_per_satellite",
                          scenario.handover.max_terminals_per_satellite.value_or(terminal_count)},
                         {"max_candidates", estimate_max_candidate_count(scenario)},

@@ -4,5 +4,5 @@ orbitwarp_embed_files(orbitwarp_scenario data ${PROJECT_SOURCE_DIR}/data cities.
                       preset_traffic.toml)
 file(GLOB constellations CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/data/presets/*.toml)
 orbitwarp_embed_files(orbitwarp_scenario preset ${PROJECT_SOURCE_DIR} ${constellations}
-                      scenarios/reference.toml scenarios/small.toml)
+                      scenarios/reference.toml scenarios/small.toml scenarios/starlink-beams.toml)
 target_compile_options(orbitwarp_scenario PRIVATE -fopenmp-simd)

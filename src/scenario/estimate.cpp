@@ -77,8 +77,10 @@ double estimate_agent_bytes(const Scenario& scenario, const RouteProfile& routes
 
 double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
                                      const RunEstimate& run) {
+  // With `[beams]`, a terminal may have a cell's queue and its rate to itself.
+  const double terminal_bytes = scenario.beams ? 1050 : 850;
   const double node_bytes =
-      3000.0 * scenario.get_router_count() + 850.0 * scenario.terminals.sites.size();
+      3000.0 * scenario.get_router_count() + terminal_bytes * scenario.terminals.sites.size();
   // Two epochs are in memory, with a port per router and target. A forwarder adds a distance.
   const double entry_count = 1.0 * scenario.get_router_count() * routes.target_count;
   const double cache_bytes = 200 * std::min({entry_count, 1.0 * routes.path_hop_count, 5e6});

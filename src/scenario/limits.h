@@ -18,6 +18,11 @@ static_assert(kMaxGateways + kMaxServers + kMaxAntennas < 1 << 16, "a port index
 inline constexpr std::int64_t kMaxGatewayServerPairs = 1'000'000;
 inline constexpr std::int64_t kMaxTerminalAntennas = 2;
 inline constexpr std::size_t kMaxRateSteps = 16;
+/// For `beams.per_satellite` and `beams.per_cell`.
+inline constexpr std::int64_t kMaxBeams = 100'000;
+/// The least diameter keeps cell ids below 2^31.
+inline constexpr double kMinCellDiameterKm = 1;
+inline constexpr double kMaxCellDiameterKm = 10'000;
 inline constexpr std::int64_t kMaxFlows = 20'000'000;
 /// For each of `[[shells]]`, `[[traffic]]`, `[[outages]]` and `[[failures]]`.
 inline constexpr std::int64_t kMaxTables = 1000;

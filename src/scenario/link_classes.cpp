@@ -64,6 +64,14 @@ std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int6
   return stated_bytes.value_or(std::max(kMinDefaultQueueBytes, rate_bps * kDefaultQueueMs / 8000));
 }
 
+LinkParameters apply_cell_rate(LinkParameters parameters, std::int64_t cell_bps,
+                               std::optional<std::int64_t> stated_bytes) {
+  parameters.rate_bps = scale_rate_bps(cell_bps, parameters.rate_ppm);
+  parameters.queue_bytes =
+      scale_by_ppm(get_queue_bytes(stated_bytes, cell_bps), parameters.rate_ppm);
+  return parameters;
+}
+
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario) {
   const std::size_t step_count =
       std::max(scenario.gateways.rate_steps.size(), scenario.terminals.rate_steps.size());

@@ -42,6 +42,16 @@ inline std::int64_t scale_by_ppm(std::int64_t value, std::uint32_t rate_ppm) {
   return static_cast<std::int64_t>(__int128_t{value} * rate_ppm / kNominalRatePpm);
 }
 
+/// The rate of a link whose transmitter has `nominal_bps`. At least 1.
+inline std::int64_t scale_rate_bps(std::int64_t nominal_bps, std::uint32_t rate_ppm) {
+  return std::max<std::int64_t>(1, scale_by_ppm(nominal_bps, rate_ppm));
+}
+
+/// The parameters of a link whose class has `parameters`, and whose cell's downlink has `cell_bps`.
+/// `stated_bytes` is `terminals.queue_bytes`.
+LinkParameters apply_cell_rate(LinkParameters parameters, std::int64_t cell_bps,
+                               std::optional<std::int64_t> stated_bytes);
+
 /// One element of list_link_classes().
 LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_class);
 

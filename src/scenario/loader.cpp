@@ -108,7 +108,7 @@ void validate_link_class_count(const TableReader& root, const Scenario& scenario
 Scenario read_scenario(const TableReader& root, const std::string& default_name) {
   root.allow_keys({"name", "seed", "duration_s", "epoch_s", "plugins", "earth", "shells", "lasers",
                    "gateways", "terminals", "servers", "terrestrial_links", "routing", "handover",
-                   "traffic", "outages", "failures", "output"});
+                   "beams", "traffic", "outages", "failures", "output"});
   Scenario scenario;
   read_general_settings(root, default_name, scenario);
   read_shells(root, scenario);

@@ -74,6 +74,16 @@ void read_lasers(const TableReader& root, Scenario& scenario) {
   lasers.loss_probability = table.read_number("loss_probability", {0, 1}, 0);
 }
 
+BeamSettings read_beams(const TableReader& table) {
+  table.allow_keys({"per_satellite", "cell_diameter_km", "per_cell"});
+  BeamSettings beams;
+  beams.per_satellite = table.read_integer("per_satellite", {1, kMaxBeams}, beams.per_satellite);
+  beams.cell_diameter_km = table.read_number(
+      "cell_diameter_km", {kMinCellDiameterKm, kMaxCellDiameterKm}, beams.cell_diameter_km);
+  beams.per_cell = table.read_integer("per_cell", {1, kMaxBeams}, beams.per_cell);
+  return beams;
+}
+
 void read_routing(const TableReader& table, TimeNs epoch_ns, RoutingSettings& routing) {
   routing.options = table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms"});
   routing.scheme = table.read_string("scheme", routing.scheme.value);
@@ -192,6 +202,7 @@ SiteSource read_site_source(const TableReader& table, NodeKind kind) {
 
 void read_network_settings(const TableReader& root, Scenario& scenario) {
   read_lasers(root, scenario);
+  if (root.read_presence("beams")) scenario.beams = read_beams(root.read_table("beams"));
   read_routing(root.read_table("routing"), scenario.epoch_ns, scenario.routing);
   read_handover(root.read_table("handover"), scenario);
   read_option_files(root, scenario);

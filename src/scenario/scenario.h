@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "orbitwarp/beams.h"
 #include "orbitwarp/option_value.h"
 #include "orbitwarp/shell.h"
 #include "orbitwarp/types.h"
@@ -253,6 +254,8 @@ struct Scenario {
   SiteTable terminals{.uplink_bps = 10'000'000, .downlink_bps = 50'000'000};
   /// `terminals.access_delay_ms`.
   TimeNs access_delay_ns = 0;
+  /// If absent, each satellite has one downlink for all its terminals.
+  std::optional<BeamSettings> beams;
   ServerTable servers;
   std::vector<TerrestrialTable> terrestrial_tables;
   /// Sorted by (node_a, node_b).

@@ -19,7 +19,7 @@ std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
 /// `[[shells]]`, with their satellites.
 void read_shells(const TableReader& root, Scenario& scenario);
 
-/// `[lasers]`, `[routing]` and `[handover]`. Needs the epoch length and the shells.
+/// `[lasers]`, `[beams]`, `[routing]` and `[handover]`. Needs the epoch length and the shells.
 void read_network_settings(const TableReader& root, Scenario& scenario);
 
 /// Replaces the path in each file option of the scenario's schemes with the file.

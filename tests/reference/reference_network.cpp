@@ -1,6 +1,7 @@
 #include "reference_network.h"
 
 #include "base/random.h"
+#include "orbit/cell_grid.h"
 
 namespace orbitwarp::reference {
 
@@ -20,6 +21,46 @@ void Network::start_next_epoch() {
   }
   state.counters.resize(2 * state.links.size());
   epochs_.push_back(std::move(state));
+  divide_beams();
+}
+
+CellId Network::get_cell(NodeId terminal) const {
+  return CellGrid(scenario_.beams.value().cell_diameter_km)
+      .find_site_cell(scenario_.get_site(terminal), get_epoch() * scenario_.epoch_ns);
+}
+
+void Network::divide_beams() {
+  if (!scenario_.beams) return;
+  const __int128_t beam_bps = scenario_.terminals.downlink_bps;
+  auto& cells = epochs_.back().cells;
+  std::map<NodeId, std::map<CellId, std::int64_t>> terminal_counts;
+  for (const auto& [terminal, satellite] : epochs_.back().satellites_by_site)
+    ++terminal_counts[satellite][get_cell(terminal)];
+  for (auto& [satellite, counts] : terminal_counts) {
+    // Each round divides the remaining beams, and then removes one cell that has a whole beam.
+    for (std::int64_t beam_count = scenario_.beams->per_satellite;; --beam_count) {
+      std::int64_t total_count = 0;
+      for (const auto& [cell, count] : counts) total_count += count;
+      CellId full_cell = kNoCell;
+      for (const auto& [cell, count] : counts) {
+        const __int128_t rate_bps = std::min(beam_bps, beam_bps * beam_count * count / total_count);
+        cells[{satellite, cell}].rate_bps = static_cast<std::int64_t>(rate_bps);
+        if (rate_bps == beam_bps) full_cell = cell;
+      }
+      if (counts.erase(full_cell) == 0) break;
+    }
+  }
+
+  std::map<CellId, __int128_t> sums_bps;
+  for (const auto& [key, cell] : cells) sums_bps[key.second] += cell.rate_bps;
+  const __int128_t limit_bps = scenario_.beams->per_cell * beam_bps;
+  for (auto& [key, cell] : cells) {
+    const __int128_t rate_bps =
+        cell.rate_bps * limit_bps / std::max(limit_bps, sums_bps[key.second]);
+    const bool continues = get_epoch() > 0 && epochs_[get_epoch() - 1].cells.contains(key);
+    cell = {std::max<std::int64_t>(1, static_cast<std::int64_t>(rate_bps)),
+            continues ? epochs_[get_epoch() - 1].cells.at(key).first_epoch : get_epoch()};
+  }
 }
 
 const LinkState* Network::find_link(NodeId from, NodeId to) const {
@@ -37,6 +78,10 @@ LinkSettings Network::get_link_settings(NodeId from, NodeId to) const {
     if (link.node_a != node_a || link.node_b != node_b) continue;
     const TerrestrialTable& table = scenario_.terrestrial_tables[link.table];
     return {table.rate_bps, table.queue_bytes, table.loss_probability};
+  }
+  if (is_terminal(to) && scenario_.beams) {
+    return {epochs_.back().cells.at({from, get_cell(to)}).rate_bps, scenario_.terminals.queue_bytes,
+            scenario_.terminals.loss_probability};
   }
   if (node_b >= scenario_.get_satellite_count()) {
     const SiteTable& table = scenario_.get_site_table(node_b);
@@ -149,6 +194,10 @@ std::vector<RouterPort> Network::list_router_ports(NodeId router, TimeNs now_ns)
 }
 
 Network::Transmitter& Network::get_transmitter(NodeId from, NodeId to) {
+  if (is_terminal(to) && scenario_.beams) {
+    const CellId cell = get_cell(to);
+    return cell_transmitters_[{from, cell, epochs_.back().cells.at({from, cell}).first_epoch}];
+  }
   if (is_terminal(to)) return transmitters_[{from, kNoNode, 0}];
   return transmitters_[{from, to, find_link(from, to)->first_epoch}];
 }

@@ -31,12 +31,21 @@ struct LinkSettings {
   double loss_probability = 0;
 };
 
+/// The downlink from one satellite to one cell.
+struct CellState {
+  std::int64_t rate_bps = 0;
+  /// The satellite has served the cell without a break since this epoch.
+  Epoch first_epoch = 0;
+};
+
 struct EpochState {
   EpochPlan plan;
   /// By (node_a, node_b).
   std::map<std::pair<NodeId, NodeId>, LinkState> links;
   std::multimap<NodeId, NodeId> satellites_by_site;
   std::vector<LinkCounters> counters;
+  /// By satellite and cell. Empty without `[beams]`.
+  std::map<std::pair<NodeId, CellId>, CellState> cells;
 };
 
 /// Every function refers to the last epoch that was started.
@@ -99,6 +108,8 @@ class Network {
 
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
   std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
+  CellId get_cell(NodeId terminal) const;
+  void divide_beams();
   Transmitter& get_transmitter(NodeId from, NodeId to);
   LinkRate get_link_rate(NodeId from, NodeId to) const;
   bool includes_link(const Downtime& failure, NodeId from, NodeId to) const;
@@ -116,6 +127,8 @@ class Network {
   std::vector<EpochState> epochs_;
   /// By sender, receiver and first epoch of the link.
   std::map<std::tuple<NodeId, NodeId, Epoch>, Transmitter> transmitters_;
+  /// By satellite, cell and first epoch of the downlink.
+  std::map<std::tuple<NodeId, CellId, Epoch>, Transmitter> cell_transmitters_;
   std::map<NodeId, std::vector<std::byte>> node_states_;
 };
 

@@ -264,6 +264,28 @@ def add_ground_segment(scenario, generator):
         scenario["lasers"] |= {"topology": "mesh", "mesh": {"across_shells": True}}
 
 
+def add_beams(scenario, generator):
+    """Cells are large and beams are few, so that a few terminals compete for them."""
+    scenario["beams"] = {
+        "per_satellite": generator.choice([1, 1, 2, 3, None]),
+        "cell_diameter_km": generator.choice([1, None, 1500, 1500, 4000, 10000]),
+        "per_cell": generator.choice([1, 2, None]),
+    }
+    if generator.random() < 0.7:
+        # Downloads congest the beams, each of which sends 10 or 50 packets in an epoch.
+        epoch_s = scenario["epoch_s"]
+        downlink_mbps = generator.choice([0.08, 0.4]) / epoch_s
+        scenario["terminals"] |= {"downlink_mbps": downlink_mbps, "min_elevation_deg": 0}
+        scenario["gateways"] |= {"uplink_mbps": 1000, "min_elevation_deg": 0}
+        table = {"name": "cells", "protocol": "udp", "pattern": "from_gateway", "flows": 10}
+        scenario["traffic"].append(table | {"packet_bytes": 1000, "rate_pps": 10 / epoch_s})
+    if generator.random() < 0.3:
+        scenario["handover"]["scheme"] = "cell_capacity"
+        scenario["handover"]["cell_capacity"] = {"terminals_per_beam": generator.choice([1, 3])}
+    if generator.random() < 0.4:
+        scenario["routing"]["scheme"] = "gateway_spread"
+
+
 def add_link_failures(scenario, generator):
     """Fails a share of the lasers, and many ground links of the first sites."""
     satellite_count = count_satellites(scenario["shells"])
@@ -283,7 +305,13 @@ def add_link_failures(scenario, generator):
 
 
 def write_random_scenario(
-    directory, seed, is_dense=False, varies_ground_links=False, has_servers=False, avoids_gso=False
+    directory,
+    seed,
+    is_dense=False,
+    varies_ground_links=False,
+    has_servers=False,
+    avoids_gso=False,
+    has_beams=False,
 ):
     """Returns the path of the scenario and its settings."""
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
@@ -296,6 +324,8 @@ def write_random_scenario(
     if avoids_gso:
         for table in ("gateways", "terminals"):
             scenario[table]["gso_avoidance_deg"] = generator.choice([2, 10, 18])
+    if has_beams:
+        add_beams(scenario, random.Random(f"beams {seed}"))
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")
     return directory / "random.toml", scenario

@@ -139,7 +139,8 @@ def check_seed(compare_scenario, seed, is_dense, cluster):
     directory = Path(tempfile.mkdtemp(prefix=f"orbitwarp-seed{seed}-"))
     try:
         features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
-        compare_scenario(directory, seed, is_dense, cluster, avoids_gso=seed % 4 == 1, **features)
+        features |= {"avoids_gso": seed % 4 == 1, "has_beams": seed % 5 < 2}
+        compare_scenario(directory, seed, is_dense, cluster, **features)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)
         return False

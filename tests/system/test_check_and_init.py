@@ -14,6 +14,7 @@ SATELLITE_COUNTS = {
     "reference": 12000,
     "small": 288,
     "starlink": 1584,
+    "starlink-beams": 10608,
     "telesat": 351,
 }
 
@@ -25,7 +26,7 @@ def sum_file_sizes(directory):
 @pytest.mark.parametrize("preset", SATELLITE_COUNTS)
 def test_preset_runs_as_estimated(tmp_path, preset):
     run_orbitwarp("init", preset, cwd=tmp_path)
-    duration_s = 1 if preset == "reference" else 15
+    duration_s = 1 if SATELLITE_COUNTS[preset] > 10000 else 15
     arguments = [tmp_path / f"{preset}.toml", f"--set=duration_s={duration_s}", "--processes=1"]
     estimate = json.loads(run_orbitwarp("check", *arguments, "--json").stdout)
     assert estimate["satellites"] == SATELLITE_COUNTS[preset]

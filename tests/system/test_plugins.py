@@ -12,7 +12,7 @@ from program import REPOSITORY, SCENARIOS, run_orbitwarp
 
 # By kSchemeApiVersion: the public headers without comments and whitespace. Never edit the entry of
 # a released version.
-API_HASHES = {2: "e246b62d07599824", 3: "b7cb8e1977acd9e1"}
+API_HASHES = {2: "e246b62d07599824", 3: "b7cb8e1977acd9e1", 4: "1b50671f503e2c1d"}
 
 
 def run_and_read_summary(scenario, output_directory, *arguments):
@@ -23,7 +23,7 @@ def run_and_read_summary(scenario, output_directory, *arguments):
 def test_schemes_lists_built_in_schemes_with_options():
     listing = run_orbitwarp("schemes").stdout
     assert re.findall(r"^routing (\w+)", listing, re.MULTILINE) == [
-        "elb", "fast_reroute", "geographic", "link_state",
+        "elb", "fast_reroute", "gateway_spread", "geographic", "link_state",
         "load_aware", "min_hop", "multipath", "queue_aware", "replay", "shortest_delay"
     ]
     assert "handover hysteresis (version 1, built-in)" in listing

@@ -25,7 +25,11 @@ def run(finished_sweep):
 
 
 @pytest.mark.parametrize("name", orbitwarp.TableName.__args__)
-def test_table_equals_the_export(run, name):
+def test_table_equals_the_export(run, name, tmp_path):
+    if name == "beams":
+        options = ["--set=beams.per_satellite=2", "--processes=1", "--output", tmp_path / "run"]
+        run_orbitwarp("run", write_scenario(tmp_path), *options)
+        run = orbitwarp.Run(tmp_path / "run")
     header, *rows = csv.reader(io.StringIO(run_orbitwarp("export", run.directory, name).stdout))
     table = run.read_table(name)
     assert list(table.columns) == header

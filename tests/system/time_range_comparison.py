@@ -20,7 +20,11 @@ from program import FAILPOINT_PROGRAM, run_orbitwarp, wait_until
 from random_scenarios import count_satellites, format_assignments, write_random_scenario
 from reference_comparison import compare_with_reference, draw_halo_failpoints, draw_layout, main
 
-SCHEMES_WITHOUT_COUNTERS = {"load_aware": "multipath", "least_loaded": "highest_elevation"}
+SCHEMES_WITHOUT_COUNTERS = {
+    "load_aware": "multipath",
+    "gateway_spread": "multipath",
+    "least_loaded": "highest_elevation",
+}
 PROTOCOL_INDEPENDENT_KEYS = "name pattern pairs flows packet_bytes start_s stop_s".split()
 
 

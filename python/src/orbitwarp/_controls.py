@@ -16,6 +16,7 @@ RANDOM_CANDIDATE = -2
 MIN_WEIGHT = 1e-6
 MAX_WEIGHT = 1e9
 _UNITS_PER_WEIGHT = 1e6
+_MAX_CELL = 2**31 - 2
 _MAX_FLOAT = float(np.finfo(np.float32).max)
 
 
@@ -78,6 +79,12 @@ class HandoverControl:
             "terminal_count": ArrayFormat((satellites,), np.int32, high=terminals),
             "gateway_count": ArrayFormat((satellites,), np.int32, high=self._first_terminal),
         }
+        if description["has_beams"]:
+            self.formats |= {
+                "cell": ArrayFormat((terminals,), np.int32, high=_MAX_CELL),
+                "cell_count": ArrayFormat((satellites,), np.int32, high=terminals),
+                "beam_count": ArrayFormat((satellites,), high=terminals),
+            }
         # The arrays by terminal and column, and a private copy of "satellite".
         dtypes = [array.dtype for array in self.formats.values() if array.shape == candidates]
         cell_bytes = sum(np.dtype(dtype).itemsize for dtype in [*dtypes, np.int32])

@@ -9,6 +9,7 @@ TableName: TypeAlias = Literal[
     "nodes",
     "links",
     "transmitters",
+    "beams",
     "handovers",
     "positions",
     "packets",
@@ -25,6 +26,7 @@ StatisticsName: TypeAlias = Literal["epochs", "flows", "delay_histogram"]
 _COLUMNS_BY_TYPE = {
     "uint64": ["packet"],
     "Int64": [
+        "cell",
         "from_satellite",
         "to_satellite",
         "min_delay_ns",

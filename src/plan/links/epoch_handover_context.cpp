@@ -1,5 +1,7 @@
 #include "plan/links/epoch_handover_context.h"
 
+#include "orbit/beam_allocation.h"
+
 namespace orbitwarp {
 
 EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
@@ -9,6 +11,7 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
                                                          : RandomPurpose::kTerminalHandover),
       inputs_(std::move(inputs)),
       site_bytes_(measured_links.links.empty() ? 0 : inputs_.sites.get_size()) {
+  if (const std::optional beams = get_beams()) grid_.emplace(beams->cell_diameter_km);
   const SiteRange sites = inputs_.sites;
   const auto [links, counters] = measured_links;
   for (std::size_t link = 0; link < links.size(); ++link) {
@@ -16,6 +19,29 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
     site_bytes_[links[link].node_b - sites.first_site] +=
         counters[2 * link].bytes + counters[2 * link + 1].bytes;
   }
+}
+
+CellId EpochHandoverContext::get_cell(NodeId site) const {
+  validate_site(site);
+  return grid_ ? grid_->find_site_cell(get_scenario().get_site(site), get_start_ns()) : kNoCell;
+}
+
+BeamUse EpochHandoverContext::get_beam_use(NodeId satellite) const {
+  std::call_once(beam_use_flag_, [&] { beam_uses_ = sum_previous_beam_uses(); });
+  return beam_uses_[validate_satellite(satellite)];
+}
+
+std::vector<BeamUse> EpochHandoverContext::sum_previous_beam_uses() const {
+  std::vector<BeamUse> uses(get_satellite_count());
+  if (!grid_ || get_epoch() == 0) return uses;
+  const BeamAllocation allocation =
+      allocate_beams(get_scenario(), get_epoch() - 1, inputs_.previous_assignment.list_links());
+  for (const CellDownlink& downlink : allocation.downlinks) {
+    BeamUse& use = uses[downlink.satellite];
+    ++use.cell_count;
+    use.beam_count += 1.0 * downlink.rate_bps / get_scenario().terminals.downlink_bps;
+  }
+  return uses;
 }
 
 std::uint64_t EpochHandoverContext::get_site_bytes(NodeId site) const {

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <span>
 #include <vector>
 
+#include "orbit/cell_grid.h"
 #include "orbitwarp/handover.h"
 #include "plan/links/epoch_link_context.h"
 #include "plan/links/ground_conditions.h"
+#include "plan/links/site_assignment.h"
 
 namespace orbitwarp {
 
@@ -15,6 +18,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
  public:
   struct Inputs {
     const GroundConditions& conditions;
+    const SiteAssignment& previous_assignment;
     NodeKind kind;
     SiteRange sites;
     NodeId max_sites_per_satellite;
@@ -33,6 +37,11 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   }
   NodeId get_max_sites_per_satellite() const override { return inputs_.max_sites_per_satellite; }
   std::span<const NodePair> get_gateway_links() const override { return inputs_.gateway_links; }
+  std::optional<BeamSettings> get_beams() const override {
+    return inputs_.kind == NodeKind::kTerminal ? get_scenario().beams : std::nullopt;
+  }
+  CellId get_cell(NodeId site) const override;
+  BeamUse get_beam_use(NodeId satellite) const override;
   std::uint64_t get_site_bytes(NodeId site) const override;
   double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const override;
   std::int64_t get_uplink_bps(NodeId site, NodeId satellite) const override {
@@ -45,6 +54,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   TimeNs predict_visibility_end_ns(NodeId site, NodeId satellite) const override;
 
  private:
+  std::vector<BeamUse> sum_previous_beam_uses() const;
   NodeId validate_site(NodeId node) const;
   std::int64_t get_rate_bps(NodeId from_node, NodeId to_node) const;
   const SiteTrack& get_site_track(NodeId site) const;
@@ -52,6 +62,11 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   Inputs inputs_;
   /// By site index. Empty if no link was measured.
   std::vector<std::uint64_t> site_bytes_;
+  /// Present if get_beams() is.
+  std::optional<CellGrid> grid_;
+  /// By satellite. Filled on first use.
+  mutable std::vector<BeamUse> beam_uses_;
+  mutable std::once_flag beam_use_flag_;
 };
 
 }  // namespace orbitwarp

@@ -87,6 +87,7 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
   const EpochHandoverContext context(
       geometry_, needs_counters() ? measured_links : MeasuredLinks(),
       {.conditions = conditions_,
+       .previous_assignment = previous_assignment_,
        .kind = kind_,
        .sites = sites_,
        .max_sites_per_satellite = max_sites_per_satellite_.value_or(sites_.get_size()),

@@ -6,6 +6,7 @@
 #include <limits>
 #include <span>
 
+#include "orbit/beam_allocation.h"
 #include "orbit/ephemeris.h"
 #include "plan/links/delay_curve.h"
 #include "scenario/link_classes.h"
@@ -63,6 +64,11 @@ struct LinkPlan {
   /// By terminal index: its primary satellite in this epoch and in the previous one, or kNoNode.
   std::span<const NodeId> primary_satellites;
   std::span<const NodeId> previous_satellites;
+  /// The members of the BeamAllocation. Empty without `[beams]`.
+  std::span<const CellDownlink> cell_downlinks;
+  std::span<const std::uint32_t> downlink_indices;
+  /// `terminals.queue_bytes`.
+  std::optional<std::int64_t> cell_queue_bytes;
 
   std::uint32_t links_added = 0;
   std::uint32_t links_removed = 0;
@@ -89,12 +95,36 @@ struct LinkPlan {
     return ports.subspan(first_port[router], first_port[router + 1] - first_port[router]);
   }
 
-  std::int64_t get_rate_bps(LinkIndex link, NodeId sender) const {
-    return link_classes[links[link].get_class(sender)].rate_bps;
+  /// Sorted by cell.
+  std::span<const CellDownlink> get_cell_downlinks(NodeId satellite) const {
+    return std::ranges::equal_range(cell_downlinks, satellite, {}, &CellDownlink::satellite);
   }
 
+  /// Identifies the downlink that a link to a terminal shares: that of its cell or its satellite.
+  std::uint32_t get_downlink_index(LinkIndex link) const {
+    return cell_downlinks.empty() ? links[link].node_a : downlink_indices[link];
+  }
+  /// Greater than every result of get_downlink_index.
+  std::size_t get_downlink_index_limit() const {
+    return cell_downlinks.empty() ? first_port.size() - 1 : cell_downlinks.size();
+  }
+
+  /// Those of the direction's class, with the rate and the queue of its cell if it has one.
+  LinkParameters get_parameters(LinkIndex link, NodeId sender) const {
+    const LinkParameters& parameters = link_classes[links[link].get_class(sender)];
+    if (cell_downlinks.empty() || sender != links[link].node_a || !has_terminal(links[link]))
+      return parameters;
+    return apply_cell_rate(parameters, cell_downlinks[downlink_indices[link]].rate_bps,
+                           cell_queue_bytes);
+  }
+  std::int64_t get_rate_bps(LinkIndex link, NodeId sender) const {
+    return get_parameters(link, sender).rate_bps;
+  }
+
+  bool has_terminal(const Link& link) const { return link.node_b >= first_port.size() - 1; }
+
   TimeNs get_access_delay_ns(const Link& link) const {
-    return link.node_b >= first_port.size() - 1 ? access_delay_ns : 0;
+    return has_terminal(link) ? access_delay_ns : 0;
   }
 
   /// The propagation delay of a packet sent at `send_ns`.

@@ -108,6 +108,13 @@ struct LinkPlanBuilder {
     plan.ports = ports;
   }
 
+  void build_cell_downlinks() {
+    const BeamAllocation allocation = allocate_beams(scenario, plan.epoch, pairs);
+    plan.cell_downlinks = arena.copy(allocation.downlinks);
+    plan.downlink_indices = arena.copy(allocation.downlink_indices);
+    plan.cell_queue_bytes = scenario.terminals.queue_bytes;
+  }
+
   void count_handovers() {
     const NodeId router_count = scenario.get_router_count();
     const auto primary_satellites = arena.allocate<NodeId>(plan.terminal_links.size());
@@ -138,6 +145,7 @@ LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitte
   LinkPlanBuilder builder{geometry, scenario, previous_links, links, terminals, arena, empty_plan};
   builder.build_links(fitter);
   builder.build_ports(builder.index_links());
+  builder.build_cell_downlinks();
   builder.count_handovers();
   return builder.plan;
 }

@@ -1,15 +1,10 @@
 #include <algorithm>
 
+#include "mix_bits.h"
 #include "orbitwarp/forwarding.h"
 
 namespace orbitwarp {
 namespace {
-
-/// Folds the 128-bit product of `value` and 2^64 over the golden ratio.
-std::uint64_t mix_bits(std::uint64_t value) {
-  const __uint128_t product = static_cast<__uint128_t>(value) * 0x9e3779b97f4a7c15;
-  return static_cast<std::uint64_t>(product ^ product >> 64);
-}
 
 class Multipath : public ForwardingScheme {
  public:
