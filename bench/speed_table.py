@@ -46,7 +46,14 @@ class Row:
 ROWS = {
     "reference-all-cores": Row("reference", 1200, 240, "wall s", uses_all_cores=True),
     "reference": Row("reference", 120, 30),
-    "feedback-all-cores": Row("feedback", 1200, 120, "wall s", uses_all_cores=True),
+    "feedback-all-cores": Row("feedback", 1200, 120, "core-ns per event", uses_all_cores=True),
+    "video-all-cores": Row("video", 8, 2, "core-ns per event", uses_all_cores=True),
+    "heavy-all-cores": Row("heavy", 10, 2, "wall s", uses_all_cores=True),
+    "terabit-all-cores": Row("terabit", 1, 0.2, "wall s", uses_all_cores=True),
+    "mega-all-cores": Row("mega", 90, 15, "wall s", uses_all_cores=True),
+    "storm-all-cores": Row("storm", 1200, 240, "wall s", uses_all_cores=True),
+    "hotspot-all-cores": Row("hotspot", 300, 60, "wall s", uses_all_cores=True),
+    "polar-all-cores": Row("polar", 300, 60, "wall s", uses_all_cores=True),
     "tcp-100k": Row("tcp-100k", 8, 0.7),
     "queue-aware": Row("reference", 120, 30, options="--set routing.scheme=queue_aware"),
     "update-delays": Row(
@@ -109,6 +116,8 @@ def measure_row(program: Path, row: Row, duration_s: float, seed: int) -> tuple[
         figures = measure_command(command, row.uses_all_cores)
         summary = json.loads((run_directory / "stats/summary.json").read_text())
         figures["ns per event"] = 1e9 * figures["CPU s"] / summary["packet_events"]
+        core_s = figures["wall s"] * len(os.sched_getaffinity(0))
+        figures["core-ns per event"] = 1e9 * core_s / summary["packet_events"]
         if row.unit == "read_table CPU s":
             figures[row.unit] = measure_read_table(program, run_directory, "packets")["cpu_s"]
     has_tcp = any(table["protocol"] == "tcp" for table in summary["traffic"])
