@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/arena.h"
 #include "base/growing_mapping.h"
 
 namespace orbitwarp {
@@ -73,13 +74,30 @@ class ChunkedLists {
     tails_[list] = nullptr;
   }
 
+  /// Touches one huge page of the memory that a large pool will grow into next, and returns false
+  /// if enough has been touched. A page fault can stall all workers for milliseconds, so those that
+  /// wait take theirs at the same time.
+  bool prefault_memory() {
+    constexpr std::size_t kSpareBytes = 2 * kHugePageBytes;
+    constexpr std::size_t kPageBytes = 4096;
+    const std::size_t used_bytes = next_chunks_.size() * kChunkBytes;
+    if (used_bytes < kHugePageBytes / 2 || mapped_bytes_ >= used_bytes + kSpareBytes) return false;
+    auto* const bytes = static_cast<volatile char*>(extend_mapping(kHugePageBytes));
+    for (std::size_t offset = 0; offset < kHugePageBytes; offset += kPageBytes) bytes[offset] = 0;
+    return true;
+  }
+
  private:
+  void* extend_mapping(std::size_t size_bytes) {
+    mapped_bytes_ += size_bytes;
+    return mapping_.append_bytes(size_bytes);
+  }
   std::uint32_t get_chunk(const Element* element) const { return (element - pool_) / kChunkLength; }
   Element* get_elements(std::uint32_t chunk) const { return pool_ + chunk * kChunkLength; }
 
   [[gnu::noinline]] Element* add_chunk(std::size_t list) {
     if (free_chunks_.empty()) {
-      mapping_.append_bytes(kChunkBytes);
+      if (next_chunks_.size() * kChunkBytes == mapped_bytes_) extend_mapping(kChunkBytes);
       free_chunks_.push_back(next_chunks_.size());
       next_chunks_.emplace_back();
     }
@@ -91,6 +109,7 @@ class ChunkedLists {
   }
 
   GrowingMapping mapping_;
+  std::size_t mapped_bytes_ = 0;
   Element* pool_ = static_cast<Element*>(mapping_.append_bytes(0));
   /// By list: the end of its elements, or null.
   std::vector<Element*> tails_;

@@ -31,7 +31,7 @@ struct HugePageAllocator {
     return static_cast<Element*>(memory);
   }
 
-  void deallocate(Element* memory, std::size_t /*count*/) { std::free(memory); }
+  void deallocate(Element* memory, std::size_t /*count*/) { std::free(static_cast<void*>(memory)); }
 };
 
 template <typename Element>

@@ -8,24 +8,25 @@
 namespace orbitwarp {
 namespace {
 
-constexpr TimeNs kDistantBucketNs = TimeNs{1} << (CalendarQueue::kHorizonBits - 1);
-
-int choose_bucket_bits(double events_per_second) {
-  constexpr double kTargetEventsPerBucket = 200;
+int choose_bucket_bits(double events_per_second, int max_bucket_bits) {
+  // At a high rate, larger buckets keep the number of lists that receive events within the TLB.
+  constexpr double kMinEventsPerBucket = 200;
+  constexpr double kMaxEventsPerBucket = 800;
+  constexpr double kPreferredBucketNs = 20 * kMicrosecond;
   constexpr int kMinBucketBits = 12;
-  // About 1 ms: most links are longer, so few events fall into the open bucket.
-  constexpr int kMaxBucketBits = 20;
-  const double bucket_ns = kTargetEventsPerBucket * kSecond / std::max(events_per_second, 1.0);
+  const double gap_ns = kSecond / std::max(events_per_second, 1.0);
+  const double bucket_ns =
+      std::clamp(kPreferredBucketNs, kMinEventsPerBucket * gap_ns, kMaxEventsPerBucket * gap_ns);
   return std::clamp<int>(std::bit_width(static_cast<std::uint64_t>(bucket_ns)), kMinBucketBits,
-                         kMaxBucketBits);
+                         max_bucket_bits);
 }
 
 }  // namespace
 
-void CalendarQueue::reset(TimeNs start_ns, double events_per_second) {
+void CalendarQueue::reset(TimeNs start_ns, double events_per_second, int max_bucket_bits) {
   if (ring_.get_used_capacity() > 0) ring_.clear(get_open_list());
-  bucket_bits_ = choose_bucket_bits(events_per_second);
-  ring_.resize(std::size_t{1} << (kHorizonBits - bucket_bits_));
+  bucket_bits_ = choose_bucket_bits(events_per_second, max_bucket_bits);
+  ring_.resize(std::size_t{1} << std::max(kHorizonBits - bucket_bits_, 8));
   ring_mask_ = ring_.get_list_count() - 1;
   next_bucket_ = start_ns >> bucket_bits_;
   clock_ns_ = start_ns;
@@ -34,7 +35,8 @@ void CalendarQueue::reset(TimeNs start_ns, double events_per_second) {
 Event& CalendarQueue::allocate_outside_ring(TimeNs time_ns) {
   check_causality(time_ns);
   if (time_ns >= get_bucket_end_ns()) {
-    DistantBucket& bucket = distant_buckets_[round_up(time_ns + 1, kDistantBucketNs)];
+    DistantBucket& bucket =
+        distant_buckets_[round_up(time_ns + 1, (ring_mask_ + 1) / 2 << bucket_bits_)];
     bucket.earliest_ns = std::min(bucket.earliest_ns, time_ns);
     return bucket.events.emplace_back();
   }
@@ -99,6 +101,10 @@ UnsortedEvents CalendarQueue::open_bucket() {
   IndexCursor cursor{events_.data(), keys_.data(), steps_.data(), unrouted_indices_.data(), 0};
   ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
     kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
+  });
+  later_chunks_.clear();
+  ring_.for_each_chunk(next_bucket_ & ring_mask_, [&](std::span<Event> chunk, const Event*) {
+    if (chunk.size() > Lists::kChunkLength / 4) later_chunks_.push_back(chunk.data());
   });
   sorted_ = {std::span(sorted_events_).first(count)};
   return {std::span(events_).first(count),

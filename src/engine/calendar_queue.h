@@ -37,10 +37,12 @@ struct SortedEvents {
 
 class CalendarQueue {
  public:
-  /// The time that the ring covers.
+  /// The least time that the ring covers.
   static constexpr int kHorizonBits = 28;
+  /// About 1 ms: most links are longer, so few arrivals fall into the open bucket.
+  static constexpr int kMaxBucketBits = 20;
 
-  using Lists = ChunkedLists<Event, 2048>;
+  using Lists = ChunkedLists<Event, HopBatch::kCapacity * sizeof(Event)>;
 
   /// The `mask` buckets from `first_bucket` on, each in list `bucket & mask`.
   struct Ring {
@@ -55,7 +57,7 @@ class CalendarQueue {
   }
 
   /// Sets the clock of an empty queue, and sizes the buckets for the expected event rate.
-  void reset(TimeNs start_ns, double events_per_second);
+  void reset(TimeNs start_ns, double events_per_second, int max_bucket_bits = kMaxBucketBits);
 
   /// Adds an event, which the caller must set at once. Throws Error if `time_ns` precedes the
   /// clock.
@@ -114,6 +116,13 @@ class CalendarQueue {
     }
   }
 
+  /// The chunk of the next bucket to prefetch during a HopBatch of the open one, or null.
+  const Event* get_later_chunk(std::size_t batch) const {
+    return batch < later_chunks_.size() ? later_chunks_[batch] : nullptr;
+  }
+  /// See ChunkedLists.
+  bool prefault_memory() { return ring_.prefault_memory(); }
+
   SortedEvents& get_sorted_events() { return sorted_; }
 
   // A *late* event was scheduled into the open bucket. It is not among the sorted events.
@@ -161,6 +170,7 @@ class CalendarQueue {
   std::vector<std::uint32_t> unrouted_indices_;
   std::vector<Event*> sorted_events_;
   SortedEvents sorted_;
+  std::vector<const Event*> later_chunks_;
 
   /// The first `ordered_late_count_` are a min-heap. The events are in the open bucket's list.
   std::vector<LateEntry> late_events_;

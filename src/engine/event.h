@@ -83,6 +83,15 @@ struct alignas(kCacheLineBytes) Event {
            (has_routing_header && kind == EventKind::kTcpPacket);
   }
 
+  std::uint64_t get_word(std::size_t index) const {
+    std::uint64_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const char*>(this) + index * sizeof word, sizeof word);
+    return word;
+  }
+  void set_word(std::size_t index, std::uint64_t word) {
+    std::memcpy(reinterpret_cast<char*>(this) + index * sizeof word, &word, sizeof word);
+  }
+
   NodeId get_destination() const { return destination_low | destination_high << 10; }
   void set_destination(NodeId destination) {
     destination_low = destination;
@@ -119,6 +128,21 @@ struct alignas(kCacheLineBytes) Event {
   }
 };
 static_assert(sizeof(Event) == kCacheLineBytes);
+
+/// The bit fields in words 1 and 2 of an Event.
+inline namespace event_bits {
+inline constexpr std::uint64_t kNodeMask = (1 << 24) - 1;
+inline constexpr std::uint64_t kOneHop = 1 << 24;
+inline constexpr std::uint64_t kHopMask = kMaxHopCount * kOneHop;
+inline constexpr int kSizeShift = 32;
+inline constexpr std::uint64_t kSizeMask = ((1ULL << kSizeBits) - 1) << kSizeShift;
+inline constexpr int kRouteLengthShift = kSizeShift + kSizeBits;
+inline constexpr int kKindShift = 48;
+inline constexpr std::uint64_t kKindMask = 7ULL << kKindShift;
+inline constexpr std::uint64_t kSampledBit = 1ULL << 51;
+inline constexpr int kDestinationShift = 54;
+inline constexpr int kCreatedShift = 14;
+}  // namespace event_bits
 
 inline constexpr std::uint32_t kNodeHashFactor = 0x9E3779B1;
 /// A bijection with uniform high bits.

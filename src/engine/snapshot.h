@@ -61,6 +61,9 @@ class SnapshotWriter {
   Bytes record_;
 };
 
+/// True for a site that stays in its worker, and whose records nothing else needs.
+using KeepsSite = std::function<bool(NodeId site)>;
+
 /// Calls `visit(SnapshotRecord)` for each record in `records`.
 template <typename Visit>
 void for_each_snapshot_record(ByteView records, Visit visit) {

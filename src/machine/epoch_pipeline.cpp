@@ -202,6 +202,9 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
   const EpochContext& context = machine_.slots.get_context(epoch);
   if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
   load_meter_.measure_epoch(context);
+  std::vector<double> busy_times_s(context.owner_loads.size());
+  std::ranges::transform(context.owner_loads, busy_times_s.begin(), &WorkerLoad::events_s);
+  placer_.balance_owners(busy_times_s);
   MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
   output.profile.migrated_satellites = context.placement.migrated_satellites;
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <numeric>
 #include <tuple>
 #include <vector>
 
@@ -35,13 +36,14 @@ class AttachmentTable {
     return header;
   }
   void set_routing_header(Event& packet, const PacketHeader& header) {
+    const bool has_header = std::reduce(header.begin(), header.end(), 0U, std::bit_or()) != 0;
+    if (!has_header && !packet.has_routing_header) return;
     release(packet);
-    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(header);
-    packet.has_routing_header = (words[0] | words[1] | words[2]) != 0;
-    if (!packet.has_routing_header) return;
+    packet.has_routing_header = has_header;
+    if (!has_header) return;
     packet.route_word_count = 0;
     if (packet.has_attachment()) return attach(packet, view_bytes(header));
-    std::ranges::copy(words, packet.words.begin());
+    std::memcpy(&packet.words, &header, sizeof header);
   }
 
   void export_fragments(const Event& packet, ReceiverIndex receiver, Outbox& outbox);

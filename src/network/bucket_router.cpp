@@ -27,10 +27,9 @@ inline Transmitter& BucketRouter::look_up_route(const Event& event) {
       transmitter = next_hops.find_converging_transmitter(event);
   } else if (const NodeId target = next_hops.get_target(event); target == kNoNode) {
     return unplanned_;
-  } else if (model.unconditional_forwarder != nullptr && next_hops.is_in_transit(event, target)) {
-    next_hops.prefetch_forwarder_input(event.node, target);
-  } else if (event.has_routing_header && next_hops.is_in_transit(event, target)) {
-    agents_->prefetch_router(event.node);
+  } else if ((model.unconditional_forwarder != nullptr || event.has_routing_header) &&
+             next_hops.is_in_transit(event, target)) {
+    return undecided_;
   } else {
     transmitter = next_hops.get_planned_transmitter(event, target);
   }
@@ -59,6 +58,7 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
     if (reaches_tcp_endpoint(*events[index]))
       state_.endpoints.prefetch_tcp_location(*events[index]);
   }
+  for (const std::uint32_t index : packets) state_.next_hops.prefetch_target(*events[index]);
   if (state_.model.unconditional_forwarder == nullptr) {
     for (const std::uint32_t index : packets) state_.next_hops.prefetch_route(*events[index]);
   }
@@ -69,18 +69,38 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
   for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);
 }
 
-void BucketRouter::prefetch_scheme_input(std::span<Event* const> events) {
-  const std::span<const TimeNs> limits_ns = state_.transmitters.get_bypass_limits_ns();
-  std::uint32_t* const indices = selected_indices_.data();
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    const Transmitter& planned = *transmitters_[index];
-    indices[count] = index;
-    count +=
-        planned.get_wait_ns(events[index]->time_ns) > limits_ns[planned.link.queue_index] ? 1 : 0;
+void BucketRouter::list_likely_decisions() {
+  const std::span events = state_.queue.get_sorted_events().events;
+  const TimeNs* const limits_ns = state_.transmitters.get_bypass_limits_ns().data();
+  Transmitter* const* const transmitters = sorted_transmitters_.data();
+  std::uint32_t* const positions = selected_indices_.data();
+  // Two loops, so that no store's address depends on a cache miss.
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    const Transmitter& planned = *transmitters[position];
+    const bool needs_decision =
+        planned.get_wait_ns(events[position]->time_ns) > limits_ns[planned.link.queue_index];
+    positions[position] =
+        static_cast<int>(needs_decision) | static_cast<int>(&planned == &undecided_);
   }
-  for (const std::uint32_t index : std::span(indices, count)) {
-    const Event& packet = *events[index];
+  std::size_t count = 0;
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    const std::uint32_t is_listed = positions[position];
+    positions[count] = position;
+    count += is_listed;
+  }
+  likely_decisions_ = {positions, count};
+  prefetched_count_ = 0;
+  prefetch_decisions();
+}
+
+void BucketRouter::prefetch_decisions() {
+  constexpr std::size_t kDistance = 6;
+  const SortedEvents& sorted = state_.queue.get_sorted_events();
+  for (; prefetched_count_ < likely_decisions_.size() &&
+         (prefetched_count_ < kDistance ||
+          likely_decisions_[prefetched_count_ - kDistance] < sorted.position);
+       ++prefetched_count_) {
+    const Event& packet = *sorted.events[likely_decisions_[prefetched_count_]];
     if (agents_ != nullptr) {
       agents_->prefetch_router(packet.node);
     } else {
@@ -102,6 +122,7 @@ void BucketRouter::follow_steps(std::span<const RouteStep> steps) {
 
 void BucketRouter::open_bucket() {
   auto [events, steps, unrouted_indices] = state_.queue.open_bucket();
+  likely_decisions_ = {};
   if (events.empty()) return;
   if (events.size() > transmitters_.size()) {
     transmitters_.resize(events.size());
@@ -122,7 +143,7 @@ void BucketRouter::open_bucket() {
   for (const Transmitter* transmitter : std::span(transmitters_).first(events.size()))
     prefetch(transmitter);
   state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
-  if (state_.model.has_packet_decisions) prefetch_scheme_input(events);
+  if (state_.model.has_packet_decisions) list_likely_decisions();
 }
 
 Transmitter& BucketRouter::find_transmitter(Event& event) {

@@ -27,15 +27,22 @@ class BucketRouter {
 
   /// False for the result of an event that needs all the rules: one that is no packet, ends at its
   /// node, or has a next hop that the plan does not give.
-  bool is_planned(const Transmitter& transmitter) const { return &transmitter != &unplanned_; }
+  bool is_planned(const Transmitter& transmitter) const {
+    return &transmitter != &unplanned_ && &transmitter != &undecided_;
+  }
+
+  /// Starts loading what the routing scheme will probably read for the next few sorted events.
+  void prefetch_decisions();
 
  private:
   void follow_steps(std::span<const RouteStep> steps);
   void look_up_routes(std::span<Event* const> events, std::span<const std::uint32_t> indices);
   Transmitter& look_up_route(const Event& event);
-  void prefetch_scheme_input(std::span<Event* const> events);
+  void list_likely_decisions();
 
   Transmitter unplanned_{.link = {.flags = LinkEnd::kNeedsChecks}};
+  /// For a packet that needs a decision of the routing scheme, whatever the queues.
+  Transmitter undecided_ = unplanned_;
   PartitionState& state_;
   const RouterAgents* agents_;
   /// By the index of an event.
@@ -44,6 +51,9 @@ class BucketRouter {
   /// Each element is its index.
   std::vector<std::uint32_t> all_indices_;
   std::vector<std::uint32_t> selected_indices_;
+  /// Positions among the sorted events.
+  std::span<const std::uint32_t> likely_decisions_;
+  std::size_t prefetched_count_ = 0;
   std::uint64_t route_lookup_count_ = 0;
 };
 

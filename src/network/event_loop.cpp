@@ -56,6 +56,7 @@ void EventLoop::execute_bucket(TimeNs bound_ns) {
       continue;
     }
     const std::size_t position = sorted.position++;
+    if (model_.has_packet_decisions) router_.prefetch_decisions();
     execute_event(*sorted.events[position], *transmitters[position]);
   }
 }

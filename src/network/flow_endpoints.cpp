@@ -34,10 +34,18 @@ FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
 
 void FlowEndpoints::begin_epoch(const EpochPlan& plan) {
   plan_ = &plan;
-  sites_.clear();
-  histories_.clear();
-  responder_indices_.clear();
-  responders_.clear();
+  for (Responder& responder : responders_) begin_responder(responder);
+}
+
+void FlowEndpoints::begin_responder(Responder& responder) {
+  responder.packets_created = 0;
+  responder.goodput_bytes = 0;
+  responder.scheduled_timer_ns = kInfiniteTime;
+  if (!responder.endpoint) return;
+  tcp_locations_[2 * responder.packets.get_flow() + responder.packets.key % 2] = {
+      responder.endpoint->get_heap_state(),
+      static_cast<std::uint32_t>(&responder - responders_.data())};
+  schedule_timer(responder);
 }
 
 void FlowEndpoints::start_site(NodeId site) {
@@ -47,7 +55,7 @@ void FlowEndpoints::start_site(NodeId site) {
 void FlowEndpoints::restore_snapshot(NodeId site, ByteReader& payload) { add_site(site, &payload); }
 
 void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
-  sites_.push_back(site);
+  sites_.emplace_back(site, model_.receivers[site].size());
   first_indices_[site] = histories_.size();
   for (const EndpointInfo& info : model_.receivers[site]) {
     FlowReceiver::History& history = histories_.emplace_back();
@@ -57,39 +65,54 @@ void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
                                                                  : responders_.size());
     if (info.protocol == Protocol::kUdp) continue;
     Responder& responder = responders_.emplace_back();
-    responder.info = info;
+    responder.packets = PacketTemplate(info, site);
+    responder.traffic_table = info.traffic_table;
     if (info.protocol != Protocol::kTcp) continue;
 
     if (state == nullptr) {
       responder.endpoint.emplace(model_.scenario, info.flow, info.direction);
     } else {
-      responder.packet_count = state->read_value<std::uint64_t>();
+      responder.packets.key += 2 * state->read_value<std::uint64_t>();
       responder.endpoint.emplace(model_.scenario, info.flow, info.direction, *state);
     }
-    tcp_locations_[2 * info.flow + info.direction] = {responder.endpoint->get_heap_state(),
-                                                      responder_indices_.back()};
-    schedule_timer(responder, site);
+    begin_responder(responder);
   }
 }
 
-void FlowEndpoints::for_each_endpoint(NodeId site, auto visit) const {
-  std::uint32_t index = first_indices_[site];
-  for (const EndpointInfo& info : model_.receivers[site]) visit(index++, info);
+void FlowEndpoints::save_endpoint(std::size_t index, Bytes& payload) const {
+  append_value(payload, histories_[index]);
+  if (responder_indices_[index] == kNoResponder) return;
+  const Responder& responder = responders_[responder_indices_[index]];
+  if (!responder.endpoint) return;
+  append_value(payload, responder.packets.get_packet() / 2);
+  responder.endpoint->save_state(payload);
 }
 
-void FlowEndpoints::save_snapshots(SnapshotWriter& writer) const {
-  for (const NodeId site : sites_) {
-    writer.write_record(site, SnapshotKind::kFlowEndpoints, [&](Bytes& payload) {
-      for_each_endpoint(site, [&](std::uint32_t index, const EndpointInfo&) {
-        append_value(payload, histories_[index]);
-        if (responder_indices_[index] == kNoResponder) return;
-        const Responder& responder = responders_[responder_indices_[index]];
-        if (!responder.endpoint) return;
-        append_value(payload, responder.packet_count);
-        responder.endpoint->save_state(payload);
+void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site) {
+  std::size_t end = 0;
+  std::size_t kept_count = 0;
+  std::uint32_t responder_count = 0;
+  for (const auto& [site, count] : std::exchange(sites_, {})) {
+    const std::size_t first = std::exchange(end, end + count);
+    if (!keeps_site(site)) {
+      writer.write_record(site, SnapshotKind::kFlowEndpoints, [&](Bytes& payload) {
+        for (std::size_t index = first; index < end; ++index) save_endpoint(index, payload);
       });
-    });
+      continue;
+    }
+    sites_.emplace_back(site, count);
+    first_indices_[site] = kept_count;
+    for (std::size_t index = first; index < end; ++index, ++kept_count) {
+      const std::uint32_t responder = responder_indices_[index];
+      histories_[kept_count] = histories_[index];
+      responder_indices_[kept_count] = responder == kNoResponder ? kNoResponder : responder_count++;
+      if (responder_indices_[kept_count] != responder)
+        responders_[responder_indices_[kept_count]] = std::move(responders_[responder]);
+    }
   }
+  histories_.resize(kept_count);
+  responder_indices_.resize(kept_count);
+  responders_.resize(responder_count);
 }
 
 void FlowEndpoints::prefetch_tcp_location(const Event& event) const {
@@ -108,15 +131,16 @@ void FlowEndpoints::prefetch_tcp_endpoint(const Event& event) const {
 
 std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
   std::vector<std::uint64_t> highest_keys;
-  for (const NodeId site : sites_) {
-    for_each_endpoint(site, [&](std::uint32_t index, const EndpointInfo& info) {
-      FlowReceiver::History& history = histories_[index];
+  auto next_history = histories_.begin();
+  for (const auto& [site, count] : sites_) {
+    for (const EndpointInfo& info : model_.receivers[site]) {
+      FlowReceiver::History& history = *next_history++;
       if (history.last_delay_ns >= 0)
         recorder_.record_last_delay(info.flow, 1 - info.direction, history.last_delay_ns);
       history.last_delay_ns = FlowReceiver::History::kDetached;
       if (history.highest_packet > 0)
         highest_keys.push_back(make_packet_key(info.flow, history.highest_packet));
-    });
+    }
   }
   return highest_keys;
 }
@@ -129,11 +153,13 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
                             static_cast<std::uint16_t>(packet.size_bytes)};
     TcpLocation& location = tcp_locations_[get_endpoint_id(packet)];
     responders_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
-    consume_tcp_output(location, packet);
+    consume_tcp_output(location);
   } else if (id % 2 == 0) {
     Responder& responder =
         responders_[responder_indices_[get_receiver_index(packet.node, packet.key)]];
-    add_response(responder, make_routed_prototype(responder, packet.node, packet.time_ns), id / 2)
+    prepare_responses(responder, 1);
+    responder.packets.key = packet.key + 1;
+    create_response(responder.packets, packet.time_ns)
         .set_payload(static_cast<TimeNs>(packet.created_ns));
   } else if (records_output_) {
     const auto sent_ns = packet.get_payload<TimeNs>();
@@ -149,58 +175,52 @@ std::span<Event> FlowEndpoints::expire_timer(const Event& timer) {
   if (responder.scheduled_timer_ns == timer.time_ns) responder.scheduled_timer_ns = kInfiniteTime;
   if (responder.endpoint->get_timer_ns() == timer.time_ns)
     responder.endpoint->expire_timer(timer.time_ns, tcp_output_);
-  consume_tcp_output(location, timer);
+  consume_tcp_output(location);
   return responses_;
 }
 
-inline Event FlowEndpoints::make_routed_prototype(Responder& responder, NodeId site,
-                                                  TimeNs time_ns) const {
-  if (responder.packets_created == 0) [[unlikely]] {
-    Event traced = make_prototype(responder.info, site);
-    trace_routes(*plan_, model_.unconditional_forwarder, std::array{&traced});
-    responder.route_word = traced.words[0];
-    responder.route_word_count = std::min<std::uint32_t>(traced.route_word_count, 1);
-  }
-  Event prototype = make_prototype(responder.info, site);
-  prototype.time_ns = time_ns;
-  prototype.created_ns = time_ns;
-  prototype.route_word_count = responder.route_word_count;
-  prototype.words[0] = responder.route_word;
-  return prototype;
+[[gnu::noinline]] void FlowEndpoints::trace_route(Responder& responder) const {
+  Event prototype{};
+  responder.packets.set_fields(prototype);
+  trace_routes(*plan_, model_.unconditional_forwarder, std::array{&prototype});
+  prototype.route_word_count = std::min<std::uint32_t>(prototype.route_word_count, 1);
+  responder.packets = PacketTemplate(prototype);
 }
 
-inline Event& FlowEndpoints::add_response(Responder& responder, const Event& prototype,
-                                          std::uint64_t counter) {
-  check_packet_count(responder.info.flow, counter + 1);
-  ++responder.packets_created;
-  Event& response = responses_.emplace_back();
-  response = prototype;
-  response.key += 2 * counter;
-  if (recorder_.is_hop_sampled(response.get_flow(), response.get_packet()))
-    response.is_hop_sampled = true;
-  return response;
+inline void FlowEndpoints::prepare_responses(Responder& responder, std::size_t count) const {
+  if (responder.packets_created == 0) trace_route(responder);
+  responder.packets_created += count;
+  check_packet_count(responder.packets.get_flow(), responder.packets.get_packet() / 2 + count);
 }
 
-void FlowEndpoints::consume_tcp_output(TcpLocation& location, const Event& cause) {
+inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeNs time_ns) {
+  Event& packet =
+      time_ns > queue_.get_clock_ns() ? queue_.allocate(time_ns) : responses_.emplace_back();
+  fields.create_packet(time_ns, recorder_.get_hop_sampler(), packet);
+  return packet;
+}
+
+void FlowEndpoints::consume_tcp_output(TcpLocation& location) {
   Responder& responder = responders_[location.index];
   location.heap_state = responder.endpoint->get_heap_state();
   if (!tcp_output_.packets.empty() && tcp_output_.send_ns < plan_->end_ns) {
-    const Event prototype = make_routed_prototype(responder, cause.node, tcp_output_.send_ns);
+    prepare_responses(responder, tcp_output_.packets.size());
     for (const TcpPacket& segment : tcp_output_.packets) {
-      Event& packet = add_response(responder, prototype, responder.packet_count++);
-      packet.size_bytes = segment.size_bytes;
-      packet.set_payload(segment.header);
+      responder.packets.set_size(segment.size_bytes);
+      create_response(responder.packets, tcp_output_.send_ns).set_payload(segment.header);
+      responder.packets.key += 2;
     }
   }
   if (records_output_) {
     for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : tcp_output_.transfers)
       recorder_.record_transfer(transfer);
-    const std::uint16_t table = responder.info.traffic_table;
+    const std::uint16_t table = responder.traffic_table;
     if (tcp_output_.rtt_ns > 0) recorder_.record_rtt_sample(table, tcp_output_.rtt_ns);
     if (tcp_output_.has_started_transfer) recorder_.record_transfer_start(table);
     if (tcp_output_.retransmission_count > 0)
-      recorder_.record_retransmissions(responder.info.flow, tcp_output_.retransmission_count);
+      recorder_.record_retransmissions(responder.packets.get_flow(),
+                                       tcp_output_.retransmission_count);
   }
   responder.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
   tcp_output_.rtt_ns = 0;
@@ -209,19 +229,19 @@ void FlowEndpoints::consume_tcp_output(TcpLocation& location, const Event& cause
   tcp_output_.packets.clear();
   tcp_output_.samples.clear();
   tcp_output_.transfers.clear();
-  schedule_timer(responder, cause.node);
+  schedule_timer(responder);
 }
 
-void FlowEndpoints::schedule_timer(Responder& responder, NodeId site) {
+void FlowEndpoints::schedule_timer(Responder& responder) {
   const TimeNs timer_ns = responder.endpoint->get_timer_ns();
   // A timer of a later epoch is scheduled when the endpoint is restored.
   if (timer_ns >= std::min(responder.scheduled_timer_ns, plan_->end_ns)) return;
   responder.scheduled_timer_ns = timer_ns;
   Event timer{.time_ns = timer_ns,
-              .node = site,
+              .node = static_cast<NodeId>(responder.packets.position & kNodeMask),
               .kind = EventKind::kTcpTimer,
-              .key = make_packet_key(responder.info.flow, kTimerPacketId)};
-  timer.set_payload(std::uint64_t{responder.info.direction});
+              .key = make_packet_key(responder.packets.get_flow(), kTimerPacketId)};
+  timer.set_payload(responder.packets.key % 2);
   queue_.schedule(timer);
 }
 
@@ -237,9 +257,9 @@ void FlowEndpoints::record_tcp_header(const Event& packet) const {
 void FlowEndpoints::record_activity() const {
   for (const Responder& responder : responders_) {
     if (responder.packets_created == 0 && responder.goodput_bytes == 0) continue;
-    const EndpointInfo& info = responder.info;
-    recorder_.record_endpoint(info.flow, info.traffic_table, info.direction,
-                              responder.packets_created, {}, responder.goodput_bytes);
+    recorder_.record_endpoint(responder.packets.get_flow(), responder.traffic_table,
+                              responder.packets.key % 2, responder.packets_created, {},
+                              responder.goodput_bytes);
   }
 }
 

@@ -30,7 +30,8 @@ class FlowEndpoints {
   void prefetch_tcp_location(const Event& event) const;
   void prefetch_tcp_endpoint(const Event& event) const;
 
-  // These two return the packets created in response, which stay valid until the next call.
+  // These two schedule the packets that are created later in response, and return those that are
+  // created at once. They stay valid until the next call.
   std::span<Event> deliver_packet(const Event& packet);
   std::span<Event> expire_timer(const Event& timer);
 
@@ -50,20 +51,19 @@ class FlowEndpoints {
   /// highest packet.
   std::vector<std::uint64_t> detach_histories();
   void record_activity() const;
-  void save_snapshots(SnapshotWriter& writer) const;
+  /// Moves the sites that are not kept for the next epoch to `writer`.
+  void save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
 
  private:
   /// An endpoint of a TCP flow, or the destination of a ping flow.
   struct alignas(kCacheLineBytes) Responder {
     /// Empty for a ping flow.
     std::optional<TcpEndpoint> endpoint;
-    EndpointInfo info;
-    /// The first word of its source route, which is traced with its first packet of the epoch.
-    std::uint64_t route_word = 0;
-    std::uint32_t route_word_count = 0;
-    /// In this epoch, and in the run.
+    /// For TCP, that of the next packet. Its route is traced with its first packet of the epoch.
+    PacketTemplate packets;
+    /// In this epoch.
     std::uint32_t packets_created = 0;
-    std::uint64_t packet_count = 0;
+    std::uint16_t traffic_table = 0;
     /// The earliest timer event in the queue. A postponed timer leaves its event there.
     TimeNs scheduled_timer_ns = kInfiniteTime;
     std::uint64_t goodput_bytes = 0;
@@ -83,16 +83,18 @@ class FlowEndpoints {
   std::uint32_t get_receiver_index(NodeId site, std::uint64_t packet_key) const {
     return first_indices_[site] + get_receiver_ordinal(packet_key);
   }
-  /// Calls `visit(index, EndpointInfo)` for each endpoint of `site`.
-  void for_each_endpoint(NodeId site, auto visit) const;
 
   /// `state` is null for start_site.
   void add_site(NodeId site, ByteReader* state);
-  /// The fields that the next packets of `responder`, which is at `site`, share.
-  Event make_routed_prototype(Responder& responder, NodeId site, TimeNs time_ns) const;
-  Event& add_response(Responder& responder, const Event& prototype, std::uint64_t counter);
-  void consume_tcp_output(TcpLocation& location, const Event& cause);
-  void schedule_timer(Responder& responder, NodeId site);
+  /// Takes each responder at the start of the epoch.
+  void begin_responder(Responder& responder);
+  void save_endpoint(std::size_t index, Bytes& payload) const;
+  /// Counts the packets that `responder` is about to create, and gives it its route.
+  void prepare_responses(Responder& responder, std::size_t count) const;
+  void trace_route(Responder& responder) const;
+  Event& create_response(const PacketTemplate& fields, TimeNs time_ns);
+  void consume_tcp_output(TcpLocation& location);
+  void schedule_timer(Responder& responder);
 
   const NetworkModel& model_;
   CalendarQueue& queue_;
@@ -100,7 +102,8 @@ class FlowEndpoints {
   bool records_output_;
   const EpochPlan* plan_ = nullptr;
 
-  std::vector<NodeId> sites_;
+  /// With the number of their endpoints.
+  std::vector<std::pair<NodeId, std::uint32_t>> sites_;
   /// By node. Only the entries of this worker's sites are written.
   std::unique_ptr<std::uint32_t[]> first_indices_;
   // Parallel arrays, with the endpoints of a site adjacent.

@@ -41,6 +41,7 @@ void LinkPropagator::begin_epoch() {
   sorted_batch_.end_ns = copied_batch_.end_ns = state_.end_ns;
   std::iota(copy_addresses_.begin(), copy_addresses_.end(), copies_.data());
   copy_transmitters_.fill(state_.transmitters.get_array());
+  sorted_batch_.later_events = copied_batch_.later_events = copies_.data();
   copied_batch_.packets = copy_addresses_.data();
   copied_batch_.transmitters = copy_transmitters_.data();
   earliest_export_ns_ = kInfiniteTime;
@@ -117,9 +118,9 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
   state_.recorder.count_hops(std::popcount(results.packet_events), results.digest);
   for_each_hop(results.sampled, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
-    state_.recorder.save_hop(
-        make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
-                        batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count));
+    HopRecord& row = state_.recorder.append_hop(packet.get_flow());
+    row = make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
+                          batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count);
   });
   for_each_hop(results.delivered, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
@@ -127,14 +128,23 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
   });
 }
 
-[[gnu::noinline]] void LinkPropagator::export_packet(const Event& packet,
-                                                     std::span<const ReceiverIndex> receivers) {
-  for (const ReceiverIndex receiver : receivers) {
-    if (receiver == kOwnPartition) return scheduler_.schedule_arrival(packet);
-    if (packet.has_attachment()) state_.attachments.export_fragments(packet, receiver, outbox_);
-    outbox_.add(receiver, view_bytes(packet));
+inline void LinkPropagator::copy_to_outbox(const HopBatch& batch, std::size_t hop,
+                                           ReceiverIndex receiver) {
+  auto* const arrival = reinterpret_cast<Event*>(outbox_.allocate(receiver, sizeof(Event)));
+  prefetch(arrival + 1);
+  batch.copy_arrival(hop, *arrival);
+}
+
+[[gnu::noinline]] void LinkPropagator::export_hop(const HopBatch& batch, std::size_t hop) {
+  const Event& packet = *batch.packets[hop];
+  Event arrival;
+  batch.copy_arrival(hop, arrival);
+  for (const ReceiverIndex receiver : state_.transmitters.get_receivers(*batch.transmitters[hop])) {
+    if (receiver == kOwnPartition) return scheduler_.schedule_arrival(arrival);
+    if (packet.has_attachment()) state_.attachments.export_fragments(arrival, receiver, outbox_);
+    copy_to_outbox(batch, hop, receiver);
   }
-  transfer_balance_ += hash_arrival(packet, packet.time_ns, packet.node);
+  transfer_balance_ += hash_arrival(packet, arrival.time_ns, arrival.node);
   state_.attachments.release(packet);
 }
 
@@ -147,13 +157,10 @@ ORBITWARP_HOT_LOOP void LinkPropagator::export_packets(const HopBatch& batch, Ho
     const Event& packet = *batch.packets[hop];
     earliest_export_ns_ = std::min(earliest_export_ns_, batch.arrive_ns[hop]);
     if (receivers[hop] == kOwnPartition || packet.has_attachment()) [[unlikely]] {
-      Event arrival;
-      batch.copy_arrival(hop, arrival);
-      return export_packet(arrival, state_.transmitters.get_receivers(*batch.transmitters[hop]));
+      return export_hop(batch, hop);
     }
     transfer_balance_ += hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver);
-    batch.copy_arrival(hop,
-                       *reinterpret_cast<Event*>(outbox_.allocate(receivers[hop], sizeof(Event))));
+    copy_to_outbox(batch, hop, receivers[hop]);
   });
 }
 

@@ -38,6 +38,11 @@ class NextHopSelector {
     return get_access_router(*plan_, packet.get_destination());
   }
 
+  void prefetch_target(const Event& packet) const {
+    const NodeId terminal = std::max(packet.get_destination(), routes_.router_count);
+    prefetch(plan_->primary_satellites.data() + (terminal - routes_.router_count));
+  }
+
   /// True at a router other than `target`.
   bool is_in_transit(const Event& packet, NodeId target) const {
     return packet.node < routes_.router_count && packet.node != target;

@@ -34,6 +34,9 @@ class PacketEndBuffer {
            share * state_.options.max_buffered_ends;
   }
 
+  /// See ChunkedLists.
+  bool prefault_memory() { return lists_.prefault_memory(); }
+
   /// Records the packets that ended before `clock_ns`. No other packet may still end before it.
   void record_packets(TimeNs clock_ns);
 

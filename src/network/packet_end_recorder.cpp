@@ -56,8 +56,10 @@ ORBITWARP_HOT_LOOP std::span<PacketEnd> PacketEndRecorder::sort_by_flow(std::spa
 
 void PacketEndRecorder::record_list(const PacketEndLists& lists, std::size_t list,
                                     TimeNs clock_ns) {
-  const std::span<PacketEnd> ends = copy_past_ends(lists, list, clock_ns);
-  if (!ends.empty()) record_flows(sort_by_flow(ends));
+  const std::span<PacketEnd> ends = sort_by_flow(copy_past_ends(lists, list, clock_ns));
+  if (ends.empty()) return;
+  record_flows(ends);
+  recorder_.save_packet_rows(ends);
 }
 
 std::vector<PacketEnd> PacketEndRecorder::finish_pass() {

@@ -110,6 +110,8 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       batch_end_ = std::min(batch_start + HopBatch::kCapacity, sorted.events.size());
       propagator_.load_sorted_batch(sorted.events.subspan(batch_start, batch_end_ - batch_start),
                                     transmitters_ + batch_start, stop_flags_);
+      const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
+      if (chunk != nullptr) batch.later_events = chunk;
     }
     const std::size_t hop = accept_hops(first_hop, batch_end_ - batch_start, limit_ns);
     if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);

@@ -24,7 +24,10 @@ class PacketQueues {
   /// and advances the clock. Returns true if it stopped at one that needs more than the queue rule:
   /// for one of the `stop_flags`, or for a decision of the routing scheme.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
-    return transmitters_[state_.queue.get_sorted_events().position]->has_flag(stop_flags_) ||
+    const SortedEvents& sorted = state_.queue.get_sorted_events();
+    const Transmitter& first = *transmitters_[sorted.position];
+    return first.has_flag(stop_flags_) ||
+           state_.transmitters.needs_decision(first, sorted.get_next_event().time_ns) ||
            fill_batches(limit_ns);
   }
 

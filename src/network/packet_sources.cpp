@@ -10,7 +10,7 @@ namespace {
 
 /// All passes over this many sources find them in the cache.
 constexpr std::size_t kSourcesPerBlock = 512;
-constexpr std::size_t kPrefetchDistance = 16;
+constexpr std::size_t kPrefetchDistance = 48;
 
 }  // namespace
 
@@ -18,20 +18,27 @@ void PacketSources::begin_epoch(const EpochPlan& plan) {
   plan_ = &plan;
   packets_per_ns_ = 0;
   next_time_ns_ = kInfiniteTime;
-  arrivals_.clear();
-  prototypes_.clear();
   initial_packet_counts_.clear();
+  for (const ArrivalState& arrival : arrivals_) begin_source(arrival);
+}
+
+inline void PacketSources::begin_source(const ArrivalState& arrival) {
+  initial_packet_counts_.push_back(arrival.packet_count);
+  if (arrival.next_ns >= plan_->end_ns) return;
+  next_time_ns_ = std::min(next_time_ns_, arrival.next_ns);
+  packets_per_ns_ += 1 / arrival.mean_gap_ns;
 }
 
 template <typename GetState>
 void PacketSources::add_site(NodeId site, GetState get_state) {
-  for (const EndpointInfo& endpoint : model_.sources[site]) {
+  const std::span endpoints = model_.sources[site];
+  if (!endpoints.empty()) sites_.emplace_back(site, endpoints.size());
+  for (const EndpointInfo& endpoint : endpoints) {
     const ArrivalState& arrival = arrivals_.emplace_back(get_state(endpoint.flow));
-    prototypes_.emplace_back(make_prototype(endpoint, site)).key += 2 * arrival.packet_count;
-    initial_packet_counts_.push_back(arrival.packet_count);
-    if (arrival.next_ns >= plan_->end_ns) continue;
-    next_time_ns_ = std::min(next_time_ns_, arrival.next_ns);
-    packets_per_ns_ += 1 / arrival.mean_gap_ns;
+    PacketTemplate fields(endpoint, site);
+    fields.key += 2 * arrival.packet_count;
+    fields.set_fields(prototypes_.emplace_back());
+    begin_source(arrival);
   }
 }
 
@@ -135,6 +142,7 @@ void PacketSources::draw_interval() {
 ORBITWARP_HOT_LOOP void PacketSources::create_packets(std::span<const DrawnPacket> packets,
                                                       TimeNs slice_start_ns) {
   Event* const prototypes = prototypes_.data();
+  const PacketSampler sampler = recorder_.get_hop_sampler();
   for (const DrawnPacket& drawn : std::span(packets.data(), kPrefetchDistance))
     prefetch(&prototypes[drawn.source]);
   for (const DrawnPacket& drawn : packets) {
@@ -142,12 +150,8 @@ ORBITWARP_HOT_LOOP void PacketSources::create_packets(std::span<const DrawnPacke
     Event& prototype = prototypes[drawn.source];
     const TimeNs time_ns = slice_start_ns | drawn.time_ns;
     Event& packet = queue_.allocate(time_ns);
-    packet = prototype;
-    packet.time_ns = time_ns;
-    packet.created_ns = time_ns;
-    if (recorder_.is_hop_sampled(prototype.get_flow(), prototype.get_packet())) [[unlikely]] {
-      packet.is_hop_sampled = true;
-    }
+    std::memcpy(&packet.words, &prototype.words, sizeof packet.words);
+    PacketTemplate(prototype).create_packet(time_ns, sampler, packet);
     prototype.key += 2;
   }
 }
@@ -196,14 +200,26 @@ void PacketSources::record_created_packets() const {
   }
 }
 
-void PacketSources::save_snapshots(SnapshotWriter& writer) const {
-  for (std::size_t first = 0; first < arrivals_.size();) {
-    const NodeId site = prototypes_[first].node;
-    const auto states = std::span(arrivals_).subspan(first, model_.sources[site].size());
-    writer.write_record(site, SnapshotKind::kPacketSources,
-                        [&](Bytes& payload) { payload.append(view_range_bytes(states)); });
-    first += states.size();
+void PacketSources::save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site) {
+  std::size_t first = 0;
+  std::size_t kept_count = 0;
+  for (const auto& [site, count] : std::exchange(sites_, {})) {
+    const auto states = std::span(arrivals_).subspan(first, count);
+    if (keeps_site(site)) {
+      sites_.emplace_back(site, count);
+      for (std::size_t offset = 0; kept_count < first && offset < count; ++offset) {
+        arrivals_[kept_count + offset] = arrivals_[first + offset];
+        prototypes_[kept_count + offset] = prototypes_[first + offset];
+      }
+      kept_count += count;
+    } else {
+      writer.write_record(site, SnapshotKind::kPacketSources,
+                          [&](Bytes& payload) { payload.append(view_range_bytes(states)); });
+    }
+    first += count;
   }
+  arrivals_.resize(kept_count);
+  prototypes_.resize(kept_count);
 }
 
 }  // namespace orbitwarp

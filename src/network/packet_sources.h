@@ -39,7 +39,8 @@ class PacketSources {
   bool schedule_ahead(TimeNs clock_ns);
 
   void record_created_packets() const;
-  void save_snapshots(SnapshotWriter& writer) const;
+  /// Moves the sites that are not kept for the next epoch to `writer`.
+  void save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
 
  private:
   struct DrawnPacket {
@@ -51,6 +52,8 @@ class PacketSources {
   /// By slice, from `first_slice_`.
   using SliceLists = ChunkedLists<DrawnPacket, 512>;
 
+  /// Takes each source at the start of the epoch, in order.
+  void begin_source(const ArrivalState& arrival);
   template <typename GetState>
   void add_site(NodeId site, GetState get_state);
   /// Sizes the slices, and returns the end of the interval.
@@ -82,6 +85,8 @@ class PacketSources {
   std::deque<SliceLists> slices_;
   std::vector<DrawnPacket> slice_packets_;
 
+  /// With the number of their sources.
+  std::vector<std::pair<NodeId, std::uint32_t>> sites_;
   // Parallel arrays, with the sources of a site adjacent.
   LargeVector<ArrivalState> arrivals_;
   /// The next packet that a source creates, apart from its times.

@@ -11,7 +11,13 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   state_.start_ns = epoch.plan->start_ns;
   state_.end_ns = epoch.plan->end_ns;
   state_.load.begin_epoch(epoch.nodes, epoch.host_routers);
-  state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second);
+  // A small owner imports most of its events, so long buckets cost it few late ones.
+  constexpr double kSmallOwnerEventsPerSecond = 50'000;
+  constexpr int kSmallOwnerBucketBits = 25;
+  const bool is_small_owner =
+      epoch.is_fed_by_replicas && epoch.predicted_events_per_second < kSmallOwnerEventsPerSecond;
+  state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second,
+                     is_small_owner ? kSmallOwnerBucketBits : CalendarQueue::kMaxBucketBits);
   state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, epoch.list_receivers,
                                   state_.queue.get_bucket_ns());
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
@@ -36,8 +42,13 @@ void PartitionSimulator::flush_large_output() {
 
 TimeNs PartitionSimulator::take_earliest_time_ns() {
   if (has_suspended_agents()) return state_.start_ns;
-  return std::min({state_.queue.get_next_time_ns(), state_.sources.get_next_time_ns(),
-                   propagator_.take_earliest_export_ns()});
+  // The sources know only the slice of their next packet.
+  TimeNs next_ns = state_.queue.get_next_time_ns();
+  if (const TimeNs slice_ns = state_.sources.get_next_time_ns(); slice_ns < next_ns) {
+    state_.sources.schedule_packets(slice_ns + 1);
+    next_ns = state_.queue.get_next_time_ns();
+  }
+  return std::min(next_ns, propagator_.take_earliest_export_ns());
 }
 
 void PartitionSimulator::start_nodes() {
@@ -110,12 +121,13 @@ std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
   return state_.endpoints.detach_histories();
 }
 
-std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer) {
+std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
+                                                 const KeepsSite& keeps_site) {
   packet_ends_.record_packets(state_.end_ns);
   state_.transmitters.save_snapshots(writer);
   state_.next_hops.save_snapshots(epoch_.nodes, writer);
-  state_.sources.save_snapshots(writer);
-  state_.endpoints.save_snapshots(writer);
+  state_.sources.save_snapshots(writer, keeps_site);
+  state_.endpoints.save_snapshots(writer, keeps_site);
   if (agents_ != nullptr) agents_->save_snapshots(writer);
   return scheduler_.save_snapshots(writer);
 }

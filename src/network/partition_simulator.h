@@ -17,12 +17,13 @@ struct PartitionEpoch {
   std::span<const NodeId> host_routers;
   ListLinkReceivers list_receivers;
   double predicted_events_per_second = 0;
+  bool is_fed_by_replicas = false;
 };
 
 /// Simulates the nodes of one partition by the rules of docs/packet-rules.md.
 ///
-/// An epoch is: begin_epoch; start_nodes or restore_snapshots; any sequence of receive_event and
-/// execute_until, up to the end of the epoch; save_snapshots; and record_totals.
+/// An epoch is: begin_epoch; start_nodes or restore_snapshots; any sequence of receive_events and
+/// execute_until, up to the end of the epoch; record_totals; and save_snapshots.
 class PartitionSimulator {
  public:
   /// Events for other partitions go to `outbox`.
@@ -44,6 +45,10 @@ class PartitionSimulator {
   /// Does a few microseconds of the work that later calls of execute_until would do, and returns
   /// false if there is none.
   bool run_idle_task();
+  /// Uses a long wait. See ChunkedLists.
+  bool prefault_memory() {
+    return packet_ends_.prefault_memory() || state_.queue.prefault_memory();
+  }
   /// True if execution will soon pause to write output.
   bool is_output_nearly_full() const {
     return packet_ends_.is_filled_to(0.9) || state_.recorder.is_nearly_full();
@@ -56,8 +61,8 @@ class PartitionSimulator {
 
   /// Precedes save_snapshots at the end of a time range's segment. See FlowEndpoints.
   std::vector<std::uint64_t> detach_histories();
-  /// Returns the number of packets in the snapshots.
-  std::uint64_t save_snapshots(SnapshotWriter& writer);
+  /// Returns the number of packets in the snapshots. The flows of kept sites get no records.
+  std::uint64_t save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
   /// Writes the link counters, and records the activity of the flows.
   void record_totals(std::span<LinkCounters> counters) const;
 

@@ -51,9 +51,14 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
   std::vector<Trace> traces;
   traces.reserve(packets.size());
+  for (const Event* packet : packets) {
+    const NodeId terminal = std::max(packet->get_destination(), plan.routes.router_count);
+    prefetch(plan.primary_satellites.data() + (terminal - plan.routes.router_count));
+  }
   for (Event* packet : packets) {
     const NodeId router = get_access_router(plan, packet->node);
     const NodeId target = get_access_router(plan, packet->get_destination());
+    packet->route_word_count = 0;
     if (router == kNoNode || target == kNoNode) continue;
     packet->reset_route(packet->kind == EventKind::kTcpPacket ? 1 : kMaxRouteWordCount);
     // A terminal's uplink is its port 0.
@@ -63,6 +68,8 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   }
   // All routes advance by one hop at a time, so that their cache misses overlap.
   for (bool is_first_hop = true; !traces.empty(); is_first_hop = false) {
+    for (const Trace& trace : traces)
+      prefetch(&plan.routes.low_bytes[plan.routes.get_entry(trace.router, trace.column)]);
     for (Trace& trace : traces) {
       trace.port = trace.get_planned_port(plan);
       prefetch(plan.get_ports(trace.router).data());

@@ -48,9 +48,10 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   }
 }
 
-bool TransmitterTable::needs_checks(NodeId sender, const Link& link) const {
+bool TransmitterTable::needs_checks(NodeId sender, const Link& link, bool returns_packets) const {
   const TimeNs length_ns = plan_->end_ns - plan_->start_ns;
-  const bool is_long = link.curve.is_certainly_above(bucket_ns_, length_ns) ||
+  const bool is_long = (!returns_packets && link.curve.is_fitted()) ||
+                       link.curve.is_certainly_above(bucket_ns_, length_ns) ||
                        (link.curve.is_fitted() && link.midpoint_delay_ns > bucket_ns_ &&
                         link.curve.get_min_delay_ns(0, length_ns) > bucket_ns_);
   return !is_long || model_.failures.is_failed_after(sender, plan_->start_ns) ||
@@ -58,20 +59,21 @@ bool TransmitterTable::needs_checks(NodeId sender, const Link& link) const {
                                                       plan_->end_ns);
 }
 
-Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index) {
+Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index,
+                                               bool returns_packets) {
   const Link& link = plan_->links[link_index];
   const bool is_from_node_b = sender == link.node_b;
   const LinkClassIndex link_class = link.get_class(sender);
   details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
   const bool has_setup = link.previous_index == kNoLink && plan_->epoch > 0 &&
                          model_.link_classes[link_class].setup_ns > 0;
-  return transmitters_.emplace_back(
-      Transmitter{.curve = link.curve,
-                  .link = {.receiver = is_from_node_b ? link.node_a : link.node_b,
-                           .link_class = link_class,
-                           .flags = LinkEnd::kIsLocal | (has_setup ? LinkEnd::kHasSetup : 0) |
-                                    (needs_checks(sender, link) ? LinkEnd::kNeedsChecks : 0),
-                           .queue_index = static_cast<std::uint32_t>(transmitters_.size())}});
+  return transmitters_.emplace_back(Transmitter{
+      .curve = link.curve,
+      .link = {.receiver = is_from_node_b ? link.node_a : link.node_b,
+               .link_class = link_class,
+               .flags = LinkEnd::kIsLocal | (has_setup ? LinkEnd::kHasSetup : 0) |
+                        (needs_checks(sender, link, returns_packets) ? LinkEnd::kNeedsChecks : 0),
+               .queue_index = static_cast<std::uint32_t>(transmitters_.size())}});
 }
 
 Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkIndex link_index,
@@ -79,12 +81,14 @@ Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkInde
   if (plan_->links[link_index].is_secondary)
     secondary_indices_[link_index][sender == plan_->links[link_index].node_a ? 0 : 1] =
         transmitters_.size();
-  Transmitter& transmitter = add_transmitter(sender, link_index);
-  receivers_.offsets.resize(transmitters_.size(), receivers_.values.size());
+  const Link& link = plan_->links[link_index];
+  receivers_.offsets.resize(transmitters_.size() + 1, receivers_.values.size());
   list_receivers(get_access_router(*plan_, sender),
-                 get_access_router(*plan_, transmitter.link.receiver), receivers_.values);
+                 get_access_router(*plan_, link.node_a + link.node_b - sender), receivers_.values);
   receivers_.offsets.push_back(receivers_.values.size());
-  const std::span receivers = get_receivers(transmitter);
+  const std::span receivers = receivers_[transmitters_.size()];
+  Transmitter& transmitter =
+      add_transmitter(sender, link_index, !receivers.empty() && receivers.back() == kOwnPartition);
   only_receivers_.resize(transmitters_.size());
   only_receivers_.back() = receivers.size() == 1 ? receivers.front() : kOwnPartition;
   if (receivers.empty() || receivers.front() != kOwnPartition)

@@ -115,8 +115,9 @@ class TransmitterTable {
     std::uint64_t drops = 0;
   };
 
-  bool needs_checks(NodeId sender, const Link& link) const;
-  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index);
+  // `returns_packets` is false if no arrival over the link is scheduled in this worker.
+  bool needs_checks(NodeId sender, const Link& link, bool returns_packets) const;
+  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, bool returns_packets = true);
   /// Adds one whose packets other partitions may need.
   Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
                                          const ListLinkReceivers& list_receivers);

@@ -6,8 +6,8 @@ namespace orbitwarp {
 namespace {
 
 // Core seconds per event, with the time for which workers in lockstep wait for the slowest.
-constexpr double kLocalEventS = 115e-9;
-constexpr double kPartitionedEventS = 170e-9;
+constexpr double kLocalEventS = 65e-9;
+constexpr double kPartitionedEventS = 110e-9;
 
 constexpr double kFrameHandlingS = 60e-6;
 /// A lookahead waits for the slowest frame between any two machines: this many round

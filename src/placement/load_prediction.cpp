@@ -188,16 +188,24 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
   const double agent_events_per_second = 1.0 * plan.agent_events * kSecond / scenario.epoch_ns;
   PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond + agent_events_per_second),
                      std::vector<float>(plan.links.size())};
-  for (const SampledFlow& sample : samples) {
-    const NodeId router = get_access_router(plan, sample.source);
-    if (router != kNoNode) load.router_events[router] += sample.rate_pps;
-  }
   for_each_step(
       batches, accepted_shares, [&](const SampledFlow& flow, const Step& step, float offered_pps) {
         const float rate_pps = flow.direction_count * offered_pps * accepted_shares[step.queue];
         load.router_events[step.router] += rate_pps;
         load.link_packets[step.link] += rate_pps;
       });
+  load.event_rate = std::reduce(load.router_events.begin(), load.router_events.end());
+  // Creating or delivering a packet costs as much as this many hops. A reply adds an endpoint's
+  // work.
+  constexpr double kOneWayEndCost = 1;
+  constexpr double kTwoWayEndCost = 6;
+  for (const SampledFlow& sample : samples) {
+    const double cost = sample.direction_count == 1 ? kOneWayEndCost : kTwoWayEndCost;
+    for (const NodeId site : {sample.source, sample.destination}) {
+      const NodeId router = get_access_router(plan, site);
+      if (router != kNoNode) load.router_events[router] += cost * sample.rate_pps;
+    }
+  }
   return load;
 }
 

@@ -12,6 +12,8 @@ struct PredictedLoad {
   std::vector<double> router_events;
   /// By link: packets per second in both directions.
   std::vector<float> link_packets;
+  /// Packet events per second, without the work of the flows' ends.
+  double event_rate = 0;
 };
 
 /// Predicts the load of an epoch before it runs, by following a sample of the flows that are

@@ -27,17 +27,19 @@ class MachineAssigner {
   /// `process_counts` is indexed by machine. Without `is_replicated`, `model` decides for each
   /// epoch, from that epoch's event rate and lookahead.
   MachineAssigner(PartitionMode mode, const std::vector<std::uint32_t>& process_counts,
-                  std::optional<bool> is_replicated, const ExecutionModel& model)
-      // A short link between machines costs more than any imbalance, hence a parallelism of 1.
-      : partitioner_(mode, process_counts, 1), is_replicated_(is_replicated), model_(model) {}
+                  std::optional<bool> is_replicated, const ExecutionModel& model);
 
   /// `speeds` is that of Partitioner::set_speeds.
   MachineAssignment assign_routers(const RouterGraph& graph, std::vector<double> speeds = {});
 
  private:
-  bool choose_replication(const RouterGraph& graph, std::span<const std::uint32_t> owners) const;
+  bool choose_replication(const RouterGraph& graph, TimeNs lookahead_ns) const;
 
   Partitioner partitioner_;
+  /// For replicated epochs. Each replica then feeds an equal share of its machine's owners.
+  std::optional<Partitioner> scattering_partitioner_;
+  /// That of the last result of `partitioner_`.
+  TimeNs lookahead_ns_ = 5 * kMillisecond;
   std::optional<bool> is_replicated_;
   ExecutionModel model_;
 };

@@ -77,8 +77,23 @@ bool Partitioner::is_outdated(const RouterGraph& graph) const {
          graph.get_min_cut_delay_ns(parts_) < required_lookahead_ns;
 }
 
+void Partitioner::deal_routers(const RouterGraph& graph) {
+  // Consecutive satellites are an arc of an orbit, whose links stay within the part.
+  const std::size_t arc_length =
+      std::clamp<std::size_t>(routers_.size() / part_sizes_.size() / 32, 1, 32);
+  std::vector<double> relative_loads(part_sizes_.size());
+  std::uint32_t part = 0;
+  for (const NodeId router : routers_) {
+    if (router % arc_length == 0 || !graph.is_satellite(router))
+      part = std::ranges::min_element(relative_loads) - relative_loads.begin();
+    parts_[router] = part;
+    relative_loads[part] += graph.get_load().router_events[router] / speeds_[part];
+  }
+}
+
 void Partitioner::assign_routers(const RouterGraph& graph,
                                  std::span<const std::uint32_t> previous_parts) {
+  if (is_scattered_) return deal_routers(graph);
   const std::size_t part_count = part_sizes_.size();
   if (mode_ == PartitionMode::kById) {
     for (std::size_t index = 0; index < routers_.size(); ++index) {

@@ -15,6 +15,9 @@ class Partitioner {
   /// there are enough. `parallelism` is the number of parts that can run at a time.
   Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes, std::size_t parallelism);
 
+  /// Makes each part a sample of the whole constellation, instead of a region.
+  void scatter_parts() { is_scattered_ = true; }
+
   /// Makes the loads of later partitions proportional to `speeds`, which is indexed by part.
   void set_speeds(std::vector<double> speeds) { speeds_ = std::move(speeds); }
 
@@ -27,6 +30,7 @@ class Partitioner {
  private:
   bool is_outdated(const RouterGraph& graph) const;
   void assign_routers(const RouterGraph& graph, std::span<const std::uint32_t> previous_parts);
+  void deal_routers(const RouterGraph& graph);
   void supply_satellites(const RouterGraph& graph);
   void relabel_parts(std::span<const std::uint32_t> previous_parts);
 
@@ -34,6 +38,7 @@ class Partitioner {
   std::vector<std::uint32_t> part_sizes_;
   std::vector<double> speeds_{part_sizes_.begin(), part_sizes_.end()};
   std::size_t parallelism_;
+  bool is_scattered_ = false;
   bool needs_lookahead_ = true;
   std::vector<NodeId> routers_;
   std::vector<std::uint32_t> parts_;

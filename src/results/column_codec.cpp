@@ -60,10 +60,21 @@ ByteView compress_widths(ByteView widths, char* scratch) {
 /// Returns the part of `mantissas` that was filled.
 __attribute__((target_clones("arch=x86-64-v3", "default"))) ByteView split_values(
     std::span<const std::uint64_t> values, char* widths, char* mantissas) {
+  const std::uint64_t* const data = values.data();
+  std::uint64_t all_bits = 0;
+#pragma omp simd reduction(| : all_bits)
+  for (std::size_t i = 0; i < values.size(); ++i) all_bits |= data[i];
+  if (all_bits <= 1) {
+    // Flags, a third of all values, are their own widths.
+#pragma omp simd
+    for (std::size_t i = 0; i < values.size(); ++i) widths[i] = static_cast<char>(data[i]);
+    return {};
+  }
+
   char* next_byte = mantissas;
   std::uint64_t pending_bits = 0;
-  unsigned pending_count = 0;
-  const auto append_bits = [&](std::uint64_t bits, unsigned count) {
+  std::size_t pending_count = 0;
+  const auto append_bits = [&](std::uint64_t bits, std::size_t count) {
     pending_bits |= (bits & ((1ULL << count) - 1)) << pending_count;
     pending_count += count;
     std::memcpy(next_byte, &pending_bits, sizeof pending_bits);
@@ -71,15 +82,18 @@ __attribute__((target_clones("arch=x86-64-v3", "default"))) ByteView split_value
     pending_bits >>= pending_count & ~7U;
     pending_count %= 8;
   };
-  for (std::uint64_t value : values) {
-    unsigned count = std::bit_width(value | 1) - 1;
-    *widths++ = static_cast<char>(count + (value != 0 ? 1 : 0));
-    if (count > 56) [[unlikely]] {
-      append_bits(value, 32);
-      value >>= 32;
-      count -= 32;
+  if (all_bits >> 57 == 0) {
+    for (const std::uint64_t value : values) {
+      *widths++ = static_cast<char>(63 ^ __builtin_clzll(2 * value + 1));
+      append_bits(value, 63 ^ __builtin_clzll(value | 1));
     }
-    append_bits(value, count);
+  } else {
+    for (const std::uint64_t value : values) {
+      const std::size_t count = std::bit_width(value / 2);
+      *widths++ = static_cast<char>(std::bit_width(value));
+      append_bits(value, count / 2);
+      append_bits(value >> count / 2, count - count / 2);
+    }
   }
   return {mantissas, next_byte + (pending_count + 7) / 8};
 }
@@ -108,17 +122,17 @@ bool has_mantissa_size(std::span<const std::uint8_t> widths, std::size_t size_by
 }  // namespace
 
 void ColumnEncoder::finish_page(Bytes& output) {
-  const std::size_t max_count = std::ranges::max_element(columns_, {}, std::ranges::size)->size();
+  const std::size_t max_count = std::ranges::max_element(columns_, {}, &Column::size)->size;
   const auto widths = std::make_unique_for_overwrite<char[]>(max_count);
   const auto frame = std::make_unique_for_overwrite<char[]>(max_count);
   const auto mantissas = std::make_unique_for_overwrite<char[]>(8 * max_count + kPaddingBytes);
-  for (std::vector<std::uint64_t>& values : columns_) {
+  for (Column& column : columns_) {
+    const std::span values(column.storage.data(), std::exchange(column.size, 0));
     append_varint(output, values.size());
     if (values.empty()) continue;
     const ByteView mantissa_bytes = split_values(values, widths.get(), mantissas.get());
     append_sized_bytes(output, compress_widths({widths.get(), values.size()}, frame.get()));
     append_sized_bytes(output, mantissa_bytes);
-    values.clear();
   }
 }
 

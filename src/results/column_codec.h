@@ -4,6 +4,7 @@
 // as a template over the coder: with an encoder it reads its fields, with a decoder it sets them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <vector>
@@ -12,38 +13,92 @@
 
 namespace orbitwarp {
 
-/// Arithmetic on values and predictions is modulo 2^64, so every value can be stored.
-class ColumnEncoder {
+/// The code_* functions of an encoder that has append_value. Arithmetic on values and predictions
+/// is modulo 2^64, so every value can be stored.
+template <typename Encoder>
+class ValueEncoder {
  public:
-  explicit ColumnEncoder(std::size_t column_count) : columns_(column_count) {}
-
-  void append_value(std::size_t column, std::uint64_t value) {
-    // Unlike push_back, this lets `value` stay in a register.
-    columns_[column].emplace_back() = value;
-  }
-
   /// Stores and returns `condition`.
   bool code_flag(std::size_t column, bool condition) {
-    append_value(column, condition ? 0 : 1);
+    append(column, condition ? 0 : 1);
     return condition;
   }
   /// Compact if `value` is a little above `base`.
   void code_offset(std::size_t column, auto value, std::uint64_t base = 0) {
-    append_value(column, static_cast<std::uint64_t>(value) - base);
+    append(column, static_cast<std::uint64_t>(value) - base);
   }
   /// Compact if `value` is near `prediction`, on either side.
   void code_difference(std::size_t column, auto value, std::uint64_t prediction) {
     const std::uint64_t difference = static_cast<std::uint64_t>(value) - prediction;
-    append_value(column, (difference << 1) ^ (0 - (difference >> 63)));
+    append(column, (difference << 1) ^ (0 - (difference >> 63)));
   }
   /// Stores nothing. The caller knows that the value equals the prediction.
   void code_known(auto /*value*/, auto /*prediction*/) {}
+
+ private:
+  friend Encoder;
+  ValueEncoder() = default;
+
+  void append(std::size_t column, std::uint64_t value) {
+    static_cast<Encoder*>(this)->append_value(column, value);
+  }
+};
+
+class ColumnEncoder : public ValueEncoder<ColumnEncoder> {
+ public:
+  explicit ColumnEncoder(std::size_t column_count) : columns_(column_count) {}
+
+  void append_value(std::size_t column, std::uint64_t value) {
+    *reserve_values(column, 1) = value;
+    ++columns_[column].size;
+  }
+
+  /// Returns the end of a column, after which there is room for `count` values.
+  std::uint64_t* reserve_values(std::size_t column, std::size_t count) {
+    auto& [storage, size] = columns_[column];
+    if (size + count > storage.size()) [[unlikely]] {
+      storage.resize(2 * size + count);
+    }
+    return storage.data() + size;
+  }
+  void set_end(std::size_t column, const std::uint64_t* end) {
+    columns_[column].size = end - columns_[column].storage.data();
+  }
 
   /// Appends the page to `output`, and empties the columns.
   void finish_page(Bytes& output);
 
  private:
-  std::vector<std::vector<std::uint64_t>> columns_;
+  struct Column {
+    std::vector<std::uint64_t> storage;
+    std::size_t size = 0;
+  };
+
+  std::vector<Column> columns_;
+};
+
+/// Appends at most `max_count` values to each column of an encoder, without a check for each.
+template <std::size_t kColumnCount>
+class ColumnCursors : public ValueEncoder<ColumnCursors<kColumnCount>> {
+ public:
+  ColumnCursors(ColumnEncoder& encoder, std::size_t max_count) : encoder_(encoder) {
+#pragma GCC unroll 16
+    for (std::size_t column = 0; column < kColumnCount; ++column)
+      ends_[column] = encoder.reserve_values(column, max_count);
+  }
+  ColumnCursors(const ColumnCursors&) = delete;
+  ColumnCursors& operator=(const ColumnCursors&) = delete;
+  ~ColumnCursors() {
+#pragma GCC unroll 16
+    for (std::size_t column = 0; column < kColumnCount; ++column)
+      encoder_.set_end(column, ends_[column]);
+  }
+
+  void append_value(std::size_t column, std::uint64_t value) { *ends_[column]++ = value; }
+
+ private:
+  ColumnEncoder& encoder_;
+  std::array<std::uint64_t*, kColumnCount> ends_{};
 };
 
 /// Throws Error on a malformed page, and on reading past the end of a column.

@@ -75,7 +75,7 @@ void EpochRecorder::flush_rows(RowBuffer<Row>& buffer) {
 
 template <typename Row>
 inline void EpochRecorder::save_row(RowBuffer<Row>& buffer, const Row& row) {
-  buffer.add_row(row);
+  buffer.append_row(row.flow) = row;
   if (buffer.is_full()) flush_rows(buffer);
 }
 
@@ -141,10 +141,10 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
   Histogram& delays = table.statistics.histograms[TableStatistics::kDelay];
   DurationSummary summary = delays.summary;
   std::uint64_t digest = 0;
+  for (const PacketEnd& packet : packets) digest += hash_record(packet.make_record());
   // One bit for each direction.
   const unsigned unmeasured_directions = is_warmup_ ? 3 : 2 * unsigned{is_ack(table.protocol, 1)};
   for (const PacketEnd& packet : packets) {
-    digest += hash_record(packet.make_record());
     const std::uint64_t delay_ns = packet.get_delay_ns();
     if (packet.outcome != Outcome::kDelivered) [[unlikely]] {
       count_drop(table, packet);
@@ -161,36 +161,25 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
   }
   delays.summary = summary;
   totals_.packet_digest += digest;
-
-  const PacketSampler sampler = packet_sampler_;
-  PacketRecord* row = &packet_rows_[packet_row_count_];
-  for (const PacketEnd& packet : packets) {
-    if (sampler.is_sampled(packet.get_flow(), packet.get_packet())) *row++ = packet.make_record();
-  }
-  packet_row_count_ = row - packet_rows_.data();
 }
 
 void EpochRecorder::record_packet_ends(std::span<const PacketEnd> packets,
                                        std::uint16_t table_index) {
-  constexpr std::size_t kRowsPerWrite = 256;
   const FlowId flow = packets.front().get_flow();
   Table& table = tables_[table_index];
-  if (packet_row_count_ + packets.size() > packet_rows_.size())
-    packet_rows_.resize(kRowsPerWrite + packets.size());
   process_packet_ends(table, packets);
-  if (packet_row_count_ >= kRowsPerWrite) write_packet_rows();
   if (flow < table.end_series_flow && scenario_.has_series(flow))
     save_series_rows(table.protocol, packets);
 }
 
-void EpochRecorder::write_packet_rows() {
-  packet_writer_.write_rows(
-      packet_sorter_.sort_rows(std::span(packet_rows_).first(std::exchange(packet_row_count_, 0))));
-}
-
-void EpochRecorder::flush_packet_rows() {
-  write_packet_rows();
-  packet_writer_.flush();
+void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
+  const auto is_omitted = [sampler = packet_sampler_](const PacketEnd& packet) {
+    return !sampler.is_sampled(packet.get_flow(), packet.get_packet());
+  };
+  if (scenario_.output.packet_sample != 1)
+    packets = {packets.begin(), std::ranges::remove_if(packets, is_omitted).begin()};
+  packet_writer_.write_rows(packet_sorter_.sort_rows(packets),
+                            [](const PacketEnd& packet) { return packet.make_record(); });
 }
 
 void EpochRecorder::record_tcp_header(const TcpHeaderRecord& header) {

@@ -41,29 +41,31 @@ class EpochRecorder {
   bool is_packet_sampled(FlowId flow, PacketId packet) const {
     return packet_sampler_.is_sampled(flow, packet);
   }
-  bool is_hop_sampled(FlowId flow, PacketId packet) const {
-    return hop_sampler_.is_sampled(flow, packet);
-  }
+  const PacketSampler& get_hop_sampler() const { return hop_sampler_; }
 
   /// Takes every packet event. `digest` is the sum of their hash_record.
   void count_hops(std::uint64_t count, std::uint64_t digest) {
     totals_.packet_events += count;
     totals_.hop_digest += digest;
   }
-  /// Takes the hops of the packets for which is_hop_sampled.
-  void save_hop(const HopRecord& hop) {
-    hops_.add_row(hop);
+  /// Takes the hops of the packets that get_hop_sampler selects.
+  /// The caller sets the result before the next call.
+  HopRecord& append_hop(FlowId flow) {
     if (hops_.is_full()) flush_large_buffers();
+    return hops_.append_row(flow);
   }
   /// Both for one hop.
   void record_hop(const HopRecord& hop, bool is_sampled) {
     count_hops(1, hash_record(hop));
-    if (is_sampled) save_hop(hop);
+    if (is_sampled) append_hop(hop.flow) = hop;
   }
-  /// Takes every packet that ends. Those of one call belong to one flow, and are cheapest to save
-  /// if they are nearly in order. Between two calls of flush_packet_rows, the flows ascend.
+  /// Takes every packet that ends. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
-  void flush_packet_rows();
+  /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
+  /// order. Between two calls of flush_packet_rows, the flows of each call follow those of the
+  /// last.
+  void save_packet_rows(std::span<PacketEnd> packets);
+  void flush_packet_rows() { packet_writer_.flush(); }
   /// Called for every TCP packet that ends, if is_packet_sampled.
   void record_tcp_header(const TcpHeaderRecord& header);
   void record_rtt(const RttRecord& rtt);
@@ -141,7 +143,6 @@ class EpochRecorder {
 
   void count_drop(Table& table, const PacketEnd& packet);
   void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
-  void write_packet_rows();
   void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>
   void save_row(RowBuffer<Row>& buffer, const Row& row);
@@ -164,10 +165,7 @@ class EpochRecorder {
   std::span<std::uint32_t> tcp_packet_counts_;
   std::vector<std::unique_ptr<EpochRecorder>> shards_;
   StatisticsEncoder statistics_;
-  /// The first `packet_row_count_` await `packet_writer_`.
-  std::vector<PacketRecord> packet_rows_;
-  std::size_t packet_row_count_ = 0;
-  RowSorter<PacketRecord> packet_sorter_;
+  RowSorter<PacketEnd> packet_sorter_;
   RowWriter<PacketRecord> packet_writer_{0, std::ref(sink_)};
   RowBuffer<HopRecord> hops_;
   RowBuffer<SeriesRecord> series_;

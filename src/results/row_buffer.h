@@ -20,13 +20,14 @@ class RowBuffer {
   bool is_filled_to(double share) const { return row_count_ >= share * max_row_count_; }
   bool is_full() const { return row_count_ >= max_row_count_; }
 
-  void add_row(const Row& row) {
-    std::vector<Row>& rows = partitions_[row.flow >> flow_shift_];
-    // Unlike push_back, this lets `row` stay in registers.
-    rows.emplace_back() = row;
+  /// The caller sets the result.
+  Row& append_row(std::size_t flow) {
+    std::vector<Row>& rows = partitions_[flow >> flow_shift_];
+    Row& row = rows.emplace_back();
     // There are more partitions than the hardware prefetcher follows.
-    __builtin_prefetch(reinterpret_cast<const char*>(&rows.back()) + kPrefetchBytes, 1);
+    __builtin_prefetch(reinterpret_cast<const char*>(&row) + kPrefetchBytes, 1);
     ++row_count_;
+    return row;
   }
 
   /// Calls `consume(std::span<Row>)` for each partition in the order of flows, and removes all

@@ -49,12 +49,16 @@ class RowCodec<PacketRecord> {
   static std::uint64_t get_sequence(const PacketRecord& row) { return row.packet; }
 
   void code_row(auto& coder, auto& row) {
-    const PacketRecord& previous = by_direction_[direction_];
+    const PacketRecord& previous = previous_;
     if (coder.code_flag(kIsSuccessor, is_successor(row, previous))) {
       coder.code_known(row, previous);
       coder.code_known(row.packet, previous.packet + 2);
       code_times(coder, row, previous);
+      previous_.packet = row.packet;
+      previous_.created_ns = row.created_ns;
+      previous_.ended_ns = row.ended_ns;
     } else {
+      by_direction_[previous.packet % 2] = previous;
       coder.code_offset(kFlow, row.flow, previous.flow);
       if (row.flow == previous.flow) {
         coder.code_offset(kPacket, row.packet, previous.packet);
@@ -66,10 +70,9 @@ class RowCodec<PacketRecord> {
         first_packet_ = row.packet;
         first_created_ns_ = row.created_ns;
       }
-      direction_ = row.packet % 2;
-      code_attributes(coder, row, by_direction_[direction_]);
+      code_attributes(coder, row, by_direction_[row.packet % 2]);
+      previous_ = row;
     }
-    by_direction_[direction_] = row;
   }
 
  private:
@@ -96,9 +99,9 @@ class RowCodec<PacketRecord> {
     drop_node_ = row.last_node;
   }
 
-  /// The last row of each direction, and the direction of the last row.
+  PacketRecord previous_;
+  /// The last row of each direction. That of `previous_` is updated only when it is needed.
   std::array<PacketRecord, 2> by_direction_{};
-  std::size_t direction_ = 0;
   /// From the first row of the last flow.
   PacketId first_packet_ = 0;
   TimeNs first_created_ns_ = 0;

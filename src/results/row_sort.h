@@ -10,6 +10,20 @@
 
 namespace orbitwarp {
 
+/// The flow and the sequence of a row.
+template <typename Row>
+std::array<std::uint64_t, 2> get_sort_keys(const Row& row) {
+  return {row.flow, RowCodec<Row>::get_sequence(row)};
+}
+
+// A PacketEnd has the order of its PacketRecord.
+inline std::array<std::uint64_t, 2> get_sort_keys(const PacketEnd& packet) {
+  return {packet.get_flow(), packet.get_packet()};
+}
+inline bool is_row_before(const PacketEnd& left, const PacketEnd& right) {
+  return left.key < right.key;
+}
+
 /// Orders rows as is_row_before does, with a most-significant-digit radix sort whose digits adapt
 /// to the range of the keys. It is stable, so rows that arrived in time order are mostly sorted
 /// once they are grouped by flow.
@@ -31,9 +45,8 @@ class RowSorter {
   static std::span<Row> sort_range(std::span<Row> rows, std::span<Row> scratch) {
     if (try_insertion_sort(rows)) return rows;
     const bool is_distributed =
-        try_distribute(rows, scratch, [](const Row& row) -> std::uint64_t { return row.flow; }) ||
-        try_distribute(rows, scratch,
-                       [](const Row& row) { return RowCodec<Row>::get_sequence(row); });
+        try_distribute(rows, scratch, [](const Row& row) { return get_sort_keys(row)[0]; }) ||
+        try_distribute(rows, scratch, [](const Row& row) { return get_sort_keys(row)[1]; });
     return is_distributed ? scratch : rows;
   }
 

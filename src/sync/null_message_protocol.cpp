@@ -21,13 +21,17 @@ struct Limit {
 /// No worker executes an event before `idle_end_ns`.
 Limit find_limit(const SyncContext& context, TimeNs idle_end_ns) {
   const SliceGrid& slices = context.placement.slices;
+  const bool is_fed_by_replicas = context.placement.node_map.has_replicas() &&
+                                  context.worker < context.bus.get_layout().owner_count;
   Limit limit{slices.get_end_ns()};
   for (const Channel& input : context.placement.workers[context.worker].inputs) {
     const Promise promise = context.bus.get_progress(input.sender).promise;
     const bool has_started = promise >= make_running_promise(slices.get_start_ns());
+    TimeNs sent_ns = get_promised_time_ns(promise);
+    if (is_fed_by_replicas && sent_ns < slices.get_end_ns())
+      sent_ns = std::max(sent_ns & -context.holding_interval_ns, slices.get_start_ns());
     const TimeNs safe_time_ns =
-        has_started ? input.lookahead.get_safe_time_ns(
-                          slices, std::max(get_promised_time_ns(promise), idle_end_ns))
+        has_started ? input.lookahead.get_safe_time_ns(slices, std::max(sent_ns, idle_end_ns))
                     : slices.get_start_ns();
     if (safe_time_ns < limit.safe_time_ns) limit = {safe_time_ns, input.sender, promise};
   }
@@ -67,8 +71,10 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
       std::min<TimeNs>(context.process.get_batch_interval_ns(),
                        std::bit_floor<std::uint64_t>(std::min(
                            lookahead_ns / 2, context.placement.machine_lookahead_ns / 64)));
-  const TimeNs max_step_ns = round_up(
-      is_in_lockstep ? std::clamp(lookahead_ns / 2, kMinStepNs, kMaxStepNs) : kMaxStepNs, unit_ns);
+  const TimeNs max_step_ns =
+      round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / 2, kMinStepNs, kMaxStepNs)
+                              : kMaxStepNs,
+               unit_ns);
   const auto align_time = [&](TimeNs time_ns) {
     return time_ns == end_ns || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
   };

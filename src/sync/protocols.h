@@ -16,6 +16,9 @@ struct SyncContext {
   LogicalProcess& process;
   /// Replicas wake the owners, all together, at the multiples of this time.
   TimeNs wakeup_interval_ns;
+  /// A power of two. Under null messages, a replica may hold its events for the owners until it
+  /// passes a multiple of this time, or ends the epoch.
+  TimeNs holding_interval_ns = 1;
 };
 
 struct SyncCounts {

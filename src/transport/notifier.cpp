@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kSpinLimit = 20us;
+constexpr auto kLongWait = 300us;
 constexpr auto kSlowYield = 600us;
 constexpr auto kYieldTimePerProcess = 100us;
 constexpr auto kMinYieldSuspension = 1ms;
@@ -31,7 +32,7 @@ void Notifier::sleep_unless(Topic topic, const std::function<bool()>& is_ready) 
   topic_.store(0);
 }
 
-Waiter::Waiter(Notifier& notifier, std::function<bool()> run_idle_task,
+Waiter::Waiter(Notifier& notifier, std::function<bool(bool)> run_idle_task,
                std::function<void()> before_sleep)
     : notifier_(notifier),
       run_idle_task_(std::move(run_idle_task)),
@@ -48,13 +49,14 @@ double Waiter::take_waiting_seconds() {
 }
 
 void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
-  while (has_own_core() && run_idle_task_()) {
+  while (has_own_core() && run_idle_task_(false)) {
     if (is_ready()) return;
   }
   const Clock::time_point start = Clock::now();
   Clock::time_point now = start;
   do {
-    if (now - start < spin_limit_) {
+    if (now - start < spin_limit_ ||
+        (now - start > kLongWait && has_own_core() && run_idle_task_(true))) {
       now = Clock::now();
     } else if (now >= yield_resume_time_ && now - start < 4 * slow_yield_threshold_) {
       now = yield_processor(now);

@@ -41,9 +41,9 @@ class alignas(kCacheLineBytes) Notifier {
 /// whole time slice beside a busy process. So slow yields suspend yielding for a growing period.
 class Waiter {
  public:
-  /// On a core of its own, `run_idle_task` replaces waiting until it returns false. `before_sleep`
-  /// runs before each futex wait.
-  Waiter(Notifier& notifier, std::function<bool()> run_idle_task,
+  /// On a core of its own, `run_idle_task(is_long_wait)` replaces waiting until it returns false.
+  /// `before_sleep` runs before each futex wait.
+  Waiter(Notifier& notifier, std::function<bool(bool)> run_idle_task,
          std::function<void()> before_sleep);
 
   /// `processes_per_core` counts the processes that poll. With 0, the default, this one sleeps at
@@ -67,7 +67,7 @@ class Waiter {
   Clock::time_point yield_processor(Clock::time_point start);
 
   Notifier& notifier_;
-  std::function<bool()> run_idle_task_;
+  std::function<bool(bool)> run_idle_task_;
   std::function<void()> before_sleep_;
   Clock::duration spin_limit_{};
   Clock::duration slow_yield_threshold_{};

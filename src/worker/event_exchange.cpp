@@ -11,7 +11,7 @@ EventExchange::EventExchange(const Scenario& scenario, const MachineBus& bus, Pa
       layout_(bus.get_layout()),
       worker_(worker),
       make_progress_(std::move(make_progress)),
-      outbox_(layout_.get_worker_count()) {}
+      outbox_(layout_.get_worker_count(), worker < layout_.owner_count ? 0 : layout_.owner_count) {}
 
 void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placement) {
   plan_ = &plan;
@@ -45,10 +45,10 @@ ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex wo
   return entry->second;
 }
 
-std::size_t EventExchange::send_events() {
+std::size_t EventExchange::send_events(bool includes_owners) {
   std::size_t receiver_count = 0;
   std::uint64_t frame_count = 0;
-  outbox_.for_each_receiver([&](ReceiverIndex receiver, ByteView bytes) {
+  const auto send = [&](ReceiverIndex receiver, ByteView bytes) {
     const std::span events(reinterpret_cast<const Event*>(bytes.data()),
                            bytes.size() / sizeof(Event));
     const bool is_local = receiver < layout_.get_worker_count();
@@ -62,13 +62,14 @@ std::size_t EventExchange::send_events() {
       add_frame(receiver, bytes.substr(offset, kFrameBytes));
       frame_count += is_local ? 1 : 0;
     }
-  });
+  };
+  outbox_.for_each_receiver(send, includes_owners);
   // No other worker writes this, and an atomic addition would wait for the rings' cache lines.
   std::atomic<std::uint64_t>& sent_count = bus_.get_activity(worker_).sent_frame_count;
   if (frame_count > 0) sent_count.store(sent_count + frame_count, std::memory_order_release);
   bus_.send_all(frames_, make_progress_);
   frames_.clear();
-  outbox_.clear();
+  outbox_.clear(includes_owners);
   rings_.publish_events();
   return receiver_count;
 }

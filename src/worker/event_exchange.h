@@ -27,8 +27,9 @@ class EventExchange {
   /// A ListLinkReceivers for that outbox.
   void list_receivers(NodeId sender, NodeId receiver, std::vector<ReceiverIndex>& partitions);
 
-  /// Empties the outbox, and returns the number of local workers that it sent to.
-  std::size_t send_events();
+  /// Empties the outbox, and returns the number of local workers that it sent to. Without
+  /// `includes_owners`, a replica keeps the events for the owners.
+  std::size_t send_events(bool includes_owners = true);
   void receive_events(const Frame& frame, PartitionSimulator& simulator);
   void receive_ring_events(PartitionSimulator& simulator);
   /// See WorkerActivity.

@@ -47,15 +47,19 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   if (is_replicated == false) {
     // Only a run that has the whole machine knows which cores are its own.
     const cpu_set_t cores = get_thread_affinity();
-    if (layout.owner_count >= 2 * core_count && std::cmp_equal(core_count, CPU_COUNT(&cores)))
-      layout.pinned_core_count = core_count;
+    const bool has_one_core_each = layout.machine_count == 1 && layout.owner_count <= core_count &&
+                                   layout.owner_count >= core_count - core_count / 8;
+    if ((has_one_core_each || layout.owner_count >= 2 * core_count) &&
+        std::cmp_equal(core_count, CPU_COUNT(&cores))) {
+      layout.pinned_core_count = std::min(core_count, layout.owner_count);
+    }
     return;
   }
   const double useful_count = is_failpoint_active("overstate_replica_load")
                                   ? core_count
                                   : 1 + events_per_second / kMinReplicaEventsPerSecond;
-  // The network and the planner need one core in eight.
-  const unsigned max_count = core_count - core_count / 8;
+  // The owners, the network and the planner need one core in four.
+  const unsigned max_count = core_count - core_count / 4;
   layout.replica_count = std::min<double>(useful_count, max_count);
 }
 

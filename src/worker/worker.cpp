@@ -12,18 +12,20 @@
 namespace orbitwarp {
 namespace {
 
-PartitionOptions make_partition_options(const RunSettings& settings, bool is_owner) {
+PartitionOptions make_partition_options(const MachineContext& machine, bool is_owner) {
+  const RunSettings& settings = machine.settings;
+  // Enough that the cost per flow of a pass over the ends is small.
+  const std::size_t end_count =
+      std::clamp<std::size_t>(64 * machine.scenario.flows.size(), 1 << 18, 32 << 20);
   const MachineLayout& layout = settings.layout;
-  constexpr unsigned kThreadsPerCore = 3;
   const unsigned peer_count = is_owner ? layout.owner_count : layout.replica_count;
   // One router can match the load of a worker only if there are many workers.
   const bool has_many_owners = layout.owner_count * layout.machine_count > 32;
   return {.records_output = is_owner,
           .max_buffered_ends =
-              std::clamp<std::size_t>((32 << 20) / layout.owner_count, 1 << 15, 8 << 20),
+              std::clamp<std::size_t>(end_count / layout.owner_count, 1 << 15, 8 << 20),
           .load_sample_period = is_owner && has_many_owners ? 128U : 1024U,
-          .max_thread_count = std::clamp(kThreadsPerCore * settings.core_count / peer_count, 1U,
-                                         settings.core_count)};
+          .max_thread_count = std::max(settings.core_count / peer_count, 1U)};
 }
 
 /// The owners of a machine share one budget for the rows that await encoding.
@@ -69,7 +71,12 @@ class Worker final : private LogicalProcess {
         index_(index),
         is_owner_(index < settings_.layout.owner_count),
         waiter_(
-            bus_.get_notifier(index), [this] { return simulator_.run_idle_task(); },
+            bus_.get_notifier(index),
+            [this](bool is_long_wait) {
+              if (!is_long_wait) return simulator_.run_idle_task();
+              flush_rows_together();
+              return simulator_.prefault_memory();
+            },
             [this] {
               receive_events();
               flush_rows_together();
@@ -84,7 +91,7 @@ class Worker final : private LogicalProcess {
               bus_.send_to_collector({FrameKind::kTraceBlock, epoch_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        simulator_(machine.model, make_partition_options(settings_, is_owner_),
+        simulator_(machine.model, make_partition_options(machine, is_owner_),
                    exchange_.get_outbox(), recorder_),
         events_per_second_(settings_.events_per_second /
                            (is_owner_
@@ -106,8 +113,8 @@ class Worker final : private LogicalProcess {
         report_before_handoff(context);
         continue;
       }
-      const std::uint64_t packets_in_flight = send_snapshots(context);
       if (is_owner_) record_totals(context);
+      const std::uint64_t packets_in_flight = send_snapshots(context);
       // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
       charge_time(profile_.handoff_s);
@@ -136,7 +143,8 @@ class Worker final : private LogicalProcess {
     simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
                             context.placement.node_map.host_routers,
                             std::bind_front(&EventExchange::list_receivers, &exchange_),
-                            events_per_second_});
+                            events_per_second_,
+                            is_owner_ && context.placement.node_map.has_replicas()});
     if (epoch_ == settings_.job.first_epoch && settings_.job.checkpoints.empty())
       simulator_.start_nodes();
     begun_epoch_count_ = epoch_ + 1;
@@ -152,12 +160,18 @@ class Worker final : private LogicalProcess {
   }
 
   void execute_epoch(const EpochContext& context) {
+    const bool uses_windows = uses_window_protocol(settings_, context.placement);
+    const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_);
+    constexpr TimeNs kFramesPerWakeup = 16;
+    holding_interval_ns_ =
+        uses_windows ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
     const SyncContext sync{
-        bus_, context.placement, index_, waiter_, *this, get_wakeup_interval_ns(settings_)};
+        bus_, context.placement, index_, waiter_, *this, wakeup_interval_ns, holding_interval_ns_};
     event_frame_count_ = 0;
-    const SyncCounts counts = uses_window_protocol(settings_, context.placement)
-                                  ? run_window_protocol(sync)
-                                  : run_null_message_protocol(sync);
+    holding_end_ns_ = 0;
+    end_ns_ = context.plan.end_ns;
+    const SyncCounts counts =
+        uses_windows ? run_window_protocol(sync) : run_null_message_protocol(sync);
     profile_.rounds = counts.rounds;
     profile_.null_messages = counts.promises - std::min(counts.promises, event_frame_count_);
     profile_.executed_events = simulator_.get_load().get_event_count();
@@ -178,8 +192,9 @@ class Worker final : private LogicalProcess {
   void report_before_handoff(const EpochContext& context) {
     Bytes records;
     SnapshotWriter writer([&](NodeId /*node*/, ByteView record) { records += record; });
-    const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
     if (is_owner_) record_totals(context);
+    const std::uint64_t packets_in_flight =
+        simulator_.save_snapshots(writer, [](NodeId) { return false; });
     charge_time(profile_.handoff_s);
     report_epoch(packets_in_flight);
     if (const NodeMap* next_map = wait_for_next_map(context))
@@ -197,7 +212,13 @@ class Worker final : private LogicalProcess {
       if (is_owner_ && context.is_checkpointed) checkpoint_.add_record(record);
       if (next_map != nullptr) snapshots_.send_record(epoch_ + 1, *next_map, node, record);
     });
-    const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer);
+    const bool may_keep_sites = next_map != nullptr && !(is_owner_ && context.is_checkpointed);
+    NodeMap::WorkerPair only_this_worker = {kNoPartition, kNoPartition};
+    only_this_worker[is_owner_ ? 0 : 1] = index_;
+    const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer, [&](NodeId site) {
+      return may_keep_sites &&
+             next_map->get_snapshot_receivers(site, is_owner_) == only_this_worker;
+    });
     snapshots_.flush(epoch_ + 1);
     return packets_in_flight;
   }
@@ -249,7 +270,9 @@ class Worker final : private LogicalProcess {
   bool execute_until(TimeNs bound_ns) override {
     flush_rows_together();
     simulator_.execute_until(bound_ns);
-    const std::size_t frame_count = exchange_.send_events();
+    const bool includes_owners = bound_ns >= holding_end_ns_;
+    holding_end_ns_ = std::min((bound_ns & -holding_interval_ns_) + holding_interval_ns_, end_ns_);
+    const std::size_t frame_count = exchange_.send_events(includes_owners);
     event_frame_count_ += frame_count;
     bus_.get_progress(index_).packet_events.store(simulator_.get_packet_event_count(),
                                                   std::memory_order_relaxed);
@@ -278,6 +301,11 @@ class Worker final : private LogicalProcess {
   /// Frames of this epoch and later ones wait in `early_frames_`.
   Epoch begun_epoch_count_ = 0;
   std::map<Epoch, Bytes> early_frames_;
+
+  TimeNs end_ns_ = 0;
+  // See SyncContext.
+  TimeNs holding_interval_ns_ = 1;
+  TimeNs holding_end_ns_ = 0;
 
   /// The rate of the previous epoch.
   double events_per_second_;

@@ -23,18 +23,9 @@ class HopKernel {
   using Doubles = typename Lanes::Doubles;
   static constexpr std::size_t kLaneCount = sizeof(Words) / sizeof(std::uint64_t);
 
-  // The bit fields in words 1 and 2 of an Event, and in a LinkEnd.
-  static constexpr std::uint64_t kNodeMask = (1 << 24) - 1;
-  static constexpr std::uint64_t kOneHop = 1 << 24;
-  static constexpr std::uint64_t kHopMask = kMaxHopCount * kOneHop;
-  static constexpr std::uint64_t kSizeMask = ((1ULL << kSizeBits) - 1) << 32;
-  static constexpr int kRouteLengthShift = 32 + kSizeBits;
-  static constexpr int kKindShift = 48;
-  static constexpr std::uint64_t kKindMask = 7ULL << kKindShift;
   static constexpr std::uint64_t kControlKind =
       std::uint64_t{static_cast<std::uint8_t>(EventKind::kControlPacket)} << kKindShift;
-  static constexpr std::uint64_t kSampledBit = 1ULL << 51;
-  static constexpr int kDestinationShift = 54;
+  // The bit fields of a LinkEnd.
   static constexpr int kFlagShift = 32;
   static constexpr int kQueueShift = 36;
 
@@ -100,13 +91,14 @@ class HopKernel {
                                   std::uint64_t{Transmitter::kDownlinkOffset} << 32;
       const Words port_step = code == kEndCode ? node : node | code << 32;
       store_words(output.step + first, code == kDownlinkCode ? downlink_step : port_step);
-      store_words(output.event + first, load_words(&kLaneIndices) * sizeof(Event) +
-                                            reinterpret_cast<std::uintptr_t>(events[0]));
+      store_words(
+          static_cast<void*>(output.event + first),
+          load_words(&kLaneIndices) * sizeof(Event) + reinterpret_cast<std::uintptr_t>(events[0]));
       const Words hash = Lanes::multiply_low_halves(node, Words{} + kNodeHashFactor) & UINT32_MAX;
       const auto keys = Lanes::get_low_halves((time_ns << 32 | hash) >> bucket_bits);
       std::memcpy(output.key + first, &keys, sizeof keys);
     }
-    for_each_hop(unrouted % (HopMask{1} << chunk.size()),
+    for_each_hop(unrouted & ~HopMask{0} >> (HopBatch::kCapacity - chunk.size()),
                  [&](std::size_t index) { *output.unrouted_index++ = output.index + index; });
     const std::uint32_t count = chunk.size();
     cursor = {output.event + count, output.key + count, output.step + count, output.unrouted_index,
@@ -187,6 +179,7 @@ class HopKernel {
   ORBITWARP_KERNEL static HopResults classify_hops(HopBatch& batch) {
     const std::uint64_t end_ns = batch.end_ns;
     const HopMask accepted = batch.accepted;
+    const Event* const later_events = batch.later_events;
     Words digests{};
     HopMask arrived = 0;
     HopMask control = 0;
@@ -195,8 +188,10 @@ class HopKernel {
     HopMask delivered = 0;
     for (auto [first, end] = get_bounds(accepted); first < end; first += kLaneCount) {
 #pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
         prefetch(batch.transmitters[HopBatch::kCapacity + first + lane]);
+        prefetch(later_events + first + lane);
+      }
       const auto [origin, key] = load_columns(&batch.packets[first], 1);
       const Words position = load_words(&batch.positions[first]);
       const Words link = load_words(&batch.links[first]);

@@ -71,6 +71,8 @@ struct alignas(kCacheLineBytes) HopBatch {
   /// Each has kCapacity valid elements. The transmitters that follow them are prefetched.
   const Event* const* packets = nullptr;
   Transmitter* const* transmitters = nullptr;
+  /// kCapacity events to prefetch.
+  const Event* later_events = nullptr;
   /// The hops that have their `send_ns`, and await complete_hops.
   HopMask accepted = 0;
   HopMask known_arrivals = 0;

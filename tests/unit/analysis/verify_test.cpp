@@ -62,10 +62,10 @@ class VerifyTest : public testing::Test {
     recorder.begin_epoch(0);
     for (const HopRecord& hop : hops_) recorder.record_hop(hop, true);
     const TimeNs ended_ns = hops_.back().arrive_ns;
-    recorder.record_packet_ends(
-        std::array{PacketEnd{
-            .ended_ns = ended_ns, .last_node = 3, .size_bytes = kPacketBytes, .hop_count = 2}},
-        0);
+    std::array ends = {PacketEnd{
+        .ended_ns = ended_ns, .last_node = 3, .size_bytes = kPacketBytes, .hop_count = 2}};
+    recorder.record_packet_ends(ends, 0);
+    recorder.save_packet_rows(ends);
     FlowReceiver receiver;
     receiver.add_delivery(0, ended_ns, kPacketBytes);
     recorder.record_endpoint(0, 0, 0, packets_created_, {}, 0);

@@ -34,7 +34,7 @@ TEST(NullMessageProtocol, AReplicaLeadsAnOwnerByAtMostFiveWakeupIntervals) {
   LeadRecorder replica;
   // The owner advances only when the replica is about to sleep.
   Waiter waiter(
-      bus.get_notifier(kReplica), [] { return false; },
+      bus.get_notifier(kReplica), [](bool) { return false; },
       [&] {
         replica.owner_clock_ns += kWakeupIntervalNs;
         bus.get_progress(kOwner).promise = make_running_promise(replica.owner_clock_ns);
