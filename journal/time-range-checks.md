@@ -38,8 +38,9 @@ No wrong byte and no lost object was found.
   is discarded, and the loss of a majority restarts the generation. A first version also counted earlier losses against the minority.
   The `workers` campaign showed that a second paused range then halted the run for 10 s, so it is now replaced at once.
 - **One join switched the limit on useless ranges off.** If a scenario converges at first and never again, the front kept its share of
-  a machine to the end: 1 of 4 processes in `ReleasesMachinesIfRangesStopJoining`. Later ranges are now abandoned after 48 segments of overlap
+  a machine to the end: 1 of 4 processes in `ReleasesMachinesIfRangesStopJoining`. Later ranges are now abandoned after 36 segments of overlap
   without any join. The limit of 24 that applies before the first join would be too short for `storm`, which has needed 28 epochs.
+  The limit was 48 at first. With waves, the second range of that test starts at epoch 81, and 48 missed the test's deadline of 120 ticks by 9.
 
 ## Fault campaigns
 

@@ -15,7 +15,7 @@ constexpr double kMinSplitSegments = 2;
 /// Without any join, later ranges are abandoned after this overlap with the front.
 constexpr double kMaxOverlapSegments = 24;
 /// The same limit after a join. A scenario may stop converging, as when its queues fill.
-constexpr double kMaxJoinGapSegments = 2 * kMaxOverlapSegments;
+constexpr double kMaxJoinGapSegments = 1.5 * kMaxOverlapSegments;
 /// The trial slows the front, so it ends sooner.
 constexpr double kMaxTrialSegments = 10;
 constexpr double kMaxTrialShare = 0.12;

@@ -143,9 +143,7 @@ TEST(RangeScheduler, ReleasesMachinesIfRangesStopJoining) {
   // The trial succeeds, as it does if the traffic starts late.
   simulation.advance_tick();
   simulation.draw_convergence_length = [] { return 1000; };
-  while (simulation.tick_count < 10) simulation.advance_tick();
-  const Epoch next_start = simulation.graph.list_leading_chains().at(1).first_epoch;
-  while (simulation.tick_count < next_start + 48) simulation.advance_tick();
+  while (simulation.tick_count < 120) simulation.advance_tick();
   EXPECT_EQ(simulation.scheduler.list_used_machines().size(), 1);
   EXPECT_EQ(simulation.process_counts[simulation.graph.find_front()], 4);
   simulation.run_to_end();
