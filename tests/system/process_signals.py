@@ -1,0 +1,1 @@
+../../tools/audit/process_signals.py
