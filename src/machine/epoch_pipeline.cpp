@@ -119,9 +119,7 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
     exchange_worker_maps(epoch, context.placement, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   const MachineLayout& layout = machine_.settings.layout;
-  const bool measures_flows =
-      layout.owner_count * layout.machine_count > 1 &&
-      std::ranges::count(scenario_.traffic, Protocol::kTcp, &TrafficTable::protocol) > 0;
+  const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario_.has_tcp();
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario_.flows.size() : 0);

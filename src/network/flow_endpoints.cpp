@@ -14,9 +14,7 @@ std::size_t get_endpoint_id(const Event& event) {
 }
 
 std::size_t count_tcp_locations(const Scenario& scenario) {
-  const bool has_tcp =
-      std::ranges::count(scenario.traffic, Protocol::kTcp, &TrafficTable::protocol) > 0;
-  return has_tcp ? 2 * scenario.flows.size() : 0;
+  return scenario.has_tcp() ? 2 * scenario.flows.size() : 0;
 }
 
 }  // namespace

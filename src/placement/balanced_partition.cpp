@@ -94,14 +94,14 @@ void move_overload(std::span<const double> group_shares, std::span<const double>
   std::iota(groups.begin(), groups.end(), 0);
   std::ranges::sort(groups, std::greater(),
                     [&](std::uint32_t group) { return group_shares[group]; });
-  std::vector<double> fills(part_shares.size());
+  std::vector<double> relative_loads(part_shares.size());
   for (const std::uint32_t group : groups) {
     std::uint32_t& part = parts[group];
-    if (fills[part] > 0 &&
-        fills[part] + group_shares[group] / part_shares[part] > kImbalanceTolerance) {
-      part = std::ranges::min_element(fills) - fills.begin();
+    if (relative_loads[part] > 0 &&
+        relative_loads[part] + group_shares[group] / part_shares[part] > kImbalanceTolerance) {
+      part = std::ranges::min_element(relative_loads) - relative_loads.begin();
     }
-    fills[part] += group_shares[group] / part_shares[part];
+    relative_loads[part] += group_shares[group] / part_shares[part];
   }
 }
 
@@ -119,9 +119,9 @@ double compute_cut_share(const MetisGraph& graph, std::span<const std::uint32_t>
 /// quadratic penalty on the loads. Returns the greatest load of a part over its share.
 double refine_parts(const MetisGraph& graph, std::span<const double> group_shares,
                     std::span<const double> part_shares, std::span<std::uint32_t> parts) {
-  std::vector<double> fills(part_shares.size());
+  std::vector<double> relative_loads(part_shares.size());
   for (std::size_t group = 0; group < parts.size(); ++group)
-    fills[parts[group]] += group_shares[group] / part_shares[parts[group]];
+    relative_loads[parts[group]] += group_shares[group] / part_shares[parts[group]];
   // By part: the weight of its edges to the current group.
   std::vector<idx_t> connections(part_shares.size());
   for (const double penalty : kBalancePenalties) {
@@ -132,10 +132,11 @@ double refine_parts(const MetisGraph& graph, std::span<const double> group_share
       const double share = group_shares[group];
       const auto take_score = [&](std::uint32_t part) {
         return std::exchange(connections[part], 0) -
-               penalty * kTotalWeight * share * (fills[part] + share / (2 * part_shares[part]));
+               penalty * kTotalWeight * share *
+                   (relative_loads[part] + share / (2 * part_shares[part]));
       };
       std::uint32_t& best_part = parts[group];
-      fills[best_part] -= share / part_shares[best_part];
+      relative_loads[best_part] -= share / part_shares[best_part];
       double best_score = take_score(best_part);
       for (const idx_t edge : edges) {
         const std::uint32_t part = parts[graph.neighbors[edge]];
@@ -145,10 +146,10 @@ double refine_parts(const MetisGraph& graph, std::span<const double> group_share
           best_part = part;
         }
       }
-      fills[best_part] += share / part_shares[best_part];
+      relative_loads[best_part] += share / part_shares[best_part];
     }
   }
-  return std::ranges::max(fills);
+  return std::ranges::max(relative_loads);
 }
 
 template <typename Range>

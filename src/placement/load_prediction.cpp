@@ -71,7 +71,7 @@ std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan&
   std::vector<SampledFlow> samples;
   const auto add_sample = [&](const Flow& flow, float rate_pps) {
     samples.push_back({flow.source, flow.destination, static_cast<float>(flow.packet_bytes),
-                       scenario.traffic[flow.table].protocol == Protocol::kUdp ? 1.0F : 2.0F,
+                       static_cast<float>(count_directions(scenario.traffic[flow.table].protocol)),
                        rate_pps});
   };
   double unsampled_pps = 0;

@@ -26,11 +26,6 @@ std::span<SeriesRecord> coalesce_series_rows(std::span<SeriesRecord> rows) {
   return rows.first(count);
 }
 
-/// `direction` is 0 for packets from the flow's source.
-bool is_ack(Protocol protocol, unsigned direction) {
-  return protocol == Protocol::kTcp && direction == 1;
-}
-
 }  // namespace
 
 EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
@@ -252,7 +247,8 @@ void EpochRecorder::record_endpoint(FlowId flow, std::uint16_t table, unsigned d
   balance_.receiver_delay_sum_ns += receiver.delay_sum_ns;
   if (is_ack(protocol, direction)) counts.acks_created += packets_created;
   if (receives_acks) {
-    if (!tcp_packet_counts_.empty()) tcp_packet_counts_[flow] = packets_created;
+    if (packets_created > 0 && !tcp_packet_counts_.empty())
+      tcp_packet_counts_[flow] = packets_created;
     counts.acks_ended += receiver.packets_delivered;
     totals_.acks_delivered += receiver.packets_delivered;
   } else {

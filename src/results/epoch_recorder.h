@@ -75,7 +75,7 @@ class EpochRecorder {
   void record_retransmissions(FlowId flow, std::uint32_t count);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
-  /// Called at the end of the epoch for each endpoint that created or received a packet in it.
+  /// Adds deliveries to an endpoint. Its `packets_created` are given once, at the end of the epoch.
   /// `direction` is 0 at the flow's source. `tcp_goodput_bytes` is 0 for UDP and ping.
   void record_endpoint(FlowId flow, std::uint16_t table, unsigned direction,
                        std::uint64_t packets_created, const FlowReceiver& receiver,
@@ -110,7 +110,7 @@ class EpochRecorder {
 
   /// Flushes the remaining blocks, and returns the argument of RunStatistics::add_worker_epoch.
   /// `packets_in_flight` is a count of the packets that the worker hands to the next epoch.
-  /// Throws Error if the endpoints' deliveries are not those given to record_packet_end.
+  /// Throws Error if the endpoints' deliveries are not those given to record_packet_ends.
   Bytes finish_epoch(std::uint64_t packets_in_flight);
 
  private:

@@ -72,8 +72,8 @@ void add_late_deliveries_from_trace(const RunReader& reader, Statistics& statist
         epochs, {table.first_flow, table.first_flow + table.flow_count});
     for (; packets.has_row(); packets.advance()) {
       const PacketRecord& packet = packets.get_row();
-      const bool is_ack = table.protocol == Protocol::kTcp && packet.packet % 2 == 1;
-      if (packet.outcome == Outcome::kDelivered && !is_ack && packet.ended_ns >= stop_ns)
+      if (packet.outcome == Outcome::kDelivered && !is_ack(table.protocol, packet.packet % 2) &&
+          packet.ended_ns >= stop_ns)
         statistics.add_late_delivery(packet.flow, packet.ended_ns);
     }
   }

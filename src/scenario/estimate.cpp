@@ -131,7 +131,7 @@ double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bott
 double estimate_packet_count(const Scenario& scenario, const Flow& flow) {
   const TimeNs active_ns =
       std::max<TimeNs>(0, std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns);
-  const int direction_count = scenario.traffic[flow.table].protocol == Protocol::kUdp ? 1 : 2;
+  const int direction_count = count_directions(scenario.traffic[flow.table].protocol);
   return direction_count * estimate_packet_rate(scenario, flow) * active_ns / 1e9;
 }
 

@@ -27,13 +27,9 @@ bool has_scaled_queue(const Scenario& scenario) {
          has_scaled_ground_queue(scenario.gateways) || has_scaled_ground_queue(scenario.terminals);
 }
 
-bool has_tcp(const Scenario& scenario) {
-  return std::ranges::count(scenario.traffic, Protocol::kTcp, &TrafficTable::protocol) > 0;
-}
-
 std::vector<std::string> list_changes_of_version_2(const Scenario& scenario) {
   std::vector<std::string> changes;
-  if (has_tcp(scenario)) changes.emplace_back("TCP and its statistics");
+  if (scenario.has_tcp()) changes.emplace_back("TCP and its statistics");
   if (has_scaled_queue(scenario)) changes.emplace_back("the default queue_bytes above 100 Mbit/s");
   if (scenario.handover.max_terminals_per_satellite && !scenario.terminals.sites.empty()) {
     changes.emplace_back("the terminals' order under handover.max_terminals_per_satellite");
@@ -43,7 +39,7 @@ std::vector<std::string> list_changes_of_version_2(const Scenario& scenario) {
 
 std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
   std::vector<std::string> changes;
-  if (has_tcp(scenario)) changes.emplace_back("TCP's acknowledgments and send times");
+  if (scenario.has_tcp()) changes.emplace_back("TCP's acknowledgments and send times");
   const HandoverSettings& handover = scenario.handover;
   if (handover.make_before_break && !scenario.terminals.sites.empty()) {
     changes.emplace_back("the links that handover.make_before_break keeps");

@@ -154,6 +154,13 @@ struct HandoverSettings {
 };
 
 enum class Protocol : std::uint8_t { kUdp, kPing, kTcp };
+/// Echo replies and ACKs travel in the second direction.
+constexpr int count_directions(Protocol protocol) { return protocol == Protocol::kUdp ? 1 : 2; }
+/// `direction` is 0 for packets from the flow's source.
+constexpr bool is_ack(Protocol protocol, unsigned direction) {
+  return protocol == Protocol::kTcp && direction == 1;
+}
+
 enum class ArrivalProcess : std::uint8_t { kPeriodic, kPoisson, kOnOff };
 enum class CongestionAlgorithm : std::uint8_t { kNewReno, kCubic, kBbr };
 
@@ -280,6 +287,9 @@ struct Scenario {
     return servers.relay ? get_router_count() : get_first_server();
   }
   NodeId get_node_count() const { return get_router_count() + terminals.sites.size(); }
+  bool has_tcp() const {
+    return std::ranges::count(traffic, Protocol::kTcp, &TrafficTable::protocol) > 0;
+  }
   Epoch get_epoch_count() const { return (duration_ns + epoch_ns - 1) / epoch_ns; }
   Epoch get_warmup_epoch_count() const { return output.warmup_ns / epoch_ns; }
   /// The start of `epoch`, or the duration if that is earlier.

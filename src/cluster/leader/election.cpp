@@ -137,7 +137,8 @@ void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Rev
                            const NodeNames& unreachable_nodes) {
   holds_term_ = true;
   const std::stop_callback on_stop(stop_token, [this] { holds_term_ = false; });
-  const Thread defender([&](const std::stop_token& token) { defend_term(token, lease, revision); });
+  const Thread term_thread(
+      [&](const std::stop_token& token) { defend_term(token, lease, revision); });
   const auto leader = std::make_shared<Leader>(host_, revision, unreachable_nodes);
   leader_ = leader;
   const Transaction announcement{.conditions = {{kLeaderKey, revision}},

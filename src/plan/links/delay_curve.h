@@ -31,11 +31,6 @@ struct DelayCurve {
                                 double{kMicrosecond * kMicrosecond}));
   }
 
-  /// get_delay_ns for a link that is known to be longer than a microsecond.
-  TimeNs get_long_delay_ns(TimeNs epoch_offset_ns) const {
-    return to_delay_ns(get_squared_delay(convert_to_seconds(epoch_offset_ns)));
-  }
-
   static TimeNs to_delay_ns(double squared_delay) {
     // NOLINTNEXTLINE(bugprone-incorrect-roundings)
     return static_cast<TimeNs>(std::sqrt(squared_delay) + 0.5);

@@ -66,7 +66,7 @@ std::vector<std::uint32_t> measure_distances(const PortGraph& graph,
   return distances;
 }
 
-float multiply_coordinates(const Coordinates& left, const Coordinates& right) {
+float compute_dot_product(const Coordinates& left, const Coordinates& right) {
   float sum = 0;
 #pragma GCC unroll 8
   for (std::size_t axis = 0; axis < kLandmarkCount; ++axis) sum += left[axis] * right[axis];
@@ -96,18 +96,18 @@ void bisect_points(std::span<TargetPoint> points) {
   Coordinates first_center = std::ranges::max(points, {}, [&](const TargetPoint& point) {
                                const auto offset =
                                    subtract_coordinates(point.coordinates, second_center);
-                               return multiply_coordinates(offset, offset);
+                               return compute_dot_product(offset, offset);
                              }).coordinates;
   std::size_t first_size = 0;
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const Coordinates axis = subtract_coordinates(second_center, first_center);
     // The first boundary passes through the centroid, so that an outlier is not left alone.
     const float boundary =
-        (multiply_coordinates(axis, iteration == 0 ? second_center : first_center) +
-         multiply_coordinates(axis, second_center)) /
+        (compute_dot_product(axis, iteration == 0 ? second_center : first_center) +
+         compute_dot_product(axis, second_center)) /
         2;
     for (TargetPoint& point : points)
-      point.projection = multiply_coordinates(axis, point.coordinates);
+      point.projection = compute_dot_product(axis, point.coordinates);
     first_size = points.size() - std::ranges::partition(points, [&](const TargetPoint& point) {
                                    return point.projection < boundary;
                                  }).size();

@@ -29,7 +29,7 @@ std::vector<std::uint32_t> predict_load_percents(const Scenario& scenario,
     rates_pps[slice + 1] += change_pps * (position - slice);
   };
   for (const Flow& flow : scenario.flows) {
-    const int direction_count = scenario.traffic[flow.table].protocol == Protocol::kUdp ? 1 : 2;
+    const int direction_count = count_directions(scenario.traffic[flow.table].protocol);
     add_step(flow.start_ns, direction_count * flow.rate_pps);
     add_step(flow.stop_ns, -direction_count * flow.rate_pps);
   }

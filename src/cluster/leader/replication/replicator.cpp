@@ -176,14 +176,15 @@ bool Replicator::update_loss(const RunRecord& record, const RunCopies& copies) {
   const bool is_lost =
       missing_name && !is_recoverable && (record.is_lost() || copies.have_all_nodes_answered());
   if (is_lost == record.is_lost()) return false;
-  const char* obstacle = !copies.has_inputs()                    ? "without the inputs"
-                         : record.model_version != kModelVersion ? "with this model version"
-                                                                 : "after a failed attempt";
+  const char* blocking_condition = !copies.has_inputs() ? "without the inputs"
+                                   : record.model_version != kModelVersion
+                                       ? "with this model version"
+                                       : "after a failed attempt";
   const std::string reason =
       is_lost ? fmt::format(
                     "saved data is lost: no node has a copy of {}, and the run cannot be "
                     "recomputed {}",
-                    *missing_name, obstacle)
+                    *missing_name, blocking_condition)
               : "";
   leader_.runs.update_record(record.id, [&](RunRecord& current) {
     if (current.sequence != record.sequence)
