@@ -211,8 +211,10 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
   Bytes planner_state;
   if (is_first_machine() && context.is_checkpointed) planner_state = plans_.take_checkpoint(epoch);
   if (output_task_.valid()) output_task_.get();
-  output_task_ = std::async(std::launch::async, &EpochPipeline::send_output, this, context,
-                            std::move(output), std::move(planner_state));
+  output_task_ = output_thread_.submit_task(
+      [this, context, output = std::move(output), state = std::move(planner_state)] {
+        send_output(context, output, state);
+      });
 }
 
 void EpochPipeline::send_output(const EpochContext& context, MachineEpochOutput output,

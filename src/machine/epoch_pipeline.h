@@ -65,6 +65,7 @@ class EpochPipeline {
   std::map<Epoch, MachineEpochOutput> outputs_;
   /// send_output for the last retired epoch.
   std::future<void> output_task_;
+  TaskThread output_thread_;
 };
 
 }  // namespace orbitwarp

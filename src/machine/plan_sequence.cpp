@@ -46,7 +46,7 @@ EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
   const PlannedLinks links =
       next_links_.valid() ? next_links_.get() : plan_links(epoch, keep_state);
   if (plans_links_ahead_ && epoch + 1 < end_epoch_)
-    next_links_ = std::async(std::launch::async, &PlanSequence::plan_links, this, epoch + 1, true);
+    next_links_ = link_thread_.submit_task([this, epoch] { return plan_links(epoch + 1, true); });
   if (keep_state) kept_states_[epoch] = planner_.save_state(links.previous_state);
   Arena& arena = slots_.get_arena(epoch);
   arena.reset();

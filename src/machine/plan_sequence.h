@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "machine/task_thread.h"
 #include "worker/machine_context.h"
 
 namespace orbitwarp {
@@ -56,6 +57,7 @@ class PlanSequence {
   /// By epoch: the planner's state before it.
   std::map<Epoch, Bytes> kept_states_;
   std::future<PlannedLinks> next_links_;
+  TaskThread link_thread_;
 };
 
 }  // namespace orbitwarp
