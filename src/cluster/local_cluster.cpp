@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/child_process.h"
@@ -23,13 +24,20 @@ struct PortRange {
   FileDescriptor lock;
 };
 
-/// `count` free ports below the ephemeral range, where a connection could take one while its node
-/// is down.
+/// `count` free ports. They avoid the ephemeral range unless it leaves no room, because an outgoing
+/// connection could take one while its node is down.
 PortRange reserve_ports(std::uint32_t count) {
   // Ranges up to this length overlap only if they share their lock.
   constexpr std::uint32_t kAlignment = 16;
+  std::uint32_t first_ephemeral_port = 0;
+  std::uint32_t last_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port >>
+      last_ephemeral_port;
   for (int attempt = 0;; ++attempt) {
     const std::uint16_t first_port = 10'000 + generate_nonce() % 22'000 / kAlignment * kAlignment;
+    const bool is_ephemeral =
+        first_port + count > first_ephemeral_port && first_port <= last_ephemeral_port;
+    if (is_ephemeral && attempt < 100) continue;
     try {
       PortRange range{first_port, create_listener({kLoopbackAddress,
                                                    static_cast<std::uint16_t>(first_port - 1)})};
@@ -37,7 +45,7 @@ PortRange reserve_ports(std::uint32_t count) {
         create_listener({kLoopbackAddress, static_cast<std::uint16_t>(first_port + offset)});
       return range;
     } catch (const std::system_error&) {
-      if (attempt == 100) throw;
+      if (attempt == 200) throw;
     }
   }
 }
