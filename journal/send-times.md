@@ -19,7 +19,7 @@ limit, so the common path reads neither the flow nor its table.
 
 ## Measurements
 
-`bench_arrivals scenarios/reference.toml PROCESSES 10`, in ns per packet: the median interval of single runs on a shared
+`bench_arrivals scenarios/reference.toml PROCESSES 10` (at commit 22db2dd), in ns per packet: the median interval of single runs on a shared
 AMD EPYC, which was more loaded for the later rows. Every row gave the same checksum.
 
 | version | all flows (8.7 MB of state) | an eighth of the flows |
