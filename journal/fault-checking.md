@@ -112,3 +112,13 @@ A `status` call tries that node first, and waits 250 ms for a stopped one. Calls
 The sender is unknown: it was neither the injector nor the out-of-memory killer. Process ids wrapped about once a minute then, so a signal to a stale id is plausible. A campaign that times out now prints the daemons' exit statuses and the cluster's status.
 
 The tests did signal ids from cached statuses. They now open a pidfd and check the process's environment and command first (`tools/audit/process_signals.py`). That removes a possible sender, but does not prove that it was the one.
+
+## A stale `cluster status` caused a double fault
+
+One `mixed-modes` campaign reported lost output. The injector had erased a disk, seen a healthy cluster 150 ms later, and cut off that node's partner.
+The leader polls each node every 400 ms, so its count of 0 under-replicated objects was out of date. An operator's script could make the same mistake.
+Waiting longer in the injector would have hidden that. The leader now asks every node for its store version before it reports the count
+(`ErasedDiskIsReportedBeforeTheNextPoll`).
+
+A campaign on eight real machines with the vector engine had 25 faults (power losses, erased disks, pauses, partitions and slow disks), 169 runs in all
+three modes, TCP and preemption included, and 518 fetches. The checker found no violation.

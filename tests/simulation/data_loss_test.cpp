@@ -105,6 +105,12 @@ TEST_F(DataLossTest, UnderReplicatedObjectsAreCountedBeforeTheyAreRepaired) {
   EXPECT_EQ(get_status().at("is_checking_copies"), false);
 }
 
+TEST_F(DataLossTest, ErasedDiskIsReportedBeforeTheNextPoll) {
+  archive_large_runs();
+  erase_disk(5);
+  EXPECT_GT(cluster_.call_leader(ClusterStatusRequest()).at("under_replicated_objects"), 0);
+}
+
 TEST_F(DataLossTest, EndedRunIsNeverQueuedDuringItsRecomputation) {
   const std::string id = start_run(3);
   wait_for_end(cluster_, id);

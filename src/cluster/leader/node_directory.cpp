@@ -94,6 +94,23 @@ void NodeDirectory::poll_node(const std::string& name) {
   node_contacted_.notify_all();
 }
 
+bool NodeDirectory::confirm_reports() {
+  const std::vector<NodeState> nodes = list_nodes();
+  std::atomic<bool> is_confirmed = true;
+  run_concurrently(nodes.size(), [&](std::size_t index) {
+    const NodeState& node = nodes[index];
+    if (!node.is_up()) return;
+    try {
+      const NodeReport report =
+          call_node(node.endpoint, DescribeNodeRequest{node.name}, kHeartbeatTimeout);
+      if (report.store_version != node.report->store_version) is_confirmed = false;
+    } catch (const Error&) {
+      is_confirmed = false;
+    }
+  });
+  return is_confirmed;
+}
+
 double NodeDirectory::get_round_trip_s() const {
   std::vector<NodeState> nodes = list_nodes();
   std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });

@@ -52,6 +52,9 @@ class NodeDirectory {
   /// Increases whenever a node goes down, comes up, restarts, discards an object or changes its
   /// membership. Until then, every copy remains where it was.
   std::uint64_t get_change_count() const { return change_count_; }
+  /// Asks each node that is up. False if one has changed or fallen silent since its last poll,
+  /// which get_change_count does not show yet.
+  bool confirm_reports();
 
   bool is_node_up(const std::string& name) const { return get_node(name).is_up(); }
 

@@ -44,13 +44,14 @@ void Replicator::Check::record_copies(const RunCopies& copies) {
 }
 
 ReplicationStatus Replicator::get_status() const {
+  const bool are_reports_confirmed = leader_.nodes.confirm_reports();
   const std::uint64_t change_count = leader_.nodes.get_change_count();
   // A run that has just left a draining node may have written to it since the last check.
   const bool is_draining = std::ranges::count(leader_.nodes.list_nodes(), Membership::kDraining,
                                               &NodeState::membership) > 0;
   const std::vector<RunRecord> records = leader_.runs.list_resident_records();
   const std::scoped_lock lock(mutex_);
-  bool is_checking = archive_change_count_ != change_count;
+  bool is_checking = !are_reports_confirmed || archive_change_count_ != change_count;
   std::uint64_t object_count = leader_.history.is_replicated() ? 0 : 1;
   for (const auto& [id, check] : archived_checks_) {
     if (!checks_.contains(id)) object_count += check.under_replicated_count;
