@@ -17,3 +17,18 @@ start-up included:
 The earlier model added computing and waiting in quadrature and had a term for bytes. A plain sum fits as well now that bytes are few. The model is optimistic for 32 machines, where the
 network's limit was twice its earlier value on the day of these runs; the least round trip, which is all that it measures, did not show that. For `heavy` it chose five machines, which took 5.6 s for 2 s
 against 5.1 to 6.2 s on eight and about 6 to 7 s on one.
+
+## With the vector engine
+
+| scenario | machines | measured | model |
+|---|---|---|---|
+| `reference` | 1 | 0.020 to 0.028 | 0.022 |
+| `heavy` | 1 | 1.3 to 1.6 | 2.1 |
+| `terabit` | 1 | 22 | 20 |
+| `reference`, 256 processes | 8 | 2.0 | 2.0 |
+| `heavy` | 8 | 3.3, 3.8 | 2.7 |
+| `terabit` | 8 | 9.1, 9.7 | 9.1 |
+
+The first guess scaled the partitioned cost per event with the local one, from 170 to 110 ns. That was wrong: between machines, the new engine gains nothing.
+Alternated with 0.2.0 on the same machines, 3 s of `terabit` took 29.0 s against 28.7, 6 s of `heavy` 19.7 against 17.4, 6 s of `video` 14.1 against 15.9, and 10 s of the
+reference with 1,000 processes 32.7 against 32.8. The constants are now 180 ns and 0.7 round trips. They were fitted to this table, and not checked on other runs.

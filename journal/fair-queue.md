@@ -80,3 +80,6 @@ A suspension discards all ranges but the first. So only a greater priority preem
   ([replication-cost.md](replication-cost.md)). Packed runs now have seven workers together, unless each has only one. The gain is not measured yet.
 - The 38 s include no copies. Sending a reference costs about 22 CPU s on those machines, and in a backlog each also receives one.
 - The backlog ends with its slowest machine.
+
+With the vector engine and the spare core for packed runs, 24 references on 8 machines were saved after 135 s, against 192 s. That is 45 s of a machine
+each, where one alone takes 28 s, so packing still loses. The first finished after 78 s and the median after 107 s. Eight workers per node were not compared.

@@ -118,3 +118,13 @@ A recomputation that ends at the committed time is now no failure, so a run that
 the machine process's `execve`, and the last segment's sync 62 ms before `submit --wait` returned (one trial). On the run's node, 13 of 19 syncs, spread over 17 ms, were
 for the unpacked inputs and for directories that were already durable. They are gone, since every start compares those files with the bundle. The rest is about 20 serial round
 trips, by reading the code.
+
+## The trials on real machines, repeated
+
+`docs/guarantees.md` has the current figures. Those of 0.2.0 were 4.7 to 8.8 s for a lost leader, 9.1 to 11.7 s in the majority, 8.7 s for a cut link, and
+8.2 and 12.2 s for a lost machine. All four are now shorter. **The slow partner is worse: 4.7 to 6.6 s in two trials, against 1.9 to 3.6 s.** In the first,
+the partner led etcd. All three members reported no quorum, the partner asked for a transfer 1.2 s later, and the other two had a quorum again after a further 2.5 s.
+Whether the partner led etcd in the other trials is unknown, so this may or may not be a regression.
+
+In three trials, the run on one untouched machine went 7 to 15 s without a commit. That machine had eight times the steal time of its neighbor,
+which is the likely cause. A run with one machine in the minority showed `recovering` until the trial ended.

@@ -63,6 +63,7 @@ These gained nothing measurable:
 With the new kernel alone, 256 and 1,000 processes on 8 machines took 67 and 79 s. Replicas then began to hold back the events of the small
 owners, which otherwise wake for a few events each. For 450 s of the reference, that gave 20.3 and 31.6 s. Six replicas per machine instead of
 seven, and long buckets for the owners, gave 19.2 and 22.2 s. The slowest machine sets the time: with one stalled host, the same runs took 45 and 55 s.
+Alternated with 0.2.0 on the same 8 machines, the whole run took 47.5 s against 81.4 with 256 processes, and 53.1 against 89.4 with 1,000.
 
 ## Results
 
