@@ -128,3 +128,6 @@ Whether the partner led etcd in the other trials is unknown, so this may or may 
 
 In three trials, the run on one untouched machine went 7 to 15 s without a commit. That machine had eight times the steal time of its neighbor,
 which is the likely cause. A run with one machine in the minority showed `recovering` until the trial ended.
+
+The simulated 5.4 s for `status` had a cause: a member that lost the challenge probed the old leader for another 1.5 s before it read the new one's name.
+A change of timing exposed that in `RequestsDoNotWaitForALeaderThatHasBeenReplaced`. The member now reads the name at once.

@@ -47,19 +47,19 @@ void Election::campaign(const std::stop_token& stop_token) {
   NodeNames unreachable_nodes;
   if (is_voter && probed && !transport_->is_node_reachable(probed->name, probed->endpoint))
     unreachable_nodes.insert(probed->name);
-  const std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
+  const std::optional<MetadataEntry> entry = refresh_known_leader();
   if (!entry) {
-    set_known_leader(nullptr);
     if (is_voter) serve_term(stop_token, {{kLeaderKey, kAbsentRevision}}, unreachable_nodes);
     return;
   }
   const NodeRecord leader = nlohmann::json::parse(entry->value);
-  set_known_leader(std::make_shared<const NodeRecord>(leader));
   if (entry->value == own_record_) {
     // The key of an earlier term of this node need not expire first.
     serve_term(stop_token, {{kLeaderKey, entry->revision}});
   } else if (unreachable_nodes.contains(leader.name)) {
     challenge_leader(stop_token, leader.name, entry->revision);
+    // If another node has won, requests must not wait for a further probe of the old leader.
+    refresh_known_leader();
   } else {
     sleep_unless_stopped(stop_token, (is_voter ? 1 : 3) * kPollInterval / 2);
   }
@@ -94,6 +94,14 @@ NodeNames Election::find_unreachable_nodes(const std::stop_token& stop_token) {
     }
   });
   return names;
+}
+
+std::optional<MetadataEntry> Election::refresh_known_leader() {
+  std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
+  set_known_leader(entry ? std::make_shared<const NodeRecord>(
+                               nlohmann::json::parse(entry->value).get<NodeRecord>())
+                         : nullptr);
+  return entry;
 }
 
 void Election::set_known_leader(const std::shared_ptr<const NodeRecord>& leader) {

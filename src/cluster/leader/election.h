@@ -32,6 +32,8 @@ class Election {
   NodeNames find_unreachable_nodes(const std::stop_token& stop_token);
   /// Also ends the requests that were forwarded to another leader, so that their clients retry.
   void set_known_leader(const std::shared_ptr<const NodeRecord>& leader);
+  /// Returns the entry of kLeaderKey.
+  std::optional<MetadataEntry> refresh_known_leader();
   /// Leads until the term ends, if `conditions` hold, of which the first is that on kLeaderKey. It
   /// does not wait for `unreachable_nodes`.
   void serve_term(const std::stop_token& stop_token, std::vector<Transaction::Condition> conditions,
