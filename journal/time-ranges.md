@@ -136,3 +136,8 @@ With one range per machine nothing changes.
 Advancing the reference's sources to 1,100 s passes 353 million packets. Summing whole blocks of gaps, instead of listing send times, cut that from 1.45, 1.44 and 1.14
 CPU seconds to 1.17, 1.17 and 0.98, with both builds sharing a core. Drawing the random numbers alone takes 0.82 to 0.99, and the send times depend on every one of them.
 The planner now guesses the state before the range's first epoch, not the one before, which spares one of four choices of links.
+
+## Ranges that never join, with the vector engine
+
+With `handover.scheme=nearest`, the reference took 58 s with time ranges on three machines, against 36 and 47 s on one of them. On other machines it took 41 s, against 28 s for `run`.
+That is more than the intended 1.15 times; with 0.2.0 it was 1.05. It has not been profiled. A range ends a segment at every epoch, and that cost did not shrink with the engine's.
