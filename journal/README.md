@@ -47,6 +47,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [ground-segment](ground-segment.md) | Servers are routers, and a terrestrial link has a constant delay curve |
 | [second-link](second-link.md) | A scheme picks a primary and a secondary satellite, and a rate by elevation is a link class per epoch |
 | [steady-start](steady-start.md) | Schemes that keep a satellite first run through the time before 0. The geostationary arc is a term of a link's margin |
+| [route-revisions](route-revisions.md) | A detected failure gives a whole new route table with the epoch's weights, and a hold-down bounds their number |
 | [model-versions](model-versions.md) | Each model change lists the scenarios that it affects, so that all other stored runs continue |
 
 ## TCP

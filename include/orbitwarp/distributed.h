@@ -164,6 +164,8 @@ enum class PlanUse : std::uint8_t {
   kNextHops,
   /// The next hops and the distances.
   kDistances,
+  /// The same, and like those of a central scheme they are revised when a failure is detected.
+  kRevisedDistances,
 };
 
 /// A routing scheme with an agent in every router.

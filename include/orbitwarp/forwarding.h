@@ -18,6 +18,8 @@ inline constexpr PortIndex kNoPort = std::numeric_limits<PortIndex>::max();
 struct ForwardingPort {
   NodeId neighbor = 0;
   bool neighbor_can_relay = false;
+  /// False if the router's routes avoid the link because of a detected failure.
+  bool is_up = true;
   /// The weight that the scheme gave the link in plan_shortest_paths.
   Weight weight = 0;
 };
@@ -65,14 +67,14 @@ struct ForwardingContext {
   /// By port: how long the packet would wait before its transmission starts.
   std::span<const TimeNs> queue_delays_ns;
   /// The usable ports whose neighbor is strictly closer to the target, in ascending order. A packet
-  /// that takes only these cannot loop within an epoch. Empty without plan_shortest_paths.
+  /// that takes only these cannot loop while the routes last. Empty without plan_shortest_paths.
   std::span<const DownstreamPort> downstream_ports;
   /// Slower to read than `downstream_ports`.
   TargetDistances distances;
 
-  /// False if the neighbor is a gateway that neither relays nor is the target.
+  /// False if the link is down, or the neighbor is a gateway that neither relays nor is the target.
   bool is_usable(PortIndex port) const {
-    return ports[port].neighbor_can_relay || ports[port].neighbor == target;
+    return ports[port].is_up && (ports[port].neighbor_can_relay || ports[port].neighbor == target);
   }
 };
 

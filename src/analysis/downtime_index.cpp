@@ -39,6 +39,19 @@ std::optional<DowntimeId> DowntimeIndex::find_link_failure(NodeId node, NodeId n
   return std::nullopt;
 }
 
+std::vector<DowntimeId> DowntimeIndex::list_failures(NodeId node, NodeId neighbor) const {
+  std::vector<DowntimeId> ids;
+  for (DowntimeId id = 0; is_failure(id); ++id) {
+    const Downtime& failure = get_table(id);
+    if (std::ranges::binary_search(failure.nodes, node) ||
+        std::ranges::binary_search(failure.nodes, neighbor) ||
+        links_.includes_link(failure, node, neighbor)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 std::optional<DowntimeId> DowntimeIndex::find_exclusion(NodeId node, Epoch epoch) const {
   for (DowntimeId id = 0; id < count_tables(); ++id) {
     const Downtime& table = get_table(id);

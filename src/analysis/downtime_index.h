@@ -16,6 +16,7 @@ class DowntimeIndex {
  public:
   explicit DowntimeIndex(const Scenario& scenario) : scenario_(scenario), links_(scenario) {}
 
+  const Scenario& get_scenario() const { return scenario_; }
   std::size_t count_tables() const { return scenario_.failures.size() + scenario_.outages.size(); }
   const Downtime& get_table(DowntimeId id) const;
   /// As for `--set`, such as "failures.0".
@@ -26,6 +27,8 @@ class DowntimeIndex {
   std::optional<DowntimeId> find_node_failure(NodeId node, TimeNs from_ns, TimeNs to_ns) const;
   std::optional<DowntimeId> find_link_failure(NodeId node, NodeId neighbor, TimeNs from_ns,
                                               TimeNs to_ns) const;
+  /// All failures that include the link or one of its ends, at any time.
+  std::vector<DowntimeId> list_failures(NodeId node, NodeId neighbor) const;
   /// A failure or an outage that leaves `node` without links in `epoch`.
   std::optional<DowntimeId> find_exclusion(NodeId node, Epoch epoch) const;
 

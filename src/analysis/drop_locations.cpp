@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "analysis/cut_finder.h"
 #include "base/parallel.h"
 
 namespace orbitwarp {
@@ -42,6 +43,8 @@ struct DropGroup : DropClass {
   std::vector<NodeId> candidates;
   /// The neighbors to which the saved hops of `origin` went in `routing_epoch`.
   std::set<NodeId> next_nodes;
+  /// For kNoRoute: the failure that disconnects the node from the packets' target.
+  std::optional<DowntimeId> cut{};
 };
 
 std::optional<Epoch> find_routing_epoch(const Scenario& catalog, const PacketRecord& packet,
@@ -100,6 +103,7 @@ class EpochDropLocator {
     }
     read_next_nodes(epoch_);
     if (epoch_ > 0) read_next_nodes(epoch_ - 1);
+    find_cuts();
 
     DropsByLocation drops;
     for (const DropGroup& group : groups_) add_group(group, drops);
@@ -205,6 +209,35 @@ class EpochDropLocator {
     }
   }
 
+  /// Fills `cut` of the groups.
+  void find_cuts() {
+    const NodeId router_count = catalog_.get_router_count();
+    std::multimap<NodeId, DropGroup*> groups_by_target;
+    for (DropGroup& group : groups_) {
+      const NodeId destination = get_sites(group)[1];
+      const auto& links = links_.at(destination);
+      if (group.reason != Outcome::kNoRoute || group.origin.node >= router_count ||
+          group.started_failure_count == 0 || links.empty()) {
+        continue;
+      }
+      if (destination < router_count) {
+        groups_by_target.emplace(destination, &group);
+      } else {
+        for (const auto& [satellite, direction] : links)
+          groups_by_target.emplace(satellite, &group);
+      }
+    }
+    if (groups_by_target.empty()) return;
+    CutFinder finder(downtimes_, reader_.read_links(epoch_));
+    for (const auto& [target, group] : groups_by_target) {
+      // Routes may still avoid a failure that has ended.
+      for (const TimeNs from_ns : {group->totals.first_ns, catalog_.get_boundary_ns(epoch_)}) {
+        if (!group->cut)
+          group->cut = finder.find_cut(group->origin.node, target, from_ns, group->totals.first_ns);
+      }
+    }
+  }
+
   /// The destination if it is a candidate, or else the only candidate that the flow has used.
   std::optional<NodeId> infer_next_node(const DropGroup& group) const {
     const NodeId destination = get_sites(group)[1];
@@ -250,7 +283,8 @@ class EpochDropLocator {
   std::optional<DowntimeId> find_downtime(const DropGroup& group,
                                           std::optional<NodeId> unlinked_site) const {
     if (unlinked_site) return downtimes_.find_exclusion(*unlinked_site, epoch_);
-    if (group.reason == Outcome::kNoRoute) return find_detected_failure(group);
+    if (group.reason == Outcome::kNoRoute)
+      return group.cut ? group.cut : find_detected_failure(group);
     if (group.reason == Outcome::kNodeFailed) {
       return downtimes_.find_node_failure(group.origin.node, group.totals.first_ns,
                                           group.totals.last_ns);

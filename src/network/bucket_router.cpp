@@ -22,7 +22,7 @@ inline Transmitter& BucketRouter::look_up_route(const Event& event) {
   const NetworkModel& model = state_.model;
   Transmitter* transmitter = nullptr;
   ++route_lookup_count_;
-  if (event.time_ns < next_hops.get_convergence_ns()) {
+  if (!next_hops.is_converged(event.time_ns)) {
     if (model.forwarder == nullptr && agents_ == nullptr)
       transmitter = next_hops.find_converging_transmitter(event);
   } else if (const NodeId target = next_hops.get_target(event); target == kNoNode) {
@@ -131,8 +131,9 @@ void BucketRouter::open_bucket() {
     while (all_indices_.size() < events.size()) all_indices_.push_back(all_indices_.size());
   }
   follow_steps(steps);
-  if (state_.queue.get_bucket_end_ns() - state_.queue.get_bucket_ns() <
-      state_.next_hops.get_convergence_ns()) {
+  const TimeNs end_ns = state_.queue.get_bucket_end_ns();
+  if (!state_.next_hops.is_converged(end_ns - state_.queue.get_bucket_ns()) ||
+      !state_.next_hops.is_converged(end_ns - 1)) {
     for (Event* event : events) event->route_word_count = 0;
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
@@ -147,7 +148,7 @@ void BucketRouter::open_bucket() {
 }
 
 Transmitter& BucketRouter::find_transmitter(Event& event) {
-  if (event.time_ns < state_.next_hops.get_convergence_ns()) event.route_word_count = 0;
+  if (!state_.next_hops.is_converged(event.time_ns)) event.route_word_count = 0;
   const std::uint32_t code = event.get_route_code(event.hop_count);
   if (code < kDownlinkCode) return state_.transmitters.get_first(event.node)[code];
   if (code == kDownlinkCode) return *state_.transmitters.get_downlink(event.get_destination());

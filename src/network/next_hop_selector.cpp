@@ -36,11 +36,14 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
                         : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
   const bool has_transition = plan.epoch > 0 && transition_ns > 0;
   convergence_ns_ = std::max(has_transition ? plan.start_ns + transition_ns : 0, standby_end_ns_);
-  if (convergence_ns_ > plan.start_ns) {
-    route_update_times_ns_.resize(routes_.router_count);
+  first_revision_ns_ = plan.next_revision == nullptr
+                           ? kInfiniteTime
+                           : plan.next_revision->routes.revision_ns + routing.update_delay_ns;
+  if (convergence_ns_ > plan.start_ns || plan.next_revision != nullptr) {
+    update_lags_ns_.resize(routes_.router_count);
     for (const NodeId node : nodes) {
       if (node >= routes_.router_count) break;
-      route_update_times_ns_[node] = draw_route_update_ns(node);
+      update_lags_ns_[node] = draw_update_lag_ns(node, plan.epoch);
     }
   }
 }
@@ -54,7 +57,7 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
   const std::optional<StaleRoute> stale = find_stale_route(packet);
   if (!stale) return follow_current_routes(packet);
   if (stale->target == node) return leave_old_target(packet);
-  return stale->uses_previous_routes ? follow_previous_routes(node, stale->target)
+  return stale->uses_previous_routes ? follow_previous_routes(node, stale->target, packet.time_ns)
                                      : follow_route(packet, stale->target);
 }
 
@@ -63,7 +66,7 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
   const NodeId router_count = routes_.router_count;
   if (packet.time_ns >= convergence_ns_ || packet.node >= router_count || packet.is_forwarded)
     return std::nullopt;
-  if (packet.time_ns < route_update_times_ns_[packet.node])
+  if (packet.time_ns < plan_->start_ns + update_lags_ns_[packet.node])
     return StaleRoute{get_access_router(*previous_plan_, packet.get_destination()), true};
   if (packet.time_ns < plan_->start_ns + model_.scenario.handover.location_update_ns &&
       packet.get_destination() >= router_count && get_target(packet) != kNoNode) {
@@ -76,6 +79,12 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
 [[gnu::flatten]] void NextHopSelector::prefetch_converging_route(const Event& packet) const {
   const std::optional<StaleRoute> stale = find_stale_route(packet);
   const NodeId router = packet.node;
+  if (packet.time_ns >= first_revision_ns_ && !stale) {
+    const NodeId target = get_target(packet);
+    if (router >= routes_.router_count || target == kNoNode) return;
+    const RouteTable& routes = get_router_plan(router, packet.time_ns).routes;
+    return prefetch(&routes.low_bytes[routes.get_entry(router, routes.columns[target])]);
+  }
   if (!stale || stale->target == router) return prefetch_planned_route(router, get_target(packet));
   if (!stale->uses_previous_routes) return prefetch_planned_route(router, stale->target);
   if (stale->target == kNoNode) return;
@@ -91,13 +100,13 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
   return copy.is_forwarded == packet.is_forwarded ? transmitter : nullptr;
 }
 
-TimeNs NextHopSelector::draw_route_update_ns(NodeId router) const {
+TimeNs NextHopSelector::draw_update_lag_ns(NodeId router, Epoch epoch) const {
   const DistributedScheme* const scheme = model_.distributed_scheme;
   if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
   const Scenario& scenario = model_.scenario;
   const std::uint64_t bits =
-      draw_random_bits(scenario.seed, RandomPurpose::kRouteUpdateJitter, router, plan_->epoch)[0];
-  return plan_->start_ns + scenario.routing.update_delay_ns +
+      draw_random_bits(scenario.seed, RandomPurpose::kRouteUpdateJitter, router, epoch)[0];
+  return scenario.routing.update_delay_ns +
          static_cast<TimeNs>(to_bounded_integer(bits, scenario.routing.update_jitter_ns));
 }
 
@@ -135,13 +144,20 @@ NextHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
   if (target == kNoNode) return {};
   if (!is_in_transit(packet, target)) return {get_planned_transmitter(packet, target)};
   if (model_.forwarder != nullptr) return {call_forwarder(packet, target)};
-  return {.transmitter = get_planned_transmitter(packet, target),
+  const RouteTable& routes = get_router_plan(packet.node, packet.time_ns).routes;
+  const std::uint32_t column = routes.columns[target];
+  const PortIndex port = routes.revision == 0 ? local_routes_.get_next_port(packet.node, column)
+                                              : routes.get_next_port(packet.node, column);
+  return {.transmitter = port == kNoPort ? nullptr : transmitters_.get_first(packet.node) + port,
           .agent_target = model_.distributed_scheme != nullptr ? target : kNoNode};
 }
 
-NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target) {
+NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
   if (target == kNoNode) return {};
-  const RouteTable& routes = previous_plan_->routes;
+  const EpochPlan* plan = previous_plan_;
+  if (plan->next_revision != nullptr)
+    plan = &plan->get_revision(time_ns - draw_update_lag_ns(router, plan->epoch));
+  const RouteTable& routes = plan->routes;
   const PortIndex port = routes.get_next_port(router, routes.columns[target]);
   if (port == kNoPort) return {};
   const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
@@ -177,14 +193,15 @@ Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target)
     queue_delays_ns_[port] = first[port].get_wait_ns(packet.time_ns);
   }
   const PortIndex port = model_.forwarder->choose_port(
-      *plan_, {.router = router,
-               .target = target,
-               .flow = packet.get_flow(),
-               .packet = packet.get_packet(),
-               .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
-               .time_ns = packet.time_ns,
-               .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
-               .node_state = get_forwarding_state(router)});
+      get_router_plan(router, packet.time_ns),
+      {.router = router,
+       .target = target,
+       .flow = packet.get_flow(),
+       .packet = packet.get_packet(),
+       .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
+       .time_ns = packet.time_ns,
+       .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
+       .node_state = get_forwarding_state(router)});
   return port == kNoPort ? nullptr : first + port;
 }
 

@@ -30,8 +30,16 @@ class NextHopSelector {
   void begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
                    std::span<const NodeId> nodes);
 
-  /// From this time on, select_next_hop is get_planned_transmitter, unless a forwarder decides.
-  TimeNs get_convergence_ns() const { return convergence_ns_; }
+  /// True while select_next_hop is get_planned_transmitter, unless a forwarder decides.
+  bool is_converged(TimeNs time_ns) const {
+    return convergence_ns_ <= time_ns && time_ns < first_revision_ns_;
+  }
+
+  /// The revision of this epoch's plan that `router` has received by `time_ns`.
+  const EpochPlan& get_router_plan(NodeId router, TimeNs time_ns) const {
+    if (time_ns < first_revision_ns_) return *plan_;
+    return plan_->get_revision(time_ns - update_lags_ns_[router]);
+  }
 
   /// The router at which the current routes to the destination of `packet` end, or kNoNode.
   NodeId get_target(const Event& packet) const {
@@ -60,7 +68,7 @@ class NextHopSelector {
 
   /// Starts loading the routes that select_next_hop will read.
   void prefetch_route(const Event& packet) const {
-    if (packet.time_ns < convergence_ns_) return prefetch_converging_route(packet);
+    if (!is_converged(packet.time_ns)) return prefetch_converging_route(packet);
     prefetch_planned_route(packet.node, get_target(packet));
   }
 
@@ -74,7 +82,7 @@ class NextHopSelector {
   /// For a packet in transit. Returns null if the forwarder drops it.
   Transmitter* call_forwarder(const Event& packet, NodeId target);
 
-  /// The result of select_next_hop before convergence, or null if that changes the packet. Only
+  /// The result of select_next_hop unless is_converged, or null if that changes the packet. Only
   /// for schemes without a forwarder or agents.
   Transmitter* find_converging_transmitter(const Event& packet);
 
@@ -102,7 +110,8 @@ class NextHopSelector {
       local_routes_.prefetch_entry(node, routes_.columns[target]);
   }
   void prefetch_converging_route(const Event& packet) const;
-  TimeNs draw_route_update_ns(NodeId router) const;
+  /// The time that routes planned in `epoch` take to reach `router`.
+  TimeNs draw_update_lag_ns(NodeId router, Epoch epoch) const;
   std::optional<StaleRoute> find_stale_route(const Event& packet) const;
   NodeId get_standby_satellite(NodeId node) const;
   /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
@@ -110,7 +119,7 @@ class NextHopSelector {
   NextHop follow_current_routes(Event& packet);
   NextHop follow_serving_links(Event& packet);
   NextHop follow_route(const Event& packet, NodeId target);
-  NextHop follow_previous_routes(NodeId router, NodeId target);
+  NextHop follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns);
   NextHop leave_old_target(Event& packet);
   std::span<std::byte> get_forwarding_state(NodeId router) const;
 
@@ -121,10 +130,12 @@ class NextHopSelector {
   RouteTable routes_;
   LocalRoutes local_routes_;
   TimeNs convergence_ns_ = 0;
+  /// No router has a revision of this epoch's routes before this time.
+  TimeNs first_revision_ns_ = kInfiniteTime;
   /// From this time on, no packet is routed onto a secondary link.
   TimeNs standby_end_ns_ = 0;
-  /// By router of this worker. Valid before `convergence_ns_`.
-  std::vector<TimeNs> route_update_times_ns_;
+  /// By router of this worker. Valid unless is_converged.
+  std::vector<TimeNs> update_lags_ns_;
 
   std::size_t state_bytes_per_router_;
   /// The forwarding state by router. Only the pages of this worker's routers are touched.

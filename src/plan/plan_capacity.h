@@ -1,6 +1,6 @@
 #pragma once
 
-#include "scenario/scenario.h"
+#include "scenario/revision_limits.h"
 
 namespace orbitwarp {
 
@@ -12,10 +12,11 @@ inline std::size_t get_link_capacity_bytes(const Scenario& scenario) {
   return (1 << 28) + 1024 * link_count;
 }
 
-/// The same, and a route and a distance per pair of routers.
+/// The same, and a route and a distance per pair of routers, for each route table.
 inline std::size_t get_plan_capacity_bytes(const Scenario& scenario) {
   const std::size_t router_count = scenario.get_router_count();
-  return get_link_capacity_bytes(scenario) + 12 * router_count * router_count;
+  return (1 + bound_revision_count(scenario)) *
+         (get_link_capacity_bytes(scenario) + 12 * router_count * router_count);
 }
 
 }  // namespace orbitwarp

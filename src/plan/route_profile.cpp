@@ -53,7 +53,7 @@ RouteProfile FirstEpoch::measure_route_profile() const {
   profile.target_count = count_route_targets(plan_.routes);
   profile.has_forwarder = planner_.get_forwarder() != nullptr;
   if (const DistributedScheme* scheme = planner_.get_distributed_scheme()) {
-    profile.has_forwarder = scheme->get_plan_use() == PlanUse::kDistances;
+    profile.has_forwarder = scheme->get_plan_use() >= PlanUse::kDistances;
     profile.agent_state_bytes = scheme->estimate_state_bytes(scenario_.get_router_count());
     profile.port_count = plan_.ports.size();
   }

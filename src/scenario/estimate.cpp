@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/revision_limits.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -84,8 +86,9 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   // Two epochs are in memory, with a port per router and target. A forwarder adds a distance.
   const double entry_count = 1.0 * scenario.get_router_count() * routes.target_count;
   const double cache_bytes = 200 * std::min({entry_count, 1.0 * routes.path_hop_count, 5e6});
-  const double route_bytes =
-      routes.has_forwarder ? 10 * entry_count + cache_bytes : 2 * entry_count;
+  const double table_count = 2.0 * (1 + bound_revision_count(scenario));
+  const double route_bytes = routes.has_forwarder ? 5 * table_count * entry_count + cache_bytes
+                                                  : table_count * entry_count;
   double flow_bytes = 0;
   for (const TrafficTable& table : scenario.traffic)
     flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);

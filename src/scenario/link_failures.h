@@ -28,10 +28,9 @@ class LinkFailures {
   }
 
   std::vector<const Downtime*> list_failures(NodeId node, NodeId other_node) const;
-
- private:
   bool includes_link(const Downtime& failure, NodeId node, NodeId other_node) const;
 
+ private:
   const Scenario& scenario_;
   std::vector<const Downtime*> failures_;
 };

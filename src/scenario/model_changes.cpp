@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/version.h"
 #include "scenario/link_classes.h"
+#include "scenario/revision_limits.h"
 
 namespace orbitwarp {
 namespace {
@@ -37,6 +38,12 @@ std::vector<std::string> list_changes_of_version_2(const Scenario& scenario) {
   return changes;
 }
 
+bool may_revise_routes(const Scenario& scenario) {
+  const std::string& scheme = scenario.routing.scheme.value;
+  return bound_revision_count(scenario) > 0 && scheme != "link_state" && scheme != "geographic" &&
+         scheme != "elb";
+}
+
 std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
   std::vector<std::string> changes;
   if (scenario.has_tcp()) changes.emplace_back("TCP's acknowledgments and send times");
@@ -47,6 +54,7 @@ std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
   if (handover.has_history(scenario.gateways) || handover.has_history(scenario.terminals)) {
     changes.emplace_back("the first satellites of longest_visibility and hysteresis");
   }
+  if (may_revise_routes(scenario)) changes.emplace_back("the routes after a failure's detection");
   return changes;
 }
 
@@ -103,6 +111,10 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
   LoadedScenario loaded = load_input_directory(input_directory);
   if (model_version == 1) state_version_1_queues(loaded);
   if (model_version <= 2) state_version_2_tcp_settings(loaded);
+  if (model_version <= 2 && may_revise_routes(loaded.scenario)) {
+    loaded.scenario.routing.replan = false;
+    loaded.settings["routing.replan"] = "false";
+  }
   return loaded;
 }
 

@@ -85,10 +85,12 @@ BeamSettings read_beams(const TableReader& table) {
 }
 
 void read_routing(const TableReader& table, TimeNs epoch_ns, RoutingSettings& routing) {
-  routing.options = table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms"});
+  routing.options =
+      table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms", "replan"});
   routing.scheme = table.read_string("scheme", routing.scheme.value);
   routing.update_delay_ns = table.read_time("update_delay_ms", {0, kMaxEpochNs}, 0);
   routing.update_jitter_ns = table.read_time("update_jitter_ms", {0, kMaxEpochNs}, 0);
+  routing.replan = table.read_boolean("replan", routing.replan);
   const TimeNs total_ns = routing.update_delay_ns + routing.update_jitter_ns;
   if (total_ns > epoch_ns) {
     table.reject_key(routing.update_delay_ns > epoch_ns ? "update_delay_ms" : "update_jitter_ms",

@@ -132,6 +132,8 @@ struct RoutingSettings {
   /// The sum of the delay and the jitter is at most one epoch.
   TimeNs update_delay_ns = 0;
   TimeNs update_jitter_ns = 0;
+  /// Whether routes are revised within an epoch when a failure is detected or ends.
+  bool replan = true;
 };
 
 struct HandoverSettings {
@@ -221,8 +223,9 @@ struct Downtime {
   std::vector<std::array<NodeId, 2>> links{};
   double laser_fraction = 0;
 
+  TimeNs get_detected_ns() const { return start_ns + detection_ns; }
   bool is_detected(TimeNs time_ns) const {
-    return start_ns + detection_ns <= time_ns && time_ns < stop_ns;
+    return get_detected_ns() <= time_ns && time_ns < stop_ns;
   }
 };
 

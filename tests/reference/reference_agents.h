@@ -44,6 +44,10 @@ class Agents final : private RouterContext {
   void update_router(NodeId node, TimeNs now_ns, bool starts_epoch);
   void offer_message(const Message& message, TimeNs now_ns);
   void transmit_message(const Message& message, TimeNs enqueue_ns, TimeNs send_ns);
+  /// The selected router has the routes that were planned by this time.
+  TimeNs get_route_time_ns() const {
+    return time_ns_ - network_.get_update_lag_ns(router_, network_.get_epoch());
+  }
 
   TimeNs get_queue_delay_ns(PortIndex port) const override {
     return network_.get_queue_delay_ns(router_, ports_[port].neighbor, time_ns_);
@@ -52,10 +56,11 @@ class Agents final : private RouterContext {
     return ephemeris_.get_position(node, time_ns);
   }
   NodeId get_planned_next_hop(NodeId router, NodeId target) const override {
-    return network_.get_planned_next_hop(router, target, network_.get_epoch());
+    return network_.get_epochs().back().routes.get_next_hop(router, target, get_route_time_ns());
   }
   TargetDistances get_planned_distances(NodeId target) const override {
-    const RouteTable& routes = network_.get_epochs().back().plan.routes;
+    const RouteTable& routes =
+        network_.get_epochs().back().plan.get_revision(get_route_time_ns()).routes;
     return routes.get_distances(routes.columns[target]);
   }
   RandomStream create_random_stream(std::uint32_t subject) const override;

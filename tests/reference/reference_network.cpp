@@ -12,7 +12,8 @@ void Network::start_next_epoch() {
   const Epoch epoch = epochs_.size();
   std::vector<LinkCounters> counters;
   if (planner_.needs_counters() && epoch >= 2) counters = epochs_[epoch - 2].counters;
-  EpochState state{.plan = planner_.plan_next_epoch(arena_, counters)};
+  const EpochPlan plan = planner_.plan_next_epoch(arena_, counters);
+  EpochState state{.plan = plan, .routes = revise_routes(plan)};
   for (LinkIndex index = 0; index < state.plan.links.size(); ++index) {
     const Link& link = state.plan.links[index];
     const LinkState* previous = epoch == 0 ? nullptr : find_link(link.node_a, link.node_b);
@@ -22,6 +23,18 @@ void Network::start_next_epoch() {
   state.counters.resize(2 * state.links.size());
   epochs_.push_back(std::move(state));
   divide_beams();
+}
+
+EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
+  const DistributedScheme* const scheme = get_distributed_scheme();
+  if (!scenario_.routing.replan ||
+      (scheme != nullptr && scheme->get_plan_use() != PlanUse::kRevisedDistances)) {
+    return {scenario_, plan, nullptr};
+  }
+  return {scenario_, plan, [&](NodeId node, NodeId other_node, TimeNs time_ns) {
+            return is_known_down(node, other_node, time_ns) ||
+                   is_known_down(other_node, node, time_ns);
+          }};
 }
 
 CellId Network::get_cell(NodeId terminal) const {
@@ -177,15 +190,19 @@ bool Network::has_link_failed(NodeId from, NodeId to, TimeNs from_ns, TimeNs to_
   });
 }
 
+bool Network::is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns) const {
+  return std::ranges::any_of(scenario_.failures, [&](const Downtime& failure) {
+    return now_ns - failure.start_ns >= failure.detection_ns && now_ns < failure.stop_ns &&
+           (std::ranges::binary_search(failure.nodes, neighbor) ||
+            includes_link(failure, router, neighbor));
+  });
+}
+
 std::vector<RouterPort> Network::list_router_ports(NodeId router, TimeNs now_ns) const {
   const EpochPlan& plan = epochs_.back().plan;
   std::vector<RouterPort> ports;
   for (const Port& port : plan.get_ports(router)) {
-    const bool is_up = std::ranges::none_of(scenario_.failures, [&](const Downtime& failure) {
-      return now_ns - failure.start_ns >= failure.detection_ns && now_ns < failure.stop_ns &&
-             (std::ranges::count(failure.nodes, port.neighbor) > 0 ||
-              includes_link(failure, router, port.neighbor));
-    });
+    const bool is_up = !is_known_down(router, port.neighbor, now_ns);
     const LinkRate rate = get_link_rate(router, port.neighbor);
     ports.push_back({port.neighbor, is_up, plan.links[port.link].midpoint_delay_ns, rate.rate_bps,
                      rate.get_serialization_ns(rate.queue_bytes)});
@@ -254,25 +271,20 @@ std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_byt
   return send_ns;
 }
 
-bool Network::has_previous_routes(NodeId router, TimeNs now_ns) const {
+TimeNs Network::get_update_lag_ns(NodeId router, Epoch epoch) const {
   const DistributedScheme* const scheme = get_distributed_scheme();
-  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return false;
+  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
   const RoutingSettings& routing = scenario_.routing;
   const auto bits =
-      draw_random_bits(scenario_.seed, RandomPurpose::kRouteUpdateJitter, router, get_epoch());
+      draw_random_bits(scenario_.seed, RandomPurpose::kRouteUpdateJitter, router, epoch);
   const TimeNs jitter_ns = to_bounded_integer(bits[0], routing.update_jitter_ns);
-  return now_ns < get_epoch() * scenario_.epoch_ns + routing.update_delay_ns + jitter_ns;
-}
-
-NodeId Network::get_planned_next_hop(NodeId router, NodeId target, Epoch epoch) const {
-  const EpochPlan& plan = epochs_[epoch].plan;
-  const PortIndex port = plan.routes.get_next_port(router, plan.routes.columns[target]);
-  return port == kNoPort ? kNoNode : plan.get_ports(router)[port].neighbor;
+  return routing.update_delay_ns + jitter_ns;
 }
 
 NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns) {
-  const EpochPlan& plan = epochs_.back().plan;
   const NodeId router = packet.last_node;
+  const EpochPlan& plan =
+      epochs_.back().plan.get_revision(now_ns - get_update_lag_ns(router, get_epoch()));
   std::vector<TimeNs> queue_delays_ns;
   for (const Port& port : plan.get_ports(router)) {
     queue_delays_ns.push_back(get_queue_delay_ns(router, port.neighbor, now_ns));
@@ -297,7 +309,8 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
   if (is_terminal(node)) {
     const NodeId satellite = get_serving_target(node, now_ns);
     if (satellite == kNoNode || target == kNoNode) return Outcome::kNoRoute;
-    if (satellite != target && get_planned_next_hop(satellite, target, epoch) == kNoNode) {
+    if (satellite != target &&
+        epochs_[epoch].routes.get_next_hop(satellite, target, 0) == kNoNode) {
       return Outcome::kNoRoute;
     }
     return satellite;
@@ -309,7 +322,8 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
     const bool awaits_location_update =
         target != kNoNode && previous_target != kNoNode &&
         now_ns < epoch * scenario_.epoch_ns + scenario_.handover.location_update_ns;
-    if (has_previous_routes(node, now_ns)) route_epoch = epoch - 1;
+    if (now_ns < epoch * scenario_.epoch_ns + get_update_lag_ns(node, epoch))
+      route_epoch = epoch - 1;
     if (route_epoch != epoch || awaits_location_update) target = previous_target;
   }
   if (target == kNoNode) return Outcome::kNoRoute;
@@ -319,7 +333,8 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
     packet.forwarded_epoch = epoch;
     return choose_next_hop(packet, now_ns, ask_agent);
   }
-  NodeId next_hop = get_planned_next_hop(node, target, route_epoch);
+  NodeId next_hop = epochs_[route_epoch].routes.get_next_hop(
+      node, target, now_ns - get_update_lag_ns(node, route_epoch));
   if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder() != nullptr) {
     next_hop = call_forwarder(packet, target, now_ns);
   }

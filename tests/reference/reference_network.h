@@ -8,6 +8,7 @@
 
 #include "orbitwarp/distributed.h"
 #include "plan/planner.h"
+#include "reference_routes.h"
 #include "results/records.h"
 
 namespace orbitwarp::reference {
@@ -40,6 +41,7 @@ struct CellState {
 
 struct EpochState {
   EpochPlan plan;
+  EpochRoutes routes;
   /// By (node_a, node_b).
   std::map<std::pair<NodeId, NodeId>, LinkState> links;
   std::multimap<NodeId, NodeId> satellites_by_site;
@@ -86,7 +88,8 @@ class Network {
   const DistributedScheme* get_distributed_scheme() const {
     return planner_.get_distributed_scheme();
   }
-  NodeId get_planned_next_hop(NodeId router, NodeId target, Epoch epoch) const;
+  /// The time that routes planned in `epoch` take to reach `router`.
+  TimeNs get_update_lag_ns(NodeId router, Epoch epoch) const;
   /// The next hop from `packet.last_node`, or why there is none.
   std::variant<NodeId, Outcome> choose_next_hop(
       Packet& packet, TimeNs now_ns, const std::function<NodeId(NodeId target)>& ask_agent);
@@ -117,7 +120,8 @@ class Network {
   /// kNoNode.
   NodeId get_standby_satellite(NodeId site) const;
   NodeId get_serving_target(NodeId site, TimeNs now_ns) const;
-  bool has_previous_routes(NodeId router, TimeNs now_ns) const;
+  bool is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns) const;
+  EpochRoutes revise_routes(const EpochPlan& plan) const;
   NodeId call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns);
 
   const Scenario& scenario_;

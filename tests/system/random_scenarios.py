@@ -304,6 +304,24 @@ def add_link_failures(scenario, generator):
         )
 
 
+def add_route_revisions(scenario, generator):
+    """Adds short failures around one boundary, at times more than an epoch has revisions."""
+    add_link_failures(scenario, generator)
+    epoch_s = scenario["epoch_s"]
+    router_count = count_satellites(scenario["shells"]) + 2
+    boundary_s = epoch_s * generator.randint(1, 3)
+    for _ in range(generator.choice([3, 10, 90])):
+        start_s = boundary_s + epoch_s * (1.2 * generator.random() ** 2 - 1)
+        subjects = [{"laser_fraction": 0.03}, {"nodes": [generator.randrange(router_count)]}]
+        times = {
+            "start_s": round(start_s, 6),
+            "stop_s": round(start_s + epoch_s * generator.choice([0.05, 0.1, 0.1, 1.5]), 6),
+            "detection_s": epoch_s * generator.choice([0, 0.02, 0.1]),
+        }
+        scenario["failures"].append(generator.choice(subjects) | times)
+    scenario["routing"]["replan"] = generator.random() < 0.9
+
+
 def write_random_scenario(
     directory,
     seed,
@@ -312,6 +330,7 @@ def write_random_scenario(
     has_servers=False,
     avoids_gso=False,
     has_beams=False,
+    revises_routes=False,
 ):
     """Returns the path of the scenario and its settings."""
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
@@ -326,6 +345,8 @@ def write_random_scenario(
             scenario[table]["gso_avoidance_deg"] = generator.choice([2, 10, 18])
     if has_beams:
         add_beams(scenario, random.Random(f"beams {seed}"))
+    if revises_routes:
+        add_route_revisions(scenario, random.Random(f"revisions {seed}"))
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")
     return directory / "random.toml", scenario

@@ -29,6 +29,15 @@ def avoid_model_changes(settings):
             table[key] = "nearest"
 
 
+def detects_failure_within_epoch(settings):
+    epoch_ns = round(settings["epoch_s"] * 1e9)
+    return any(
+        round((failure["start_s"] + failure["detection_s"]) * 1e9) % epoch_ns
+        for failure in settings["failures"]
+        if failure["start_s"] + failure["detection_s"] < failure["stop_s"]
+    )
+
+
 def compare_with_release(directory, seed, is_dense, _cluster, **_features):
     scenario, settings = write_random_scenario(
         directory, seed, is_dense, varies_ground_links=True, has_servers=seed % 3 == 0
@@ -41,6 +50,8 @@ def compare_with_release(directory, seed, is_dense, _cluster, **_features):
     layout = draw_layout(random.Random(f"layout {seed}"), settings)
     # Without a checkpoint, the sites that stay in their workers are not serialized.
     layout.remove("--checkpoint-interval-s=0")
+    if detects_failure_within_epoch(settings):
+        layout.append("--set=routing.replan=false")
     run_orbitwarp("run", scenario, "--output", current, *layout)
     for table in [*TABLES, "transmitters"]:
         expected = run_orbitwarp("export", released, table, program=released_program).stdout

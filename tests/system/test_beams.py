@@ -134,6 +134,13 @@ def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     downlinks = export_table(tmp_path / "run", "transmitters").dropna(subset="cell")
     assert downlinks.drops.sum() > 0
     assert downlinks.groupby(["from_node", "cell"]).rate_bps.nunique().max() > 1
+    text = run_orbitwarp("explain", tmp_path / "run", "--json", "--top=1000").stdout
+    unexplained_drops = downlinks.groupby(["from_node", "cell"]).drops.sum()
+    for location in json.loads(text)["drop_locations"]:
+        downlink = location["transmitter"] or {}
+        if location["reason"] in ("queue_full", "link_loss") and downlink.get("cell") is not None:
+            unexplained_drops[downlink["from_node"], downlink["cell"]] -= location["packets"]
+    assert not unexplained_drops.any()
 
 
 def test_time_ranges_agree_with_reference_simulator(tmp_path):

@@ -134,9 +134,8 @@ def test_link_state_router_regains_its_routes_after_an_undetected_failure(tmp_pa
 @pytest.mark.parametrize("subject", ["links = [[1, 2]]", "nodes = [2]"])
 def test_neighbor_learns_of_failure_after_detection_time(tmp_path, subject, detection_ms):
     times = f"start_s = 2.25\nstop_s = 2.8\ndetection_s = {detection_ms / 1000}"
-    run = RingRun(
-        tmp_path, "routing.scheme=fast_reroute", tables=f"[[failures]]\n{subject}\n{times}"
-    )
+    settings = ["routing.scheme=fast_reroute", "routing.replan=false"]
+    run = RingRun(tmp_path, *settings, tables=f"[[failures]]\n{subject}\n{times}")
     # A ring has no alternates, so satellite 1 drops what arrives while it knows of the failure.
     arrivals = run.export_table("hops").query("to_node == 1")
     is_known = arrivals.arrive_ns.between((2250 + detection_ms) * MILLISECOND, 2800 * MILLISECOND)
@@ -147,7 +146,8 @@ def test_neighbor_learns_of_failure_after_detection_time(tmp_path, subject, dete
 
 @pytest.mark.parametrize("link", [(0, 1), (2, TARGET)])
 def test_plan_leaves_out_a_failed_link_from_the_next_boundary(tmp_path, link):
-    run = RingRun(tmp_path, tables=f"[[failures]]\nlinks = [{list(link)}]\nstart_s = 2.25")
+    failure = f"[[failures]]\nlinks = [{list(link)}]\nstart_s = 2.25"
+    run = RingRun(tmp_path, "routing.replan=false", tables=failure)
     links = run.export_table("links").query(f"node_a == {link[0]} and node_b == {link[1]}")
     assert links.epoch.max() == 2
     packets = run.export_table("packets").query(f"ended_ns > {2 * SECOND}")
@@ -169,7 +169,8 @@ def test_fast_reroute_delivers_exactly_where_a_loop_free_alternate_exists(tmp_pa
         f"{{links=[{list(link)}], start_s={start_ms / 1000}, stop_s={(start_ms + 80) / 1000}}}"
         for link, start_ms in starts_ms.items()
     ]
-    run = GridRun(tmp_path, "fast_reroute", f"failures=[{','.join(failures)}]")
+    settings = ["routing.replan=false", f"failures=[{','.join(failures)}]"]
+    run = GridRun(tmp_path, "fast_reroute", *settings)
     distances = baseline.distances
     outcomes = set()
     for hop in baseline.laser_hops.itertuples():

@@ -28,6 +28,7 @@ SETTINGS = {
     "lasers.queue_bytes": 3000,
 }
 LONGEST_VISIBILITY = {"handover.scheme": "longest_visibility", "handover.steady_start": False}
+LASER_FAILURE = {"failures": [{"laser_fraction": 0.1, "start_s": 20, "detection_s": 1}]}
 SOFT_HANDOVER = {"terminals.antennas": 2, "handover.make_before_break": True}
 
 
@@ -158,6 +159,7 @@ def test_warmup_changes_no_step_and_applies_to_the_saved_run(tmp_path):
         ("handover", LONGEST_VISIBILITY, choose_longest_visible),
         ("handover", SOFT_HANDOVER, choose_two_highest),
         ("routing", {}, lambda observation: observation["delay_ms"]),
+        ("routing", LASER_FAILURE, lambda observation: observation["delay_ms"]),
     ],
 )
 def test_policy_gives_the_results_of_the_built_in_scheme(tmp_path, control, settings, policy):

@@ -178,10 +178,13 @@ def test_hops_decide_between_two_full_transmitters(tmp_path, hop_sample, expecte
 @pytest.mark.parametrize(
     "scheme, key, extent, reasons",
     [
-        ("min_hop", "failures", "links=[[0, 1]]", ["link_down"]),
-        ("min_hop", "failures", "laser_fraction=1", ["link_down"]),
-        ("min_hop", "failures", "nodes=[1]", ["node_failed"]),
-        ("fast_reroute", "failures", "links=[[0, 1]], detection_s=0.1", ["link_down", "no_route"]),
+        ("min_hop", "failures", "links=[[0, 1]], detection_s=1", ["link_down"]),
+        ("min_hop", "failures", "laser_fraction=1, detection_s=1", ["link_down"]),
+        ("min_hop", "failures", "nodes=[1], detection_s=1", ["node_failed"]),
+        # The revised routes end at satellite 0, which is no neighbor of these failures.
+        ("min_hop", "failures", "nodes=[3], detection_s=0.1", ["no_route", "node_failed"]),
+        ("min_hop", "failures", "links=[[1, 2]], detection_s=0.1", ["link_down", "no_route"]),
+        ("elb", "failures", "links=[[0, 1]], detection_s=0.1", ["link_down", "no_route"]),
         ("min_hop", "outages", f"nodes=[{TARGET}]", ["no_route"]),
     ],
 )

@@ -135,7 +135,8 @@ def test_failed_node_drops_packets_until_the_plan_excludes_it(
     tmp_path, detection_s, first_excluded_epoch
 ):
     failure = f"[[failures]]\nnodes = [1]\nstart_s = 2.25\nstop_s = 5\ndetection_s = {detection_s}"
-    packets = RingRun(tmp_path, "duration_s=8", tables=failure).export_packets()
+    settings = ["duration_s=8", "routing.replan=false"]
+    packets = RingRun(tmp_path, *settings, tables=failure).export_packets()
     assert get_results(packets, 1, 1, 2.249) == {("delivered", NEW_PATH)}
     assert get_results(packets, 1, 2.25, first_excluded_epoch) == {("node_failed", (0, 1))}
     assert get_results(packets, 0, first_excluded_epoch, 4.8) == {("delivered", DETOUR_PATH)}

@@ -46,12 +46,12 @@ Vector3 AgentContext::get_position(NodeId node, TimeNs time_ns) const {
 
 NodeId AgentContext::get_planned_next_hop(NodeId router, NodeId target) const {
   if (router >= get_router_count()) throw Error("node {} is not a router", router);
-  const PortIndex port = plan_->routes.get_next_port(router, get_column(target));
+  const PortIndex port = get_routes().get_next_port(router, get_column(target));
   return port == kNoPort ? kNoNode : plan_->get_ports(router)[port].neighbor;
 }
 
 TargetDistances AgentContext::get_planned_distances(NodeId target) const {
-  return plan_->routes.get_distances(get_column(target));
+  return get_routes().get_distances(get_column(target));
 }
 
 RandomStream AgentContext::create_random_stream(std::uint32_t subject) const {

@@ -5,6 +5,7 @@
 
 #include "network/agents/control_packets.h"
 #include "network/agents/timer_set.h"
+#include "network/next_hop_selector.h"
 
 namespace orbitwarp {
 
@@ -31,8 +32,9 @@ struct alignas(kCacheLineBytes) AgentHost {
 /// The engine's RouterContext. It validates the arguments that an agent passes.
 class AgentContext final : public RouterContext {
  public:
-  AgentContext(const NetworkModel& model, ControlPackets& control_packets)
-      : model_(model), control_packets_(control_packets) {}
+  AgentContext(const NetworkModel& model, const NextHopSelector& next_hops,
+               ControlPackets& control_packets)
+      : model_(model), next_hops_(next_hops), control_packets_(control_packets) {}
 
   void begin_epoch(const EpochPlan& plan);
 
@@ -64,8 +66,12 @@ class AgentContext final : public RouterContext {
   void validate_unusable_port(PortIndex port, NodeId target) const;
   Transmitter& get_transmitter(PortIndex port) const;
   std::uint32_t get_column(NodeId target) const;
+  const RouteTable& get_routes() const {
+    return next_hops_.get_router_plan(router_, time_ns_).routes;
+  }
 
   const NetworkModel& model_;
+  const NextHopSelector& next_hops_;
   ControlPackets& control_packets_;
   const EpochPlan* plan_ = nullptr;
   AgentHost* host_ = nullptr;

@@ -69,7 +69,7 @@ class RouterAgents {
   PartitionState& state_;
   NodeId router_count_;
   ControlPackets control_packets_;
-  AgentContext context_{state_.model, control_packets_};
+  AgentContext context_{state_.model, state_.next_hops, control_packets_};
   bool is_suspended_ = false;
   LargeVector<AgentHost> hosts_;
   /// By router. Only the entries of this partition's routers are used.

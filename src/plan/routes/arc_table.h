@@ -27,7 +27,8 @@ struct ArcTable {
       const auto ports = graph.get_ports(router);
       for (PortIndex port = 0; port < ports.size(); ++port) {
         Arc& arc = port < kRowWidth ? rows[router][port] : extra_arcs.emplace_back();
-        arc = {ports[port].neighbor, static_cast<Distance>(ports[port].weight)};
+        arc = {ports[port].is_up ? ports[port].neighbor : router,
+               static_cast<Distance>(ports[port].weight)};
       }
       first_extra_arc[router + 1] = extra_arcs.size();
     }
@@ -38,7 +39,8 @@ struct ArcTable {
             extra_arcs.data() + first_extra_arc[router + 1]};
   }
 
-  /// By router: its first ports, padded with loops, which are on no shortest path.
+  /// By router: its first ports, padded with loops, which are on no shortest path. A port that is
+  /// down is a loop too.
   std::vector<Row> rows;
   /// The remaining ports of router r are [first_extra_arc[r], first_extra_arc[r + 1]).
   std::vector<std::uint32_t> first_extra_arc;

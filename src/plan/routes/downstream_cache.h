@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/large_vector.h"
-#include "orbitwarp/forwarding.h"
+#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 
@@ -25,8 +25,8 @@ class DownstreamCache {
     std::uint16_t planned_port = 0;
   };
 
-  static std::uint64_t make_key(NodeId router, std::uint32_t column) {
-    return std::uint64_t{column + 1} << 32 | router;
+  static std::uint64_t make_key(const RouteTable& routes, NodeId router, std::uint32_t column) {
+    return std::uint64_t{(routes.revision << 24) + column + 1} << 32 | router;
   }
 
   /// Empties the cache unless its entries belong to `epoch`.

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "plan/routes/route_revisions.h"
 
 namespace orbitwarp {
 
@@ -54,6 +55,20 @@ void EpochRoutingContext::plan_shortest_paths(
   routes_ = find_shortest_paths(
       graph_, inputs_.targets,
       {.keep_distances = inputs_.needs_distances, .thread_count = inputs_.thread_count}, arena_);
+  has_shortest_paths_ = true;
+}
+
+RouteTable EpochRoutingContext::plan_revision(const std::vector<bool>& is_port_up) {
+  const LinkPlan& links = inputs_.links;
+  const std::span ports = arena_.copy(ports_);
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    ports[index].is_up = is_port_up[index];
+    if (ports[index].weight == 0)
+      ports[index].weight = links.links[links.ports[index].link].midpoint_delay_ns;
+  }
+  return revise_routes(get_route_table(), !has_shortest_paths_,
+                       {graph_.first_port, ports, graph_.relay_count}, inputs_.thread_count,
+                       arena_);
 }
 
 NodeId EpochRoutingContext::get_next_hop(NodeId router, NodeId target) const {
@@ -70,6 +85,7 @@ void EpochRoutingContext::set_next_hop(NodeId router, NodeId target, NodeId next
   const PortIndex port = find_port(router, target, next_hop);
   if (router == target) return;
   routes.set_next_port(router, column, port);
+  has_shortest_paths_ = false;
   routes.table.hash = hash_bytes(view_bytes(std::array{router, column, port}), routes.table.hash);
 }
 

@@ -27,6 +27,8 @@ class EpochRoutingContext final : public RoutingContext {
 
   /// The routes that the scheme has planned.
   const RouteTable& get_route_table() { return get_or_create_routes().table; }
+  /// Those routes without the ports that are down. `is_port_up` is parallel to LinkPlan::ports.
+  RouteTable plan_revision(const std::vector<bool>& is_port_up);
 
   Epoch get_epoch() const override { return inputs_.links.epoch; }
   TimeNs get_start_ns() const override { return inputs_.links.start_ns; }
@@ -55,6 +57,8 @@ class EpochRoutingContext final : public RoutingContext {
   std::span<ForwardingPort> ports_;
   PortGraph graph_;
   std::optional<MutableRouteTable> routes_;
+  /// True if `routes_` is the unmodified result of plan_shortest_paths.
+  bool has_shortest_paths_ = false;
 };
 
 }  // namespace orbitwarp

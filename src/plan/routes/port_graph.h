@@ -7,7 +7,8 @@
 
 namespace orbitwarp {
 
-/// A directed graph in which every port has a reverse port, possibly of another weight.
+/// A directed graph in which every port has a reverse port, possibly of another weight. The two
+/// are both up or both down.
 struct PortGraph {
   /// The ports of router r are [first_port[r], first_port[r + 1]), sorted by neighbor.
   std::span<const std::uint32_t> first_port;

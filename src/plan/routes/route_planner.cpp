@@ -2,6 +2,7 @@
 
 #include "base/serialization.h"
 #include "plan/routes/epoch_routing_context.h"
+#include "plan/routes/route_revisions.h"
 #include "plan/routes/scheme_forwarder.h"
 
 namespace orbitwarp {
@@ -52,11 +53,17 @@ RoutePlanner::RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris,
 
 bool RoutePlanner::needs_distances() const {
   return forwarder_ != nullptr || (distributed_scheme_ != nullptr &&
-                                   distributed_scheme_->get_plan_use() == PlanUse::kDistances);
+                                   distributed_scheme_->get_plan_use() >= PlanUse::kDistances);
 }
 
-RouteTable RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
-                                     std::span<const LinkCounters> counters) {
+bool RoutePlanner::needs_revisions() const {
+  return scenario_.routing.replan &&
+         (distributed_scheme_ == nullptr ||
+          distributed_scheme_->get_plan_use() == PlanUse::kRevisedDistances);
+}
+
+std::vector<RouteTable> RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
+                                                  std::span<const LinkCounters> counters) {
   const std::vector<NodeId> targets = find_targets(links);
   EpochRoutingContext context({.scenario = scenario_,
                                .ephemeris = ephemeris_,
@@ -72,7 +79,14 @@ RouteTable RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
     counted_links_.resize(links.links.size());
     std::ranges::transform(links.links, counted_links_.begin(), &Link::previous_index);
   }
-  return context.get_route_table();
+  std::vector tables = {context.get_route_table()};
+  if (!needs_revisions()) return tables;
+  for (const KnownLinks& known : schedule_revisions(scenario_, links)) {
+    tables.push_back(context.plan_revision(known.is_port_up));
+    tables.back().revision = tables.size() - 1;
+    tables.back().revision_ns = known.start_ns;
+  }
+  return tables;
 }
 
 std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {

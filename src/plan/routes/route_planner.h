@@ -28,8 +28,9 @@ class RoutePlanner {
 
   /// Plans the routes of `links`, and their hash, into `arena`. Keeps no pointer into either.
   /// `counters` are those of epoch `links.epoch - 2`, two per link of that epoch, or empty.
-  RouteTable plan_routes(const LinkPlan& links, Arena& arena,
-                         std::span<const LinkCounters> counters);
+  /// Returns the tables by RouteTable::revision.
+  std::vector<RouteTable> plan_routes(const LinkPlan& links, Arena& arena,
+                                      std::span<const LinkCounters> counters);
 
   /// All that later routes depend on.
   Bytes save_state() const;
@@ -38,6 +39,7 @@ class RoutePlanner {
  private:
   std::vector<NodeId> find_targets(const LinkPlan& links) const;
   bool needs_distances() const;
+  bool needs_revisions() const;
 
   const Scenario& scenario_;
   const Ephemeris& ephemeris_;

@@ -10,6 +10,10 @@ std::span<const ForwardingPort> get_forwarding_ports(const EpochPlan& plan, Node
   return plan.routes.forwarding_ports.subspan(first_port, plan.first_port[router + 1] - first_port);
 }
 
+bool can_receive(const ForwardingPort& port, NodeId target) {
+  return port.neighbor_can_relay || port.neighbor == target;
+}
+
 [[noreturn]] void throw_invalid_port(const ForwardingContext& context, PortIndex port) {
   if (port >= context.ports.size()) {
     throw Error("the next hop of node {} toward node {} is not a neighbor: port {} of {} ports",
@@ -55,22 +59,24 @@ class SchemeForwarder final : public Forwarder {
     return instance_.call_with_error_context(plan.epoch, [&] {
       const PortIndex port = scheme_.choose_port(context, request.node_state);
       // Reading the port is often a cache miss, and needless if every router relays.
-      if (port < context.ports.size() && (all_routers_relay_ || context.is_usable(port)))
+      if (port < context.ports.size() &&
+          (all_routers_relay_ || can_receive(context.ports[port], context.target)))
         return port;
       if (port == kNoPort) return port;
       throw_invalid_port(context, port);
     });
   }
 
-  void prefetch_route(const EpochPlan&, NodeId router, std::uint32_t column) const override {
-    __builtin_prefetch(cache_.get_home_slot(DownstreamCache::make_key(router, column)));
+  void prefetch_route(const EpochPlan& plan, NodeId router, std::uint32_t column) const override {
+    __builtin_prefetch(
+        cache_.get_home_slot(DownstreamCache::make_key(plan.routes, router, column)));
   }
 
  private:
   /// Sets the planned port and the downstream ports of `context`.
   void load_route(const EpochPlan& plan, std::uint32_t column, ForwardingContext& context) const {
     cache_.select_epoch(plan.epoch);
-    const std::uint64_t key = DownstreamCache::make_key(context.router, column);
+    const std::uint64_t key = DownstreamCache::make_key(plan.routes, context.router, column);
     const DownstreamCache::Entry* entry = cache_.find_entry(key);
     if (entry == nullptr) [[unlikely]] {
       context.planned_port = plan.routes.get_next_port(context.router, column);

@@ -20,12 +20,12 @@ constexpr Weight kMaxNarrowWeight = Weight{1} << 29;
 
 struct WeightSummary {
   Weight maximum = 1;
-  /// The median of a sample.
   Weight typical = 1;
 };
 
-WeightSummary summarize_weights(std::span<const ForwardingPort> ports) {
-  if (ports.empty()) return {};
+/// The median of a sample.
+Weight find_typical_weight(std::span<const ForwardingPort> ports) {
+  if (ports.empty()) return 1;
   constexpr std::size_t kSampleSize = 255;
   std::vector<Weight> sample;
   for (std::size_t index = 0; index < ports.size(); index += ports.size() / kSampleSize | 1) {
@@ -33,7 +33,12 @@ WeightSummary summarize_weights(std::span<const ForwardingPort> ports) {
   }
   const auto median = sample.begin() + sample.size() / 2;
   std::ranges::nth_element(sample, median);
-  return {std::ranges::max(ports, {}, &ForwardingPort::weight).weight, *median};
+  return *median;
+}
+
+WeightSummary summarize_weights(std::span<const ForwardingPort> ports) {
+  if (ports.empty()) return {};
+  return {std::ranges::max(ports, {}, &ForwardingPort::weight).weight, find_typical_weight(ports)};
 }
 
 /// Given the links and the targets, the weights determine the next hops, and are far fewer.
@@ -53,6 +58,7 @@ std::optional<ArcTable<Distance>> reverse_arcs(const PortGraph& graph) {
     for (const ForwardingPort& port : graph.get_ports(router)) {
       const std::uint32_t reverse_port = next_port[port.neighbor]++;
       ports[reverse_port] = {.neighbor = router < graph.relay_count ? router : port.neighbor,
+                             .is_up = port.is_up,
                              .weight = port.weight};
       is_symmetric &= graph.ports[reverse_port].weight == port.weight;
     }
@@ -153,11 +159,17 @@ class TableSolver {
 
 MutableRouteTable find_shortest_paths(const PortGraph& graph, std::span<const NodeId> targets,
                                       const ShortestPathOptions& options, Arena& arena) {
+  const std::vector<NodeId> column_targets = order_targets_in_batches(
+      graph, targets, find_typical_weight(graph.ports), options.thread_count);
+  return find_shortest_paths_by_column(graph, column_targets, options, arena);
+}
+
+MutableRouteTable find_shortest_paths_by_column(const PortGraph& graph,
+                                                std::span<const NodeId> column_targets,
+                                                const ShortestPathOptions& options, Arena& arena) {
   const WeightSummary weights = summarize_weights(graph.ports);
-  const std::vector<NodeId> column_targets =
-      order_targets_in_batches(graph, targets, weights.typical, options.thread_count);
   MutableRouteTable routes(graph, column_targets, arena);
-  if (targets.empty()) return routes;
+  if (column_targets.empty()) return routes;
   routes.table.hash = hash_weights(graph.ports, routes.table.hash);
   const std::size_t word_count = options.keep_distances ? routes.low_bytes.size() : 0;
 

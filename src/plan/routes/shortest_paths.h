@@ -19,4 +19,9 @@ struct ShortestPathOptions {
 MutableRouteTable find_shortest_paths(const PortGraph& graph, std::span<const NodeId> targets,
                                       const ShortestPathOptions& options, Arena& arena);
 
+/// The same, with `column_targets[i]` in column `i`. Their order affects only the speed.
+MutableRouteTable find_shortest_paths_by_column(const PortGraph& graph,
+                                                std::span<const NodeId> column_targets,
+                                                const ShortestPathOptions& options, Arena& arena);
+
 }  // namespace orbitwarp

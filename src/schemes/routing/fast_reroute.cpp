@@ -1,4 +1,4 @@
-// Shortest-delay routes, repaired locally with loop-free alternates.
+// Shortest-delay routes, repaired locally with loop-free alternates until revised routes arrive.
 //
 // An alternate is a neighbor whose planned path does not return to this router. The header lists
 // the routers that have repaired the packet, each plus 1. An alternate must avoid these too, so
@@ -71,6 +71,7 @@ class FastReroute : public DistributedScheme {
   std::unique_ptr<RouterAgent> create_agent() const override {
     return std::make_unique<FastRerouteAgent>();
   }
+  PlanUse get_plan_use() const override { return PlanUse::kRevisedDistances; }
 };
 
 ORBITWARP_REGISTER_SCHEME(FastReroute);

@@ -23,7 +23,7 @@ struct TestGraph {
   TestGraph(NodeId router_count, NodeId relay_count, ArcWeights arc_weights)
       : weights(std::move(arc_weights)), first_port(router_count + 1) {
     for (const auto& [ends, weight] : weights) {
-      ports.push_back({ends.second, ends.second < relay_count, weight});
+      ports.push_back({ends.second, ends.second < relay_count, true, weight});
       ++first_port[ends.first + 1];
     }
     std::partial_sum(first_port.begin(), first_port.end(), first_port.begin());

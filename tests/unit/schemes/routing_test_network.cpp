@@ -30,9 +30,9 @@ void RoutingTestNetwork::plan_next_epoch(LinkDelays delays) {
   set_links(delays);
   plan_.epoch = counters_by_epoch_.size();
   counters_by_epoch_.emplace_back(2 * delays.size());
-  plan_.routes = planner_->plan_routes(
-      plan_, arena_,
-      plan_.epoch >= 2 ? counters_by_epoch_[plan_.epoch - 2] : std::vector<LinkCounters>());
+  const std::vector counters =
+      plan_.epoch >= 2 ? counters_by_epoch_[plan_.epoch - 2] : std::vector<LinkCounters>();
+  plan_.routes = planner_->plan_routes(plan_, arena_, counters).front();
 }
 
 void RoutingTestNetwork::set_sent_bytes(NodeId from, NodeId to, std::uint64_t bytes) {

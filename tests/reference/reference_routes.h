@@ -1,0 +1,41 @@
+// The route revisions of the reference simulator, as docs/packet-rules.md defines them. Only the
+// routes and the weights of the epoch's start come from the planner.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "plan/epoch_plan.h"
+
+namespace orbitwarp::reference {
+
+class EpochRoutes {
+ public:
+  using IsKnownDown = std::function<bool(NodeId from, NodeId to, TimeNs time_ns)>;
+
+  /// `is_known_down` is empty if the scheme's routes are never revised.
+  EpochRoutes(const Scenario& scenario, const EpochPlan& plan, const IsKnownDown& is_known_down);
+
+  /// By the last routes that were planned at or before `time_ns`. kNoNode if there is none.
+  NodeId get_next_hop(NodeId router, NodeId target, TimeNs time_ns) const;
+
+ private:
+  struct Revision {
+    /// By (from, to).
+    std::set<std::pair<NodeId, NodeId>> down_links;
+    /// By target and router. Filled on demand.
+    mutable std::map<NodeId, std::map<NodeId, Weight>> distances{};
+  };
+
+  NodeId get_initial_next_hop(NodeId router, NodeId target) const;
+  Weight get_weight(NodeId from, NodeId to) const;
+  bool is_path_intact(const Revision& revision, NodeId router, NodeId target) const;
+  const std::map<NodeId, Weight>& find_distances(const Revision& revision, NodeId target) const;
+
+  EpochPlan plan_;
+  NodeId relay_count_;
+  std::map<TimeNs, Revision> revisions_;
+};
+
+}  // namespace orbitwarp::reference

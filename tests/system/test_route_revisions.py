@@ -1,0 +1,78 @@
+"""Central routes are revised within an epoch when a failure is detected or ends."""
+
+import pytest
+from equatorial_ring import MILLISECOND, RingRun
+from program import run_orbitwarp
+from reference_comparison import compare_random_scenario
+from time_range_comparison import compare_time_ranges
+
+# The target stays on satellite 2, so the path is 0, 1, 2 or the other way around the ring.
+TERMINALS = "name,latitude_deg,longitude_deg\nsource,0,0\ntarget,0,30\n"
+
+
+def run_ring(directory, failures, *settings):
+    directory.mkdir(exist_ok=True)
+    tables = ", ".join(f"{{{failure}}}" for failure in failures)
+    return RingRun(directory, f"failures=[{tables}]", *settings, terminals=TERMINALS)
+
+
+def list_detour_times_ms(run):
+    """When satellite 0 queued packets for the long way. They are 2 ms apart."""
+    return run.export_table("hops").query("from_node == 0 & to_node == 23").enqueue_ns / MILLISECOND
+
+
+@pytest.mark.parametrize("scheme", ["shortest_delay", "multipath", "queue_aware"])
+def test_loss_does_not_depend_on_the_start_within_the_epoch(tmp_path, scheme):
+    # The detection or the update falls before, on and after the boundary at 2 s.
+    for start_s in (1.3, 1.85, 1.9, 1.95, 2):
+        run = run_ring(
+            tmp_path / str(start_s),
+            [f"links=[[0, 1]], start_s={start_s}, detection_s=0.05"],
+            f"routing.scheme={scheme}",
+            "routing.update_delay_ms=100",
+        )
+        drops = run.export_table("packets").query("outcome != 'delivered'")
+        assert len(drops) == pytest.approx((50 + 100) / 2, abs=1), start_s
+
+
+@pytest.mark.parametrize("scheme", ["min_hop", "load_aware", "fast_reroute"])
+@pytest.mark.parametrize("subject", ["links=[[1, 2]]", "nodes=[1]"])
+def test_detour_lasts_from_the_detection_to_the_end_of_the_failure(tmp_path, subject, scheme):
+    failure = f"{subject}, start_s=0.2, stop_s=0.7, detection_s=0.1"
+    run = run_ring(tmp_path, [failure], f"routing.scheme={scheme}", "routing.update_delay_ms=30")
+    times_ms = list_detour_times_ms(run)
+    assert 330 <= times_ms.min() < 332 and 728 <= times_ms.max() < 730
+
+
+@pytest.mark.parametrize("setting", ["routing.replan=false", "routing.scheme=elb"])
+def test_routes_without_revisions_wait_for_the_boundary(tmp_path, setting):
+    run = run_ring(tmp_path, ["nodes=[1], start_s=0.2"], setting)
+    assert 1000 <= list_detour_times_ms(run).min() < 1002
+
+
+@pytest.mark.parametrize("subject, expected_ms", [("[[9, 10]]", 1000 * 3 / 33), ("[[9, 11]]", 70)])
+def test_revisions_beyond_half_of_the_limit_are_held_down(tmp_path, subject, expected_ms):
+    # If the link exists, its 40 changes take 34 of the 64 revisions: the last one covers seven.
+    flaps = [f"links={subject}, start_s=0.0{ms}, stop_s=0.0{ms + 1}" for ms in range(10, 50, 2)]
+    run = run_ring(tmp_path, [*flaps, "nodes=[1], start_s=0.07"])
+    assert 0 <= list_detour_times_ms(run).min() - expected_ms < 2
+
+
+def has_revised_paths(directory):
+    """True if the run in `directory` has other hops without revisions."""
+    options = ["--processes=1", "--set=routing.replan=false", "--output", directory / "unrevised"]
+    run_orbitwarp("run", directory / "random.toml", *options)
+    hops = [run_orbitwarp("export", directory / run, "hops").stdout for run in ("run", "unrevised")]
+    return hops[0] != hops[1]
+
+
+@pytest.mark.parametrize("seed", [4010, 4011, 4018, 4022])
+def test_engine_agrees_with_reference_simulator(tmp_path, seed):
+    compare_random_scenario(tmp_path, seed, varies_ground_links=True, revises_routes=True)
+    assert has_revised_paths(tmp_path)
+
+
+def test_time_ranges_agree_with_reference_simulator(tmp_path):
+    features = {"revises_routes": True, "avoids_gso": True}
+    assert compare_time_ranges(tmp_path, 4000, forces_join=True, **features)
+    assert has_revised_paths(tmp_path)
