@@ -191,18 +191,15 @@ void EpochPipeline::exchange_worker_maps(Epoch epoch, const Placement& placement
 void EpochPipeline::retire_epoch(Epoch epoch) {
   const MachineBus& bus = machine_.bus;
   for (PartitionIndex worker = 0; worker < bus.get_layout().get_worker_count(); ++worker) {
-    const auto has_handed_off = [&] { return bus.get_progress(worker).handoff_count > epoch + 1; };
-    while (!has_handed_off()) {
-      bus.get_planner_notifier().sleep_unless(get_progress_topic(worker), has_handed_off);
+    const auto has_executed = [&] { return bus.get_progress(worker).executed_count > epoch; };
+    while (!has_executed()) {
+      bus.get_planner_notifier().sleep_unless(get_progress_topic(worker), has_executed);
     }
   }
 
   const EpochContext& context = machine_.slots.get_context(epoch);
   if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
   load_meter_.measure_epoch(context);
-  std::vector<double> busy_times_s(context.owner_loads.size());
-  std::ranges::transform(context.owner_loads, busy_times_s.begin(), &WorkerLoad::events_s);
-  placer_.balance_owners(busy_times_s);
   MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
   output.profile.migrated_satellites = context.placement.migrated_satellites;
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;

@@ -30,22 +30,6 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
     core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1), 1);
 }
 
-void WorkerPlacer::balance_owners(std::span<const double> busy_times_s) {
-  // Shorter times are mostly noise.
-  constexpr double kMinMeanTimeS = 0.05;
-  // A correction takes effect two epochs later, so a greater gain would oscillate.
-  constexpr double kGain = 0.4;
-  constexpr double kRetention = 0.9;
-  const double mean_s = std::reduce(busy_times_s.begin(), busy_times_s.end()) / busy_times_s.size();
-  if (layout_.pinned_core_count != layout_.owner_count || mean_s < kMinMeanTimeS) return;
-  owner_speeds_.resize(layout_.owner_count, 1);
-  for (PartitionIndex owner = 0; owner < layout_.owner_count; ++owner) {
-    const double speed = owner_speeds_[owner] * (1 + kGain * (1 - busy_times_s[owner] / mean_s));
-    owner_speeds_[owner] = std::clamp(1 + kRetention * (speed - 1), 0.6, 1.5);
-  }
-  owner_partitioner_.set_speeds(owner_speeds_);
-}
-
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
   const EpochPlan& plan = graph.get_plan();

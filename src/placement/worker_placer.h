@@ -19,10 +19,6 @@ class WorkerPlacer {
   Placement place_next_epoch(const RouterGraph& graph, const MachineAssignment& assignment,
                              Arena& arena);
 
-  /// Takes the time that each owner spent on the events of an epoch. If each is pinned to a core,
-  /// the slower ones then get less load.
-  void balance_owners(std::span<const double> busy_times_s);
-
  private:
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
@@ -39,7 +35,6 @@ class WorkerPlacer {
   MachineLayout layout_;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
-  std::vector<double> owner_speeds_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.
   std::vector<Partitioner> core_partitioners_;
   Partitioner replica_partitioner_;

@@ -37,6 +37,9 @@ struct alignas(kCacheLineBytes) PartitionProgress {
   std::atomic<Promise> promise = -1;
   /// The number of epochs from 0 whose starting snapshots the partition has sent.
   std::atomic<Epoch> handoff_count = 0;
+  /// The number of epochs from 0 whose routes a worker no longer reads, and whose totals it has
+  /// written to the EpochContext.
+  std::atomic<Epoch> executed_count = 0;
   /// For progress reports only.
   std::atomic<std::uint64_t> packet_events = 0;
   /// By get_ring_index of the receiver: the write position of the partition's EventRing.

@@ -31,8 +31,9 @@ struct EpochContext {
 
 /// The shared memory of the epochs in progress. Constructed before the workers are forked.
 ///
-/// The slot of epoch `k` may be rewritten once every local worker has handed off epoch `k`, or
-/// epoch `k + 1` if route updates take time. Either way, that is when epoch `k + 2` can be planned.
+/// Epoch `k + 2` is planned once every local worker has executed epoch `k`. It overwrites the
+/// routes of epoch `k`, or of `k - 1` if route updates take time. The hand-off still reads context
+/// `k`.
 class EpochSlots {
  public:
   explicit EpochSlots(const Scenario& scenario)
@@ -40,8 +41,8 @@ class EpochSlots {
                              0),
         header_arena_(kHugePageBytes, Arena::Sharing::kSharedWithChildren),
         published_count_(header_arena_.construct<std::atomic<Epoch>>(1).front()),
-        contexts_(header_arena_.construct<EpochContext>(keeps_previous_plan_ ? 3 : 2)) {
-    while (arenas_.size() < contexts_.size()) {
+        contexts_(header_arena_.construct<EpochContext>(3)) {
+    while (arenas_.size() < (keeps_previous_plan_ ? 3 : 2)) {
       arenas_.emplace_back(get_plan_capacity_bytes(scenario), Arena::Sharing::kSharedWithChildren);
     }
   }

@@ -45,14 +45,11 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   }
   is_replicated = resolve_replication(*this);
   if (is_replicated == false) {
-    // Only a run that has the whole machine knows which cores are its own.
+    // Only a run that has the whole machine knows which cores are its own. With a core each, pinned
+    // workers would all wait for one that another program preempts.
     const cpu_set_t cores = get_thread_affinity();
-    const bool has_one_core_each = layout.machine_count == 1 && layout.owner_count <= core_count &&
-                                   layout.owner_count >= core_count - core_count / 8;
-    if ((has_one_core_each || layout.owner_count >= 2 * core_count) &&
-        std::cmp_equal(core_count, CPU_COUNT(&cores))) {
-      layout.pinned_core_count = std::min(core_count, layout.owner_count);
-    }
+    if (layout.owner_count >= 2 * core_count && std::cmp_equal(core_count, CPU_COUNT(&cores)))
+      layout.pinned_core_count = core_count;
     return;
   }
   const double useful_count = is_failpoint_active("overstate_replica_load")

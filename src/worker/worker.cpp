@@ -109,13 +109,15 @@ class Worker final : private LogicalProcess {
       execute_epoch(context);
       charge_time(profile_.events_s);
       crash_at_failpoint("before_handoff");
+      if (is_owner_) record_totals(context);
+      // The planner would stall the lockstep, so it starts while the workers write their output.
+      bus_.get_progress(index_).executed_count = epoch_ + 1;
+      bus_.get_planner_notifier().notify(get_progress_topic(index_));
       if (settings_.job.is_episode()) {
         report_before_handoff(context);
         continue;
       }
-      if (is_owner_) record_totals(context);
       const std::uint64_t packets_in_flight = send_snapshots(context);
-      // From here on, the machine process may overwrite `context`.
       bus_.publish_handoff(index_, epoch_ + 2);
       charge_time(profile_.handoff_s);
       report_epoch(packets_in_flight);
@@ -192,7 +194,6 @@ class Worker final : private LogicalProcess {
   void report_before_handoff(const EpochContext& context) {
     Bytes records;
     SnapshotWriter writer([&](NodeId /*node*/, ByteView record) { records += record; });
-    if (is_owner_) record_totals(context);
     const std::uint64_t packets_in_flight =
         simulator_.save_snapshots(writer, [](NodeId) { return false; });
     charge_time(profile_.handoff_s);
