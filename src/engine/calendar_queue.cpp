@@ -86,7 +86,7 @@ void CalendarQueue::move_distant_events() {
   distant_buckets_.erase(distant_buckets_.begin());
 }
 
-UnsortedEvents CalendarQueue::open_bucket() {
+UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table) {
   ++next_bucket_;
   std::size_t count = 0;
   ring_.for_each_chunk(get_open_list(),
@@ -96,9 +96,11 @@ UnsortedEvents CalendarQueue::open_bucket() {
     keys_.resize(capacity);
     steps_.resize(capacity);
     unrouted_indices_.resize(capacity);
+    tie_positions_.resize(capacity);
     sorted_events_.resize(capacity, &padding_event_);
   }
-  IndexCursor cursor{events_.data(), keys_.data(), steps_.data(), unrouted_indices_.data(), 0};
+  IndexCursor cursor{events_.data(), keys_.data(), steps_.data(), unrouted_indices_.data(), 0,
+                     node_table};
   ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
     kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
   });
@@ -112,27 +114,45 @@ UnsortedEvents CalendarQueue::open_bucket() {
           {unrouted_indices_.data(), cursor.unrouted_index}};
 }
 
-std::uint32_t CalendarQueue::sort_keys() {
+void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
+                                Transmitter** sorted_transmitters) {
   std::uint32_t* const keys = keys_.data();
   const std::size_t count = sorted_.events.size();
-  if (count <= 1) return 0;
   const std::uint32_t index_mask = std::bit_ceil(std::max(count, VectorKernel::kPadding)) - 1;
-  if (!kernel_.sort_keys(keys, count, index_mask)) return index_mask;
-
-  const auto is_tie = [=](std::uint32_t left, std::uint32_t right) {
-    return (left ^ right) <= index_mask;
-  };
-  const auto is_key_before = [&](std::uint32_t left, std::uint32_t right) {
-    return is_before(*events_[left & index_mask], *events_[right & index_mask]);
-  };
-  std::uint32_t* const end = keys + count;
-  for (auto* first = std::adjacent_find(keys, end, is_tie); first != end;) {
-    std::uint32_t* const last =
-        std::find_if_not(first + 2, end, [&](std::uint32_t key) { return is_tie(*first, key); });
-    std::sort(first, last, is_key_before);
-    first = std::adjacent_find(last, end, is_tie);
+  if (kernel_.sort_keys(keys, count, index_mask, transmitters)) order_ties(index_mask);
+  Event* const* const events = events_.data();
+  Event** const sorted_events = sorted_events_.data();
+#pragma GCC unroll 4
+  for (std::size_t position = 0; position < count; ++position) {
+    const std::uint32_t index = keys[position] & index_mask;
+    sorted_events[position] = events[index];
+    sorted_transmitters[position] = transmitters[index];
   }
-  return index_mask;
+}
+
+void CalendarQueue::order_ties(std::uint32_t index_mask) {
+  const std::span keys(keys_.data(), sorted_.events.size());
+  const auto is_tie = [=](std::size_t position) {
+    return (keys[position - 1] ^ keys[position]) <= index_mask;
+  };
+  const auto is_key_before = [=, events = events_.data()](std::uint32_t left, std::uint32_t right) {
+    return is_before(*events[left & index_mask], *events[right & index_mask]);
+  };
+  // Ties are unpredictable, but most are bursts of one sender, which are already in order.
+  std::uint32_t* tie_end = tie_positions_.data();
+#pragma GCC unroll 4
+  for (std::size_t position = 1; position < keys.size(); ++position) {
+    *tie_end = position;
+    tie_end += is_tie(position) ? 1 : 0;
+  }
+  std::size_t end = 0;
+  for (const std::uint32_t position : std::span(tie_positions_.data(), tie_end)) {
+    if (position < end || !is_key_before(keys[position], keys[position - 1])) continue;
+    std::size_t first = position - 1;
+    while (first > 0 && is_tie(first)) --first;
+    for (end = position + 1; end < keys.size() && is_tie(end);) ++end;
+    std::ranges::sort(keys.subspan(first, end - first), is_key_before);
+  }
 }
 
 inline bool CalendarQueue::is_after(const LateEntry& left, const LateEntry& right) {

@@ -98,23 +98,11 @@ class CalendarQueue {
   /// Closes the open bucket, which must have no event left. Selects the next one that has an event,
   /// or that of `limit_ns` if it is earlier, and returns its end.
   TimeNs select_next_bucket(TimeNs limit_ns);
-  /// Opens the selected bucket.
-  UnsortedEvents open_bucket();
-  /// Follows open_bucket. Also writes `values`, which are by index, to `sorted_values` in order.
-  template <typename Value>
-  void sort_bucket(const Value* values, Value* sorted_values) {
-    const std::uint32_t index_mask = sort_keys();
-    const std::uint32_t* const keys = keys_.data();
-    Event* const* const events = events_.data();
-    Event** const sorted_events = sorted_events_.data();
-    const std::size_t count = sorted_.events.size();
-#pragma GCC unroll 4
-    for (std::size_t position = 0; position < count; ++position) {
-      const std::uint32_t index = keys[position] & index_mask;
-      sorted_events[position] = events[index];
-      sorted_values[position] = values[index];
-    }
-  }
+  /// Opens the selected bucket. `node_table` is that of IndexCursor.
+  UnsortedEvents open_bucket(const std::uint32_t* node_table);
+  /// Follows open_bucket. Also prefetches `transmitters`, which are by index and followed by
+  /// VectorKernel::kPadding more, and writes them to `sorted_transmitters` in order.
+  void sort_bucket(Transmitter* const* transmitters, Transmitter** sorted_transmitters);
 
   /// The chunk of the next bucket to prefetch during a HopBatch of the open one, or null.
   const Event* get_later_chunk(std::size_t batch) const {
@@ -148,8 +136,8 @@ class CalendarQueue {
   std::size_t get_open_list() const { return (next_bucket_ - 1) & ring_mask_; }
   Event& allocate_outside_ring(TimeNs time_ns);
   void move_distant_events();
-  /// Returns the bits of a key that hold the index.
-  std::uint32_t sort_keys();
+  /// Orders the sorted keys that differ only in the bits of their index.
+  void order_ties(std::uint32_t index_mask);
   void order_late_events();
   static bool is_after(const LateEntry& left, const LateEntry& right);
   [[noreturn]] void throw_causality_violation(TimeNs time_ns) const;
@@ -168,6 +156,7 @@ class CalendarQueue {
   LargeVector<std::uint32_t> keys_;
   LargeVector<RouteStep> steps_;
   std::vector<std::uint32_t> unrouted_indices_;
+  std::vector<std::uint32_t> tie_positions_;
   std::vector<Event*> sorted_events_;
   SortedEvents sorted_;
   std::vector<const Event*> later_chunks_;

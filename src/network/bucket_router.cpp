@@ -55,18 +55,28 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
   for (const std::uint32_t index : others) {
     // A terminal responds over this transmitter.
     prefetch(std::exchange(transmitters_[index], &unplanned_));
-    if (reaches_tcp_endpoint(*events[index]))
-      state_.endpoints.prefetch_tcp_location(*events[index]);
+    if (!reaches_tcp_endpoint(*events[index])) continue;
+    transmitters_[index] = &tcp_endpoint_;
+    state_.endpoints.prefetch_tcp_location(*events[index]);
   }
   for (const std::uint32_t index : packets) state_.next_hops.prefetch_target(*events[index]);
   if (state_.model.unconditional_forwarder == nullptr) {
     for (const std::uint32_t index : packets) state_.next_hops.prefetch_route(*events[index]);
   }
-  for (const std::uint32_t index : others) {
-    if (reaches_tcp_endpoint(*events[index]))
-      state_.endpoints.prefetch_tcp_endpoint(*events[index]);
-  }
   for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);
+}
+
+void BucketRouter::list_tcp_events() {
+  const std::span events = state_.queue.get_sorted_events().events;
+  if (tcp_events_.size() < events.size()) tcp_events_.resize(events.size());
+  Transmitter* const* const transmitters = sorted_transmitters_.data();
+  const Event** end = tcp_events_.data();
+#pragma GCC unroll 4
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    *end = events[position];
+    end += transmitters[position] == &tcp_endpoint_ ? 1 : 0;
+  }
+  state_.endpoints.begin_tcp_batch({tcp_events_.data(), end});
 }
 
 void BucketRouter::list_likely_decisions() {
@@ -114,18 +124,17 @@ void BucketRouter::follow_steps(std::span<const RouteStep> steps) {
   const std::uint32_t* const first_indices = state_.transmitters.get_first_indices();
   Transmitter** transmitter = transmitters_.data();
 #pragma GCC unroll 4
-  for (const RouteStep& step : steps) prefetch(first_indices + step.node);
-#pragma GCC unroll 4
   for (const RouteStep& step : steps)
     *transmitter++ = array + (first_indices[step.node] + step.offset);
 }
 
 void BucketRouter::open_bucket() {
-  auto [events, steps, unrouted_indices] = state_.queue.open_bucket();
+  auto [events, steps, unrouted_indices] =
+      state_.queue.open_bucket(state_.transmitters.get_first_indices());
   likely_decisions_ = {};
   if (events.empty()) return;
-  if (events.size() > transmitters_.size()) {
-    transmitters_.resize(events.size());
+  if (events.size() > all_indices_.size()) {
+    transmitters_.resize(events.size() + VectorKernel::kPadding, &unplanned_);
     sorted_transmitters_.resize(events.size() + 2 * HopBatch::kCapacity, &unplanned_);
     selected_indices_.resize(events.size());
     while (all_indices_.size() < events.size()) all_indices_.push_back(all_indices_.size());
@@ -138,12 +147,8 @@ void BucketRouter::open_bucket() {
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
   if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
-
-    // The loads complete during the sort.
-#pragma GCC unroll 4
-  for (const Transmitter* transmitter : std::span(transmitters_).first(events.size()))
-    prefetch(transmitter);
   state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
+  if (has_tcp_) list_tcp_events();
   if (state_.model.has_packet_decisions) list_likely_decisions();
 }
 

@@ -7,12 +7,6 @@
 namespace orbitwarp {
 namespace {
 
-/// `2 * flow + direction` of the endpoint that handles a delivery or a timer.
-std::size_t get_endpoint_id(const Event& event) {
-  const bool is_timer = event.kind == EventKind::kTcpTimer;
-  return 2 * event.get_flow() + (is_timer ? event.get_payload<std::uint64_t>() : 1 - event.key % 2);
-}
-
 std::size_t count_tcp_locations(const Scenario& scenario) {
   return scenario.has_tcp() ? 2 * scenario.flows.size() : 0;
 }
@@ -113,18 +107,22 @@ void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keep
   responders_.resize(responder_count);
 }
 
-void FlowEndpoints::prefetch_tcp_location(const Event& event) const {
-  prefetch(&tcp_locations_[get_endpoint_id(event)]);
-}
-
-void FlowEndpoints::prefetch_tcp_endpoint(const Event& event) const {
-  const std::size_t id = get_endpoint_id(event);
+inline void FlowEndpoints::prefetch_tcp_endpoint(std::uint32_t id) const {
   const auto [heap_state, index] = tcp_locations_[id];
   prefetch_bytes({reinterpret_cast<const char*>(&responders_[index]), sizeof(Responder)});
   if (heap_state.object == nullptr) return;
   prefetch(heap_state.entry);
   prefetch_bytes(
       {static_cast<const char*>(heap_state.object), TcpEndpoint::get_heap_state_bytes(id % 2)});
+}
+
+void FlowEndpoints::begin_tcp_batch(std::span<const Event* const> events) {
+  tcp_batch_.list_calls(events, [this](std::uint32_t id) { prefetch_tcp_endpoint(id); });
+}
+
+inline const std::uint64_t* FlowEndpoints::take_tcp_call(TimeNs time_ns, std::uint32_t id) {
+  return tcp_batch_.take_call(time_ns, id,
+                              [this](std::uint32_t later_id) { prefetch_tcp_endpoint(later_id); });
 }
 
 std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
@@ -149,8 +147,11 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
   if (packet.kind == EventKind::kTcpPacket) {
     const TcpPacket segment{packet.get_payload<TcpHeader>(),
                             static_cast<std::uint16_t>(packet.size_bytes)};
-    TcpLocation& location = tcp_locations_[get_endpoint_id(packet)];
-    responders_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_);
+    const std::uint32_t endpoint_id = get_tcp_endpoint_id(packet);
+    const std::uint64_t* const jitter_bits = take_tcp_call(packet.time_ns, endpoint_id);
+    TcpLocation& location = tcp_locations_[endpoint_id];
+    responders_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_,
+                                                         jitter_bits);
     consume_tcp_output(location);
   } else if (id % 2 == 0) {
     Responder& responder =
@@ -168,11 +169,13 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
 
 std::span<Event> FlowEndpoints::expire_timer(const Event& timer) {
   responses_.clear();
-  TcpLocation& location = tcp_locations_[get_endpoint_id(timer)];
+  const std::uint32_t endpoint_id = get_tcp_endpoint_id(timer);
+  const std::uint64_t* const jitter_bits = take_tcp_call(timer.time_ns, endpoint_id);
+  TcpLocation& location = tcp_locations_[endpoint_id];
   Responder& responder = responders_[location.index];
   if (responder.scheduled_timer_ns == timer.time_ns) responder.scheduled_timer_ns = kInfiniteTime;
   if (responder.endpoint->get_timer_ns() == timer.time_ns)
-    responder.endpoint->expire_timer(timer.time_ns, tcp_output_);
+    responder.endpoint->expire_timer(timer.time_ns, tcp_output_, jitter_bits);
   consume_tcp_output(location);
   return responses_;
 }
@@ -198,7 +201,7 @@ inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeN
   return packet;
 }
 
-void FlowEndpoints::consume_tcp_output(TcpLocation& location) {
+[[gnu::flatten]] void FlowEndpoints::consume_tcp_output(TcpLocation& location) {
   Responder& responder = responders_[location.index];
   location.heap_state = responder.endpoint->get_heap_state();
   if (!tcp_output_.packets.empty() && tcp_output_.send_ns < plan_->end_ns) {

@@ -8,6 +8,7 @@
 #include "engine/calendar_queue.h"
 #include "engine/snapshot.h"
 #include "network/packet_factory.h"
+#include "network/tcp_batch.h"
 #include "results/epoch_recorder.h"
 #include "tcp/tcp_endpoint.h"
 #include "tcp/wire_fields.h"
@@ -26,9 +27,12 @@ class FlowEndpoints {
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
-  // These two load, in this order, all that the TCP endpoint of a delivery or a timer will access.
-  void prefetch_tcp_location(const Event& event) const;
-  void prefetch_tcp_endpoint(const Event& event) const;
+  /// Starts loading what begin_tcp_batch reads for a delivery or a timer.
+  void prefetch_tcp_location(const Event& event) const {
+    prefetch(&tcp_locations_[get_tcp_endpoint_id(event)]);
+  }
+  /// Announces the next TCP deliveries and timers. See TcpBatch.
+  void begin_tcp_batch(std::span<const Event* const> events);
 
   // These two schedule the packets that are created later in response, and return those that are
   // created at once. They stay valid until the next call.
@@ -93,6 +97,8 @@ class FlowEndpoints {
   void prepare_responses(Responder& responder, std::size_t count) const;
   void trace_route(Responder& responder) const;
   Event& create_response(const PacketTemplate& fields, TimeNs time_ns);
+  void prefetch_tcp_endpoint(std::uint32_t id) const;
+  const std::uint64_t* take_tcp_call(TimeNs time_ns, std::uint32_t id);
   void consume_tcp_output(TcpLocation& location);
   void schedule_timer(Responder& responder);
 
@@ -115,6 +121,7 @@ class FlowEndpoints {
   std::span<TcpLocation> tcp_locations_;
 
   TcpWireEncoder wire_encoder_{model_.scenario};
+  TcpBatch tcp_batch_{model_.scenario.seed};
   TcpOutput tcp_output_;
   std::vector<Event> responses_;
 };

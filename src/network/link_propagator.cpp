@@ -42,6 +42,7 @@ void LinkPropagator::begin_epoch() {
   std::iota(copy_addresses_.begin(), copy_addresses_.end(), copies_.data());
   copy_transmitters_.fill(state_.transmitters.get_array());
   sorted_batch_.later_events = copied_batch_.later_events = copies_.data();
+  sorted_batch_.queues = copied_batch_.queues = state_.transmitters.get_array();
   copied_batch_.packets = copy_addresses_.data();
   copied_batch_.transmitters = copy_transmitters_.data();
   earliest_export_ns_ = kInfiniteTime;

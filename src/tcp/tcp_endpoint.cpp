@@ -45,20 +45,24 @@ void TcpEndpoint::save_state(Bytes& state) const {
   std::memcpy(&state[prefix_offset], &prefix, sizeof prefix);
 }
 
-void TcpEndpoint::call_role(TimeNs now_ns, TcpOutput& output, const auto& handle_event) {
+void TcpEndpoint::call_role(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits,
+                            const auto& handle_event) {
   const std::size_t prior_packet_count = output.packets.size();
   std::visit(handle_event, role_);
   if (output.packets.size() == prior_packet_count) return;
-  output.send_ns = jitter_.draw_send_ns(*scenario_, get_context().get_settings(), id_, now_ns);
+  output.send_ns =
+      jitter_.draw_send_ns(*scenario_, get_context().get_settings(), id_, now_ns, jitter_bits);
 }
 
-void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output) {
-  call_role(now_ns, output, [&](auto& role) { role.expire_timer(get_context(), now_ns, output); });
+void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits) {
+  call_role(now_ns, output, jitter_bits,
+            [&](auto& role) { role.expire_timer(get_context(), now_ns, output); });
 }
 
 [[gnu::flatten]] void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet,
-                                                  TcpOutput& output) {
-  call_role(now_ns, output,
+                                                  TcpOutput& output,
+                                                  const std::uint64_t* jitter_bits) {
+  call_role(now_ns, output, jitter_bits,
             [&](auto& role) { role.receive_packet(get_context(), now_ns, packet, output); });
 }
 

@@ -37,18 +37,20 @@ class TcpEndpoint {
     return direction == 0 ? sizeof(TcpTransfer) : sizeof(ReassemblyBuffer);
   }
 
+  // `jitter_bits` is the `drawn_bits` of SendJitter.
   /// Requires `now_ns == get_timer_ns()`.
-  void expire_timer(TimeNs now_ns, TcpOutput& output);
-
+  void expire_timer(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits = nullptr);
   /// `packet` must come from the other end of the flow.
-  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
+  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output,
+                      const std::uint64_t* jitter_bits = nullptr);
 
  private:
   using Role = std::variant<TcpSender, TcpReceiver>;
 
   FlowContext get_context() const { return {*scenario_, id_ / 2, table_}; }
   /// Calls `handle_event(role)`, and sets the send time of the packets that this appends.
-  void call_role(TimeNs now_ns, TcpOutput& output, const auto& handle_event);
+  void call_role(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits,
+                 const auto& handle_event);
   void serialize_state(TcpStateArchive& archive);
   std::uint32_t compute_checksum(ByteView payload) const;
 

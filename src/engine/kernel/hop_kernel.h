@@ -97,18 +97,22 @@ class HopKernel {
       const Words hash = Lanes::multiply_low_halves(node, Words{} + kNodeHashFactor) & UINT32_MAX;
       const auto keys = Lanes::get_low_halves((time_ns << 32 | hash) >> bucket_bits);
       std::memcpy(output.key + first, &keys, sizeof keys);
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
+        prefetch(output.node_table + output.step[first + lane].node);
     }
     for_each_hop(unrouted & ~HopMask{0} >> (HopBatch::kCapacity - chunk.size()),
                  [&](std::size_t index) { *output.unrouted_index++ = output.index + index; });
     const std::uint32_t count = chunk.size();
-    cursor = {output.event + count, output.key + count, output.step + count, output.unrouted_index,
-              output.index + count};
+    cursor = {output.event + count,  output.key + count,   output.step + count,
+              output.unrouted_index, output.index + count, output.node_table};
   }
 
   [[gnu::flatten]] ORBITWARP_KERNEL static void load_hops(HopBatch& batch, std::size_t count,
                                                           std::uint32_t stop_flags) {
     const Event* const* const packets = batch.packets;
     Transmitter* const* const transmitters = batch.transmitters;
+    const Transmitter* const queues = batch.queues;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
       const auto [max_queue_ns, link] = load_columns(transmitters + first, 3);
@@ -120,6 +124,9 @@ class HopKernel {
                   link >> kQueueShift | (position & kSizeMask) | link_class << (32 + kSizeBits));
       store_words(&batch.latest_start_ns[first],
                   (link >> kFlagShift & stop_flags) == 0 ? enqueue_ns + max_queue_ns : ~Words{});
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
+        prefetch(queues + batch.queue_entries[first + lane].queue_index);
     }
   }
 

@@ -6,6 +6,9 @@
 #include <cstring>
 #include <utility>
 
+#include "base/prefetch.h"
+#include "engine/transmitter.h"
+
 namespace orbitwarp {
 
 template <typename Lanes, typename Indices = std::make_integer_sequence<
@@ -16,14 +19,28 @@ template <typename Lanes, std::uint32_t... kLane>
 class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
  public:
   /// See VectorKernel.
-  ORBITWARP_KERNEL static bool sort_keys(std::uint32_t* keys, std::size_t count,
-                                         std::uint32_t index_mask) {
+  [[gnu::flatten]] ORBITWARP_KERNEL static bool sort_keys(std::uint32_t* keys, std::size_t count,
+                                                          std::uint32_t index_mask,
+                                                          const Transmitter* const* transmitters) {
     store_keys(keys + count, ~Keys{});
     for (std::uint32_t first = 0; first < count; first += kLaneCount) {
       const Keys indexed = (load_keys(keys + first) & ~index_mask) | (Keys{kLane...} + first);
       store_keys(keys + first, sort_groups<kLaneCount>(indexed));
+      prefetch_quarter(transmitters + first);
     }
-    for (std::size_t half = kLaneCount; half < count; half *= 2) merge_runs(keys, count, half);
+    std::size_t half = kLaneCount;
+    for (std::size_t quarter = 1; quarter < 4; ++quarter, half *= 2) {
+      const bool is_merged = half >= count;
+      if (!is_merged) order_vectors(keys, count, half);
+      for (std::size_t first = 0; first < count; first += kLaneCount) {
+        if (!is_merged) merge_vector(keys + first);
+        prefetch_quarter(transmitters + first + quarter * kLaneCount / 4);
+      }
+    }
+    for (; half < count; half *= 2) {
+      order_vectors(keys, count, half);
+      for (std::size_t first = 0; first < count; first += kLaneCount) merge_vector(keys + first);
+    }
 
     // Padding without ties.
     store_keys(keys + count, Keys{kLane...} << 31);
@@ -80,10 +97,20 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
     return keys;
   }
 
-  /// Merges neighboring sorted runs of `half` keys. Every comparison moves the greater key up, so
-  /// those with a key beyond `count` can be left out.
-  ORBITWARP_KERNEL static void merge_runs(std::uint32_t* keys, std::size_t count,
-                                          std::size_t half) {
+  ORBITWARP_KERNEL static void merge_vector(std::uint32_t* first) {
+    store_keys(first, merge_groups<kLaneCount>(load_keys(first)));
+  }
+
+  /// Prefetches in a row would wait for one another, so four passes each take a quarter.
+  ORBITWARP_KERNEL static void prefetch_quarter(const Transmitter* const* first) {
+#pragma GCC unroll 4
+    for (std::size_t lane = 0; lane < kLaneCount / 4; ++lane) prefetch(first[lane]);
+  }
+
+  /// Merges neighboring sorted runs of `half` keys, up to merge_vector. Every comparison moves the
+  /// greater key up, so those with a key beyond `count` can be left out.
+  ORBITWARP_KERNEL static void order_vectors(std::uint32_t* keys, std::size_t count,
+                                             std::size_t half) {
     for (std::size_t high = half; high < count; high = (high + kLaneCount) | half) {
       const std::size_t low = high ^ (2 * half - kLaneCount);
       const Keys a = load_keys(keys + low);
@@ -99,8 +126,6 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
         store_keys(keys + high, get_maxima(a, b));
       }
     }
-    for (std::size_t first = 0; first < count; first += kLaneCount)
-      store_keys(keys + first, merge_groups<kLaneCount>(load_keys(keys + first)));
   }
 };
 

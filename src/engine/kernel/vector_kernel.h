@@ -28,6 +28,8 @@ struct IndexCursor {
   /// A list of the events with kEndCode.
   std::uint32_t* unrouted_index;
   std::uint32_t index;
+  /// By node. The element of each step's node is prefetched.
+  const std::uint32_t* node_table;
 };
 
 /// A set of the hops of a HopBatch, with one bit for each.
@@ -71,6 +73,8 @@ struct alignas(kCacheLineBytes) HopBatch {
   /// Each has kCapacity valid elements. The transmitters that follow them are prefetched.
   const Event* const* packets = nullptr;
   Transmitter* const* transmitters = nullptr;
+  /// The array that LinkEnd::queue_index refers to. load_hops prefetches the queues.
+  const Transmitter* queues = nullptr;
   /// kCapacity events to prefetch.
   const Event* later_events = nullptr;
   /// The hops that have their `send_ns`, and await complete_hops.
@@ -107,8 +111,10 @@ struct VectorKernel {
   void (*index_events)(std::span<Event> chunk, const Event* next_chunk, int bucket_bits,
                        IndexCursor& cursor);
   /// Replaces the `index_mask` bits of each key by its index, and sorts the keys. Returns true if
-  /// two of them may be equal in all other bits.
-  bool (*sort_keys)(std::uint32_t* keys, std::size_t count, std::uint32_t index_mask);
+  /// two of them may be equal in all other bits. Meanwhile it prefetches `transmitters`, which has
+  /// one element for each key and kPadding more.
+  bool (*sort_keys)(std::uint32_t* keys, std::size_t count, std::uint32_t index_mask,
+                    const Transmitter* const* transmitters);
   /// Transposes what the queue rule reads of the first `count` hops.
   void (*load_hops)(HopBatch& batch, std::size_t count, std::uint32_t stop_flags);
   /// Completes the accepted hops, and schedules the arrivals within the epoch that are neither

@@ -24,8 +24,9 @@ void execute_until(CalendarQueue& queue, TimeNs bound_ns, auto execute) {
     }
     if (queue.get_bucket_end_ns() >= bound_ns) return queue.advance_clock(bound_ns);
     queue.select_next_bucket(bound_ns - 1);
-    std::vector<char> values(queue.open_bucket().events.size());
-    queue.sort_bucket(values.data(), values.data());
+    std::vector<Transmitter*> transmitters(queue.open_bucket(nullptr).events.size() +
+                                           VectorKernel::kPadding);
+    queue.sort_bucket(transmitters.data(), transmitters.data());
   }
 }
 

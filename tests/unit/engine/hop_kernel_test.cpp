@@ -62,7 +62,7 @@ RC_GTEST_PROP(HopKernel, DecodesRoutesAsTheEventDoes, (std::uint32_t seed)) {
     for (std::size_t count = 1 + random() % 100; count > 0; --count)
       queue.schedule(draw_packet(random, random() % queue.get_bucket_ns()));
     queue.select_next_bucket(0);
-    const auto [events, steps, unrouted_indices] = queue.open_bucket();
+    const auto [events, steps, unrouted_indices] = queue.open_bucket(nullptr);
     std::vector<std::uint32_t> expected_indices;
     for (std::uint32_t index = 0; index < events.size(); ++index) {
       const Event& event = *events[index];
