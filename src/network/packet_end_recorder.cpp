@@ -14,49 +14,60 @@ std::pair<TimeNs, std::uint64_t> get_delivery_order(const PacketEnd& packet) {
   return {packet.ended_ns, packet.key};
 }
 
-}  // namespace
-
-ORBITWARP_HOT_LOOP std::span<PacketEnd> PacketEndRecorder::copy_past_ends(
-    const PacketEndLists& lists, std::size_t list, TimeNs clock_ns) {
-  LargeVector<PacketEnd>& buffer = sort_buffers_[0];
-  std::size_t count = 0;
-  lists.for_each_chunk(list, [&](auto chunk, const PacketEnd*) { count += chunk.size(); });
-  if (count > buffer.size()) buffer.resize(count);
-  PacketEnd* output = buffer.data();
-  lists.for_each_chunk(list, [&](std::span<const PacketEnd> chunk, const PacketEnd* next) {
-    for (const PacketEnd& end : chunk) {
-      prefetch(next++);
-      if (end.ended_ns < clock_ns) [[likely]] {
-        *output++ = end;
-      } else {
-        future_ends_.push_back(end);
-      }
-    }
-  });
-  return {buffer.data(), output};
+/// One pass of a radix sort of the ends that `for_each_end(visit)` lists. The digit is `bit_count`
+/// bits of the flow, from `first_bit` on.
+std::span<PacketEnd> distribute_ends(auto for_each_end, int first_bit, int bit_count,
+                                     std::vector<std::uint32_t>& offset_buffer, PacketEnd* output) {
+  const int shift = kPacketIdBits + first_bit;
+  const std::uint64_t mask = (1U << bit_count) - 1;
+  offset_buffer.assign(mask + 1, 0);
+  std::uint32_t* const offsets = offset_buffer.data();
+  for_each_end([=](const PacketEnd& end) { ++offsets[end.key >> shift & mask]; });
+  std::exclusive_scan(offsets, offsets + mask + 1, offsets, 0U);
+  for_each_end([=](const PacketEnd& end) { output[offsets[end.key >> shift & mask]++] = end; });
+  return {output, offsets[mask]};
 }
 
-ORBITWARP_HOT_LOOP std::span<PacketEnd> PacketEndRecorder::sort_by_flow(std::span<PacketEnd> ends) {
-  if (sort_buffers_[1].size() < ends.size()) sort_buffers_[1].resize(ends.size());
-  std::span<PacketEnd> output = std::span(sort_buffers_[1]).first(ends.size());
-  // A radix sort, whose digits have at most a few times as many values as there are ends.
-  const int max_digit_bits = std::min<int>(std::bit_width(ends.size()) + 2, 14);
-  for (int sorted_bits = 0; sorted_bits < flow_bits_; sorted_bits += max_digit_bits) {
-    const int shift = kPacketIdBits + sorted_bits;
-    const std::uint64_t mask = (1U << std::min(max_digit_bits, flow_bits_ - sorted_bits)) - 1;
-    offsets_.assign(mask + 1, 0);
-    std::uint32_t* const offsets = offsets_.data();
-    for (const PacketEnd& end : ends) ++offsets[end.key >> shift & mask];
-    std::exclusive_scan(offsets, offsets + mask + 1, offsets, 0U);
-    for (const PacketEnd& end : ends) output[offsets[end.key >> shift & mask]++] = end;
-    std::swap(ends, output);
+}  // namespace
+
+ORBITWARP_HOT_LOOP std::span<PacketEnd> PacketEndRecorder::sort_past_ends(
+    const PacketEndLists& lists, std::size_t list, TimeNs clock_ns) {
+  std::size_t count = 0;
+  lists.for_each_chunk(list, [&](auto chunk, const PacketEnd*) { count += chunk.size(); });
+  const auto get_buffer = [&](std::size_t pass) {
+    LargeVector<PacketEnd>& buffer = sort_buffers_[pass % 2];
+    if (buffer.size() < count) buffer.resize(count);
+    return buffer.data();
+  };
+  const std::size_t future_count = future_ends_.size();
+  const auto for_each_past_end = [&](auto visit) {
+    future_ends_.resize(future_count);
+    lists.for_each_chunk(list, [&](std::span<const PacketEnd> chunk, const PacketEnd* next) {
+      for (const PacketEnd& end : chunk) {
+        prefetch(next++);
+        if (end.ended_ns < clock_ns) [[likely]] {
+          visit(end);
+        } else {
+          future_ends_.push_back(end);
+        }
+      }
+    });
+  };
+  // A digit has at most a few times as many values as there are ends.
+  const int digit_bits =
+      std::min<int>({static_cast<int>(std::bit_width(count)) + 2, 14, flow_bits_});
+  std::span ends = distribute_ends(for_each_past_end, 0, digit_bits, offsets_, get_buffer(0));
+  for (int bit = digit_bits; bit < flow_bits_; bit += digit_bits) {
+    ends = distribute_ends([=](auto visit) { std::ranges::for_each(ends, visit); }, bit,
+                           std::min(digit_bits, flow_bits_ - bit), offsets_,
+                           get_buffer(bit / digit_bits));
   }
   return ends;
 }
 
 void PacketEndRecorder::record_list(const PacketEndLists& lists, std::size_t list,
                                     TimeNs clock_ns) {
-  const std::span<PacketEnd> ends = sort_by_flow(copy_past_ends(lists, list, clock_ns));
+  const std::span<PacketEnd> ends = sort_past_ends(lists, list, clock_ns);
   if (ends.empty()) return;
   record_flows(ends);
   recorder_.save_packet_rows(ends);

@@ -22,10 +22,9 @@ class PacketEndRecorder {
   std::vector<PacketEnd> finish_pass();
 
  private:
-  std::span<PacketEnd> copy_past_ends(const PacketEndLists& lists, std::size_t list,
+  /// The ends of a list that precede `clock_ns`, stably sorted by flow.
+  std::span<PacketEnd> sort_past_ends(const PacketEndLists& lists, std::size_t list,
                                       TimeNs clock_ns);
-  /// A stable sort of the result of copy_past_ends.
-  std::span<PacketEnd> sort_by_flow(std::span<PacketEnd> ends);
   void record_flows(std::span<const PacketEnd> ends);
   /// Takes the packets of one flow.
   void record_deliveries(std::span<const PacketEnd> packets, std::uint16_t table);

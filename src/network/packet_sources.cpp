@@ -14,7 +14,14 @@ constexpr std::size_t kPrefetchDistance = 48;
 
 }  // namespace
 
-void PacketSources::begin_epoch(const EpochPlan& plan) {
+void PacketSources::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes) {
+  if (plan_ == nullptr) {
+    // Growing by steps would touch twice the memory.
+    std::size_t count = 0;
+    for (const NodeId node : nodes) count += model_.sources[node].size();
+    arrivals_.reserve(2 * count);
+    prototypes_.reserve(2 * count);
+  }
   plan_ = &plan;
   packets_per_ns_ = 0;
   next_time_ns_ = kInfiniteTime;

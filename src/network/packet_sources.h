@@ -23,7 +23,7 @@ class PacketSources {
                 EpochRecorder& recorder)
       : model_(model), options_(options), queue_(queue), recorder_(recorder) {}
 
-  void begin_epoch(const EpochPlan& plan);
+  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes);
   /// Adds the sources of `site` as they are at the start of the epoch.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);

@@ -25,6 +25,14 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   receivers_.values.clear();
   // `nodes` is sorted, so each satellite precedes its terminals.
   const std::span terminals(std::ranges::lower_bound(nodes, plan.routes.router_count), nodes.end());
+  // Growing by steps would touch twice the memory. Secondary links may still need more.
+  std::size_t count = 2 * terminals.size();
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
+    count += count_shared_downlinks(router) + plan.get_ports(router).size();
+  if (count > transmitters_.capacity()) {
+    transmitters_.reserve(2 * count);
+    details_.reserve(2 * count);
+  }
   for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
     add_router(router, list_receivers);
   for (std::size_t index = 0; index < terminals.size(); ++index) {
