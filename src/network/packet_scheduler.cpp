@@ -22,18 +22,19 @@ bool PacketScheduler::drop_at_failure(const Event& packet, TimeNs until_ns) {
 
 void PacketScheduler::defer_packet(const Event& packet, const Transmission& transmission,
                                    std::optional<Outcome> drop_reason) {
+  deferred_packet_count_ += packet.is_flow_packet() ? 1 : 0;
+  // No snapshot outlasts the run.
+  if (state_.end_ns < state_.model.scenario.duration_ns)
   append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
   state_.attachments.release(packet);
 }
 
 std::uint64_t PacketScheduler::save_snapshots(SnapshotWriter& writer) {
-  std::uint64_t packet_count = 0;
   for_each_snapshot_record(deferred_records_, [&](const SnapshotRecord& record) {
-    packet_count += record.kind == SnapshotKind::kPacket ? 1 : 0;
     writer.write_record(record);
   });
   deferred_records_.clear();
-  return packet_count;
+  return std::exchange(deferred_packet_count_, 0);
 }
 
 }  // namespace orbitwarp

@@ -35,6 +35,7 @@ class PacketScheduler {
   PartitionState& state_;
   PacketEndBuffer& packet_ends_;
   Bytes deferred_records_;
+  std::uint64_t deferred_packet_count_ = 0;
 };
 
 }  // namespace orbitwarp

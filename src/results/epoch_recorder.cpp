@@ -58,10 +58,8 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
 template <typename Row>
 void EpochRecorder::flush_rows(RowBuffer<Row>& buffer) {
   if (buffer.is_empty()) return;
-  RowSorter<Row> sorter;
   RowWriter<Row> writer(epoch_, std::ref(sink_));
-  buffer.drain_partitions([&](std::span<Row> rows) {
-    rows = sorter.sort_rows(rows);
+  buffer.drain_sorted_rows([&](std::span<Row> rows) {
     if constexpr (std::is_same_v<Row, SeriesRecord>) rows = coalesce_series_rows(rows);
     writer.write_rows(rows);
   });
@@ -70,7 +68,7 @@ void EpochRecorder::flush_rows(RowBuffer<Row>& buffer) {
 
 template <typename Row>
 inline void EpochRecorder::save_row(RowBuffer<Row>& buffer, const Row& row) {
-  buffer.append_row(row.flow) = row;
+  buffer.append_row() = row;
   if (buffer.is_full()) flush_rows(buffer);
 }
 

@@ -1,57 +1,70 @@
 #pragma once
 
+#include <array>
 #include <bit>
-#include <cstddef>
 #include <span>
-#include <vector>
+#include <utility>
+
+#include "base/large_vector.h"
+#include "base/prefetch.h"
+#include "results/row_sort.h"
 
 namespace orbitwarp {
 
-/// Collects rows, partitioned by ranges of flows so that each partition can be sorted in the cache.
+/// Collects rows in any order, and sorts them in partitions of flows that each fit the cache.
 template <typename Row>
 class RowBuffer {
  public:
   RowBuffer(std::size_t flow_count, std::size_t max_row_count)
-      : flow_shift_(std::bit_width(flow_count / kMaxPartitions)),
-        max_row_count_(max_row_count),
-        partitions_((flow_count >> flow_shift_) + 1) {}
+      : flow_shift_(std::bit_width(flow_count / kPartitionCount)), max_row_count_(max_row_count) {}
 
-  bool is_empty() const { return row_count_ == 0; }
-  bool is_filled_to(double share) const { return row_count_ >= share * max_row_count_; }
-  bool is_full() const { return row_count_ >= max_row_count_; }
+  bool is_empty() const { return rows_.empty(); }
+  bool is_filled_to(double share) const { return rows_.size() >= share * max_row_count_; }
+  bool is_full() const { return rows_.size() >= max_row_count_; }
 
   /// The caller sets the result.
-  Row& append_row(std::size_t flow) {
-    std::vector<Row>& rows = partitions_[flow >> flow_shift_];
-    Row& row = rows.emplace_back();
-    // There are more partitions than the hardware prefetcher follows.
-    __builtin_prefetch(reinterpret_cast<const char*>(&row) + kPrefetchBytes, 1);
-    ++row_count_;
+  Row& append_row() {
+    // Growing by steps would touch twice the memory.
+    if (rows_.size() == kSmallRowCount) rows_.reserve(max_row_count_);
+    Row& row = rows_.emplace_back();
+    prefetch(&row + kPrefetchDistance);
     return row;
   }
 
-  /// Calls `consume(std::span<Row>)` for each partition in the order of flows, and removes all
-  /// rows.
-  void drain_partitions(auto consume) {
-    std::size_t capacity = 0;
-    for (std::vector<Row>& rows : partitions_) {
-      if (!rows.empty()) consume(std::span(rows));
-      rows.clear();
-      capacity += rows.capacity();
+  /// Calls `consume(std::span<Row>)` for consecutive parts of the sorted rows, and removes them.
+  void drain_sorted_rows(auto consume) {
+    std::array<std::uint32_t, kPartitionCount> offsets{};
+    const unsigned flow_shift = flow_shift_;
+    for (const Row& row : rows_) ++offsets[row.flow >> flow_shift];
+    std::uint32_t total = 0;
+    for (std::uint32_t& offset : offsets) total += std::exchange(offset, total);
+    partitioned_rows_.reserve(rows_.capacity());
+    if (partitioned_rows_.size() < total) partitioned_rows_.resize(total);
+    Row* const output = partitioned_rows_.data();
+    for (const Row& row : rows_) {
+      Row* const target = output + offsets[row.flow >> flow_shift]++;
+      // There are more partitions than the hardware prefetcher follows.
+      prefetch(target + kPrefetchDistance);
+      *target = row;
     }
-    // Growth doubles a capacity, so more than that is left over from flows that are idle now.
-    if (capacity > 3 * max_row_count_) partitions_ = decltype(partitions_)(partitions_.size());
-    row_count_ = 0;
+    rows_.clear();
+    std::uint32_t first = 0;
+    for (const std::uint32_t end : offsets) {
+      if (end > first) consume(sorter_.sort_rows({output + first, output + end}));
+      first = end;
+    }
   }
 
  private:
-  static constexpr std::size_t kMaxPartitions = 256;
-  static constexpr std::size_t kPrefetchBytes = 192;
+  static constexpr std::size_t kPartitionCount = 256;
+  static constexpr std::size_t kPrefetchDistance = 4;
+  static constexpr std::size_t kSmallRowCount = 8192;
 
   unsigned flow_shift_;
-  std::size_t row_count_ = 0;
   std::size_t max_row_count_;
-  std::vector<std::vector<Row>> partitions_;
+  LargeVector<Row> rows_;
+  LargeVector<Row> partitioned_rows_;
+  RowSorter<Row> sorter_;
 };
 
 }  // namespace orbitwarp
