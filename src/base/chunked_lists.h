@@ -7,6 +7,7 @@
 
 #include "base/arena.h"
 #include "base/growing_mapping.h"
+#include "base/prefetch.h"
 
 namespace orbitwarp {
 
@@ -59,12 +60,22 @@ class ChunkedLists {
     if (is_empty(list)) return;
     Element* const tail = tails_[list];
     const std::uint32_t last_chunk = get_chunk(tail - 1);
-    for (std::uint32_t chunk = first_chunks_[list];; chunk = next_chunks_[chunk]) {
+    for (std::uint32_t chunk = first_chunks_[list];;) {
       Element* const first = get_elements(chunk);
-      visit(std::span(first, chunk == last_chunk ? tail : first + kChunkLength),
-            get_elements(next_chunks_[chunk]));
-      if (chunk == last_chunk) return;
+      const bool is_last = chunk == last_chunk;
+      if (!is_last) chunk = next_chunks_[chunk];
+      visit(std::span(first, is_last ? tail : first + kChunkLength), get_elements(chunk));
+      if (is_last) return;
     }
+  }
+
+  /// Starts loading the link of the chunk that has `ordinal` in its list. It reads the earlier
+  /// ones.
+  void prefetch_link(std::size_t list, std::size_t ordinal) const {
+    if (is_empty(list)) return;
+    std::uint32_t chunk = first_chunks_[list];
+    for (; ordinal > 0; --ordinal) chunk = next_chunks_[chunk];
+    prefetch(&next_chunks_[chunk]);
   }
 
   void clear(std::size_t list) {

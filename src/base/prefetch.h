@@ -12,12 +12,26 @@ inline void prefetch(const void* address) {
   asm volatile("");
 }
 
+/// For a pass over a large array. The hardware prefetcher stops at the end of each page.
+inline void prefetch_ahead(const void* element) {
+  constexpr std::size_t kDistanceBytes = 2048;
+  prefetch(static_cast<const char*>(element) + kDistanceBytes);
+}
+
 /// Starts loading every cache line that overlaps `bytes`.
 inline void prefetch_bytes(ByteView bytes) {
   for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
     prefetch(&bytes[offset]);
   }
   if (!bytes.empty()) prefetch(&bytes.back());
+}
+
+void prefetch_object(const auto& object) {
+  const char* const first = reinterpret_cast<const char*>(&object);
+#pragma GCC unroll 16
+  for (std::size_t offset = 0; offset < sizeof object; offset += kCacheLineBytes)
+    prefetch(first + offset);
+  prefetch(first + sizeof object - 1);
 }
 
 /// Starts taking a line from the other cores' caches. Processors without the instruction ignore it.

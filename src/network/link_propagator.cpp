@@ -119,7 +119,7 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
   state_.recorder.count_hops(std::popcount(results.packet_events), results.digest);
   for_each_hop(results.sampled, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
-    HopRecord& row = state_.recorder.append_hop();
+    HopRecord& row = state_.recorder.append_hop(packet.get_flow());
     row = make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
                           batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count);
   });

@@ -186,6 +186,10 @@ void PacketSources::schedule_next_slice() {
     lists.for_each_chunk(next_slice_ - first_slice_, [](auto chunk, const DrawnPacket*) {
       prefetch_bytes(view_range_bytes(chunk));
     });
+    // Each call loads one more link of the lists of the following slices.
+    constexpr std::int64_t kLinkCount = 3;
+    for (std::int64_t link = 0; link < kLinkCount && next_slice_ + kLinkCount < end_slice_; ++link)
+      lists.prefetch_link(next_slice_ - first_slice_ + kLinkCount - link, link);
   }
   create_packets(std::span(slice_packets_).first(count), slice_start_ns);
 }

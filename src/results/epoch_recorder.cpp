@@ -68,7 +68,7 @@ void EpochRecorder::flush_rows(RowBuffer<Row>& buffer) {
 
 template <typename Row>
 inline void EpochRecorder::save_row(RowBuffer<Row>& buffer, const Row& row) {
-  buffer.append_row() = row;
+  buffer.append_row(row.flow) = row;
   if (buffer.is_full()) flush_rows(buffer);
 }
 

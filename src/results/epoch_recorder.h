@@ -50,14 +50,14 @@ class EpochRecorder {
   }
   /// Takes the hops of the packets that get_hop_sampler selects.
   /// The caller sets the result before the next call.
-  HopRecord& append_hop() {
+  HopRecord& append_hop(FlowId flow) {
     if (hops_.is_full()) flush_large_buffers();
-    return hops_.append_row();
+    return hops_.append_row(flow);
   }
   /// Both for one hop.
   void record_hop(const HopRecord& hop, bool is_sampled) {
     count_hops(1, hash_record(hop));
-    if (is_sampled) append_hop() = hop;
+    if (is_sampled) append_hop(hop.flow) = hop;
   }
   /// Takes every packet that ends. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);

@@ -22,26 +22,27 @@ class RowBuffer {
   bool is_filled_to(double share) const { return rows_.size() >= share * max_row_count_; }
   bool is_full() const { return rows_.size() >= max_row_count_; }
 
-  /// The caller sets the result.
-  Row& append_row() {
+  /// The caller sets the result, to a row of `flow`.
+  Row& append_row(FlowId flow) {
+    ++row_counts_[flow >> flow_shift_];
     // Growing by steps would touch twice the memory.
     if (rows_.size() == kSmallRowCount) rows_.reserve(max_row_count_);
     Row& row = rows_.emplace_back();
-    prefetch(&row + kPrefetchDistance);
+    prefetch_ahead(&row);
     return row;
   }
 
   /// Calls `consume(std::span<Row>)` for consecutive parts of the sorted rows, and removes them.
   void drain_sorted_rows(auto consume) {
-    std::array<std::uint32_t, kPartitionCount> offsets{};
+    std::array offsets = std::exchange(row_counts_, {});
     const unsigned flow_shift = flow_shift_;
-    for (const Row& row : rows_) ++offsets[row.flow >> flow_shift];
     std::uint32_t total = 0;
     for (std::uint32_t& offset : offsets) total += std::exchange(offset, total);
     partitioned_rows_.reserve(rows_.capacity());
     if (partitioned_rows_.size() < total) partitioned_rows_.resize(total);
     Row* const output = partitioned_rows_.data();
     for (const Row& row : rows_) {
+      prefetch_ahead(&row);
       Row* const target = output + offsets[row.flow >> flow_shift]++;
       // There are more partitions than the hardware prefetcher follows.
       prefetch(target + kPrefetchDistance);
@@ -62,6 +63,8 @@ class RowBuffer {
 
   unsigned flow_shift_;
   std::size_t max_row_count_;
+  /// By partition.
+  std::array<std::uint32_t, kPartitionCount> row_counts_{};
   LargeVector<Row> rows_;
   LargeVector<Row> partitioned_rows_;
   RowSorter<Row> sorter_;

@@ -78,9 +78,11 @@ class RowCodec<PacketRecord> {
  private:
   /// True if `row` is the next packet of the same sender, and differs only in its times.
   static bool is_successor(const PacketRecord& row, const PacketRecord& previous) {
-    return row.flow == previous.flow && row.packet == previous.packet + 2 &&
-           row.last_node == previous.last_node && row.size_bytes == previous.size_bytes &&
-           row.hop_count == previous.hop_count && row.outcome == previous.outcome;
+    // With `==`, GCC compares neighboring fields through the stack, which stalls the processor.
+    return ((row.flow ^ previous.flow) | (row.packet ^ (previous.packet + 2)) |
+            (row.last_node ^ previous.last_node) | (row.size_bytes ^ previous.size_bytes) |
+            (row.hop_count ^ previous.hop_count) |
+            (static_cast<unsigned>(row.outcome) ^ static_cast<unsigned>(previous.outcome))) == 0;
   }
 
   static void code_times(auto& coder, auto& row, const PacketRecord& previous) {

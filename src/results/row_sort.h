@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "results/row_codecs.h"
 
 namespace orbitwarp {
@@ -71,6 +72,7 @@ class RowSorter {
     std::uint64_t min_key = get_key(rows.front());
     std::uint64_t max_key = min_key;
     for (const Row& row : rows) {
+      prefetch_ahead(&row);
       min_key = std::min(min_key, get_key(row));
       max_key = std::max(max_key, get_key(row));
     }

@@ -61,6 +61,9 @@ BlockBuilder::BlockBuilder(BlockKind kind, Epoch epoch) : kind_(kind), epoch_(ep
 
 void BlockBuilder::add_page(ColumnEncoder& columns, std::uint32_t row_count, FlowRange flows) {
   if (is_empty()) bytes_.resize(sizeof(BlockHeader));
+  // Growing a large block by steps would copy it twice.
+  constexpr std::size_t kMaxBlockBytes = 8 << 20;
+  if (bytes_.size() > kMaxBlockBytes / 64) bytes_.reserve(kMaxBlockBytes);
   const std::size_t offset = bytes_.size();
   columns.finish_page(bytes_);
   const ByteView page = ByteView(bytes_).substr(offset);
