@@ -25,6 +25,9 @@ struct LinkEnd {
   std::uint32_t queue_index : 28 = 0;
 };
 
+/// How long a packet may wait at a transmitter without a decision of the routing scheme.
+enum class BypassKind : std::uint8_t { kUnlimited, kIdleOnly, kNone, kOwnLimit };
+
 /// One direction of a link. A hop reads and writes only this cache line, and on a downlink to a
 /// terminal that of the shared queue.
 struct alignas(kCacheLineBytes) Transmitter {
@@ -33,7 +36,8 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   DelayCurve curve;
   TimeNs busy_until_ns = 0;
-  std::uint64_t bytes_sent = 0;
+  BypassKind bypass_kind : 2 = BypassKind::kUnlimited;
+  std::uint64_t bytes_sent : 62 = 0;
   TimeNs max_queue_ns = 0;
   LinkEnd link;
 

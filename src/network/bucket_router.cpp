@@ -57,7 +57,7 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
     prefetch(std::exchange(transmitters_[index], &unplanned_));
     if (!reaches_tcp_endpoint(*events[index])) continue;
     transmitters_[index] = &tcp_endpoint_;
-    state_.endpoints.prefetch_tcp_location(*events[index]);
+    state_.endpoints.prefetch_tcp_index(*events[index]);
   }
   for (const std::uint32_t index : packets) state_.next_hops.prefetch_target(*events[index]);
   if (state_.model.unconditional_forwarder == nullptr) {
@@ -81,16 +81,20 @@ void BucketRouter::list_tcp_events() {
 
 void BucketRouter::list_likely_decisions() {
   const std::span events = state_.queue.get_sorted_events().events;
-  const TimeNs* const limits_ns = state_.transmitters.get_bypass_limits_ns().data();
+  const TransmitterTable& table = state_.transmitters;
+  // An earlier packet of the bucket may make a transmitter busy. This hash set finds most of those.
+  std::array<std::uint8_t, 2048> tags{};
   Transmitter* const* const transmitters = sorted_transmitters_.data();
   std::uint32_t* const positions = selected_indices_.data();
   // Two loops, so that no store's address depends on a cache miss.
   for (std::size_t position = 0; position < events.size(); ++position) {
     const Transmitter& planned = *transmitters[position];
-    const bool needs_decision =
-        planned.get_wait_ns(events[position]->time_ns) > limits_ns[planned.link.queue_index];
+    const std::size_t line = reinterpret_cast<std::uintptr_t>(&planned) / sizeof planned;
+    const std::uint8_t tag = line / tags.size() | 128;
+    const int is_repeated = static_cast<int>(std::exchange(tags[line % tags.size()], tag) == tag);
     positions[position] =
-        static_cast<int>(needs_decision) | static_cast<int>(&planned == &undecided_);
+        static_cast<int>(table.needs_decision(planned, events[position]->time_ns)) |
+        (is_repeated & static_cast<int>(planned.bypass_kind == BypassKind::kIdleOnly));
   }
   std::size_t count = 0;
   for (std::size_t position = 0; position < events.size(); ++position) {
@@ -99,6 +103,10 @@ void BucketRouter::list_likely_decisions() {
     count += is_listed;
   }
   likely_decisions_ = {positions, count};
+  for (const std::uint32_t position : likely_decisions_) {
+    state_.next_hops.prefetch_target(*events[position]);
+    if (agents_ != nullptr) agents_->prefetch_addresses(events[position]->node);
+  }
   prefetched_count_ = 0;
   prefetch_decisions();
 }

@@ -44,7 +44,7 @@ class BucketRouter {
 
   Transmitter unplanned_{.link = {.flags = LinkEnd::kNeedsChecks}};
   /// For a packet that needs a decision of the routing scheme, whatever the queues.
-  Transmitter undecided_ = unplanned_;
+  Transmitter undecided_{.bypass_kind = BypassKind::kNone, .link = unplanned_.link};
   /// For a TCP delivery or timer.
   Transmitter tcp_endpoint_ = unplanned_;
   PartitionState& state_;

@@ -7,7 +7,7 @@
 namespace orbitwarp {
 namespace {
 
-std::size_t count_tcp_locations(const Scenario& scenario) {
+std::size_t count_tcp_ids(const Scenario& scenario) {
   return scenario.has_tcp() ? 2 * scenario.flows.size() : 0;
 }
 
@@ -21,8 +21,8 @@ FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
       records_output_(records_output),
       first_indices_(
           std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())),
-      location_arena_(count_tcp_locations(model.scenario) * sizeof(TcpLocation) + kCacheLineBytes),
-      tcp_locations_(location_arena_.allocate<TcpLocation>(count_tcp_locations(model.scenario))) {}
+      index_arena_(count_tcp_ids(model.scenario) * sizeof(std::uint32_t) + kCacheLineBytes),
+      tcp_indices_(index_arena_.allocate<std::uint32_t>(count_tcp_ids(model.scenario))) {}
 
 void FlowEndpoints::begin_epoch(const EpochPlan& plan) {
   plan_ = &plan;
@@ -34,9 +34,8 @@ void FlowEndpoints::begin_responder(Responder& responder) {
   responder.goodput_bytes = 0;
   responder.scheduled_timer_ns = kInfiniteTime;
   if (!responder.endpoint) return;
-  tcp_locations_[2 * responder.packets.get_flow() + responder.packets.key % 2] = {
-      responder.endpoint->get_heap_state(),
-      static_cast<std::uint32_t>(&responder - responders_.data())};
+  tcp_indices_[2 * responder.packets.get_flow() + responder.packets.key % 2] =
+      &responder - responders_.data();
   schedule_timer(responder);
 }
 
@@ -107,22 +106,27 @@ void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keep
   responders_.resize(responder_count);
 }
 
-inline void FlowEndpoints::prefetch_tcp_endpoint(std::uint32_t id) const {
-  const auto [heap_state, index] = tcp_locations_[id];
-  prefetch_bytes({reinterpret_cast<const char*>(&responders_[index]), sizeof(Responder)});
-  if (heap_state.object == nullptr) return;
-  prefetch(heap_state.entry);
-  prefetch_bytes(
-      {static_cast<const char*>(heap_state.object), TcpEndpoint::get_heap_state_bytes(id % 2)});
+[[gnu::always_inline]] inline void FlowEndpoints::prefetch_tcp_endpoint(std::uint32_t id,
+                                                                        std::size_t stage) const {
+  const Responder& responder = responders_[tcp_indices_[id]];
+  if (stage == 0) {
+    prefetch(&responder.endpoint);
+    prefetch(&responder.packets);
+  } else if (stage == 1) {
+    responder.endpoint->prefetch_heap_state();
+  } else {
+    responder.endpoint->prefetch_window_entry();
+  }
 }
 
-void FlowEndpoints::begin_tcp_batch(std::span<const Event* const> events) {
-  tcp_batch_.list_calls(events, [this](std::uint32_t id) { prefetch_tcp_endpoint(id); });
+[[gnu::flatten]] void FlowEndpoints::begin_tcp_batch(std::span<const Event* const> events) {
+  tcp_batch_.list_calls(events, [this](auto... arguments) { prefetch_tcp_endpoint(arguments...); });
 }
 
-inline const std::uint64_t* FlowEndpoints::take_tcp_call(TimeNs time_ns, std::uint32_t id) {
+[[gnu::flatten]] const std::uint64_t* FlowEndpoints::take_tcp_call(TimeNs time_ns,
+                                                                   std::uint32_t id) {
   return tcp_batch_.take_call(time_ns, id,
-                              [this](std::uint32_t later_id) { prefetch_tcp_endpoint(later_id); });
+                              [this](auto... arguments) { prefetch_tcp_endpoint(arguments...); });
 }
 
 std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
@@ -149,10 +153,9 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
                             static_cast<std::uint16_t>(packet.size_bytes)};
     const std::uint32_t endpoint_id = get_tcp_endpoint_id(packet);
     const std::uint64_t* const jitter_bits = take_tcp_call(packet.time_ns, endpoint_id);
-    TcpLocation& location = tcp_locations_[endpoint_id];
-    responders_[location.index].endpoint->receive_packet(packet.time_ns, segment, tcp_output_,
-                                                         jitter_bits);
-    consume_tcp_output(location);
+    Responder& responder = responders_[tcp_indices_[endpoint_id]];
+    responder.endpoint->receive_packet(packet.time_ns, segment, tcp_output_, jitter_bits);
+    consume_tcp_output(responder);
   } else if (id % 2 == 0) {
     Responder& responder =
         responders_[responder_indices_[get_receiver_index(packet.node, packet.key)]];
@@ -171,12 +174,11 @@ std::span<Event> FlowEndpoints::expire_timer(const Event& timer) {
   responses_.clear();
   const std::uint32_t endpoint_id = get_tcp_endpoint_id(timer);
   const std::uint64_t* const jitter_bits = take_tcp_call(timer.time_ns, endpoint_id);
-  TcpLocation& location = tcp_locations_[endpoint_id];
-  Responder& responder = responders_[location.index];
+  Responder& responder = responders_[tcp_indices_[endpoint_id]];
   if (responder.scheduled_timer_ns == timer.time_ns) responder.scheduled_timer_ns = kInfiniteTime;
   if (responder.endpoint->get_timer_ns() == timer.time_ns)
     responder.endpoint->expire_timer(timer.time_ns, tcp_output_, jitter_bits);
-  consume_tcp_output(location);
+  consume_tcp_output(responder);
   return responses_;
 }
 
@@ -201,9 +203,7 @@ inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeN
   return packet;
 }
 
-[[gnu::flatten]] void FlowEndpoints::consume_tcp_output(TcpLocation& location) {
-  Responder& responder = responders_[location.index];
-  location.heap_state = responder.endpoint->get_heap_state();
+[[gnu::flatten]] void FlowEndpoints::consume_tcp_output(Responder& responder) {
   if (!tcp_output_.packets.empty() && tcp_output_.send_ns < plan_->end_ns) {
     prepare_responses(responder, tcp_output_.packets.size());
     for (const TcpPacket& segment : tcp_output_.packets) {
@@ -238,12 +238,13 @@ void FlowEndpoints::schedule_timer(Responder& responder) {
   // A timer of a later epoch is scheduled when the endpoint is restored.
   if (timer_ns >= std::min(responder.scheduled_timer_ns, plan_->end_ns)) return;
   responder.scheduled_timer_ns = timer_ns;
-  Event timer{.time_ns = timer_ns,
-              .node = static_cast<NodeId>(responder.packets.position & kNodeMask),
-              .kind = EventKind::kTcpTimer,
-              .key = make_packet_key(responder.packets.get_flow(), kTimerPacketId)};
+  PacketTemplate fields;
+  fields.position = (responder.packets.position & kNodeMask) |
+                    static_cast<std::uint64_t>(EventKind::kTcpTimer) << kKindShift;
+  fields.key = make_packet_key(responder.packets.get_flow(), kTimerPacketId);
+  Event& timer = queue_.allocate(timer_ns);
+  fields.set_fields(timer, timer_ns);
   timer.set_payload(responder.packets.key % 2);
-  queue_.schedule(timer);
 }
 
 void FlowEndpoints::record_tcp_header(const Event& packet) const {

@@ -28,8 +28,8 @@ class FlowEndpoints {
   void restore_snapshot(NodeId site, ByteReader& payload);
 
   /// Starts loading what begin_tcp_batch reads for a delivery or a timer.
-  void prefetch_tcp_location(const Event& event) const {
-    prefetch(&tcp_locations_[get_tcp_endpoint_id(event)]);
+  void prefetch_tcp_index(const Event& event) const {
+    prefetch(&tcp_indices_[get_tcp_endpoint_id(event)]);
   }
   /// Announces the next TCP deliveries and timers. See TcpBatch.
   void begin_tcp_batch(std::span<const Event* const> events);
@@ -73,12 +73,6 @@ class FlowEndpoints {
     std::uint64_t goodput_bytes = 0;
   };
 
-  /// All addresses are one load away from an event, so that two stages of prefetches suffice.
-  struct alignas(32) TcpLocation {
-    HeapStateHint heap_state;
-    std::uint32_t index;
-  };
-
   static constexpr std::uint32_t kNoResponder = std::numeric_limits<std::uint32_t>::max();
 
   const std::uint32_t& get_receiver_ordinal(std::uint64_t packet_key) const {
@@ -97,9 +91,9 @@ class FlowEndpoints {
   void prepare_responses(Responder& responder, std::size_t count) const;
   void trace_route(Responder& responder) const;
   Event& create_response(const PacketTemplate& fields, TimeNs time_ns);
-  void prefetch_tcp_endpoint(std::uint32_t id) const;
+  void prefetch_tcp_endpoint(std::uint32_t id, std::size_t stage) const;
   const std::uint64_t* take_tcp_call(TimeNs time_ns, std::uint32_t id);
-  void consume_tcp_output(TcpLocation& location);
+  void consume_tcp_output(Responder& responder);
   void schedule_timer(Responder& responder);
 
   const NetworkModel& model_;
@@ -116,9 +110,10 @@ class FlowEndpoints {
   LargeVector<FlowReceiver::History> histories_;
   std::vector<std::uint32_t> responder_indices_;
   LargeVector<Responder> responders_;
-  Arena location_arena_;
-  /// By `2 * flow + direction`. Only the entries of this worker's TCP endpoints are written.
-  std::span<TcpLocation> tcp_locations_;
+  Arena index_arena_;
+  /// By `2 * flow + direction`: the index of the responder. Only the entries of this worker's TCP
+  /// endpoints are written.
+  std::span<std::uint32_t> tcp_indices_;
 
   TcpWireEncoder wire_encoder_{model_.scenario};
   TcpBatch tcp_batch_{model_.scenario.seed};

@@ -49,6 +49,7 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
 }
 
 NextHop NextHopSelector::select_next_hop(Event& packet) {
+  if (packet.time_ns >= convergence_ns_) return follow_route(packet, get_target(packet));
   const NodeId node = packet.node;
   const NodeId destination = packet.get_destination();
   if (packet.time_ns < standby_end_ns_ && get_standby_satellite(destination) == node) {

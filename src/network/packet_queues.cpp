@@ -62,7 +62,7 @@ template <bool kHasBypassLimits, bool kHasCellRates>
   HopBatch& batch = propagator_.get_sorted_batch();
   Transmitter* const* const transmitters = batch.transmitters;
   Transmitter* const queues = state_.transmitters.get_array();
-  const TimeNs* const bypass_limits_ns = state_.transmitters.get_bypass_limits_ns().data();
+  const TransmitterTable& table = state_.transmitters;
   const TimeNs* const serialization_ns = state_.model.serialization_ns.data();
   TimeNs clock_ns = state_.queue.get_clock_ns();
   for (; hop < end_hop; ++hop) {
@@ -71,7 +71,8 @@ template <bool kHasBypassLimits, bool kHasCellRates>
     TimeNs& busy_until_ns = queues[queue_index].busy_until_ns;
     const TimeNs start_ns = std::max(busy_until_ns, now_ns);
     if (now_ns >= limit_ns || now_ns < clock_ns || start_ns > batch.latest_start_ns[hop] ||
-        (kHasBypassLimits && start_ns - now_ns > bypass_limits_ns[queue_index])) [[unlikely]] {
+        (kHasBypassLimits && start_ns - now_ns > table.get_bypass_limit_ns(*transmitters[hop])))
+        [[unlikely]] {
       break;
     }
     clock_ns = now_ns;

@@ -27,7 +27,8 @@ class PacketQueues {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
     const Transmitter& first = *transmitters_[sorted.position];
     return first.has_flag(stop_flags_) ||
-           state_.transmitters.needs_decision(first, sorted.get_next_event().time_ns) ||
+           (state_.model.has_packet_decisions &&
+            state_.transmitters.needs_decision(first, sorted.get_next_event().time_ns)) ||
            fill_batches(limit_ns);
   }
 

@@ -25,14 +25,13 @@ void PacketScheduler::defer_packet(const Event& packet, const Transmission& tran
   deferred_packet_count_ += packet.is_flow_packet() ? 1 : 0;
   // No snapshot outlasts the run.
   if (state_.end_ns < state_.model.scenario.duration_ns)
-  append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
+    append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
   state_.attachments.release(packet);
 }
 
 std::uint64_t PacketScheduler::save_snapshots(SnapshotWriter& writer) {
-  for_each_snapshot_record(deferred_records_, [&](const SnapshotRecord& record) {
-    writer.write_record(record);
-  });
+  for_each_snapshot_record(deferred_records_,
+                           [&](const SnapshotRecord& record) { writer.write_record(record); });
   deferred_records_.clear();
   return std::exchange(deferred_packet_count_, 0);
 }

@@ -11,9 +11,10 @@ void TcpBatch::draw_jitter(std::span<const Event* const> events) {
     const std::span calls(&calls_[first], std::min(RandomBatch::kLaneCount, events.size() - first));
     for (std::size_t lane = 0; lane < calls.size(); ++lane) {
       const Event& event = *events[first + lane];
-      const Call call{.time_ns = event.time_ns, .endpoint_id = get_tcp_endpoint_id(event)};
+      Call& call = calls[lane];
+      call.time_ns = event.time_ns;
+      call.endpoint_id = get_tcp_endpoint_id(event);
       draws_.set_counter(lane, call.endpoint_id, call.time_ns, 0);
-      calls[lane] = call;
     }
     draws_.draw_bits(seed_, RandomPurpose::kSendJitter, calls.size());
     for (std::size_t lane = 0; lane < calls.size(); ++lane)

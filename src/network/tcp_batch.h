@@ -18,16 +18,21 @@ inline std::uint32_t get_tcp_endpoint_id(const Event& event) {
 /// drawn together, in vector lanes, and each call knows the endpoints of the next ones.
 class TcpBatch {
  public:
-  /// An endpoint is prefetched this many calls before its own.
-  static constexpr std::size_t kPrefetchDistance = 6;
+  /// An endpoint is prefetched in stages, each of which reads what the one before has loaded.
+  static constexpr std::size_t kStageCount = 3;
 
   explicit TcpBatch(std::uint64_t seed) : seed_(seed) {}
 
-  /// `events` are deliveries and timers in order. Calls `prefetch_endpoint(id)` for the first ones.
+  /// `events` are deliveries and timers in order. Both functions call `prefetch_endpoint(id,
+  /// stage)`.
   void list_calls(std::span<const Event* const> events, auto prefetch_endpoint) {
     draw_jitter(events);
-    for (std::size_t index = 0; index < std::min(kPrefetchDistance, call_count_); ++index)
-      prefetch_endpoint(calls_[index].endpoint_id);
+#pragma GCC unroll 3
+    for (std::size_t stage = 0; stage < kStageCount; ++stage) {
+      for (std::size_t index = 0; index < std::min(get_prefetch_distance(stage), call_count_);
+           ++index)
+        prefetch_endpoint(calls_[index].endpoint_id, stage);
+    }
   }
 
   /// Returns the bits for SendJitter, or null if the call is not in the batch.
@@ -37,8 +42,12 @@ class TcpBatch {
     while (calls_[next_index_].time_ns < time_ns) ++next_index_;
     const Call& call = calls_[next_index_];
     if (call.time_ns != time_ns || call.endpoint_id != endpoint_id) return nullptr;
-    if (const std::size_t index = next_index_++ + kPrefetchDistance; index < call_count_)
-      prefetch_endpoint(calls_[index].endpoint_id);
+#pragma GCC unroll 3
+    for (std::size_t stage = 0; stage < kStageCount; ++stage) {
+      if (const std::size_t index = next_index_ + get_prefetch_distance(stage); index < call_count_)
+        prefetch_endpoint(calls_[index].endpoint_id, stage);
+    }
+    ++next_index_;
     return &call.jitter_bits;
   }
 
@@ -49,6 +58,8 @@ class TcpBatch {
     std::uint32_t endpoint_id = 0;
   };
 
+  /// In calls.
+  static std::size_t get_prefetch_distance(std::size_t stage) { return 3 * (kStageCount - stage); }
   void draw_jitter(std::span<const Event* const> events);
 
   std::uint64_t seed_;

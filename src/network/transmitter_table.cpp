@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "orbitwarp/distributed.h"
 #include "plan/routes/route_target.h"
 #include "scenario/serialization_time.h"
 
@@ -48,12 +47,22 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   }
 
   if (!model_.has_packet_decisions) return;
-  bypass_limits_ns_.assign(transmitters_.size(), kInfiniteTime);
   const bool bypasses_idle_ports = model_.forwarder != model_.unconditional_forwarder;
   for (const NodeId router : nodes.first(nodes.size() - terminals.size())) {
-    std::fill_n(bypass_limits_ns_.begin() + first_indices_[router], plan.get_ports(router).size(),
-                bypasses_idle_ports ? 0 : kNoBypass);
+    for (Transmitter& port : std::span(get_first(router), plan.get_ports(router).size()))
+      set_bypass_limit(port, bypasses_idle_ports ? 0 : kNoBypass);
   }
+}
+
+void TransmitterTable::set_bypass_limit(Transmitter& port, TimeNs limit_ns) {
+  port.bypass_kind = limit_ns < 0               ? BypassKind::kNone
+                     : limit_ns == 0            ? BypassKind::kIdleOnly
+                     : limit_ns < kInfiniteTime ? BypassKind::kOwnLimit
+                                                : BypassKind::kUnlimited;
+  if (port.bypass_kind != BypassKind::kOwnLimit) return;
+  const std::size_t index = static_cast<std::size_t>(port.bypass_kind) + port.link.queue_index;
+  if (index >= bypass_limits_ns_.size()) bypass_limits_ns_.resize(index + 1);
+  bypass_limits_ns_[index] = limit_ns;
 }
 
 bool TransmitterTable::needs_checks(NodeId sender, const Link& link, bool returns_packets) const {

@@ -14,6 +14,7 @@
 #include "engine/snapshot.h"
 #include "engine/transmitter.h"
 #include "network/network_model.h"
+#include "orbitwarp/distributed.h"
 #include "plan/epoch_plan.h"
 
 namespace orbitwarp {
@@ -47,17 +48,21 @@ class TransmitterTable {
     return get_first(terminal) + Transmitter::kDownlinkOffset;
   }
 
-  /// The array that Transmitter::queue_index and the following two refer to.
+  /// The array that Transmitter::queue_index and get_first_indices refer to.
   Transmitter* get_array() { return transmitters_.data(); }
   /// By node.
   const std::uint32_t* get_first_indices() const { return first_indices_.data(); }
-  /// By transmitter: a packet whose planned hop would wait longer needs a decision of the routing
-  /// scheme. Empty if the scheme makes none.
-  std::span<TimeNs> get_bypass_limits_ns() { return bypass_limits_ns_; }
+
+  /// A packet whose planned hop would wait longer needs a decision of the routing scheme.
+  TimeNs get_bypass_limit_ns(const Transmitter& planned) const {
+    const auto kind = static_cast<std::uint32_t>(planned.bypass_kind);
+    return bypass_limits_ns_[kind + (kind + 1) / 4 * planned.link.queue_index];
+  }
+  /// `port` is that of a router.
+  void set_bypass_limit(Transmitter& port, TimeNs limit_ns);
 
   bool needs_decision(const Transmitter& planned, TimeNs now_ns) const {
-    return !bypass_limits_ns_.empty() &&
-           planned.get_wait_ns(now_ns) > bypass_limits_ns_[planned.link.queue_index];
+    return planned.get_wait_ns(now_ns) > get_bypass_limit_ns(planned);
   }
 
   /// Null if there is no such link.
@@ -144,7 +149,8 @@ class TransmitterTable {
   std::span<std::uint32_t> first_indices_;
   LargeVector<Transmitter> transmitters_;
   std::vector<Details> details_;
-  LargeVector<TimeNs> bypass_limits_ns_;
+  /// By BypassKind, which spares most hops a cache miss, and from kOwnLimit on by transmitter.
+  LargeVector<TimeNs> bypass_limits_ns_ = {kInfiniteTime, 0, kNoBypass};
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
   std::vector<CellRate> cell_rates_;
   /// By the index of an exporting transmitter.

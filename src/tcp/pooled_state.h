@@ -18,12 +18,4 @@ struct PoolDeleter {
   void operator()(void* memory) const { PooledState::operator delete(memory, size_bytes); }
 };
 
-/// The addresses that the next call to an endpoint will probably read. Only for prefetching.
-struct HeapStateHint {
-  /// A PooledState, or null.
-  const void* object;
-  /// An entry of that object's window of segments.
-  const void* entry;
-};
-
 }  // namespace orbitwarp

@@ -29,12 +29,12 @@ class TcpEndpoint {
     return std::visit([](const auto& role) { return role.get_timer_ns(); }, role_);
   }
 
-  /// Any call may change it. The object has get_heap_state_bytes bytes.
-  HeapStateHint get_heap_state() const {
-    return std::visit([](const auto& role) { return role.get_heap_state(); }, role_);
+  // These two start loading, in this order, what the next call will probably read.
+  void prefetch_heap_state() const {
+    std::visit([](const auto& role) { role.prefetch_heap_state(); }, role_);
   }
-  static constexpr std::size_t get_heap_state_bytes(unsigned direction) {
-    return direction == 0 ? sizeof(TcpTransfer) : sizeof(ReassemblyBuffer);
+  void prefetch_window_entry() const {
+    std::visit([](const auto& role) { role.prefetch_window_entry(); }, role_);
   }
 
   // `jitter_bits` is the `drawn_bits` of SendJitter.

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/prefetch.h"
 #include "tcp/ack_policy.h"
 #include "tcp/flow_settings.h"
 #include "tcp/reassembly_buffer.h"
@@ -18,7 +19,12 @@ class TcpReceiver {
   TcpReceiver() = default;
 
   TimeNs get_timer_ns() const { return ack_policy_.get_timer_ns(); }
-  HeapStateHint get_heap_state() const { return buffer_ ? buffer_->get_hint() : HeapStateHint{}; }
+  void prefetch_heap_state() const {
+    if (buffer_) prefetch_object(*buffer_);
+  }
+  void prefetch_window_entry() const {
+    if (buffer_) prefetch(buffer_->get_expected_entry());
+  }
   void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
   void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
                       TcpOutput& output);

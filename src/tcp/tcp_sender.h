@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/prefetch.h"
 #include "tcp/flow_settings.h"
 #include "tcp/tcp_transfer.h"
 
@@ -16,8 +17,11 @@ class TcpSender {
   TcpSender() = default;
 
   TimeNs get_timer_ns() const { return timer_ns_; }
-  HeapStateHint get_heap_state() const {
-    return transfer_ ? transfer_->get_hint() : HeapStateHint{};
+  void prefetch_heap_state() const {
+    if (transfer_) prefetch_object(*transfer_);
+  }
+  void prefetch_window_entry() const {
+    if (transfer_) prefetch(transfer_->get_expected_entry());
   }
   void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
   void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,

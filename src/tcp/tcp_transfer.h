@@ -25,7 +25,7 @@ class TcpTransfer : public PooledState {
   }
   bool is_finished() const { return get_scoreboard().get_first_unacked() == segment_count_; }
 
-  HeapStateHint get_hint() const { return {this, get_scoreboard().get_expected_entry()}; }
+  const void* get_expected_entry() const { return get_scoreboard().get_expected_entry(); }
   TimeNs get_started_ns() const { return started_ns_; }
   TimeNs get_smoothed_rtt_ns() const { return recovery_.get_rtt().get_smoothed_rtt_ns(); }
   std::uint64_t get_window_bytes() const {

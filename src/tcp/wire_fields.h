@@ -8,7 +8,8 @@
 
 namespace orbitwarp {
 
-struct TcpWireFields {
+/// With 12 bytes, GCC would return it through the stack, which stalls the processor.
+struct alignas(8) TcpWireFields {
   static constexpr std::uint8_t kFin = 0x01;
   static constexpr std::uint8_t kSyn = 0x02;
   static constexpr std::uint8_t kAck = 0x10;

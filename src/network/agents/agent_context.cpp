@@ -74,7 +74,7 @@ void AgentContext::set_timer(TimerId timer, TimeNs delay_ns) {
 }
 
 void AgentContext::set_bypass_limit(PortIndex port, TimeNs limit_ns) {
-  host_->bypass_limits_ns[&get_transmitter(port) - host_->transmitters] = limit_ns;
+  transmitters_.set_bypass_limit(get_transmitter(port), limit_ns);
 }
 
 }  // namespace orbitwarp

@@ -16,7 +16,6 @@ struct alignas(kCacheLineBytes) AgentHost {
   std::span<RouterPort> ports;
   /// By port.
   Transmitter* transmitters = nullptr;
-  std::span<TimeNs> bypass_limits_ns;
   NodeId router = 0;
   /// `timers` may need an earlier event than that at `wakeup_ns`.
   bool is_wakeup_stale = false;
@@ -32,9 +31,12 @@ struct alignas(kCacheLineBytes) AgentHost {
 /// The engine's RouterContext. It validates the arguments that an agent passes.
 class AgentContext final : public RouterContext {
  public:
-  AgentContext(const NetworkModel& model, const NextHopSelector& next_hops,
-               ControlPackets& control_packets)
-      : model_(model), next_hops_(next_hops), control_packets_(control_packets) {}
+  AgentContext(const NetworkModel& model, TransmitterTable& transmitters,
+               const NextHopSelector& next_hops, ControlPackets& control_packets)
+      : model_(model),
+        transmitters_(transmitters),
+        next_hops_(next_hops),
+        control_packets_(control_packets) {}
 
   void begin_epoch(const EpochPlan& plan);
 
@@ -71,6 +73,7 @@ class AgentContext final : public RouterContext {
   }
 
   const NetworkModel& model_;
+  TransmitterTable& transmitters_;
   const NextHopSelector& next_hops_;
   ControlPackets& control_packets_;
   const EpochPlan* plan_ = nullptr;

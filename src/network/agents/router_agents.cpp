@@ -54,12 +54,9 @@ void RouterAgents::begin_epoch(const EpochPlan& plan, std::span<const NodeId> no
            .rate_bps = plan.get_rate_bps(port.link, router),
            .max_queue_delay_ns = state_.model.link_classes[link.get_class(router)].max_wait_ns});
     }
-    hosts_.push_back(
-        {.ports = std::span(ports_).subspan(first_port),
-         .transmitters = state_.transmitters.get_first(router),
-         .bypass_limits_ns = state_.transmitters.get_bypass_limits_ns().subspan(
-             state_.transmitters.get_first_indices()[router], ports_.size() - first_port),
-         .router = router});
+    hosts_.push_back({.ports = std::span(ports_).subspan(first_port),
+                      .transmitters = state_.transmitters.get_first(router),
+                      .router = router});
   }
   for (AgentHost& host : hosts_)
     addresses_[host.router] = {&host, nullptr, host.ports.data(), host.transmitters};
@@ -139,7 +136,8 @@ void RouterAgents::update_status(AgentHost& host, bool is_resumed) {
 
   const bool is_new = host.agent == nullptr;
   if (is_new || is_resumed) {
-    std::ranges::fill(host.bypass_limits_ns, kNoBypass);
+    for (Transmitter& port : std::span(host.transmitters, host.ports.size()))
+      state_.transmitters.set_bypass_limit(port, kNoBypass);
     if (is_new) {
       host.agent = state_.model.distributed_scheme->create_agent();
       host.agent->start_router(context_);
@@ -190,12 +188,13 @@ void RouterAgents::execute_event(Event& event) {
   }
 }
 
-Transmitter* RouterAgents::choose_transmitter(Event& packet, const Transmitter* planned,
-                                              NodeId target) {
+[[gnu::flatten]] Transmitter* RouterAgents::choose_transmitter(Event& packet,
+                                                               const Transmitter* planned,
+                                                               NodeId target) {
   AgentHost& host = get_host(packet.node);
   const PortIndex planned_port = planned == nullptr ? kNoPort : planned - host.transmitters;
   if (planned != nullptr && !packet.has_routing_header &&
-      planned->get_wait_ns(packet.time_ns) <= host.bypass_limits_ns[planned_port]) {
+      !state_.transmitters.needs_decision(*planned, packet.time_ns)) {
     return host.transmitters + planned_port;
   }
   RoutedPacket routed{.destination = packet.get_destination(),

@@ -33,7 +33,8 @@ class RouterAgents {
   /// Returns null if the agent drops the packet.
   Transmitter* choose_transmitter(Event& packet, const Transmitter* planned, NodeId target);
 
-  /// Starts loading what choose_transmitter will read.
+  // These two start loading, in this order, what choose_transmitter will read.
+  void prefetch_addresses(NodeId router) const { prefetch(addresses_.data() + router); }
   void prefetch_router(NodeId router) const {
     const RouterAddresses& addresses = addresses_[router];
     if (addresses.agent == nullptr) return;
@@ -69,7 +70,7 @@ class RouterAgents {
   PartitionState& state_;
   NodeId router_count_;
   ControlPackets control_packets_;
-  AgentContext context_{state_.model, state_.next_hops, control_packets_};
+  AgentContext context_{state_.model, state_.transmitters, state_.next_hops, control_packets_};
   bool is_suspended_ = false;
   LargeVector<AgentHost> hosts_;
   /// By router. Only the entries of this partition's routers are used.

@@ -53,7 +53,7 @@ class GeographicAgent : public RouterAgent {
  public:
   explicit GeographicAgent(bool recovers) : recovers_(recovers) {}
 
-  PortIndex choose_port(RouterContext& context, RoutedPacket& packet) override {
+  [[gnu::flatten]] PortIndex choose_port(RouterContext& context, RoutedPacket& packet) override {
     const NodeId target = packet.target;
     const double distance = get_squared_distance(context, context.get_router(), target);
     std::uint32_t& dead_end = packet.header[kDeadEnd];
