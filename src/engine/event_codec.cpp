@@ -35,7 +35,10 @@ std::uint64_t encode_zigzag(std::int64_t value) {
   return static_cast<std::uint64_t>(value) << 1 ^ value >> 63;
 }
 std::uint64_t decode_zigzag(std::uint64_t value) { return value >> 1 ^ -(value & 1); }
-unsigned count_bytes(std::uint64_t value) { return (std::bit_width(value) + 7) / 8; }
+/// Free of branches.
+unsigned count_bytes(std::uint64_t value) {
+  return (std::bit_width(value | 1) + 6 + (value != 0 ? 1 : 0)) / 8;
+}
 
 /// `created_ns` shares a lane with the destination, so it is cleared.
 Lanes get_lanes(const Event& event) {
@@ -65,23 +68,10 @@ std::uint64_t read_integer(ByteReader& reader, unsigned size_bytes) {
   return value & ~(UINT64_MAX << 4 * size_bytes << 4 * size_bytes);
 }
 
-void encode_difference(Event context, const Event& event, char*& cursor) {
-  const std::uint64_t time_change =
-      encode_zigzag(static_cast<std::uint64_t>(event.time_ns) - context.time_ns);
-  const std::uint64_t age_change = encode_zigzag(get_age_ns(event) - get_age_ns(context));
-  const unsigned time_code = std::min(count_bytes(time_change), 7U);
-  const unsigned age_code = std::min(count_bytes(age_change), 7U);
+[[gnu::noinline]] char* encode_lanes(const Event& context, const Event& event, char* cursor) {
   auto expected = get_lanes(context);
   expected[kLanes.front()] += 2;
   const auto actual = get_lanes(event);
-  std::uint32_t changed_bits = 0;
-#pragma GCC unroll 12
-  for (const std::size_t lane : kLanes) changed_bits |= actual[lane] ^ expected[lane];
-
-  write_integer(cursor, time_code | age_code << 3 | (changed_bits != 0 ? kHasLanes : 0), 1);
-  write_integer(cursor, time_change, kWordLengths[time_code]);
-  write_integer(cursor, age_change, kWordLengths[age_code]);
-  if (changed_bits == 0) return;
   char* const code_position = std::exchange(cursor, cursor + kLaneCodeBytes);
   std::uint32_t codes = 0;
   for (std::size_t index = 0; index < kLanes.size(); ++index) {
@@ -92,6 +82,30 @@ void encode_difference(Event context, const Event& event, char*& cursor) {
     write_integer(cursor, change, kLaneLengths[code]);
   }
   std::memcpy(code_position, &codes, kLaneCodeBytes);
+  return cursor;
+}
+
+/// True if `event` has the next packet id after `context`, and differs otherwise only in its times.
+bool is_successor(const Event& context, const Event& event) {
+  std::uint64_t changed_bits = (event.key ^ (context.key + 2)) |
+                               (event.get_word(1) ^ context.get_word(1)) |
+                               (event.destination_high ^ context.destination_high);
+  for (std::size_t word = 0; word < event.words.size(); ++word)
+    changed_bits |= event.words[word] ^ context.words[word];
+  return changed_bits == 0;
+}
+
+void encode_difference(const Event& context, const Event& event, char*& cursor) {
+  const std::uint64_t time_change =
+      encode_zigzag(static_cast<std::uint64_t>(event.time_ns) - context.time_ns);
+  const std::uint64_t age_change = encode_zigzag(get_age_ns(event) - get_age_ns(context));
+  const unsigned time_code = std::min(count_bytes(time_change), 7U);
+  const unsigned age_code = std::min(count_bytes(age_change), 7U);
+  const bool has_lanes = !is_successor(context, event);
+  write_integer(cursor, time_code | age_code << 3 | (has_lanes ? kHasLanes : 0), 1);
+  write_integer(cursor, time_change, kWordLengths[time_code]);
+  write_integer(cursor, age_change, kWordLengths[age_code]);
+  if (has_lanes) cursor = encode_lanes(context, event, cursor);
 }
 
 /// Returns true if more than the times, the first lane and the payload changed.
@@ -119,36 +133,76 @@ bool apply_difference(ByteReader& reader, Event& event) {
   return codes % (1U << 2 * validated_lane_count) >> 2 != 0;
 }
 
+/// Never 0. Two flows with the same hash share a context, which costs only bytes.
+std::uint32_t hash_context(const Event& event) {
+  const std::uint64_t key = make_packet_key(event.get_flow(), 2 * event.node + event.key % 2);
+  const __uint128_t product = __uint128_t{key} * 0x9E3779B97F4A7C15;
+  return (product >> 32 ^ product >> 64) | 1U << 31;
+}
+
+/// Appends what `encode(index, cursor)` writes for each index below `count`: at most
+/// kMaxEventBytes each.
+void append_encoded(Bytes& output, std::size_t count, auto encode) {
+  constexpr std::size_t kBlockLength = 128;
+  std::array<char, kBlockLength * kMaxEventBytes + sizeof(std::uint64_t)> block;
+  for (std::size_t index = 0; index < count;) {
+    char* cursor = block.data();
+    for (const std::size_t end = std::min(index + kBlockLength, count); index < end; ++index)
+      encode(index, cursor);
+    output.append(block.data(), cursor - block.data());
+  }
+}
+
 }  // namespace
 
-void EventEncoder::encode_events(ByteView events, Bytes& output) {
-  const std::size_t event_count = events.size() / sizeof(Event);
+[[gnu::flatten]] void EventEncoder::encode_events(std::span<const Event> events, Bytes& output) {
   const std::size_t old_context_count = contexts_.size();
   std::array<std::uint32_t, kMaxEventsPerFrame> indices;
-  ByteReader reader(events);
-  for (std::uint32_t& index : std::span(indices).first(event_count)) {
-    const auto event = reader.read_value<Event>();
-    const std::uint64_t key = make_packet_key(event.get_flow(), 2 * event.node + event.key % 2);
-    index = context_indices_.try_emplace(key, context_indices_.size()).first->second;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const Event& later_event = events[std::min(index + kPrefetchDistance, events.size() - 1)];
+    prefetch(&slots_[hash_context(later_event) & (slots_.size() - 1)]);
+    indices[index] = find_context(hash_context(events[index]));
+    prefetch(&contexts_[indices[index]]);
   }
-  contexts_.resize(context_indices_.size());
 
   append_value(output,
-               FramePrefix{static_cast<std::uint16_t>(event_count),
+               FramePrefix{static_cast<std::uint16_t>(events.size()),
                            static_cast<std::uint16_t>(contexts_.size() - old_context_count)});
-  const std::size_t offset = output.size();
-  output.resize(offset + kMaxEventBytes * event_count + sizeof(std::uint64_t));
-  char* cursor = output.data() + offset;
   const unsigned index_bytes = count_bytes(contexts_.size());
-  for (const std::uint32_t index : std::span(indices).first(event_count))
-    write_integer(cursor, index, index_bytes);
-  reader = ByteReader(events);
-  for (std::size_t index = 0; index < event_count; ++index) {
-    prefetch(&contexts_[indices[std::min(index + kPrefetchDistance, event_count - 1)]]);
-    const auto event = reader.read_value<Event>();
-    encode_difference(std::exchange(contexts_[indices[index]], event), event, cursor);
+  append_encoded(output, events.size(), [&](std::size_t index, char*& cursor) {
+    write_integer(cursor, indices[index], index_bytes);
+  });
+  Event* const contexts = contexts_.data();
+  append_encoded(output, events.size(), [&](std::size_t index, char*& cursor) {
+    Event& context = contexts[indices[index]];
+    encode_difference(context, events[index], cursor);
+    context = events[index];
+  });
+}
+
+EventEncoder::Slot& EventEncoder::find_slot(std::uint32_t hash) {
+  for (std::size_t position = hash;; ++position) {
+    Slot& slot = slots_[position & (slots_.size() - 1)];
+    if (slot.hash == hash || slot.hash == 0) return slot;
   }
-  output.resize(cursor - output.data());
+}
+
+std::uint32_t EventEncoder::find_context(std::uint32_t hash) {
+  const Slot& slot = find_slot(hash);
+  return slot.hash == hash ? slot.context : add_context(hash);
+}
+
+[[gnu::noinline]] std::uint32_t EventEncoder::add_context(std::uint32_t hash) {
+  // Few lookups then need a second probe, whose branch is mispredicted.
+  constexpr std::size_t kMinSlotsPerContext = 4;
+  find_slot(hash) = {hash, static_cast<std::uint32_t>(contexts_.size())};
+  contexts_.emplace_back();
+  if (slots_.size() < kMinSlotsPerContext * contexts_.size()) {
+    for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size()))) {
+      if (slot.hash != 0) find_slot(slot.hash) = slot;
+    }
+  }
+  return contexts_.size() - 1;
 }
 
 [[gnu::flatten]] void EventDecoder::decode_events(ByteView frame, const Visit& validate,

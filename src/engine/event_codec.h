@@ -5,9 +5,8 @@
 // keep the last such packet as a *context*, and only the difference travels.
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
@@ -19,18 +18,23 @@ inline constexpr std::size_t kMaxEventsPerFrame = 1 << 14;
 
 class EventEncoder {
  public:
-  /// Appends a frame to `output`. `events` is an array of 1 to kMaxEventsPerFrame events.
-  void encode_events(ByteView events, Bytes& output);
+  /// Appends a frame of 1 to kMaxEventsPerFrame `events` to `output`.
+  void encode_events(std::span<const Event> events, Bytes& output);
 
  private:
-  struct KeyHash {
-    std::size_t operator()(std::uint64_t key) const {
-      const __uint128_t product = __uint128_t{key} * 0x9E3779B97F4A7C15;
-      return product ^ product >> 64;
-    }
+  /// Unused while `hash` is 0.
+  struct Slot {
+    std::uint32_t hash = 0;
+    std::uint32_t context = 0;
   };
 
-  tsl::robin_map<std::uint64_t, std::uint32_t, KeyHash> context_indices_;
+  Slot& find_slot(std::uint32_t hash);
+  // Both return an index into `contexts_`.
+  std::uint32_t find_context(std::uint32_t hash);
+  std::uint32_t add_context(std::uint32_t hash);
+
+  /// A hash table whose slots can be prefetched. Its size is a power of two.
+  std::vector<Slot> slots_ = std::vector<Slot>(8);
   std::vector<Event> contexts_;
 };
 

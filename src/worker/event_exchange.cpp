@@ -57,9 +57,9 @@ std::size_t EventExchange::send_events(bool includes_owners) {
       frame_count += events.size();
       return;
     }
-    constexpr std::size_t kFrameBytes = kMaxEventsPerFrame * sizeof(Event);
-    for (std::size_t offset = 0; offset < bytes.size(); offset += kFrameBytes) {
-      add_frame(receiver, bytes.substr(offset, kFrameBytes));
+    for (std::size_t first = 0; first < events.size(); first += kMaxEventsPerFrame) {
+      add_frame(receiver,
+                events.subspan(first, std::min(events.size() - first, kMaxEventsPerFrame)));
       frame_count += is_local ? 1 : 0;
     }
   };
@@ -81,9 +81,9 @@ void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
   });
 }
 
-void EventExchange::add_frame(ReceiverIndex receiver, ByteView events) {
+void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> events) {
   if (receiver < layout_.get_worker_count())
-    return frames_.push_back({receiver, {FrameKind::kEvents, plan_->epoch, events}});
+    return frames_.push_back({receiver, {FrameKind::kEvents, plan_->epoch, view_range_bytes(events)}});
   OutgoingStream& stream = streams_[receiver - layout_.get_worker_count()];
   if (encoded_frames_.size() <= frames_.size()) encoded_frames_.resize(frames_.size() + 1);
   Bytes& payload = encoded_frames_[frames_.size()];

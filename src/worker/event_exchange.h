@@ -46,7 +46,7 @@ class EventExchange {
     return machine << 16 | worker;
   }
   ReceiverIndex open_stream(MachineIndex machine, PartitionIndex worker);
-  void add_frame(ReceiverIndex receiver, ByteView events);
+  void add_frame(ReceiverIndex receiver, std::span<const Event> events);
   void validate_event(const Event& event) const;
 
   const Scenario& scenario_;

@@ -38,7 +38,7 @@ std::vector<Event> draw_arrivals(std::mt19937_64& random, std::size_t count) {
 
 Bytes encode_frame(const std::vector<Event>& events, EventEncoder& encoder) {
   Bytes frame;
-  encoder.encode_events(view_range_bytes(events), frame);
+  encoder.encode_events(events, frame);
   return frame;
 }
 
