@@ -17,6 +17,9 @@ constexpr double kMinReplicaEventsPerSecond = 200'000;
 /// every event twice.
 constexpr unsigned kMaxOwnersPerCore = 16;
 constexpr double kMinOwnerEventsPerSecond = 30'000;
+/// Beside many runnable owners, the relay and the kernel's network work would each get only one
+/// owner's share of a core. So such owners leave them three cores in eight, up to this count.
+constexpr unsigned kMaxNetworkCoreCount = 3;
 
 std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
@@ -48,8 +51,10 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
     // Only a run that has the whole machine knows which cores are its own. With a core each, pinned
     // workers would all wait for one that another program preempts.
     const cpu_set_t cores = get_thread_affinity();
+    const unsigned network_core_count =
+        layout.machine_count > 1 ? std::min(3 * core_count / 8, kMaxNetworkCoreCount) : 0;
     if (layout.owner_count >= 2 * core_count && std::cmp_equal(core_count, CPU_COUNT(&cores)))
-      layout.pinned_core_count = core_count;
+      layout.pinned_core_count = core_count - network_core_count;
     return;
   }
   const double useful_count = is_failpoint_active("overstate_replica_load")
