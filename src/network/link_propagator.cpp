@@ -140,28 +140,45 @@ inline void LinkPropagator::copy_to_outbox(const HopBatch& batch, std::size_t ho
   const Event& packet = *batch.packets[hop];
   Event arrival;
   batch.copy_arrival(hop, arrival);
-  for (const ReceiverIndex receiver : state_.transmitters.get_receivers(*batch.transmitters[hop])) {
-    if (receiver == kOwnPartition) return scheduler_.schedule_arrival(arrival);
+  const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
+  for (const ReceiverIndex receiver : receivers.others) {
+    if (receiver == kNoReceiver) continue;
     if (packet.has_attachment()) state_.attachments.export_fragments(arrival, receiver, outbox_);
     copy_to_outbox(batch, hop, receiver);
   }
+  if (receivers.includes_sender) return scheduler_.schedule_arrival(arrival);
   transfer_balance_ += hash_arrival(packet, arrival.time_ns, arrival.node);
   state_.attachments.release(packet);
 }
 
 ORBITWARP_HOT_LOOP void LinkPropagator::export_packets(const HopBatch& batch, HopMask hops) {
-  HopBatch::Column<ReceiverIndex> receivers;
-  for_each_hop(hops, [&](std::size_t hop) {
-    receivers[hop] = state_.transmitters.get_only_receiver(*batch.transmitters[hop]);
-  });
+  // The kinds of links alternate unpredictably, so each kind gets a loop instead of a branch.
+  HopBatch::Column<std::array<ReceiverIndex, 2>> others;
+  std::array<HopMask, 2> sent{};
+  HopMask kept = 0;
   for_each_hop(hops, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
     earliest_export_ns_ = std::min(earliest_export_ns_, batch.arrive_ns[hop]);
-    if (receivers[hop] == kOwnPartition || packet.has_attachment()) [[unlikely]] {
+    if (packet.has_attachment()) [[unlikely]] {
       return export_hop(batch, hop);
     }
-    transfer_balance_ += hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver);
-    copy_to_outbox(batch, hop, receivers[hop]);
+    const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
+    others[hop] = receivers.others;
+    sent[0] |= static_cast<HopMask>(receivers.others[0] != kNoReceiver) << hop;
+    sent[1] |= static_cast<HopMask>(receivers.others[1] != kNoReceiver) << hop;
+    const auto kept_bit = static_cast<HopMask>(receivers.includes_sender);
+    kept |= kept_bit << hop;
+    transfer_balance_ +=
+        hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver) & (kept_bit - 1);
+  });
+  for_each_hop(sent[0], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][0]); });
+  for_each_hop(sent[1], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][1]); });
+  for_each_hop(kept, [&](std::size_t hop) {
+    if (batch.packets[hop]->get_destination() != batch.links[hop].receiver)
+      return batch.copy_arrival(hop, state_.queue.allocate(batch.arrive_ns[hop]));
+    Event arrival;
+    batch.copy_arrival(hop, arrival);
+    scheduler_.schedule_arrival(arrival);
   });
 }
 

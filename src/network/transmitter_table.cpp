@@ -20,8 +20,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   details_.clear();
   cell_rates_.clear();
   secondary_indices_.clear();
-  receivers_.offsets.assign(1, 0);
-  receivers_.values.clear();
+  receivers_.clear();
   // `nodes` is sorted, so each satellite precedes its terminals.
   const std::span terminals(std::ranges::lower_bound(nodes, plan.routes.router_count), nodes.end());
   // Growing by steps would touch twice the memory. Secondary links may still need more.
@@ -99,16 +98,13 @@ Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkInde
     secondary_indices_[link_index][sender == plan_->links[link_index].node_a ? 0 : 1] =
         transmitters_.size();
   const Link& link = plan_->links[link_index];
-  receivers_.offsets.resize(transmitters_.size() + 1, receivers_.values.size());
-  list_receivers(get_access_router(*plan_, sender),
-                 get_access_router(*plan_, link.node_a + link.node_b - sender), receivers_.values);
-  receivers_.offsets.push_back(receivers_.values.size());
-  const std::span receivers = receivers_[transmitters_.size()];
-  Transmitter& transmitter =
-      add_transmitter(sender, link_index, !receivers.empty() && receivers.back() == kOwnPartition);
-  only_receivers_.resize(transmitters_.size());
-  only_receivers_.back() = receivers.size() == 1 ? receivers.front() : kOwnPartition;
-  if (receivers.empty() || receivers.front() != kOwnPartition)
+  const LinkReceivers receivers =
+      list_receivers(get_access_router(*plan_, sender),
+                     get_access_router(*plan_, link.node_a + link.node_b - sender));
+  Transmitter& transmitter = add_transmitter(sender, link_index, receivers.includes_sender);
+  receivers_.resize(transmitters_.size());
+  receivers_.back() = receivers;
+  if (!receivers.includes_sender || receivers.has_others())
     transmitter.link.flags ^= LinkEnd::kIsLocal;
   return transmitter;
 }

@@ -6,7 +6,6 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/grouped_values.h"
 #include "base/large_vector.h"
 #include "base/prefetch.h"
 #include "engine/event.h"
@@ -19,11 +18,18 @@
 
 namespace orbitwarp {
 
-/// Appends the partitions that need the packets on the link from router `sender` to router
-/// `receiver`. kOwnPartition, if it is among them, comes last.
-using ListLinkReceivers =
-    std::function<void(NodeId sender, NodeId receiver, std::vector<ReceiverIndex>& partitions)>;
-inline constexpr ReceiverIndex kOwnPartition = std::numeric_limits<ReceiverIndex>::max();
+inline constexpr ReceiverIndex kNoReceiver = std::numeric_limits<ReceiverIndex>::max();
+
+/// The partitions that need the packets on a link.
+struct LinkReceivers {
+  /// Either may be kNoReceiver. Only a replica uses the second one.
+  std::array<ReceiverIndex, 2> others = {kNoReceiver, kNoReceiver};
+  bool includes_sender = false;
+
+  bool has_others() const { return (others[0] & others[1]) != kNoReceiver; }
+};
+/// Takes the routers at both ends of a link.
+using ListLinkReceivers = std::function<LinkReceivers(NodeId sender, NodeId receiver)>;
 
 /// The transmitters of one worker's nodes during one epoch.
 ///
@@ -69,13 +75,8 @@ class TransmitterTable {
   Transmitter* find_transmitter(NodeId sender, NodeId receiver);
 
   /// The result of ListLinkReceivers for a transmitter between routers or of a secondary link.
-  std::span<const ReceiverIndex> get_receivers(const Transmitter& transmitter) const {
+  const LinkReceivers& get_receivers(const Transmitter& transmitter) const {
     return receivers_[&transmitter - transmitters_.data()];
-  }
-
-  /// The element of get_receivers if it has exactly one, and otherwise kOwnPartition.
-  ReceiverIndex get_only_receiver(const Transmitter& transmitter) const {
-    return only_receivers_[&transmitter - transmitters_.data()];
   }
 
   Transmitter& get_queue(const Transmitter& transmitter) {
@@ -154,8 +155,7 @@ class TransmitterTable {
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
   std::vector<CellRate> cell_rates_;
   /// By the index of an exporting transmitter.
-  GroupedValues<ReceiverIndex> receivers_;
-  std::vector<ReceiverIndex> only_receivers_;
+  std::vector<LinkReceivers> receivers_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.
   std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
 };

@@ -22,17 +22,15 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
   decoders_.clear();
 }
 
-void EventExchange::list_receivers(NodeId sender, NodeId receiver,
-                                   std::vector<ReceiverIndex>& partitions) {
+LinkReceivers EventExchange::list_receivers(NodeId sender, NodeId receiver) {
+  static_assert(kNoReceiver == kNoPartition);
   const NodeMap& node_map = placement_->node_map;
   if (node_map.is_remote(receiver)) {
     const MachineIndex machine = node_map.owner_machines[receiver];
-    return partitions.push_back(open_stream(machine, placement_->peers[machine].workers[receiver]));
+    return {{open_stream(machine, placement_->peers[machine].workers[receiver]), kNoReceiver}};
   }
   const auto [first, second] = node_map.get_dependent_workers(worker_, sender, receiver);
-  for (const PartitionIndex worker : {second, first}) {
-    if (worker != kNoPartition) partitions.push_back(worker == worker_ ? kOwnPartition : worker);
-  }
+  return {{first == worker_ ? kNoReceiver : first, second}, first == worker_};
 }
 
 ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {
@@ -83,7 +81,8 @@ void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
 
 void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> events) {
   if (receiver < layout_.get_worker_count())
-    return frames_.push_back({receiver, {FrameKind::kEvents, plan_->epoch, view_range_bytes(events)}});
+    return frames_.push_back(
+        {receiver, {FrameKind::kEvents, plan_->epoch, view_range_bytes(events)}});
   OutgoingStream& stream = streams_[receiver - layout_.get_worker_count()];
   if (encoded_frames_.size() <= frames_.size()) encoded_frames_.resize(frames_.size() + 1);
   Bytes& payload = encoded_frames_[frames_.size()];

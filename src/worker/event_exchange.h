@@ -25,7 +25,7 @@ class EventExchange {
 
   Outbox& get_outbox() { return outbox_; }
   /// A ListLinkReceivers for that outbox.
-  void list_receivers(NodeId sender, NodeId receiver, std::vector<ReceiverIndex>& partitions);
+  LinkReceivers list_receivers(NodeId sender, NodeId receiver);
 
   /// Empties the outbox, and returns the number of local workers that it sent to. Without
   /// `includes_owners`, a replica keeps the events for the owners.
