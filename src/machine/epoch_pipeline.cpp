@@ -107,8 +107,7 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   EpochDirective directive{.ends_segment = is_first_machine() && decide_segment_end(epoch)};
   context.plan = plans_.plan_epoch(epoch, directive.ends_segment && has_successor);
   directive.plan_hash = context.plan.hash;
-  const RouterGraph graph(scenario_, machine_.ephemeris, context.plan,
-                          std::reduce(process_counts_.begin(), process_counts_.end()),
+  const RouterGraph graph(scenario_, machine_.ephemeris, context.plan, count_balanced_parts(),
                           machine_.settings.core_count, load_meter_.get_flow_rates());
   std::vector<double> speeds = load_meter_.gather_speeds(epoch);
   if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
@@ -134,6 +133,15 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   if (relay_ != nullptr) relay_->add_epoch(epoch, context.placement);
   machine_.slots.publish(epoch);
   machine_.bus.notify_all(kPlanTopic);
+}
+
+std::size_t EpochPipeline::count_balanced_parts() const {
+  // Owners with replicas do not wait for each other, so a coarse prediction of their loads
+  // suffices.
+  constexpr std::size_t kMaxReplicatedCount = 24;
+  const std::size_t count = std::reduce(process_counts_.begin(), process_counts_.end());
+  return collector_.get_mode() == ExecutionMode::kReplicated ? std::min(count, kMaxReplicatedCount)
+                                                             : count;
 }
 
 bool EpochPipeline::decide_segment_end(Epoch epoch) {

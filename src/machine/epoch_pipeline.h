@@ -37,6 +37,7 @@ class EpochPipeline {
   bool is_first_machine() const { return job_.machine_index == 0; }
   void prepare_first_epoch();
   void prepare_epoch(Epoch epoch);
+  std::size_t count_balanced_parts() const;
   bool decide_segment_end(Epoch epoch);
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(Epoch epoch, EpochDirective& directive);
