@@ -16,6 +16,8 @@ std::optional<MachineProgress> ProgressSender::take_due_progress(const MachineBu
                                                                  Epoch handoff_count) {
   bool is_due = std::exchange(sent_.handoff_count, handoff_count) != handoff_count;
   if (!channels_.empty()) {
+    const std::uint64_t flush_count = bus.get_flush_count();
+    is_due |= std::exchange(sent_.flush_count, flush_count) != flush_count;
     const EpochChannel& channel = channels_.front();
     const Promise last_promise = make_finished_promise(channel.end_ns);
     const TimeNs due_ns = get_promised_time_ns(sent_.promise) + channel.step_ns;

@@ -13,6 +13,8 @@ namespace orbitwarp {
 struct MachineProgress {
   Promise promise = -1;
   std::uint64_t handoff_count = 0;
+  /// See MachineBus. A machine that encodes rows stalls its peers, so they encode theirs meanwhile.
+  std::uint64_t flush_count = 0;
 };
 
 /// Decides what this machine promises one peer, and when.

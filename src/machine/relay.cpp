@@ -166,6 +166,11 @@ void Relay::publish_progress(MachineIndex machine) {
   const MachineProgress& progress = peers_[machine].received_progress;
   const PartitionIndex partition = settings_.layout.get_machine_partition(machine);
   bus_.get_progress(partition).promise = progress.promise;
+  if (progress.flush_count > bus_.get_flush_count()) {
+    bus_.get_flush_count() = progress.flush_count;
+    for (PartitionIndex owner = 0; owner < settings_.layout.owner_count; ++owner)
+      bus_.get_notifier(owner).wake();
+  }
   // The snapshots of later epochs are still in `early_frames_`, so the count must not cover them.
   bus_.publish_handoff(
       partition, std::min<std::uint64_t>(progress.handoff_count, node_maps_.rbegin()->first + 1));
