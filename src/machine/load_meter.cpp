@@ -10,9 +10,6 @@
 namespace orbitwarp {
 namespace {
 
-/// With fewer events per simulated second and core, a slow machine hardly delays the others.
-constexpr double kMinWeightedEventRate = 8e6;
-
 /// A machine counts as slow below this share of the median speed. Smaller differences are mostly
 /// noise.
 constexpr double kSpeedTolerance = 0.9;
@@ -70,10 +67,7 @@ void LoadMeter::measure_flows(const EpochContext& context) {
 
 std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
-  std::uint32_t core_count = 0;
-  for (const MachineInfo& machine : settings.job.machines) core_count += machine.core_count;
-  if (relay_ == nullptr || settings.events_per_second < kMinWeightedEventRate * core_count)
-    return {};
+  if (!settings.is_compute_bound) return {};
   // The first two epochs are placed before any has been executed.
   if (epoch == settings.job.first_epoch) {
     std::vector<double> speeds(count_busy_cores(settings));

@@ -2,13 +2,12 @@
 
 namespace orbitwarp {
 
-void ProgressSender::add_epoch(const SliceGrid& slices, const PeerChannel& channel) {
-  // Smaller steps cost frames, and larger ones lookahead.
-  constexpr TimeNs kPromisesPerLookahead = 4;
+void ProgressSender::add_epoch(const SliceGrid& slices, const PeerChannel& channel,
+                               TimeNs promises_per_lookahead) {
   if (channel.senders.empty()) return;
   channels_.push_back({slices.get_start_ns(),
                        slices.get_end_ns(),
-                       channel.lookahead_ns / kPromisesPerLookahead,
+                       channel.lookahead_ns / promises_per_lookahead,
                        {channel.senders.begin(), channel.senders.end()}});
 }
 

@@ -23,7 +23,8 @@ struct MachineProgress {
 class ProgressSender {
  public:
   /// Epochs are added in order.
-  void add_epoch(const SliceGrid& slices, const PeerChannel& channel);
+  void add_epoch(const SliceGrid& slices, const PeerChannel& channel,
+                 TimeNs promises_per_lookahead);
 
   /// Returns the progress if it is worth a frame. `handoff_count` is that of all owners.
   std::optional<MachineProgress> take_due_progress(const MachineBus& bus, Epoch handoff_count);

@@ -40,8 +40,11 @@ void Relay::add_epoch(Epoch epoch, const Placement& placement) {
   const std::scoped_lock lock(mutex_);
   new_node_maps_.emplace(epoch, placement.node_map);
   if (settings_.job.options.sync == SyncMode::kWindow) return;
+  // More promises cost frames, and fewer cost lookahead.
+  const TimeNs promises_per_lookahead = settings_.is_compute_bound ? 8 : 4;
   for (MachineIndex machine = 0; machine < peers_.size(); ++machine)
-    peers_[machine].sender.add_epoch(placement.slices, placement.peers[machine]);
+    peers_[machine].sender.add_epoch(placement.slices, placement.peers[machine],
+                                     promises_per_lookahead);
 }
 
 void Relay::broadcast(const Frame& frame) const {

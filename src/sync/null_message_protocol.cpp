@@ -72,7 +72,8 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
                        std::bit_floor<std::uint64_t>(std::min(
                            lookahead_ns / 2, context.placement.machine_lookahead_ns / 64)));
   const TimeNs max_step_ns =
-      round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / 2, kMinStepNs, kMaxStepNs)
+      round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / context.steps_per_lookahead,
+                                           kMinStepNs, kMaxStepNs)
                               : kMaxStepNs,
                unit_ns);
   const auto align_time = [&](TimeNs time_ns) {

@@ -19,6 +19,9 @@ struct SyncContext {
   /// A power of two. Under null messages, a replica may hold its events for the owners until it
   /// passes a multiple of this time, or ends the epoch.
   TimeNs holding_interval_ns = 1;
+  /// For a worker with a core of its own, under null messages. With more steps, the events of one
+  /// travel to other machines during the next.
+  TimeNs steps_per_lookahead = 2;
 };
 
 struct SyncCounts {

@@ -20,6 +20,8 @@ constexpr double kMinOwnerEventsPerSecond = 30'000;
 /// Beside many runnable owners, the relay and the kernel's network work would each get only one
 /// owner's share of a core. So such owners leave them three cores in eight, up to this count.
 constexpr unsigned kMaxNetworkCoreCount = 3;
+/// With fewer events per simulated second and core, a slow machine hardly delays the others.
+constexpr double kMinComputeBoundEventRate = 8e6;
 
 std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
@@ -46,6 +48,10 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
     throw Error("the run has {} machines; the limit is {}", layout.machine_count,
                 kMaxMachinesPerRun);
   }
+  std::uint32_t total_core_count = 0;
+  for (const MachineInfo& machine : job.machines) total_core_count += machine.core_count;
+  is_compute_bound =
+      layout.machine_count > 1 && events_per_second >= kMinComputeBoundEventRate * total_core_count;
   is_replicated = resolve_replication(*this);
   if (is_replicated == false) {
     // Only a run that has the whole machine knows which cores are its own. With a core each, pinned

@@ -19,6 +19,8 @@ struct RunSettings {
   std::optional<bool> is_replicated;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;
+  /// True if the run has several machines, and computing limits it more than the network does.
+  bool is_compute_bound = false;
 };
 
 }  // namespace orbitwarp

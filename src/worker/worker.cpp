@@ -167,8 +167,14 @@ class Worker final : private LogicalProcess {
     constexpr TimeNs kFramesPerWakeup = 16;
     holding_interval_ns_ =
         uses_windows ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
-    const SyncContext sync{
-        bus_, context.placement, index_, waiter_, *this, wakeup_interval_ns, holding_interval_ns_};
+    const SyncContext sync{bus_,
+                           context.placement,
+                           index_,
+                           waiter_,
+                           *this,
+                           wakeup_interval_ns,
+                           holding_interval_ns_,
+                           settings_.is_compute_bound ? 8 : 2};
     event_frame_count_ = 0;
     holding_end_ns_ = 0;
     end_ns_ = context.plan.end_ns;
