@@ -42,6 +42,8 @@ void WorkerPool::run_child(PartitionIndex worker, int parent_pid) const {
   try {
     if (const std::uint32_t core_count = machine_.settings.layout.pinned_core_count)
       pin_thread(worker % core_count);
+    const std::uint32_t owner_count = machine_.settings.layout.owner_count;
+    if (machine_.settings.pins_replicas && worker >= owner_count) pin_thread(worker - owner_count);
     run_worker(machine_, worker);
   } catch (const std::exception& error) {
     auto& [kind, message] = errors_[worker];

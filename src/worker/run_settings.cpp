@@ -53,13 +53,14 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   is_compute_bound =
       layout.machine_count > 1 && events_per_second >= kMinComputeBoundEventRate * total_core_count;
   is_replicated = resolve_replication(*this);
+  // Only a run that has the whole machine knows which cores are its own.
+  const cpu_set_t cores = get_thread_affinity();
+  const bool has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
   if (is_replicated == false) {
-    // Only a run that has the whole machine knows which cores are its own. With a core each, pinned
-    // workers would all wait for one that another program preempts.
-    const cpu_set_t cores = get_thread_affinity();
     const unsigned network_core_count =
         layout.machine_count > 1 ? std::min(3 * core_count / 8, kMaxNetworkCoreCount) : 0;
-    if (layout.owner_count >= 2 * core_count && std::cmp_equal(core_count, CPU_COUNT(&cores)))
+    // With a core each, pinned workers would all wait for one that another program preempts.
+    if (layout.owner_count >= 2 * core_count && has_all_cores)
       layout.pinned_core_count = core_count - network_core_count;
     return;
   }
@@ -69,6 +70,8 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   // The owners, the network and the planner need one core in four.
   const unsigned max_count = core_count - core_count / 4;
   layout.replica_count = std::min<double>(useful_count, max_count);
+  // Other programs can move to the remaining cores.
+  pins_replicas = has_all_cores && layout.replica_count == max_count && max_count < core_count;
 }
 
 }  // namespace orbitwarp

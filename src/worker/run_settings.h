@@ -17,6 +17,8 @@ struct RunSettings {
   unsigned core_count = 1;
   /// Empty if the load of each epoch decides.
   std::optional<bool> is_replicated;
+  /// True if replica `i` runs only on core `i`.
+  bool pins_replicas = false;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;
   /// True if the run has several machines, and computing limits it more than the network does.
