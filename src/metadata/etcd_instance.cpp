@@ -224,6 +224,7 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
       "--logger=zap",
       "--log-level=warn",
   };
+  for (auto n : {"OW_F1","OW_F2","OW_F3"}) if (getenv(n)) arguments.push_back(getenv(n)); // TRACE
   for (const std::string prefix : {"--", "--peer-"}) {
     const auto add_path_flag = [&](std::string_view name, const fs::path& path) {
       arguments.push_back(fmt::format("{}{}={}", prefix, name, path.string()));

@@ -1,5 +1,6 @@
 #include "metadata/etcd_store.h"
 
+#include <spdlog/spdlog.h> // TRACE
 #include <thread>
 
 #include "base/base64.h"
@@ -158,6 +159,7 @@ EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, c
     const std::size_t index = (first_index + attempt) % members.size();
     const Clock::time_point start_time = Clock::now();
     result.reply = gateway_.post_request(members[index], method, request, timeout);
+    if (Clock::now()-start_time>150ms || !result.reply.is_ok()) spdlog::info("TRACE etcd {} {} {} ms {}", members[index].name, method, (Clock::now()-start_time)/1ms, result.reply.error_message);
     if (result.reply.status == Status::kRejected) {
       throw Error("etcd refused {}: {}", method, result.reply.error_message);
     }

@@ -4,7 +4,8 @@ import os
 import signal
 import subprocess
 
-from process_signals import send_signal
+import pytest
+from process_signals import deliver_signal, send_signal
 
 
 def test_process_with_another_owner_or_command_is_not_signalled():
@@ -17,5 +18,8 @@ def test_process_with_another_owner_or_command_is_not_signalled():
             process.stdin.write(b"x")
             assert process.stdout.read(1) == b"x"
         assert send_signal([own.pid], signal.SIGKILL, "node") == []
+        for pids in ([], [own.pid, foreign.pid]):
+            with pytest.raises(ProcessLookupError):
+                deliver_signal(pids, signal.SIGCONT)
         assert send_signal([own.pid, foreign.pid], signal.SIGKILL, "cat") == [own.pid]
     assert (own.returncode, foreign.returncode) == (-signal.SIGKILL, 0)

@@ -14,7 +14,7 @@ from typing import Any
 
 from history import Fault, append_record
 from isolated_cluster import SLOTS_PER_NODE, IsolatedCluster, Node, wait_until
-from process_signals import send_signal
+from process_signals import deliver_signal, send_signal
 
 # Shorter and longer than the time after which the cluster gives an unresponsive process up.
 SHORT_FAULT_S = 7
@@ -30,9 +30,17 @@ def has_active_thread(pid: int) -> bool:
         return True
 
 
+def signal_node(node: Node, signal: Signals) -> list[int]:
+    """Returns the signalled pids. Only the daemon must exist, since a run may end at any time."""
+    pids = send_signal(node.list_pids(), signal)
+    if node.process.pid not in pids:
+        raise ProcessLookupError(f"{signal.name} did not reach the daemon of {node.name}")
+    return pids
+
+
 @contextlib.contextmanager
 def pause_processes(pids: list[int], argument: str | None = None) -> Iterator[None]:
-    send_signal(pids, SIGSTOP, argument)
+    deliver_signal(pids, SIGSTOP, argument)
     yield
     send_signal(pids, SIGCONT, argument)
 
@@ -98,6 +106,15 @@ class FaultInjector:
         worker = self.random.choice(self._select_run()["workers"])
         return self.cluster.nodes[worker["node"]], worker["pid"]
 
+    def _signal_worker(self, signal: Signals) -> tuple[Node, int]:
+        """Selects another worker if the first has exited since the status that listed it."""
+
+        def try_signal() -> tuple[Node, int] | None:
+            node, pid = self._select_worker()
+            return (node, pid) if send_signal([pid], signal, "machine") else None
+
+        return wait_until(f"a worker has received {signal.name}", try_signal)
+
     def _select_node(self, role: str) -> Node:
         if role == "coordinator":
             return self.cluster.nodes[self._select_run()["coordinator"]["node"]]
@@ -113,16 +130,15 @@ class FaultInjector:
         )
 
     def kill_worker(self) -> None:
-        node, pid = self._select_worker()
-        send_signal([pid], SIGKILL, "machine")
+        node, pid = self._signal_worker(SIGKILL)
         with self._record_fault("kill worker", [node], pid=pid, stops_workers=True):
             time.sleep(1)
 
     def pause_worker(self, duration_s: float) -> None:
-        node, pid = self._select_worker()
-        with pause_processes([pid], "machine"):
-            with self._record_fault("pause worker", [node], pid=pid, stops_workers=True):
-                time.sleep(duration_s)
+        node, pid = self._signal_worker(SIGSTOP)
+        with self._record_fault("pause worker", [node], pid=pid, stops_workers=True):
+            time.sleep(duration_s)
+        send_signal([pid], SIGCONT, "machine")
 
     def kill_node(self, role: str, duration_s: float) -> None:
         node = self._select_node(role)
@@ -132,9 +148,10 @@ class FaultInjector:
 
     def pause_node(self, role: str, duration_s: float) -> None:
         node = self._select_node(role)
-        with pause_processes(node.list_pids()):
-            with self._record_fault(f"pause {role}'s node", [node], stops_workers=True):
-                time.sleep(duration_s)
+        pids = signal_node(node, SIGSTOP)
+        with self._record_fault(f"pause {role}'s node", [node], stops_workers=True):
+            time.sleep(duration_s)
+        send_signal(pids, SIGCONT)
 
     def pause_coordinator(self) -> None:
         """Its workers and its etcd member continue, and it resumes after a failover."""
@@ -170,7 +187,7 @@ class FaultInjector:
 
     def kill_etcd(self, member_count: int) -> None:
         nodes, pids = self._select_etcd_members(member_count)
-        send_signal(pids, SIGKILL, "etcd")
+        deliver_signal(pids, SIGKILL, "etcd")
         with self._record_fault("kill etcd", nodes):
             time.sleep(2)
 

@@ -21,9 +21,9 @@ from pathlib import Path
 from signal import SIGKILL, SIGSTOP
 from typing import Any
 
-from fault_injector import pause_processes
+from fault_injector import pause_processes, signal_node
 from isolated_cluster import IsolatedCluster, Node, enter_namespaces, wait_until
-from process_signals import send_signal
+from process_signals import deliver_signal
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 DEFAULT_WORKLOAD = f"{REPOSITORY}/scenarios/reference.toml --set duration_s=3600"
@@ -113,7 +113,7 @@ class LocalFaults:
 
     def destroy_node(self, node: Node) -> None:
         self.cluster.cut_links([node], [other for other in self.nodes if other is not node])
-        send_signal(node.list_pids(), SIGKILL)
+        signal_node(node, SIGKILL)
 
     def lose_leader(self, _: list[Node]) -> None:
         self.destroy_node(self.find_leader_and_partner()[0])
@@ -134,7 +134,7 @@ class LocalFaults:
     def pause_followers(self, _: list[Node]) -> None:
         """Their etcd members continue."""
         leader = self.find_leader_and_partner()[0]
-        send_signal([node.process.pid for node in self.nodes if node is not leader], SIGSTOP)
+        deliver_signal([node.process.pid for node in self.nodes if node is not leader], SIGSTOP)
 
 
 # Each fault has the indices of the nodes that may lead before it. Only the third etcd member has a

@@ -41,3 +41,10 @@ def send_signal(pids: Iterable[int], signal_number: int, argument: str | None = 
             finally:
                 os.close(descriptor)
     return signalled_pids
+
+
+def deliver_signal(pids: list[int], signal_number: int, argument: str | None = None) -> None:
+    """As send_signal, but raises ProcessLookupError unless each of `pids` is signalled."""
+    signalled_pids = send_signal(pids, signal_number, argument)
+    if not pids or signalled_pids != pids:
+        raise ProcessLookupError(f"signal {signal_number} reached {signalled_pids} of pids {pids}")

@@ -1,5 +1,7 @@
 #include "cluster/leader/execution/segment_committer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/failpoint.h"
 #include "cluster/leader/replication/object_locations.h"
 #include "run/generation_monitor.h"
@@ -47,6 +49,7 @@ SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record
 
 void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments) {
   crash_at_failpoint("commit_before_copies");
+  const auto t0 = SteadyClock::now(); // TRACE
   copy_objects(segments);
   Manifest manifest = manifest_;
   std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
@@ -59,6 +62,7 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
   if (end_epoch >= record_.committed_epoch)
     superseded.push_back(publish_manifest(manifest, segments.back().shares.front().node_name));
   manifest_ = std::move(manifest);
+  spdlog::info("TRACE {} segments {} MB {} copy {:.2f} total {:.2f}", segments.back().shares.front().node_name, segments.size(), last_copy_bytes_>>20, last_copy_s_, get_elapsed_s(t0));
   remove_superseded_objects(std::move(superseded));
 }
 
@@ -99,8 +103,10 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
                                               const std::string& first_node) {
   const std::string name = fmt::format("{:08}-{}.manifest", manifest.get_end_epoch(),
                                        create_generation_name(record_.generation));
+  const auto t0 = SteadyClock::now(); // TRACE
   ObjectInfo object =
       upload_object(leader_.nodes, first_node, record_.id, name, encode_manifest_object(manifest));
+  if (get_elapsed_s(t0) > 0.2) spdlog::info("TRACE {} manifest {:.2f}", first_node, get_elapsed_s(t0));
   crash_at_failpoint("commit_after_copies");
   if (is_failpoint_active("slow_commit")) sleep_unless_stopped({}, 200ms);
   // A client that sees `finished` fetches at once.
