@@ -62,6 +62,7 @@ def baseline(request, tmp_path_factory):
     return Baseline(tmp_path_factory.mktemp(request.param), request.param)
 
 
+@pytest.mark.long_running
 def test_results_do_not_depend_on_layout(tmp_path, baseline):
     layouts = [
         *product([7], ["window", "null-message"], ["dynamic", "static", "random"]),
@@ -103,6 +104,7 @@ def test_results_do_not_depend_on_sigkill_and_resume(tmp_path, baseline, halo_ms
     baseline.assert_identical(output)
 
 
+@pytest.mark.long_running
 def test_results_do_not_depend_on_machines_or_halo(tmp_path, baseline, request):
     data_directory = tmp_path / "cluster"
     run_orbitwarp("cluster", "up", "--local=3", "--slots=8", "--data", data_directory)

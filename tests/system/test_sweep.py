@@ -36,6 +36,7 @@ def test_sweep_runs_the_product_of_values_and_seeds(finished_sweep, tmp_path):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+@pytest.mark.long_running
 def test_interrupted_sweep_continues(tmp_path, signal_number):
     sweep = tmp_path / "sweep"
     manifest = sweep / "02-6000-seed1/manifest.json"

@@ -29,12 +29,14 @@ def count_joining_seeds(directory, seeds, **options):
 
 
 @pytest.mark.parametrize("seeds", [LOCAL_SEEDS, [19, 22]], ids=str)
+@pytest.mark.long_running
 def test_random_scenarios_agree_on_one_machine(tmp_path, seeds):
     assert count_joining_seeds(tmp_path, seeds) >= len(seeds) / 2
 
 
 @pytest.mark.release_only
 @pytest.mark.parametrize("seeds", [CLUSTER_SEEDS, [1040, 1041, 1043, 1044]], ids=str)
+@pytest.mark.long_running
 def test_random_scenarios_agree_on_a_cluster(tmp_path, seeds):
     with FailpointCluster(tmp_path) as cluster:
         assert count_joining_seeds(tmp_path, seeds, cluster=cluster) >= len(seeds) / 2
