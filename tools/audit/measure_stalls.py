@@ -36,11 +36,13 @@ class Observation:
         self.first_status = self.last_status = status
         self.commit_s = time.monotonic()
         self.stall_s = 0.0
+        self.stall_end = ""
         self.state_counts: Counter[str] = Counter()
 
     def add_status(self, status: Any) -> None:
-        if self.last_status["state"] != "finished":
-            self.stall_s = max(self.stall_s, time.monotonic() - self.commit_s)
+        stall_s = time.monotonic() - self.commit_s
+        if self.last_status["state"] != "finished" and stall_s > self.stall_s:
+            self.stall_s, self.stall_end = stall_s, time.strftime("%T")
         if status["committed_ns"] > self.last_status["committed_ns"]:
             self.commit_s = time.monotonic()
         self.state_counts[status["state"]] += 1
@@ -48,7 +50,10 @@ class Observation:
 
     def __str__(self) -> str:
         restart_count = self.last_status["restarts"] - self.first_status["restarts"]
-        return f"{self.stall_s:.1f} s, {restart_count} restarts, {dict(self.state_counts)}"
+        return (
+            f"{self.stall_s:.1f} s until {self.stall_end}, {restart_count} restarts, "
+            f"{dict(self.state_counts)} {self.last_status['reason']}"
+        )
 
 
 class Client:
