@@ -30,6 +30,19 @@ TEST(LayoutChoice, PartitionsOnlyHeavyTrafficOnAnIdleCluster) {
   EXPECT_EQ(count_machines(heavy, 2), 1);
 }
 
+TEST(LayoutChoice, SpreadsMoreProcessesThanCoresOverAnIdleCluster) {
+  for (const auto& [process_count, expected_count] :
+       {std::pair(8, 1), {9, 1}, {32, 4}, {256, 8}, {1000, 8}}) {
+    const RunDemand demand{.process_count = process_count, .event_rate = kLightEventRate};
+    EXPECT_EQ(count_machines(demand, 1), expected_count) << process_count;
+  }
+  RunDemand demand{.process_count = 100, .event_rate = kLightEventRate};
+  EXPECT_EQ(count_machines(demand, 2), 1);
+  demand.is_replicated = false;
+  EXPECT_EQ(count_machines(demand, 1), 1);
+  EXPECT_EQ(count_machines({.process_count = 100, .event_rate = 1e4}, 1), 1);
+}
+
 TEST(LayoutChoice, GivesTimeRangesTheirShareOfTheMachines) {
   TimeRangePlan plan{.statistics_shape = {.epoch_count = 80}};
   EXPECT_EQ(count_machines({.time_ranges = plan}, 1), 8);

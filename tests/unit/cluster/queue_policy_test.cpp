@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "cluster/leader/queue/layout_choice.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -14,6 +16,8 @@ using testing::HasSubstr;
 
 constexpr double kEndless = std::numeric_limits<double>::infinity();
 const RunDemand kElasticDemand{.useful_process_count = 26};
+const RunDemand kManyProcessDemand{
+    .process_count = 256, .useful_process_count = 26, .event_rate = 3e6};
 const TimeRangePlan kRangePlan{.range_count = 2, .statistics_shape = {.epoch_count = 80}};
 
 /// Applies schedule_runs to simulated runs on nodes of 8 cores, in simulated time.
@@ -66,6 +70,8 @@ class SimulatedQueue {
     return counts;
   }
 
+  bool chooses_machine_counts = false;
+
  private:
   static constexpr double kStepS = 0.5;
   static constexpr double kStartupS = 1.5;
@@ -83,7 +89,9 @@ class SimulatedQueue {
 
   void apply_decisions() {
     for (QueueEntry& run : runs_) run.user_rank = user_ranks_[run.user];
-    const std::vector<QueueDecision> decisions = schedule_runs(runs_, capacities_);
+    std::vector<QueueEntry> queue = runs_;
+    if (chooses_machine_counts) choose_machine_counts(queue, capacities_, 2e-3, queue.size());
+    const std::vector<QueueDecision> decisions = schedule_runs(queue, capacities_);
     NodeResources free = capacities_;
     for (QueueEntry& run : runs_) {
       const QueueDecision& decision = decisions_[run.id] = decisions[&run - runs_.data()];
@@ -145,6 +153,30 @@ TEST(QueuePolicyTest, RunNearItsEndIsNotWidened) {
   queue.advance_time(40);
   EXPECT_TRUE(queue.is_empty());
   EXPECT_EQ(queue.get_suspension_count(), 0);
+}
+
+TEST(QueuePolicyTest, ManyProcessesSpreadOnlyWhileNoOtherRunNeedsTheMachines) {
+  SimulatedQueue queue(8);
+  queue.chooses_machine_counts = true;
+  queue.submit_runs(1, {.demand = kManyProcessDemand, .user = "ada"});
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts("ada"), ElementsAre(64));
+
+  // The first has a lesser priority, and the second would not fit beside it.
+  queue.submit_runs(1, {.demand = kElasticDemand, .user = "bob", .priority = -1});
+  queue.submit_runs(1, {.demand = {.process_count = 64, .machine_count = 8}, .user = "bob"});
+  queue.advance_time();
+  EXPECT_EQ(queue.get_suspension_count(), 0);
+  queue.end_run("1");
+  queue.end_run("2");
+
+  queue.submit_runs(7, {.demand = kManyProcessDemand, .user = "bob"}, 100);
+  queue.advance_time(5);
+  EXPECT_THAT(queue.list_core_counts("ada"), ElementsAre(8));
+  EXPECT_EQ(queue.list_core_counts("bob"), std::vector<std::int64_t>(7, 8));
+  queue.advance_time();
+  EXPECT_THAT(queue.list_core_counts("ada"), ElementsAre(64));
+  EXPECT_EQ(queue.get_suspension_count(), 2);
 }
 
 TEST(QueuePolicyTest, SecondUserGetsHalfOfTheCores) {
@@ -331,6 +363,19 @@ RC_GTEST_PROP(QueuePolicyTest, EveryRunEndsWithoutSharingCores, ()) {
 
 RC_GTEST_PROP(QueuePolicyTest, SuspensionsCeaseWhileNoRunArrivesOrEnds, ()) {
   SimulatedQueue queue(3);
+  submit_random_runs(queue, true);
+  queue.advance_time();
+  const int suspension_count = queue.get_suspension_count();
+  queue.advance_time(10);
+  RC_ASSERT(queue.get_suspension_count() == suspension_count);
+}
+
+RC_GTEST_PROP(QueuePolicyTest, ChangesOfTheMachineCountCease, ()) {
+  SimulatedQueue queue(3);
+  queue.chooses_machine_counts = true;
+  const RunDemand heavy_demand{.useful_process_count = 1000, .event_rate = 3e9};
+  queue.submit_runs(1, {.demand = draw_index(2) == 0 ? kManyProcessDemand : heavy_demand});
+  queue.advance_time(draw_index(5));
   submit_random_runs(queue, true);
   queue.advance_time();
   const int suspension_count = queue.get_suspension_count();

@@ -76,6 +76,7 @@ class Allocator {
   }
 
   std::vector<Allocation> allocate_layouts() {
+    for (PlannedRun& run : runs_) change_machine_count(run);
     migrate_run();
     while (Group* const group = find_next_group()) {
       if (group->waiting_runs.empty()) {
@@ -384,6 +385,45 @@ class Allocator {
     const auto& [node, resources] = *run.target.layout.begin();
     const double core_count = capacities_.at(node).cores;
     return resources.requested_cores * std::min(1.0, core_count / free_.at(node).requested_cores);
+  }
+
+  /// A run that leaves the machine count open takes further machines only while no other run of at
+  /// least its priority needs them.
+  void change_machine_count(PlannedRun& run) {
+    const QueueEntry& entry = *run.entry;
+    if (!entry.is_running() || !entry.is_suspendable || entry.demand.machine_count ||
+        entry.demand.time_ranges)
+      return;
+    const auto [machine_count, speedup] = entry.fastest_layout;
+    if (machine_count > entry.layout.size() && is_widening_profitable(entry, speedup)) {
+      RunDemand demand = entry.demand;
+      demand.machine_count = machine_count;
+      replace_layout(run, demand);
+    } else if (entry.layout.size() > 1 && entry.remaining_s > kRestartCostS) {
+      const std::size_t fitting_count = count_fitting_runs(entry.priority);
+      replace_layout(run, entry.demand);
+      if (run.target.layout.size() >= entry.layout.size() ||
+          count_fitting_runs(entry.priority) <= fitting_count)
+        set_layout(run, entry.layout);
+    }
+  }
+
+  /// Keeps the target of `run` if `demand` does not fit.
+  void replace_layout(PlannedRun& run, const RunDemand& demand) {
+    const NodeResources old_layout = set_layout(run, {});
+    const NodeResources layout = choose_layout(demand, capacities_, free_).layout;
+    set_layout(run, layout.empty() ? old_layout : layout);
+    if (layout.empty()) return;
+    run.is_elastic = false;
+    std::erase(run.group->growing_runs, &run);
+  }
+
+  /// The waiting runs of at least `min_priority` that would each fit the free resources.
+  std::size_t count_fitting_runs(std::int32_t min_priority) const {
+    return std::ranges::count_if(runs_, [&](const PlannedRun& run) {
+      return !run.entry->is_running() && run.entry->priority >= min_priority &&
+             !choose_layout(run.entry->demand, capacities_, free_).layout.empty();
+    });
   }
 
   /// Moves at most one elastic run to a less contended node, unless a waiting run could go there.

@@ -1,7 +1,9 @@
 // Chooses what a submission leaves open about the number of its machines. Pure functions.
 #pragma once
 
-#include "cluster/leader/queue/admission.h"
+#include <span>
+
+#include "cluster/leader/queue/queue_entry.h"
 
 namespace orbitwarp {
 
@@ -10,6 +12,10 @@ namespace orbitwarp {
 /// throughput.
 RunDemand choose_machine_count(RunDemand demand, const NodeResources& capacities,
                                double round_trip_s, std::size_t run_count);
+
+/// Applies choose_machine_count to the waiting runs, and sets QueueEntry::fastest_layout.
+void choose_machine_counts(std::span<QueueEntry> queue, const NodeResources& capacities,
+                           double round_trip_s, std::size_t run_count);
 
 /// A note for the user, if the requested layout is predicted to be slower than the default on one
 /// machine.

@@ -9,6 +9,13 @@ namespace orbitwarp {
 /// A run that this many others have passed is *overdue*.
 inline constexpr std::uint64_t kMaxPassCount = 8;
 
+/// The number of machines on which a run that leaves it open would be fastest.
+struct FastestLayout {
+  std::uint32_t machine_count = 1;
+  /// Relative to the run's present layout.
+  double speedup = 1;
+};
+
 /// What the scheduling policy knows about a run that needs execution.
 struct QueueEntry {
   std::string id;
@@ -35,6 +42,8 @@ struct QueueEntry {
   /// The wall time since its generation started, and the predicted wall time until it ends.
   double elapsed_s = 0;
   double remaining_s = std::numeric_limits<double>::infinity();
+  /// Set only while it is the cluster's only run.
+  FastestLayout fastest_layout;
 
   bool is_running() const { return !layout.empty() && !is_suspending; }
   bool is_overdue() const { return pass_count >= kMaxPassCount; }

@@ -196,12 +196,7 @@ void Scheduler::apply_queue_policy() {
       queue.push_back(create_queue_entry(record, capacities));
   }
 
-  const double round_trip_s = leader_.nodes.get_round_trip_s();
-  for (QueueEntry& entry : queue) {
-    if (entry.layout.empty())
-      entry.demand = choose_machine_count(entry.demand, capacities, round_trip_s,
-                                          std::max<std::size_t>(active_count, 1));
-  }
+  choose_machine_counts(queue, capacities, leader_.nodes.get_round_trip_s(), active_count);
   std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const std::string& id = queue[index].id;
