@@ -54,6 +54,12 @@ struct MetadataPeerRequest : EmptyMessage {
   static constexpr const char* kMethod = "metadata_peer";
 };
 
+/// The response is DiskProbe::is_disk_slow.
+struct ProbeDiskRequest : EmptyMessage {
+  static constexpr const char* kMethod = "probe_disk";
+  using Response = bool;
+};
+
 struct ForceRecoveryRequest : EmptyMessage {
   static constexpr const char* kMethod = "force_recovery";
   using Response = EmptyMessage;
@@ -101,7 +107,10 @@ struct ReadObjectRequest {
   static constexpr const char* kMethod = "read_object";
   std::string run_id;
   ObjectInfo object;
-  ORBITWARP_JSON_MEMBERS(ReadObjectRequest, run_id, object)
+  /// Selects every `stripe_count`-th chunk. The node can verify the content only if that is 1.
+  std::uint32_t stripe_index = 0;
+  std::uint32_t stripe_count = 1;
+  ORBITWARP_JSON_MEMBERS(ReadObjectRequest, run_id, object, stripe_index, stripe_count)
 };
 
 /// Makes the node hold a durable and intact copy of each object.

@@ -51,6 +51,11 @@ ByteView DirectFileReader::read_chunk() {
   return {buffer_.bytes.data(), static_cast<std::size_t>(count)};
 }
 
+void DirectFileReader::skip_chunks(std::size_t chunk_count) {
+  if (lseek(file_.get(), chunk_count * buffer_.bytes.size(), SEEK_CUR) < 0)
+    throw_system_error("cannot seek in " + path_.string());
+}
+
 DirectFileWriter::DirectFileWriter(const std::filesystem::path& path)
     : path_(path), file_(open_file(path, O_WRONLY | O_CREAT | O_TRUNC)), buffer_(kBufferBytes) {
   set_direct_io(file_, true);

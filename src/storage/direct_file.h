@@ -25,6 +25,7 @@ class DirectFileReader {
 
   /// Empty at the end of the file. Valid until the next call.
   ByteView read_chunk();
+  void skip_chunks(std::size_t chunk_count);
 
  private:
   std::filesystem::path path_;

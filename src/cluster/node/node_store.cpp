@@ -9,6 +9,7 @@
 
 #include "base/nonce.h"
 #include "cluster/node/node_lock.h"
+#include "storage/direct_file.h"
 #include "storage/json_file.h"
 #include "storage/object_file.h"
 
@@ -98,7 +99,16 @@ void NodeStore::read_object(const ReadObjectRequest& request,
                             const std::function<void(ByteView)>& consume) {
   const fs::path directory = get_run_directory(request.run_id) / kObjectDirectoryName;
   try {
-    stream_object(directory, request.object, consume);
+    if (request.stripe_count <= 1) {
+      stream_object(directory, request.object, consume);
+    } else {
+      DirectFileReader file(get_child_path(directory, request.object.name));
+      file.skip_chunks(request.stripe_index);
+      for (ByteView chunk; !(chunk = file.read_chunk()).empty();) {
+        consume(chunk);
+        file.skip_chunks(request.stripe_count - 1);
+      }
+    }
   } catch (const std::exception&) {
     discard_if_corrupt(directory, request.object);
     consume({});

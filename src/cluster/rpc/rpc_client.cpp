@@ -4,7 +4,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr Milliseconds kConnectTimeout = 3s;
-constexpr std::size_t kMaxIdleConnections = 8;
+constexpr std::size_t kMaxIdleConnections = 32;
 
 }  // namespace
 

@@ -14,6 +14,9 @@ namespace {
 
 /// Several TLS records share one system call.
 constexpr long kSendBufferBytes = 256 << 10;
+/// Bounds the bytes in flight. Otherwise copies fill the network's queues, behind which etcd and
+/// the leader's requests wait. The kernel doubles it.
+constexpr int kSocketSendBufferBytes = 200 << 10;
 
 sockaddr resolve_endpoint(const Endpoint& endpoint) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
@@ -94,6 +97,7 @@ void TlsConnection::connect_to(const TlsContext& context, const Endpoint& server
 TlsConnection::TlsConnection(const TlsContext& context, FileDescriptor socket, Milliseconds timeout)
     : peer_name_("a client"), socket_(std::move(socket)) {
   set_timeout(timeout);
+  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSocketSendBufferBytes);
   perform_handshake(context, SSL_accept);
 }
 
