@@ -139,10 +139,12 @@ std::uint64_t GenerationMonitor::count_packet_events() const {
 
 void GenerationMonitor::update_status(RunStatus& status) const {
   const std::lock_guard lock(mutex_);
-  if (std::ranges::any_of(machines_,
-                          [](const Machine& machine) { return machine.worker_pids.empty(); })) {
+  const auto is_starting = [](const Machine& machine) { return machine.worker_pids.empty(); };
+  const auto is_silent = [&](const Machine& machine) {
+    return describe_timeout(machine).has_value();
+  };
+  if (std::ranges::any_of(machines_, is_starting) && std::ranges::none_of(machines_, is_silent))
     return;
-  }
   status.mode = std::max(status.mode, machines_.front().heartbeat.mode);
   std::vector<std::string> halt_reasons;
   if (failure_) halt_reasons.push_back(failure_->message);

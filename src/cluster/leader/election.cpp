@@ -226,8 +226,10 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
     }
   }
   RunStatus status = record.get_status();
-  if (record.needs_execution())
+  if (record.needs_execution()) {
+    if (record.needs_recomputation) status.state = RunState::kHalted;
     status.reason = fmt::format("the coordinator on {} is silent", leader.name);
+  }
   return status;
 }
 

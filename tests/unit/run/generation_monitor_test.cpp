@@ -60,6 +60,17 @@ TEST_F(GenerationMonitorTest, HaltsWhileAWorkerIsUnresponsiveAndNamesItsMachine)
   EXPECT_EQ(status.state, RunState::kRunning);
 }
 
+TEST_F(GenerationMonitorTest, HaltsIfAMachineIsSilentBeforeItsWorkersStart) {
+  RunStatus status{.state = RunState::kRecovering};
+  monitor_.update_status(status);
+  EXPECT_EQ(status.state, RunState::kRecovering);
+  sleep_unless_stopped({}, kHeartbeatTimeout);
+  monitor_.record_reports(0, {WorkersStarted{{10}}, Heartbeat{}});
+  monitor_.update_status(status);
+  EXPECT_EQ(status.state, RunState::kHalted);
+  EXPECT_THAT(status.reason, HasSubstr("beta"));
+}
+
 TEST_F(GenerationMonitorTest, SimulatedTimeCoversEverySegmentThatCanStillBeCommitted) {
   for (const int index : {0, 1}) {
     monitor_.record_reports(index, {WorkersStarted{{10 + index}}, Heartbeat{.simulated_ns = 1280},
