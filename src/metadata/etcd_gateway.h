@@ -33,6 +33,7 @@ struct EtcdReply {
   nlohmann::json body;
 
   bool is_ok() const { return status == Status::kOk; }
+  bool is_answer() const { return is_ok() || status == Status::kNotFound; }
 };
 
 /// Thread-safe. Makes the process ignore SIGPIPE, which OpenSSL raises on a closed connection.

@@ -209,7 +209,8 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
       "--listen-client-urls=" + format_url(options_.listen_address, self.etcd_client_port),
       "--advertise-client-urls=" + format_url(self.host, self.etcd_client_port),
       "--heartbeat-interval=100",
-      "--election-timeout=1000",
+      // A leader sends no heartbeat during an fsync, so this bounds the stall from its slow disk.
+      "--election-timeout=500",
       // A member that was paused, starved or cut off must not depose a healthy leader.
       "--pre-vote",
       // The check refuses to add a learner while any member is down, the replaced one included.
@@ -224,7 +225,6 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
       "--logger=zap",
       "--log-level=warn",
   };
-  for (auto n : {"OW_F1","OW_F2","OW_F3"}) if (getenv(n)) arguments.push_back(getenv(n)); // TRACE
   for (const std::string prefix : {"--", "--peer-"}) {
     const auto add_path_flag = [&](std::string_view name, const fs::path& path) {
       arguments.push_back(fmt::format("{}{}={}", prefix, name, path.string()));

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/files.h"
 #include "base/nonce.h"
 #include "metadata/etcd_membership.h"
 
@@ -15,7 +14,6 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kHealthyInterval = 10s;
 /// A linearizable read that takes longer has probably waited for a disk.
 constexpr auto kSlowReadTime = 50ms;
-constexpr auto kSlowWriteTime = 300ms;
 /// If all disks are slow, the leadership circulates no faster than this.
 constexpr auto kMinTransferInterval = 60s;
 constexpr auto kRequestTimeout = 5s;
@@ -60,14 +58,7 @@ void EtcdMaintenance::defragment_if_sparse(const nlohmann::json& status) {
 }
 
 void EtcdMaintenance::transfer_leadership_if_slow(const std::string& own_id) {
-  if (Clock::now() < next_transfer_time_) return;
-  // Behind the writes of a run, the probe can take many seconds, for which all commits would wait.
-  if (!probe_write_.valid() || probe_write_.wait_for(0s) == std::future_status::ready) {
-    probe_write_ = std::async(
-        std::launch::async,
-        [path = options_.data_directory / "scratch/probe"] { write_file_durably(path, "probe"); });
-  }
-  if (probe_write_.wait_for(kSlowWriteTime) == std::future_status::ready) return probe_write_.get();
+  if (Clock::now() < next_transfer_time_ || !disk_probe_.is_disk_slow()) return;
   std::vector<RaftMember> others = EtcdMembership(gateway_, options_.self).list_members();
   std::erase_if(others,
                 [&](const RaftMember& other) { return other.is_learner || other.id == own_id; });

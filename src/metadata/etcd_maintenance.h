@@ -1,8 +1,8 @@
 #pragma once
 
 #include <chrono>
-#include <future>
 
+#include "base/disk_probe.h"
 #include "metadata/etcd_gateway.h"
 #include "metadata/metadata_store.h"
 
@@ -41,7 +41,7 @@ class EtcdMaintenance {
   const MemberOptions& options_;
   std::chrono::steady_clock::time_point next_time_;
   std::chrono::steady_clock::time_point next_transfer_time_;
-  std::future<void> probe_write_;
+  DiskProbe disk_probe_{options_.data_directory / "scratch/probe"};
 };
 
 }  // namespace orbitwarp

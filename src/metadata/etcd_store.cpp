@@ -1,32 +1,14 @@
 #include "metadata/etcd_store.h"
 
-#include <spdlog/spdlog.h> // TRACE
-#include <thread>
-
 #include "base/base64.h"
 
 namespace orbitwarp {
 namespace {
 
-using namespace std::chrono_literals;
 using nlohmann::json;
-using Clock = std::chrono::steady_clock;
-using Status = EtcdReply::Status;
 
-constexpr auto kCallTimeout = 5s;
-/// Doubles after each round over the members, so that a paused member delays a call only briefly
-/// and a member with a slow disk can still answer.
-constexpr auto kFirstAttemptTimeout = 400ms;
-constexpr auto kMaxAttemptTimeout = 1600ms;
-constexpr auto kRetryInterval = 50ms;
-/// A member that takes longer probably has a slow disk.
-constexpr auto kSlowAnswerTime = 100ms;
-/// About a megabyte of run records, which a member sends well within kFirstAttemptTimeout.
+/// About a megabyte of run records, which a member sends in a fraction of a second.
 constexpr int kRangePageKeys = 1000;
-
-bool is_answer(const EtcdReply& reply) {
-  return reply.is_ok() || reply.status == Status::kNotFound;
-}
 
 [[noreturn]] void throw_unavailable(const EtcdReply& reply) {
   throw MetadataUnavailableError("no metadata member with a quorum answers: {}",
@@ -124,7 +106,7 @@ TransactionResult EtcdStore::commit_transaction(const Transaction& transaction) 
   }
   // A conflict may be with the transaction's own earlier attempt.
   if (has_unknown_attempt) return {TransactionOutcome::kUnknown};
-  if (is_answer(reply)) return {TransactionOutcome::kConflict};
+  if (reply.is_answer()) return {TransactionOutcome::kConflict};
   throw_unavailable(reply);
 }
 
@@ -143,40 +125,7 @@ void EtcdStore::revoke_lease(LeaseId lease) {
 
 EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, const json& request,
                                                     bool is_idempotent) {
-  const std::vector<MemberAddress> members = get_members_();
-  const std::size_t first_index = preferred_index_;
-  const Clock::time_point deadline = Clock::now() + kCallTimeout;
-  std::chrono::milliseconds timeout =
-      is_idempotent ? std::clamp<std::chrono::milliseconds>(
-                          8 * answer_time_.load(), kFirstAttemptTimeout, kMaxAttemptTimeout)
-                    : kMaxAttemptTimeout;
-  CallResult result;
-  for (std::size_t attempt = 0; Clock::now() < deadline; ++attempt) {
-    if (attempt > 0 && attempt % members.size() == 0) {
-      std::this_thread::sleep_for(kRetryInterval);
-      timeout = std::min(2 * timeout, kMaxAttemptTimeout);
-    }
-    const std::size_t index = (first_index + attempt) % members.size();
-    const Clock::time_point start_time = Clock::now();
-    result.reply = gateway_.post_request(members[index], method, request, timeout);
-    if (Clock::now()-start_time>150ms || !result.reply.is_ok()) spdlog::info("TRACE etcd {} {} {} ms {}", members[index].name, method, (Clock::now()-start_time)/1ms, result.reply.error_message);
-    if (result.reply.status == Status::kRejected) {
-      throw Error("etcd refused {}: {}", method, result.reply.error_message);
-    }
-    if (is_answer(result.reply)) {
-      const auto elapsed = std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - start_time);
-      answer_time_ = (3 * answer_time_.load() + elapsed) / 4;
-      const std::size_t next_index =
-          index + ((index + 1) % members.size() == failed_index_ ? 2 : 1);
-      preferred_index_ = elapsed > kSlowAnswerTime ? next_index : index;
-      break;
-    }
-    if (Clock::now() - start_time >= timeout) failed_index_ = index;
-    if (result.reply.status == Status::kUnknown) {
-      result.has_unknown_attempt = true;
-      if (!is_idempotent) break;
-    }
-  }
+  CallResult result = failover_.post_request(get_members_(), method, request, is_idempotent);
   if (result.reply.is_ok()) {
     const std::lock_guard lock(mutex_);
     Revision& highest = highest_revisions_[get_cluster_id(result.reply.body)];
@@ -187,7 +136,7 @@ EtcdStore::CallResult EtcdStore::call_with_failover(const std::string& method, c
 
 json EtcdStore::call_idempotent(const std::string& method, const json& request) {
   EtcdReply reply = call_with_failover(method, request, /*is_idempotent=*/true).reply;
-  if (!is_answer(reply)) throw_unavailable(reply);
+  if (!reply.is_answer()) throw_unavailable(reply);
   return std::move(reply.body);
 }
 

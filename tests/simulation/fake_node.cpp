@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/disk_probe.h"
 #include "run/timing.h"
 
 namespace orbitwarp {
@@ -29,6 +30,7 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::copy_objects);
   add_handler(&FakeNode::remove_objects);
   add_handler(&FakeNode::store_marker);
+  add_handler(&FakeNode::probe_disk);
   add_handler(&FakeNode::list_markers);
   add_handler(&FakeNode::store_history);
   add_handler(&FakeNode::prepare_machine);
@@ -132,6 +134,11 @@ EmptyMessage FakeNode::remove_objects(const RemoveObjectsRequest& request) {
     return true;
   });
   return {};
+}
+
+bool FakeNode::probe_disk(const ProbeDiskRequest&) {
+  sleep_for(std::min(machine_.write_duration, kSlowWriteTime));
+  return machine_.write_duration > kSlowWriteTime;
 }
 
 EmptyMessage FakeNode::store_marker(const StoreMarkerRequest& request) {

@@ -75,6 +75,7 @@ class FakeNode {
   RunInventory list_objects(const ListObjectsRequest& request);
   EmptyMessage copy_objects(const CopyObjectsRequest& request);
   EmptyMessage remove_objects(const RemoveObjectsRequest& request);
+  bool probe_disk(const ProbeDiskRequest&);
   EmptyMessage store_marker(const StoreMarkerRequest& request);
   std::vector<RunRecord> list_markers(const ListMarkersRequest& request);
   EmptyMessage store_history(const StoreHistoryRequest& request);

@@ -35,6 +35,12 @@ TEST_F(FaultIsolationTest, SlowDiskOfTheLeadersPartnerDelaysNoOtherRun) {
   for (const auto& [index, id] : ids) EXPECT_LE(stalls.at(id), 2s);
 }
 
+TEST_F(FaultIsolationTest, SlowDiskWithoutMarkersDoesNotDelayItsPartnersRun) {
+  const std::string id = fill_nodes().at(6);
+  cluster_.get_machine(7).write_duration = 5s;
+  EXPECT_LE(measure_stalls().at(id), 2s);
+}
+
 TEST_F(FaultIsolationTest, MajorityContinuesWithoutTheLeaderAndItsPartner) {
   elect_node_2();
   const std::map<std::size_t, std::string> ids = fill_nodes();
@@ -44,6 +50,25 @@ TEST_F(FaultIsolationTest, MajorityContinuesWithoutTheLeaderAndItsPartner) {
     EXPECT_LE(stalls.at(ids.at(index)), 10s);
     EXPECT_EQ(cluster_.get_record(ids.at(index)).restarts, 0U);
   }
+}
+
+TEST_F(FaultIsolationTest, RunWithUnreachableOutputIsRecoveringOnlyWhileItIsRecomputed) {
+  const std::string id = start_run(kLongRunEpochs, 4);
+  const std::size_t index = list_nodes_of(id).back();
+  for (int count = 0; count < 4; ++count) start_run(kLongRunEpochs);
+  sleep_for(30s);
+  cluster_.crash_node(index);
+  cluster_.crash_node(index ^ 1);
+  sleep_for(kUnreachableTimeout + 2s);
+  wait_until("the halt ends", [&] { return cluster_.get_status(id).state != RunState::kHalted; });
+  EXPECT_TRUE(cluster_.get_record(id).needs_recomputation);
+  sleep_for(2s);
+  const RunStatus status = cluster_.get_status(id);
+  EXPECT_EQ(status.state, RunState::kRecovering);
+  EXPECT_FALSE(status.workers.empty());
+
+  cluster_.crash_node(cluster_.find_leader());
+  EXPECT_EQ(cluster_.get_status(id).state, RunState::kHalted);
 }
 
 TEST_F(FaultIsolationTest, RunLeavesACutLinkAndOthersUseItOnceItHeals) {

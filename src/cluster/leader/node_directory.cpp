@@ -155,11 +155,23 @@ std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name
   return targets;
 }
 
+bool NodeDirectory::is_node_slow(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_.at(name).slow_until_time > SteadyClock::now();
+}
+
 void NodeDirectory::mark_node_slow(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   const SteadyClock::time_point now = SteadyClock::now();
   if (std::exchange(nodes_.at(name).slow_until_time, now + kSlowNodeDuration) < now)
     spdlog::warn("node {} is slow to store copies; other nodes take them", name);
+}
+
+void NodeDirectory::start_disk_probe(const NodeRecord& node) {
+  start_background_task([this, node] {
+    if (!is_node_slow(node.name) && call_node(node.endpoint, ProbeDiskRequest()))
+      mark_node_slow(node.name);
+  });
 }
 
 void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
@@ -183,7 +195,10 @@ void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::si
       throw UnavailableError("{}", message);
     }
     const SteadyClock::time_point hedge_time = SteadyClock::now() + hedge_delay;
+    const bool is_target_fast = index + 1 < targets.size() && !is_node_slow(targets[index].name);
     while (succeeded.size() < count && !needs_target()) {
+      // A small write reveals a slow disk long before a large one is late.
+      if (is_target_fast && is_node_slow(targets[index].name)) break;
       // The targets would notice that only after their own timeouts.
       if (!source_name.empty() && !is_node_up(source_name))
         throw UnavailableError("cannot store two copies: {} is down", source_name);
@@ -196,7 +211,13 @@ void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::si
     }
   }
   for (const std::size_t index : pending) {
-    if (index < *succeeded.rbegin()) mark_node_slow(targets[index].name);
+    if (index > *succeeded.rbegin()) continue;
+    if (source_name.empty()) {
+      // A small write may only have waited behind the copies in a full network.
+      start_disk_probe(targets[index]);
+    } else {
+      mark_node_slow(targets[index].name);
+    }
   }
 }
 

@@ -73,11 +73,14 @@ class NodeDirectory {
   /// something.
   std::vector<NodeRecord> rank_copy_targets(const std::string& name) const;
 
+  /// Returns at once. The node then counts as slow if its disk is.
+  void start_disk_probe(const NodeRecord& node);
+
   /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
-  /// have succeeded. The next target is called after each failure, and after `hedge_delay`, which
-  /// then doubles. A call may outlast this function, so `store` must own what it uses. Throws
-  /// DiskFullError or UnavailableError if the targets run out, or once `source_name`, if given, is
-  /// down.
+  /// have succeeded. The next target is called after each failure, when the last one becomes slow,
+  /// and after `hedge_delay`, which then doubles. A call may outlast this function, so `store` must
+  /// own what it uses. Throws DiskFullError or UnavailableError if the targets run out, or once
+  /// `source_name`, if given, is down.
   void store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
                     Milliseconds hedge_delay, const std::function<void(const NodeRecord&)>& store,
                     const std::string& source_name = "");
@@ -117,6 +120,7 @@ class NodeDirectory {
 
  private:
   void poll_node(const std::string& name);
+  bool is_node_slow(const std::string& name) const;
   void mark_node_slow(const std::string& name);
 
   const std::unique_ptr<NodeTransport> transport_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/available_memory.h"
+#include "base/disk_probe.h"
 #include "base/parallel.h"
 #include "cluster/leader/election.h"
 #include "cluster/node/machine_sessions.h"
@@ -80,6 +81,8 @@ class NodeDaemon {
   void add_node_handlers() {
     server_.add_handler<DescribeNodeRequest>(std::bind_front(&NodeDaemon::describe_node, this));
     server_.add_handler<ForceRecoveryRequest>([this](const auto&) { metadata_.force_recovery(); });
+    server_.add_handler<ProbeDiskRequest>(
+        [this](const auto&) { return disk_probe_.is_disk_slow(); });
     server_.add_handler<ProbeNodeRequest>([this](const auto& request) {
       return transport_.is_node_reachable(request.name, request.endpoint);
     });
@@ -164,6 +167,7 @@ class NodeDaemon {
   const ClusterFile cluster_ = read_cluster_file(options_.cluster_file);
   const MemberAddress self_ = cluster_.find_node(options_.name);
   NodeStore store_{options_.data_directory, self_.name};
+  DiskProbe disk_probe_{store_.get_data_directory() / "probe"};
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcServer server_{tls_context_, {cluster_.listen_address, self_.rpc_port}};
   RpcClientPool clients_{tls_context_};

@@ -1,7 +1,5 @@
 #include "cluster/leader/execution/segment_committer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/failpoint.h"
 #include "cluster/leader/replication/object_locations.h"
 #include "run/generation_monitor.h"
@@ -24,17 +22,22 @@ std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects) {
 }  // namespace
 
 void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const std::string& holder,
-                         const std::vector<ObjectInfo>& objects, Milliseconds hedge_delay) {
+                         const std::vector<ObjectInfo>& objects) {
   if (is_failpoint_active("skip_second_copy")) return;
   const Endpoint source = nodes.get_node(holder).endpoint;
   CopyObjectsRequest request{run_id};
   for (const ObjectInfo& object : objects) request.objects.push_back({object, {source}});
   std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == holder; });
-  const Milliseconds max_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
+  const Milliseconds hedge_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
   nodes.store_copies(
-      targets, kCopyCount - 1, std::min(hedge_delay, max_delay),
+      targets, kCopyCount - 1, hedge_delay,
       [&nodes, request](const NodeRecord& target) {
+        // The duration alone cannot tell a slow disk from a full network, which a hedge would load
+        // further.
+        const Thread probe_thread([&](const std::stop_token& stop_token) {
+          while (sleep_unless_stopped(stop_token, kWriteHedgeDelay)) nodes.start_disk_probe(target);
+        });
         nodes.call_node(target.endpoint, request, kTransferTimeout);
       },
       holder);
@@ -49,7 +52,6 @@ SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record
 
 void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments) {
   crash_at_failpoint("commit_before_copies");
-  const auto t0 = SteadyClock::now(); // TRACE
   copy_objects(segments);
   Manifest manifest = manifest_;
   std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
@@ -62,7 +64,6 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
   if (end_epoch >= record_.committed_epoch)
     superseded.push_back(publish_manifest(manifest, segments.back().shares.front().node_name));
   manifest_ = std::move(manifest);
-  spdlog::info("TRACE {} segments {} MB {} copy {:.2f} total {:.2f}", segments.back().shares.front().node_name, segments.size(), last_copy_bytes_>>20, last_copy_s_, get_elapsed_s(t0));
   remove_superseded_objects(std::move(superseded));
 }
 
@@ -79,34 +80,18 @@ void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
         objects_by_holder[holder].push_back(object);
     }
   }
-  std::uint64_t size_bytes = 0;
-  for (const auto& [holder, objects] : objects_by_holder)
-    size_bytes = std::max(size_bytes, sum_sizes(objects));
-
-  // A copy is late once it has taken twice as long as the last one suggests.
-  Milliseconds hedge_delay = Milliseconds::max();
-  if (last_copy_bytes_ > 0) {
-    const double size_ratio = std::max(1.0, static_cast<double>(size_bytes) / last_copy_bytes_);
-    hedge_delay =
-        kWriteHedgeDelay + std::chrono::ceil<Milliseconds>(2s * last_copy_s_ * size_ratio);
-  }
-  const SteadyClock::time_point start_time = SteadyClock::now();
   run_concurrently(objects_by_holder.size(), [&](std::size_t index) {
     const auto& [holder, objects] = *std::next(objects_by_holder.begin(), index);
-    copy_to_second_node(leader_.nodes, record_.id, holder, objects, hedge_delay);
+    copy_to_second_node(leader_.nodes, record_.id, holder, objects);
   });
-  last_copy_s_ = get_elapsed_s(start_time);
-  last_copy_bytes_ = size_bytes;
 }
 
 ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
                                               const std::string& first_node) {
   const std::string name = fmt::format("{:08}-{}.manifest", manifest.get_end_epoch(),
                                        create_generation_name(record_.generation));
-  const auto t0 = SteadyClock::now(); // TRACE
   ObjectInfo object =
       upload_object(leader_.nodes, first_node, record_.id, name, encode_manifest_object(manifest));
-  if (get_elapsed_s(t0) > 0.2) spdlog::info("TRACE {} manifest {:.2f}", first_node, get_elapsed_s(t0));
   crash_at_failpoint("commit_after_copies");
   if (is_failpoint_active("slow_commit")) sleep_unless_stopped({}, 200ms);
   // A client that sees `finished` fetches at once.

@@ -13,11 +13,11 @@ class FencedError : public Error {
   using Error::Error;
 };
 
-/// Makes a second node hold `objects`, which are on the node `holder`. Another node is tried after
-/// `hedge_delay`, by default one that suits a slow network. Throws UnavailableError if none can.
+/// Makes a second node hold `objects`, which are on the node `holder`. Another node is tried if
+/// the first has a slow disk, or is late even for a slow network. Throws UnavailableError if none
+/// can.
 void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const std::string& holder,
-                         const std::vector<ObjectInfo>& objects,
-                         Milliseconds hedge_delay = Milliseconds::max());
+                         const std::vector<ObjectInfo>& objects);
 
 /// Commits the segments of one generation, wherever they were produced. Not thread-safe.
 ///
@@ -54,9 +54,6 @@ class SegmentCommitter {
   const std::optional<std::uint64_t> verified_change_count_;
   const double earlier_wall_s_ = manifest_.execution.wall_s;
   const SteadyClock::time_point start_time_ = SteadyClock::now();
-  /// Of the last copy_objects: its duration, and the bytes of the node that had the most.
-  double last_copy_s_ = 0;
-  std::uint64_t last_copy_bytes_ = 0;
   /// The objects that the last commit superseded, which a fetch may still be reading.
   std::vector<ObjectInfo> superseded_objects_;
 };
