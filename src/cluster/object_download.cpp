@@ -11,8 +11,6 @@ namespace orbitwarp {
 namespace {
 
 constexpr Milliseconds kChunkTimeout = 5s;
-/// One TCP connection gets only a part of the bandwidth: see journal/replication-cost.md.
-constexpr std::uint64_t kMaxStripeCount = 4;
 constexpr std::uint64_t kMinStripeBytes = 2 << 20;
 
 using ChunkConsumer = std::function<void(ByteView)>;
@@ -44,9 +42,10 @@ void read_stripes(RpcClient& client, ReadObjectRequest request, const ChunkConsu
 
 /// Calls `receive` for one source after another, while it throws Error.
 void try_sources(RpcClientPool& clients, const std::string& run_id, const LocatedObject& located,
+                 std::uint64_t max_stripe_count,
                  const std::function<void(const ChunkReader&)>& receive) {
   const std::uint32_t stripe_count =
-      std::clamp<std::uint64_t>(located.object.size_bytes / kMinStripeBytes, 1, kMaxStripeCount);
+      std::clamp<std::uint64_t>(located.object.size_bytes / kMinStripeBytes, 1, max_stripe_count);
   std::string failure = kNoCopyReason;
   for (const Endpoint& source : located.sources) {
     const auto receive_in_stripes = [&](std::uint32_t count) {
@@ -76,7 +75,7 @@ void try_sources(RpcClientPool& clients, const std::string& run_id, const Locate
 Bytes download_bytes(RpcClientPool& clients, const std::string& run_id,
                      const LocatedObject& located) {
   Bytes content;
-  try_sources(clients, run_id, located, [&](const ChunkReader& read_chunks) {
+  try_sources(clients, run_id, located, kMaxStripeCount, [&](const ChunkReader& read_chunks) {
     content.clear();
     read_chunks([&](ByteView chunk) { content.append(chunk); });
     if (compute_checksum(content) != located.object.checksum) throw Error("the copy is corrupt");
@@ -85,12 +84,12 @@ Bytes download_bytes(RpcClientPool& clients, const std::string& run_id,
 }
 
 void download_file(RpcClientPool& clients, const std::string& run_id, const LocatedObject& located,
-                   const std::filesystem::path& directory) {
+                   const std::filesystem::path& directory, std::uint64_t max_stripe_count) {
   if (is_object_intact(directory, located.object)) {
     sync_path(directory / located.object.name);
     return sync_path(directory);
   }
-  try_sources(clients, run_id, located, [&](const ChunkReader& read_chunks) {
+  try_sources(clients, run_id, located, max_stripe_count, [&](const ChunkReader& read_chunks) {
     ObjectWriter writer(directory,
                         fmt::format("{}.{}.tmp", located.object.name, syscall(SYS_gettid)));
     read_chunks([&](ByteView chunk) { writer.append(chunk); });

@@ -137,7 +137,8 @@ TimeNs ClusterClient::fetch_run(const std::string& run_id,
     directory.write_inputs(
         decode_input_bundle(download_bytes(clients, run_id, output.input_bundle)));
     run_in_parallel(output.objects.size(), kParallelDownloads, [&](std::size_t index, unsigned) {
-      download_file(clients, run_id, output.objects[index], directory.get_object_directory());
+      download_file(clients, run_id, output.objects[index], directory.get_object_directory(),
+                    /*max_stripe_count=*/1);
     });
   });
   write_manifest(directory.get_path(), manifest);
