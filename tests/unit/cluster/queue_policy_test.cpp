@@ -146,6 +146,17 @@ TEST(QueuePolicyTest, LastRunsWidenAndMoveToAnIdleNode) {
   EXPECT_EQ(queue.get_suspension_count(), 2);
 }
 
+TEST(QueuePolicyTest, MigrationsCeaseBesideRunsThatCannotShrink) {
+  SimulatedQueue queue(3);
+  queue.submit_runs(2, {.demand = {6}, .user = "ada", .priority = 1});
+  queue.submit_runs(2, {.demand = {.useful_process_count = 2}, .user = "ada"});
+  queue.submit_runs(5, {.demand = {.useful_process_count = 7}, .user = "bob"});
+  queue.advance_time();
+  const int suspension_count = queue.get_suspension_count();
+  queue.advance_time();
+  EXPECT_EQ(queue.get_suspension_count(), suspension_count);
+}
+
 TEST(QueuePolicyTest, RunNearItsEndIsNotWidened) {
   SimulatedQueue queue(1);
   queue.submit_runs(1, {.demand = kElasticDemand}, 100);

@@ -75,9 +75,9 @@ class Allocator {
     for (std::size_t index = 0; index < queue.size(); ++index) add_run(queue[index], index);
   }
 
-  std::vector<Allocation> allocate_layouts() {
+  std::vector<Allocation> allocate_layouts(bool allows_migration) {
     for (PlannedRun& run : runs_) change_machine_count(run);
-    migrate_run();
+    if (allows_migration) migrate_run();
     while (Group* const group = find_next_group()) {
       if (group->waiting_runs.empty()) {
         widen_narrowest_run(*group);
@@ -90,8 +90,15 @@ class Allocator {
     leave_spare_cores();
     std::vector<Allocation> targets;
     targets.reserve(runs_.size());
-    for (PlannedRun& run : runs_) targets.push_back(std::move(run.target));
+    for (const PlannedRun& run : runs_) targets.push_back(run.target);
     return targets;
+  }
+
+  /// Such a run would wait, start on the contended node again, and so never settle.
+  bool has_migration_displaced_a_run() const {
+    return has_migrated_ && std::ranges::any_of(runs_, [](const PlannedRun& run) {
+             return run.entry->is_running() && run.target.layout.empty();
+           });
   }
 
  private:
@@ -440,7 +447,8 @@ class Allocator {
       const NodeResources old_layout = set_layout(run, {});
       set_layout(run, choose_uncontended_layout(run).layout);
       const double ratio = run.target.layout.empty() ? 0 : estimate_core_count(run) / old_count;
-      if (ratio >= kMinMigrationRatio && is_widening_profitable(*run.entry, ratio)) return;
+      has_migrated_ = ratio >= kMinMigrationRatio && is_widening_profitable(*run.entry, ratio);
+      if (has_migrated_) return;
       set_layout(run, old_layout);
     }
   }
@@ -451,13 +459,17 @@ class Allocator {
   std::vector<PlannedRun> runs_;
   std::map<std::pair<std::int32_t, std::string>, Group> groups_;
   std::vector<Reservation> reservations_;
+  bool has_migrated_ = false;
 };
 
 }  // namespace
 
 std::vector<Allocation> allocate_layouts(std::span<const QueueEntry> queue,
                                          const NodeResources& capacities) {
-  return Allocator(queue, capacities).allocate_layouts();
+  Allocator allocator(queue, capacities);
+  std::vector<Allocation> targets = allocator.allocate_layouts(/*allows_migration=*/true);
+  if (!allocator.has_migration_displaced_a_run()) return targets;
+  return Allocator(queue, capacities).allocate_layouts(/*allows_migration=*/false);
 }
 
 bool is_widening_profitable(const QueueEntry& run, double core_ratio) {
