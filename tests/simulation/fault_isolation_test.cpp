@@ -86,6 +86,25 @@ TEST_F(FaultIsolationTest, RunLeavesACutLinkAndOthersUseItOnceItHeals) {
   EXPECT_EQ(wait_for_end(cluster_, wide_id).state, RunState::kFinished);
 }
 
+TEST_F(FaultIsolationTest, CopiesAvoidACutLinkToThePartner) {
+  // Its partner is no etcd member, and so not the leader.
+  const std::size_t index = 6;
+  const std::string id = fill_nodes().at(index);
+  // A copy then fails before it is hedged, as a large one does.
+  cluster_.get_machine(index ^ 1).source_timeout = 500ms;
+  cluster_.set_links_cut({index}, {index ^ 1}, true);
+  sleep_for(3s);
+  cluster_.set_links_cut({index}, {index ^ 1}, false);
+  const auto count_traces = [&] {
+    return std::ranges::count_if(
+        cluster_.get_machine(index ^ 1).disk.objects[id],
+        [](const auto& object) { return object.first.ends_with(".trace"); });
+  };
+  const std::ptrdiff_t trace_count = count_traces();
+  sleep_for(3s);
+  EXPECT_EQ(count_traces(), trace_count);
+}
+
 TEST_F(FaultIsolationTest, RunOnAllNodesShrinksAroundACutLink) {
   const std::string id = start_run(kLongRunEpochs, 8);
   cluster_.set_links_cut({4}, {5}, true);

@@ -8,6 +8,7 @@ namespace {
 constexpr Milliseconds kPollInterval = 400ms;
 constexpr Milliseconds kSourceCheckInterval = 100ms;
 constexpr Milliseconds kSlowNodeDuration = 60s;
+constexpr Milliseconds kDiskProbeTimeout = 1s;
 
 /// The calls of one store_copies.
 struct CopyProgress {
@@ -169,8 +170,14 @@ void NodeDirectory::mark_node_slow(const std::string& name) {
 
 void NodeDirectory::start_disk_probe(const NodeRecord& node) {
   start_background_task([this, node] {
-    if (!is_node_slow(node.name) && call_node(node.endpoint, ProbeDiskRequest()))
-      mark_node_slow(node.name);
+    try {
+      if (is_node_slow(node.name) ||
+          !call_node(node.endpoint, ProbeDiskRequest(), kDiskProbeTimeout))
+        return;
+    } catch (const UnavailableError&) {
+      // The polling thread needs longer to find a silent node down.
+    }
+    mark_node_slow(node.name);
   });
 }
 
@@ -210,8 +217,8 @@ void NodeDirectory::store_copies(const std::vector<NodeRecord>& targets, std::si
       progress->call_ended.wait_until(lock, std::min(hedge_time, now + kSourceCheckInterval));
     }
   }
-  for (const std::size_t index : pending) {
-    if (index > *succeeded.rbegin()) continue;
+  for (std::size_t index = 0; !succeeded.empty() && index < *succeeded.rbegin(); ++index) {
+    if (succeeded.contains(index)) continue;
     if (source_name.empty()) {
       // A small write may only have waited behind the copies in a full network.
       start_disk_probe(targets[index]);

@@ -73,7 +73,7 @@ class NodeDirectory {
   /// something.
   std::vector<NodeRecord> rank_copy_targets(const std::string& name) const;
 
-  /// Returns at once. The node then counts as slow if its disk is.
+  /// Returns at once. The node then counts as slow if its disk is, or if it is silent.
   void start_disk_probe(const NodeRecord& node);
 
   /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
