@@ -33,11 +33,18 @@ std::size_t get_max_buffered_rows(const MachineLayout& layout) {
   return std::clamp<std::size_t>((16 << 20) / layout.owner_count, 1 << 15, 1 << 20);
 }
 
-/// Longer intervals need more memory for the packets that wait for their owners.
+/// Longer intervals need more memory for the packets that wait for their owners. Shorter ones cost
+/// context switches, and move replicas that are not pinned to other cores.
 TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
-  constexpr double kEventsPerMachine = 3e6;
+  constexpr double kEventsPerOwner = 4000;
+  constexpr double kMinMachineEvents = 5e5;
+  constexpr double kMaxMachineEvents = 3e6;
+  const double machine_events = settings.pins_replicas
+                                    ? std::clamp(kEventsPerOwner * settings.layout.owner_count,
+                                                 kMinMachineEvents, kMaxMachineEvents)
+                                    : kMaxMachineEvents;
   const double interval_s =
-      kEventsPerMachine * settings.layout.machine_count / settings.events_per_second;
+      machine_events * settings.layout.machine_count / settings.events_per_second;
   return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
 }
 
@@ -164,7 +171,7 @@ class Worker final : private LogicalProcess {
   void execute_epoch(const EpochContext& context) {
     const bool uses_windows = uses_window_protocol(settings_, context.placement);
     const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_);
-    constexpr TimeNs kFramesPerWakeup = 16;
+    constexpr TimeNs kFramesPerWakeup = 32;
     holding_interval_ns_ =
         uses_windows ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
     const SyncContext sync{bus_,
