@@ -25,6 +25,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
 | [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
+| [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [time-ranges](time-ranges.md) | Machines run different epochs from an empty network, and their output counts once the states are proved equal |
 
