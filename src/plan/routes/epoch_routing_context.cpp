@@ -52,9 +52,11 @@ void EpochRoutingContext::plan_shortest_paths(
       (weighted_port++)->weight = weight;
     }
   }
-  routes_ = find_shortest_paths(
-      graph_, inputs_.targets,
-      {.keep_distances = inputs_.needs_distances, .thread_count = inputs_.thread_count}, arena_);
+  routes_ = find_shortest_paths(graph_, inputs_.targets,
+                                {.keep_distances = inputs_.needs_distances,
+                                 .thread_count = inputs_.thread_count,
+                                 .history = inputs_.history},
+                                arena_);
   has_shortest_paths_ = true;
 }
 
@@ -86,7 +88,7 @@ void EpochRoutingContext::set_next_hop(NodeId router, NodeId target, NodeId next
   if (router == target) return;
   routes.set_next_port(router, column, port);
   has_shortest_paths_ = false;
-  routes.table.hash = hash_bytes(view_bytes(std::array{router, column, port}), routes.table.hash);
+  routes.table.hash = hash_bytes(view_bytes(std::array{router, target, port}), routes.table.hash);
 }
 
 void EpochRoutingContext::validate_router(NodeId router) const {

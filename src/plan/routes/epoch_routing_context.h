@@ -21,6 +21,8 @@ class EpochRoutingContext final : public RoutingContext {
     std::span<const LinkIndex> counted_links;
     bool needs_distances = false;
     unsigned thread_count = 1;
+    /// May be null.
+    SearchHistory* history = nullptr;
   };
 
   EpochRoutingContext(const Inputs& inputs, Arena& arena);

@@ -10,11 +10,14 @@ MutableRouteTable::MutableRouteTable(const PortGraph& graph, std::span<const Nod
   table.router_count = graph.get_router_count();
   const auto columns = arena.construct<std::uint32_t>(table.router_count, kNoColumn);
   for (std::uint32_t column = 0; column < column_targets.size(); ++column) {
-    columns[column_targets[column]] = column;
+    if (column_targets[column] != kNoNode) columns[column_targets[column]] = column;
   }
   table.columns = columns;
   table.forwarding_ports = graph.ports;
-  table.hash = hash_bytes(view_range_bytes(column_targets));
+  std::vector<std::uint8_t> is_target(columns.size());
+  std::ranges::transform(columns, is_target.begin(),
+                         [](std::uint32_t column) { return column != kNoColumn; });
+  table.hash = hash_bytes(view_range_bytes(is_target));
 
   std::size_t max_port_count = 0;
   for (NodeId router = 0; router < table.router_count; ++router) {

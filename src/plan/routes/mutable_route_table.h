@@ -8,7 +8,8 @@ namespace orbitwarp {
 
 /// A RouteTable with write access to its next hops.
 struct MutableRouteTable {
-  /// Allocates the table, with `column_targets[i]` in column `i` and unspecified next hops.
+  /// Allocates the table, with `column_targets[i]` in column `i` and unspecified next hops. A
+  /// column with kNoNode is unused.
   MutableRouteTable(const PortGraph& graph, std::span<const NodeId> column_targets, Arena& arena);
 
   void set_next_port(NodeId router, std::uint32_t column, PortIndex port);

@@ -4,6 +4,7 @@
 #include "base/arena.h"
 #include "plan/routes/arc_table.h"
 #include "plan/routes/route_table.h"
+#include "plan/routes/search_history.h"
 
 namespace orbitwarp {
 
@@ -36,6 +37,8 @@ struct SearchWorkspace {
   std::vector<NodeId> queue;
   std::vector<NodeId> released;
   std::vector<NodeId> released_with_extra_arcs;
+  /// The routers that the last search scanned. Empty if it had no log.
+  std::vector<NodeId> scanned;
 };
 
 template <typename Distance>
@@ -47,20 +50,24 @@ struct PathSearch {
   NodeId relay_count;
   /// The distance of a router without a path. Adding a weight to it does not overflow.
   Distance infinity;
+  /// The greatest distance that the caller accepts.
+  Distance max_distance;
   /// Affects only the speed.
   Distance typical_weight;
-  /// At most kLaneCount distinct routers.
+  /// At most kLaneCount distinct routers. The lane of kNoNode is unused.
   std::span<const NodeId> targets;
   /// The RouteTable entries of router 0 and the first target. `high_bytes` may be null.
   std::uint8_t* low_bytes;
   std::uint8_t* high_bytes;
+  /// May be null. Any relays in it give the same result.
+  SearchLog* log;
 };
 
-/// Writes the next hops, leaves the distances in `workspace.labels`, and returns the greatest one
-/// below `infinity`. A path that weighs `infinity` or more is not found.
+/// Writes the next hops, leaves the distances in `workspace.labels`, and returns false if one
+/// below `infinity` exceeds `max_distance`. A path that weighs `infinity` or more is not found.
 template <typename Distance>
-using PathSearchFunction = Distance (*)(const PathSearch<Distance>& search,
-                                        SearchWorkspace<Distance>& workspace);
+using PathSearchFunction = bool (*)(const PathSearch<Distance>& search,
+                                    SearchWorkspace<Distance>& workspace);
 
 using PathSearchFunctions =
     std::pair<PathSearchFunction<std::int32_t>, PathSearchFunction<std::int64_t>>;

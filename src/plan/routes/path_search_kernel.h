@@ -5,6 +5,10 @@
 // distances; this one scans a router two or three times. The loops over routers have no
 // data-dependent branch. journal/shortest-paths.md has the measurements.
 //
+// With a log, the search first visits the routers in the order of an earlier epoch's scans. The
+// pass that writes the next hops then finds the labels that are still too high, and the rounds
+// correct only those.
+//
 // The including file defines ORBITWARP_KERNEL as the target attribute of its instruction set.
 #pragma once
 
@@ -19,11 +23,12 @@ namespace orbitwarp {
 template <typename Simd, typename Distance>
 class PathSearchKernel {
  public:
-  ORBITWARP_KERNEL [[gnu::flatten]] static Distance run_search(
-      const PathSearch<Distance>& search, SearchWorkspace<Distance>& workspace) {
+  ORBITWARP_KERNEL [[gnu::flatten]] static bool run_search(const PathSearch<Distance>& search,
+                                                           SearchWorkspace<Distance>& workspace) {
     PathSearchKernel kernel(search, workspace);
-    kernel.find_distances();
-    return kernel.write_next_hops();
+    kernel.reset_labels();
+    if (search.log == nullptr || search.log->routers.empty()) return kernel.search_from_targets();
+    return kernel.search_from_log();
   }
 
  private:
@@ -44,10 +49,13 @@ class PathSearchKernel {
     Label port_numbers;
   };
 
-  PathSearchKernel(const PathSearch<Distance>& search, SearchWorkspace<Distance>& workspace)
+  ORBITWARP_KERNEL PathSearchKernel(const PathSearch<Distance>& search,
+                                    SearchWorkspace<Distance>& workspace)
       : search_(search),
+        workspace_(workspace),
         router_count_(workspace.labels.size()),
         incoming_rows_(search.incoming_arcs.rows.data()),
+        outgoing_rows_(search.outgoing_arcs.rows.data()),
         labels_(reinterpret_cast<Label*>(workspace.labels.data())),
         is_queued_(workspace.is_queued.data()),
         queue_(workspace.queue.data()),
@@ -75,13 +83,68 @@ class PathSearchKernel {
     return Simd::is_nonzero(reinterpret_cast<Register>(changed_bits));
   }
 
-  ORBITWARP_KERNEL void find_distances() {
+  ORBITWARP_KERNEL void reset_labels() {
     const Label unreached = add_weight({}, search_.infinity);
     for (NodeId router = 0; router < router_count_; ++router) labels_[router] = unreached;
     for (std::size_t lane = 0; lane < search_.targets.size(); ++lane) {
-      reinterpret_cast<Distance*>(&labels_[search_.targets[lane]])[lane] = 0;
-      enqueue_router_if(true, search_.targets[lane]);
+      if (search_.targets[lane] != kNoNode)
+        reinterpret_cast<Distance*>(&labels_[search_.targets[lane]])[lane] = 0;
     }
+  }
+
+  ORBITWARP_KERNEL bool search_from_targets() {
+    for (const NodeId target : search_.targets) {
+      if (target != kNoNode) enqueue_router_if(true, target);
+    }
+    run_rounds();
+    if (SearchLog* const log = search_.log) {
+      log->routers = workspace_.scanned;
+      log->correction_count = 0;
+      std::erase_if(log->routers, [limit = search_.relay_count](NodeId id) { return id >= limit; });
+    }
+    write_relay_hops<false>();
+    return finish_next_hops();
+  }
+
+  ORBITWARP_KERNEL bool search_from_log() {
+    replay_log();
+    write_relay_hops<true>();
+    run_rounds();
+    search_.log->correction_count += workspace_.scanned.size();
+    // A changed label concerns the next hops of its router and of the neighbors.
+    for (const NodeId router : workspace_.scanned) {
+      enqueue_router_if(true, router);
+      enqueue_neighbors(router);
+    }
+    for (const NodeId router : std::span(queue_, queue_size_)) {
+      is_queued_[router] = 0;
+      write_next_hops(router);
+      update_max_distances(labels_[router]);
+    }
+    return finish_next_hops();
+  }
+
+  /// Unlike a scan, a step reads the neighbors and writes one label.
+  ORBITWARP_KERNEL void replay_log() {
+    const std::span<const NodeId> routers = search_.log->routers;
+    for (std::size_t index = 0; index < routers.size(); ++index) {
+      const NodeId distant_router = routers[std::min(index + 16, routers.size() - 1)];
+      prefetch_label(distant_router);
+      prefetch(&outgoing_rows_[distant_router]);
+      prefetch(&search_.outgoing_arcs.first_extra_arc[distant_router]);
+      const NodeId router = routers[index];
+      Label label = add_weight(labels_[router], 0);
+#pragma GCC unroll 8
+      for (const Arc& arc : outgoing_rows_[router])
+        lower_label(label, add_weight(labels_[arc.neighbor], arc.weight));
+      for (const Arc& arc : search_.outgoing_arcs.get_extra_arcs(router))
+        lower_label(label, add_weight(labels_[arc.neighbor], arc.weight));
+      lower_label(labels_[router], label);
+    }
+  }
+
+  ORBITWARP_KERNEL void run_rounds() {
+    workspace_.scanned.clear();
     double threshold = 1;
     double step = search_.typical_weight;
     while (queue_size_ > 0) {
@@ -93,6 +156,8 @@ class PathSearchKernel {
       threshold += 1.25 * step * waiting_share;
       step = waiting_share > 0.9 ? std::min<double>(2 * step, search_.infinity)
                                  : search_.typical_weight;
+      if (search_.log != nullptr)
+        workspace_.scanned.insert(workspace_.scanned.end(), released_, released_ + released_count);
       scan_released_routers(released_count);
     }
   }
@@ -108,6 +173,12 @@ class PathSearchKernel {
     queue_[queue_size_] = router;
     queue_size_ += condition > was_queued;
     is_queued_[router] = was_queued | condition;
+  }
+
+  void enqueue_neighbors(NodeId router) {
+    for (const Arc& arc : search_.outgoing_arcs.rows[router]) enqueue_router_if(true, arc.neighbor);
+    for (const Arc& arc : search_.outgoing_arcs.get_extra_arcs(router))
+      enqueue_router_if(true, arc.neighbor);
   }
 
   /// Moves the routers with a lane below `threshold` to released_, and returns their count.
@@ -155,35 +226,62 @@ class PathSearchKernel {
                       arc.neighbor);
   }
 
-  /// Returns the greatest finite distance.
-  ORBITWARP_KERNEL Distance write_next_hops() {
-    const Distance infinity = search_.infinity;
-    const auto* rows = search_.outgoing_arcs.rows.data();
-    Vector max_distances{};
-    for (NodeId router = 0; router < router_count_; ++router) {
+  /// With `kChecksLabels`, also lowers each label that is too high, and queues its router.
+  template <bool kChecksLabels>
+  ORBITWARP_KERNEL void write_relay_hops() {
+    for (NodeId router = 0; router < search_.relay_count; ++router) {
       // A router reads its neighbor in the next orbital plane, which is up to about 150 ids ahead.
       prefetch_label(std::min(router + 192, router_count_ - 1));
       prefetch(search_.low_bytes +
                std::min<std::size_t>(router + 32, router_count_ - 1) * RouteTable::kBatchColumns);
-      PortChoice choice{add_weight(labels_[router], 1), {}};
-      lower_label(choice.distances, add_weight({}, infinity));
-      Distance port_number = 0;
-#pragma GCC unroll 8
-      for (const Arc& arc : rows[router]) compare_port(choice, arc, ++port_number);
-      for (const Arc& arc : search_.outgoing_arcs.get_extra_arcs(router)) {
-        compare_port(choice, arc, ++port_number);
-      }
-      store_port_numbers(router, choice.port_numbers);
-      // No arc has lowered the label of a router that does not relay, and its neighbors are done.
-      if (router >= search_.relay_count) lower_label(labels_[router], choice.distances);
-#pragma GCC unroll 8
-      for (const Vector& distances : labels_[router].vectors) {
-        const Vector finite = distances < infinity ? distances : Vector{};
-        max_distances = finite > max_distances ? finite : max_distances;
+      Label label = add_weight(labels_[router], 0);
+      update_max_distances(label);
+      const Label distances = write_next_hops(router);
+      if (kChecksLabels && lower_label(label, distances)) [[unlikely]] {
+        lower_label(labels_[router], label);
+        enqueue_router_if(true, router);
       }
     }
+  }
+
+  /// No arc has lowered the label of a router that does not relay, and its neighbors are done.
+  ORBITWARP_KERNEL bool finish_next_hops() {
+    for (NodeId router = search_.relay_count; router < router_count_; ++router) {
+      lower_label(labels_[router], write_next_hops(router));
+      update_max_distances(labels_[router]);
+    }
+    if (get_max_distance() <= search_.max_distance) return true;
+    // A label may have been lowered since it counted.
+    max_distances_ = Vector{};
+    for (NodeId router = 0; router < router_count_; ++router) update_max_distances(labels_[router]);
+    return get_max_distance() <= search_.max_distance;
+  }
+
+  ORBITWARP_KERNEL void update_max_distances(const Label& label) {
+#pragma GCC unroll 8
+    for (const Vector& distances : label.vectors) {
+      const Vector finite = distances < search_.infinity ? distances : Vector{};
+      max_distances_ = finite > max_distances_ ? finite : max_distances_;
+    }
+  }
+
+  ORBITWARP_KERNEL Distance get_max_distance() const {
     return std::ranges::max(__builtin_bit_cast(
-        std::array<Distance, kLaneCount<Distance> / kVectorCount>, max_distances));
+        std::array<Distance, kLaneCount<Distance> / kVectorCount>, max_distances_));
+  }
+
+  /// Returns the distances over those next hops.
+  ORBITWARP_KERNEL Label write_next_hops(NodeId router) const {
+    PortChoice choice{add_weight(labels_[router], 1), {}};
+    lower_label(choice.distances, add_weight({}, search_.infinity));
+    Distance port_number = 0;
+#pragma GCC unroll 8
+    for (const Arc& arc : outgoing_rows_[router]) compare_port(choice, arc, ++port_number);
+    for (const Arc& arc : search_.outgoing_arcs.get_extra_arcs(router)) {
+      compare_port(choice, arc, ++port_number);
+    }
+    store_port_numbers(router, choice.port_numbers);
+    return choice.distances;
   }
 
   ORBITWARP_KERNEL void compare_port(PortChoice& choice, Arc arc, Distance port_number) const {
@@ -211,14 +309,20 @@ class PathSearchKernel {
 
   // Copies and raw pointers, which the compiler keeps in registers across stores of bytes.
   const PathSearch<Distance> search_;
+  SearchWorkspace<Distance>& workspace_;
   const NodeId router_count_;
   const typename ArcTable<Distance>::Row* incoming_rows_;
+  const typename ArcTable<Distance>::Row* outgoing_rows_;
   Label* labels_;
   std::uint8_t* is_queued_;
   NodeId* queue_;
   NodeId* released_;
   NodeId* released_with_extra_arcs_;
   std::size_t queue_size_ = 0;
+  std::uint32_t* logged_ports_ = nullptr;
+  std::size_t logged_count_ = 0;
+  /// Of the finite labels.
+  Vector max_distances_{};
 };
 
 }  // namespace orbitwarp

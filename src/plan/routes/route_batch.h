@@ -6,7 +6,7 @@
 namespace orbitwarp {
 
 inline std::size_t get_max_route_batches(const EpochPlan& plan) {
-  return 1 + plan.routes.router_count / RouteTable::kBatchColumns;
+  return 1 + plan.routes.get_batch_count();
 }
 
 /// The batch of the routes toward `destination`, which receives packets. 0 if it has no link.

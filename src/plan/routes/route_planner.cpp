@@ -8,6 +8,9 @@
 namespace orbitwarp {
 namespace {
 
+/// After a longer epoch, so many paths have changed that a replay is slower than a new search.
+constexpr TimeNs kMaxReplayEpochNs = kSecond;
+
 /// The ids of the nodes whose flag is set, in ascending order.
 std::vector<NodeId> list_flagged_nodes(const std::vector<std::uint8_t>& flags) {
   std::vector<NodeId> nodes;
@@ -65,15 +68,17 @@ bool RoutePlanner::needs_revisions() const {
 std::vector<RouteTable> RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
                                                   std::span<const LinkCounters> counters) {
   const std::vector<NodeId> targets = find_targets(links);
-  EpochRoutingContext context({.scenario = scenario_,
-                               .ephemeris = ephemeris_,
-                               .links = links,
-                               .targets = targets,
-                               .counters = needs_counters() ? counters : counters.first(0),
-                               .counted_links = counted_links_,
-                               .needs_distances = needs_distances(),
-                               .thread_count = thread_count_},
-                              arena);
+  EpochRoutingContext context(
+      {.scenario = scenario_,
+       .ephemeris = ephemeris_,
+       .links = links,
+       .targets = targets,
+       .counters = needs_counters() ? counters : counters.first(0),
+       .counted_links = counted_links_,
+       .needs_distances = needs_distances(),
+       .thread_count = thread_count_,
+       .history = scenario_.epoch_ns <= kMaxReplayEpochNs ? &history_ : nullptr},
+      arena);
   instance_.call_with_error_context(links.epoch, [&] { instance_.scheme->plan_routes(context); });
   if (needs_counters()) {
     counted_links_.resize(links.links.size());

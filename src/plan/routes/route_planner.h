@@ -8,6 +8,7 @@
 #include "orbitwarp/distributed.h"
 #include "plan/registry/scheme_registry.h"
 #include "plan/routes/forwarder.h"
+#include "plan/routes/search_history.h"
 
 namespace orbitwarp {
 
@@ -50,6 +51,7 @@ class RoutePlanner {
   std::unique_ptr<const DistributedScheme> distributed_scheme_;
   /// By link of the last planned epoch: its previous_index. Empty unless needs_counters().
   std::vector<LinkIndex> counted_links_;
+  SearchHistory history_;
 };
 
 }  // namespace orbitwarp

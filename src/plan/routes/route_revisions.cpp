@@ -86,8 +86,7 @@ std::vector<KnownLinks> schedule_revisions(const Scenario& scenario, const LinkP
 
 RouteTable revise_routes(const RouteTable& planned, bool has_custom_hops, const PortGraph& graph,
                          unsigned thread_count, Arena& arena) {
-  std::vector<NodeId> column_targets(planned.router_count -
-                                     std::ranges::count(planned.columns, kNoColumn));
+  std::vector column_targets(planned.get_batch_count() * RouteTable::kBatchColumns, kNoNode);
   for (NodeId router = 0; router < planned.router_count; ++router) {
     if (planned.columns[router] != kNoColumn) column_targets[planned.columns[router]] = router;
   }
@@ -96,13 +95,10 @@ RouteTable revise_routes(const RouteTable& planned, bool has_custom_hops, const 
       {.keep_distances = !planned.distance_low_words.empty(), .thread_count = thread_count}, arena);
   // The search itself finds every shortest path again that is still intact.
   if (has_custom_hops) {
-    constexpr std::size_t kBatchColumns = RouteTable::kBatchColumns;
-    run_in_parallel(round_up(column_targets.size(), kBatchColumns) / kBatchColumns, thread_count,
-                    [&](std::size_t batch, unsigned) {
-                      const auto end = std::min((batch + 1) * kBatchColumns, column_targets.size());
-                      for (std::size_t column = batch * kBatchColumns; column < end; ++column)
-                        keep_intact_paths(planned, graph, column, revised);
-                    });
+    run_in_parallel(planned.get_batch_count(), thread_count, [&](std::size_t batch, unsigned) {
+      for (std::size_t lane = 0; lane < RouteTable::kBatchColumns; ++lane)
+        keep_intact_paths(planned, graph, batch * RouteTable::kBatchColumns + lane, revised);
+    });
   }
   return revised.table;
 }

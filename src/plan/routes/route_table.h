@@ -39,6 +39,9 @@ struct RouteTable {
   std::span<const std::uint32_t> distance_low_words;
   std::span<const std::uint32_t> distance_high_words;
 
+  /// Any batch may have columns without a target.
+  std::size_t get_batch_count() const { return low_bytes.size() / router_count / kBatchColumns; }
+
   std::size_t get_entry(NodeId router, std::uint32_t column) const {
     return (std::size_t{column / kBatchColumns} * router_count + router) * kBatchColumns +
            column % kBatchColumns;

@@ -116,11 +116,13 @@ class TableSolver {
         .incoming_arcs = incoming_arcs_ ? *incoming_arcs_ : outgoing_arcs_,
         .relay_count = graph_.relay_count,
         .infinity = static_cast<Distance>(max_distance_ + weights_.maximum + 1),
+        .max_distance = static_cast<Distance>(max_distance_),
         .typical_weight = static_cast<Distance>(weights_.typical),
         .targets = targets.first(std::min(targets.size(), kLaneCount<Distance>)),
         .low_bytes = &routes_.low_bytes[entry],
-        .high_bytes = routes_.high_bytes.empty() ? nullptr : &routes_.high_bytes[entry]};
-    if (get_search_function()(search, workspace) > max_distance_) has_overflowed_ = true;
+        .high_bytes = routes_.high_bytes.empty() ? nullptr : &routes_.high_bytes[entry],
+        .log = options_.history == nullptr ? nullptr : &options_.history->get_log(first_column)};
+    if (!get_search_function()(search, workspace)) has_overflowed_ = true;
     store_distance_words<0>(workspace.labels, first_column, routes_.distance_low_words);
     store_distance_words<32>(workspace.labels, first_column, routes_.distance_high_words);
   }
@@ -159,8 +161,13 @@ class TableSolver {
 
 MutableRouteTable find_shortest_paths(const PortGraph& graph, std::span<const NodeId> targets,
                                       const ShortestPathOptions& options, Arena& arena) {
-  const std::vector<NodeId> column_targets = order_targets_in_batches(
-      graph, targets, find_typical_weight(graph.ports), options.thread_count);
+  const Weight typical_weight = find_typical_weight(graph.ports);
+  if (SearchHistory* const history = options.history) {
+    history->begin_epoch(graph, targets, typical_weight, options.thread_count);
+    return find_shortest_paths_by_column(graph, history->get_column_targets(), options, arena);
+  }
+  const std::vector<NodeId> column_targets =
+      order_targets_in_batches(graph, targets, kBatchColumns, typical_weight, options.thread_count);
   return find_shortest_paths_by_column(graph, column_targets, options, arena);
 }
 

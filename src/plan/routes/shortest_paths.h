@@ -3,15 +3,18 @@
 
 #include "base/instruction_set.h"
 #include "plan/routes/mutable_route_table.h"
+#include "plan/routes/search_history.h"
 
 namespace orbitwarp {
 
 struct ShortestPathOptions {
   /// Whether to fill the distance words of the table.
   bool keep_distances = false;
-  /// The result depends on neither of these.
+  /// The routes depend on none of these.
   unsigned thread_count = 1;
   InstructionSet instruction_set = detect_instruction_set();
+  /// Null, or that of the previous epoch.
+  SearchHistory* history = nullptr;
 };
 
 /// Builds the table of next hops toward the distinct `targets` in `arena`, ties to the lowest port.
@@ -20,6 +23,7 @@ MutableRouteTable find_shortest_paths(const PortGraph& graph, std::span<const No
                                       const ShortestPathOptions& options, Arena& arena);
 
 /// The same, with `column_targets[i]` in column `i`. Their order affects only the speed.
+/// With a history, they must be its columns.
 MutableRouteTable find_shortest_paths_by_column(const PortGraph& graph,
                                                 std::span<const NodeId> column_targets,
                                                 const ShortestPathOptions& options, Arena& arena);

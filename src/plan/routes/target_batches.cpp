@@ -8,12 +8,10 @@
 #include <utility>
 
 #include "plan/links/thread_budget.h"
-#include "plan/routes/route_table.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr std::size_t kBatchColumns = RouteTable::kBatchColumns;
 constexpr std::size_t kLandmarkCount = 8;
 /// Weights are rounded to whole steps, of which a typical one has this many.
 constexpr double kTypicalStepCount = 8;
@@ -89,9 +87,9 @@ Coordinates compute_centroid(std::span<const TargetPoint> points) {
 }
 
 /// Splits `points` by 2-means, with a whole number of batches in the first part.
-void bisect_points(std::span<TargetPoint> points) {
+void bisect_points(std::span<TargetPoint> points, std::size_t batch_size) {
   constexpr int kIterationCount = 3;
-  if (points.size() <= kBatchColumns) return;
+  if (points.size() <= batch_size) return;
   Coordinates second_center = compute_centroid(points);
   Coordinates first_center = std::ranges::max(points, {}, [&](const TargetPoint& point) {
                                const auto offset =
@@ -118,21 +116,21 @@ void bisect_points(std::span<TargetPoint> points) {
     first_center = compute_centroid(points.first(first_size));
     second_center = compute_centroid(points.subspan(first_size));
   }
-  first_size =
-      kBatchColumns * std::clamp<std::size_t>((first_size + kBatchColumns / 2) / kBatchColumns, 1,
-                                              (points.size() - 1) / kBatchColumns);
+  first_size = batch_size * std::clamp<std::size_t>((first_size + batch_size / 2) / batch_size, 1,
+                                                    (points.size() - 1) / batch_size);
   std::ranges::nth_element(points, points.begin() + first_size, {}, &TargetPoint::projection);
-  bisect_points(points.first(first_size));
-  bisect_points(points.subspan(first_size));
+  bisect_points(points.first(first_size), batch_size);
+  bisect_points(points.subspan(first_size), batch_size);
 }
 
 }  // namespace
 
 std::vector<NodeId> order_targets_in_batches(const PortGraph& graph,
-                                             std::span<const NodeId> targets, Weight typical_weight,
+                                             std::span<const NodeId> targets,
+                                             std::size_t batch_size, Weight typical_weight,
                                              unsigned thread_count) {
   std::vector ordered_targets(targets.begin(), targets.end());
-  if (targets.size() <= kBatchColumns) return ordered_targets;
+  if (targets.size() <= batch_size) return ordered_targets;
 
   std::vector<RoundedArc> arcs(graph.ports.size());
   const double steps_per_weight = kTypicalStepCount / static_cast<double>(typical_weight);
@@ -156,7 +154,7 @@ std::vector<NodeId> order_targets_in_batches(const PortGraph& graph,
     for (std::size_t axis = 0; axis < kLandmarkCount; ++axis)
       point.coordinates[axis] = static_cast<float>(distances[axis][target]);
   }
-  bisect_points(points);
+  bisect_points(points, batch_size);
   std::ranges::transform(points, ordered_targets.begin(), &TargetPoint::target);
   return ordered_targets;
 }

@@ -74,13 +74,15 @@ std::vector<std::pair<Weight, NodeId>> read_routes(const PortGraph& graph, const
 }
 
 /// Compares the routes of every supported instruction set with Dijkstra's.
-void expect_dijkstra_routes(const TestGraph& test_graph, const std::vector<NodeId>& targets) {
+void expect_dijkstra_routes(const TestGraph& test_graph, const std::vector<NodeId>& targets,
+                            std::span<SearchHistory> histories = {}) {
   Arena arena(1 << 28);
   std::vector<RouteTable> tables;
   for (unsigned index = 0; index <= static_cast<unsigned>(detect_instruction_set()); ++index) {
     const ShortestPathOptions options{.keep_distances = true,
                                       .thread_count = 3 - index,
-                                      .instruction_set = static_cast<InstructionSet>(index)};
+                                      .instruction_set = static_cast<InstructionSet>(index),
+                                      .history = histories.empty() ? nullptr : &histories[index]};
     tables.push_back(find_shortest_paths(test_graph.graph, targets, options, arena).table);
     EXPECT_EQ(tables.back().hash, tables.front().hash);
   }
@@ -102,7 +104,9 @@ ArcWeights create_chain(NodeId router_count, Weight weight) {
 }
 
 /// Draws the density, the share of relays, the targets, and the range and symmetry of the weights.
-void expect_dijkstra_routes_on_random_graph(std::uint64_t seed, NodeId router_count) {
+/// Each further epoch changes some links and targets.
+void expect_dijkstra_routes_on_random_graph(std::uint64_t seed, NodeId router_count,
+                                            int epoch_count = 1) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   std::mt19937_64 random(seed);
   const NodeId relay_count = random() % 2 == 0 ? router_count : 1 + random() % router_count;
@@ -114,18 +118,35 @@ void expect_dijkstra_routes_on_random_graph(std::uint64_t seed, NodeId router_co
     return 1 + (random() >> (64 - bits));
   };
   ArcWeights weights;
-  for (auto link_count = random() % (4 * router_count); link_count > 0; --link_count) {
-    const NodeId from = random() % relay_count;
-    const NodeId to = random() % router_count;
-    if (from == to) continue;
-    const Weight weight = weights[{from, to}] = draw_weight();
-    weights[{to, from}] = is_symmetric ? weight : draw_weight();
+  std::vector<bool> is_target(router_count);
+  std::vector<SearchHistory> histories(epoch_count > 1 ? 3 : 0);
+  for (int epoch = 0; epoch < epoch_count; ++epoch) {
+    if (!weights.empty()) {
+      const auto [from, to] = std::next(weights.begin(), random() % weights.size())->first;
+      weights.erase({from, to});
+      weights.erase({to, from});
+    }
+    for (auto link_count = random() % (epoch == 0 ? 4 * router_count : 4); link_count > 0;
+         --link_count) {
+      const NodeId from = random() % relay_count;
+      const NodeId to = random() % router_count;
+      if (from == to) continue;
+      const Weight weight = weights[{from, to}] = draw_weight();
+      weights[{to, from}] = is_symmetric ? weight : draw_weight();
+    }
+    std::vector<NodeId> targets;
+    for (NodeId router = 0; router < router_count; ++router) {
+      if (random() % (epoch == 0 ? 2 : router_count) == 0) is_target[router].flip();
+      if (is_target[router]) targets.push_back(router);
+    }
+    expect_dijkstra_routes(TestGraph(router_count, relay_count, weights), targets, histories);
   }
-  std::vector<NodeId> targets;
-  for (NodeId router = 0; router < router_count; ++router) {
-    if (random() % 2 == 0) targets.push_back(router);
+}
+
+TEST(ShortestPathsTest, MatchesDijkstraWithHistoryOfChangingGraphs) {
+  for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    expect_dijkstra_routes_on_random_graph(seed, 1 + 2 * seed, 8);
   }
-  expect_dijkstra_routes(TestGraph(router_count, relay_count, weights), targets);
 }
 
 TEST(ShortestPathsTest, MatchesDijkstraOnRandomGraphs) {
