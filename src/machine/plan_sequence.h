@@ -12,6 +12,7 @@ namespace orbitwarp {
 
 /// Feeds a Planner its delayed link counters, and checkpoints both. If no plan depends on results,
 /// the links of the next epoch are planned on another thread, beside the routes of this one.
+/// With short epochs, a third thread keeps both one epoch ahead of the placement.
 ///
 /// The checkpoint after epoch `k` holds the planner as it was before epoch `k`, and the counters of
 /// epochs `k - 2` to `k`. A restart plans epoch `k` again, because routers may still use its
@@ -44,20 +45,30 @@ class PlanSequence {
     Bytes previous_state;
     LinkPlan plan;
   };
+  struct PlannedEpoch {
+    /// Planner::save_state before the epoch, if it was kept.
+    Bytes previous_state;
+    EpochPlan plan;
+  };
 
   std::span<const LinkCounters> get_counters(Epoch epoch) const;
   PlannedLinks plan_links(Epoch epoch, bool keep_state);
+  PlannedEpoch plan_routes(Epoch epoch, bool keep_state);
 
   Planner& planner_;
   EpochSlots& slots_;
   Epoch end_epoch_;
   bool plans_links_ahead_;
+  bool plans_routes_ahead_;
   std::deque<Arena> link_arenas_;
   std::map<Epoch, std::vector<LinkCounters>> counters_;
   /// By epoch: the planner's state before it.
   std::map<Epoch, Bytes> kept_states_;
   std::future<PlannedLinks> next_links_;
+  std::future<PlannedEpoch> next_epoch_;
   TaskThread link_thread_;
+  /// Its task waits for `link_thread_`, so it must be destroyed first.
+  TaskThread route_thread_;
 };
 
 }  // namespace orbitwarp

@@ -42,9 +42,12 @@ class EpochSlots {
         header_arena_(kHugePageBytes, Arena::Sharing::kSharedWithChildren),
         published_count_(header_arena_.construct<std::atomic<Epoch>>(1).front()),
         contexts_(header_arena_.construct<EpochContext>(3)) {
-    while (arenas_.size() < (keeps_previous_plan_ ? 3 : 2)) {
-      arenas_.emplace_back(get_plan_capacity_bytes(scenario), Arena::Sharing::kSharedWithChildren);
-    }
+    while (arenas_.size() < (keeps_previous_plan_ ? 3 : 2)) add_arena(scenario);
+  }
+
+  /// Lets routes be planned one epoch earlier. Must precede the fork of the workers.
+  void add_arena(const Scenario& scenario) {
+    arenas_.emplace_back(get_plan_capacity_bytes(scenario), Arena::Sharing::kSharedWithChildren);
   }
 
   EpochContext& get_context(Epoch epoch) const { return contexts_[epoch % contexts_.size()]; }

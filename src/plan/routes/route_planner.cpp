@@ -8,9 +8,6 @@
 namespace orbitwarp {
 namespace {
 
-/// After a longer epoch, so many paths have changed that a replay is slower than a new search.
-constexpr TimeNs kMaxReplayEpochNs = kSecond;
-
 /// The ids of the nodes whose flag is set, in ascending order.
 std::vector<NodeId> list_flagged_nodes(const std::vector<std::uint8_t>& flags) {
   std::vector<NodeId> nodes;
@@ -77,7 +74,7 @@ std::vector<RouteTable> RoutePlanner::plan_routes(const LinkPlan& links, Arena& 
        .counted_links = counted_links_,
        .needs_distances = needs_distances(),
        .thread_count = thread_count_,
-       .history = scenario_.epoch_ns <= kMaxReplayEpochNs ? &history_ : nullptr},
+       .history = scenario_.epoch_ns <= kMaxShortEpochNs ? &history_ : nullptr},
       arena);
   instance_.call_with_error_context(links.epoch, [&] { instance_.scheme->plan_routes(context); });
   if (needs_counters()) {
