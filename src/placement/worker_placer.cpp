@@ -92,10 +92,10 @@ std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, A
   const NodeId router_count = scenario_.get_router_count();
   const auto host_routers = arena.allocate<NodeId>(scenario_.get_node_count());
   // A router hosts itself, and the terminals without a link are spread over all routers.
-  for (NodeId node = 0; node < host_routers.size(); ++node)
-    host_routers[node] = node % router_count;
-  for (const Link& link : plan.links) {
-    if (link.node_b >= router_count && !link.is_secondary) host_routers[link.node_b] = link.node_a;
+  std::iota(host_routers.begin(), host_routers.begin() + router_count, 0);
+  for (NodeId node = router_count; node < host_routers.size(); ++node) {
+    const NodeId satellite = plan.primary_satellites[node - router_count];
+    host_routers[node] = satellite == kNoNode ? node % router_count : satellite;
   }
   return host_routers;
 }
@@ -119,7 +119,10 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
     }
   };
   for (NodeId node = 0; node < previous_host_routers_.size(); ++node) {
-    add_sender(node, previous_host_routers_[node]);
+    // A terminal that keeps its host has the sender and the receivers of that router.
+    const NodeId previous_router = previous_host_routers_[node];
+    if (previous_router == node || previous_router != node_map.host_routers[node])
+      add_sender(node, previous_router);
   }
   for (const auto& [satellite, terminal] : previous_secondary_links_)
     add_sender(terminal, satellite);

@@ -8,8 +8,9 @@ constexpr std::size_t kBufferBytes = 1 << 16;
 
 }  // namespace
 
-CsvWriter::CsvWriter(ByteSink sink, std::string_view header)
-    : sink_(std::move(sink)), buffer_(kBufferBytes, '\0') {
+CsvWriter::CsvWriter(ByteSink sink) : sink_(std::move(sink)), buffer_(kBufferBytes, '\0') {}
+
+CsvWriter::CsvWriter(ByteSink sink, std::string_view header) : CsvWriter(std::move(sink)) {
   write_row(CsvLiteral{header});
 }
 

@@ -21,6 +21,8 @@ class CsvWriter {
  public:
   /// `header` is the comma-separated column names. `sink` receives whole rows.
   CsvWriter(ByteSink sink, std::string_view header);
+  /// Writes no header.
+  explicit CsvWriter(ByteSink sink);
 
   void write_row(const auto&... fields) {
     const std::size_t max_row_bytes = get_max_row_bytes(fields...);

@@ -69,7 +69,9 @@ std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epo
   const auto add_direction = [&](const LinkRecord& link, NodeId sender, double bytes) {
     // All bytes of a packet count in the epoch of its last bit, so the ratio can exceed 1.
     utilizations.push_back(
-        std::min(8 * bytes / (window_s * get_nominal_rate_bps(catalog, link, sender)), 1.0));
+        bytes == 0
+            ? 0
+            : std::min(8 * bytes / (window_s * get_nominal_rate_bps(catalog, link, sender)), 1.0));
   };
   for (const LinkRecord& link : links) {
     add_direction(

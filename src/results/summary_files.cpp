@@ -14,9 +14,6 @@
 namespace orbitwarp {
 namespace {
 
-/// Consecutive epochs share a task, since each needs the links of the one before.
-constexpr Epoch kEpochsPerTask = 10;
-
 /// A terminal is in set-up if all its links are new.
 void count_interrupted_terminals(const Scenario& catalog,
                                  std::span<const LinkRecord> previous_links,
@@ -56,12 +53,13 @@ void summarize_link_epochs(const RunReader& reader, EpochRange epochs,
 std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
   const Epoch epoch_count = reader.get_epoch_count();
   std::vector<EpochLinkSummary> summaries(epoch_count);
-  run_in_parallel((epoch_count + kEpochsPerTask - 1) / kEpochsPerTask, count_available_cores(),
-                  [&](std::size_t task, unsigned /*thread_index*/) {
-                    const Epoch first = task * kEpochsPerTask;
-                    summarize_link_epochs(
-                        reader, {first, std::min(first + kEpochsPerTask, epoch_count)}, summaries);
-                  });
+  // Consecutive epochs share a task, since each needs the links of the one before.
+  const std::size_t task_count = std::min(epoch_count, count_available_cores());
+  run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
+    const Epoch first = task * epoch_count / task_count;
+    const Epoch end = (task + 1) * epoch_count / task_count;
+    summarize_link_epochs(reader, {first, end}, summaries);
+  });
   return summaries;
 }
 
@@ -81,12 +79,10 @@ std::optional<double> compute_stretch(const Scenario& catalog, const Flow& flow,
   return std::round(static_cast<double>(statistics.delay.min_ns) / light_time_ns * 1e6) / 1e6;
 }
 
-void write_flows(const Scenario& catalog, const Statistics& statistics, ByteSink sink) {
-  CsvWriter csv(std::move(sink),
-                "flow,traffic,source,destination,packets_created,packets_delivered,packets_dropped,"
-                "bytes_delivered,goodput_bytes,min_delay_ns,mean_delay_ns,max_delay_ns,jitter_ns,"
-                "packets_reordered,stretch,measured_packets_delivered,measured_packets_dropped");
-  for (FlowId id = 0; id < catalog.flows.size(); ++id) {
+Bytes format_flow_rows(const Scenario& catalog, const Statistics& statistics, FlowRange flows) {
+  Bytes text;
+  CsvWriter csv([&](ByteView rows) { text.append(rows); });
+  for (FlowId id = flows.first; id < flows.end; ++id) {
     const Flow& flow = catalog.flows[id];
     const TrafficTable& table = catalog.traffic[flow.table];
     const FlowStatistics& row = statistics.flows[id];
@@ -103,6 +99,23 @@ void write_flows(const Scenario& catalog, const Statistics& statistics, ByteSink
                   row.count_measured_drops());
   }
   csv.flush();
+  return text;
+}
+
+void write_flows(const Scenario& catalog, const Statistics& statistics, const ByteSink& sink) {
+  constexpr FlowId kFlowsPerPart = 8192;
+  const FlowId flow_count = catalog.flows.size();
+  std::vector<Bytes> parts((flow_count + kFlowsPerPart - 1) / kFlowsPerPart);
+  run_in_parallel(parts.size(), count_available_cores(), [&](std::size_t part, unsigned) {
+    const FlowId first = part * kFlowsPerPart;
+    parts[part] =
+        format_flow_rows(catalog, statistics, {first, std::min(first + kFlowsPerPart, flow_count)});
+  });
+  sink(
+      "flow,traffic,source,destination,packets_created,packets_delivered,packets_dropped,"
+      "bytes_delivered,goodput_bytes,min_delay_ns,mean_delay_ns,max_delay_ns,jitter_ns,"
+      "packets_reordered,stretch,measured_packets_delivered,measured_packets_dropped\n");
+  for (Bytes& part : parts) sink(std::exchange(part, {}));
 }
 
 void write_epochs(const Scenario& catalog, const Statistics& statistics,
