@@ -31,7 +31,8 @@ Only the chosen ones were built.
 | and `fast_reroute` | 4,300 | 3,579 | 3,788 | 3,879 | 3,861 |
 
 Around the boundary, fewer packets reach the failed links. Terminals hold theirs for a set-up of 50 ms, and with an update delay, stale routes
-drop about two thirds of all packets whether or not anything fails. On a ring without handovers, the loss is 75 ± 1 packets at every start time that the test tries.
+drop about two thirds of all packets whether or not anything fails. Without the set-up, the second row is 1,390, 1,487, 1,557, 1,582 and 1,529: within 14%.
+With the update delay, starts at 14.4 and 15.7 s, just outside the transition, lose 15,117 and 16,039. On a ring without handovers, the loss is 75 ± 1 packets at every start time that the test tries.
 
 A failure of 2% of the *satellites* still depends on its start: 2,765, 128,962 and 65,521 `no_route` and `node_failed` drops from 14.9, 15 and 22.5 s. Their own
 terminals get another link only at the boundary, which no routing scheme can change.

@@ -3,6 +3,7 @@
 #include <cereal/types/map.hpp>
 
 #include "base/serialization.h"
+#include "scenario/limits.h"
 
 namespace orbitwarp {
 

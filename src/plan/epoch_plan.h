@@ -5,9 +5,6 @@
 
 namespace orbitwarp {
 
-/// Up to this length, consecutive epochs have similar routes, and planning costs more than events.
-inline constexpr TimeNs kMaxShortEpochNs = kSecond;
-
 /// The model's view of one epoch: the same on every machine and for every layout. Trivially
 /// copyable. Worker processes read it, so it points only into its arena.
 struct EpochPlan : LinkPlan {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/limits.h"
 #include "scenario/revision_limits.h"
 
 namespace orbitwarp {
@@ -86,7 +87,9 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   // Two epochs are in memory, with a port per router and target. A forwarder adds a distance.
   const double entry_count = 1.0 * scenario.get_router_count() * routes.target_count;
   const double cache_bytes = 200 * std::min({entry_count, 1.0 * routes.path_hop_count, 5e6});
-  const double table_count = 2.0 * (1 + bound_revision_count(scenario));
+  // Short epochs add a table that is planned ahead, and the logs of the searches.
+  const double table_count =
+      (scenario.epoch_ns <= kMaxShortEpochNs ? 3.25 : 2) * (1 + bound_revision_count(scenario));
   const double route_bytes = routes.has_forwarder ? 5 * table_count * entry_count + cache_bytes
                                                   : table_count * entry_count;
   double flow_bytes = 0;

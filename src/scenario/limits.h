@@ -32,6 +32,8 @@ inline constexpr std::int64_t kMaxEpochs = 1'000'000;
 inline constexpr TimeNs kMaxDurationNs = 1'000'000 * kSecond;
 inline constexpr TimeNs kMinEpochNs = 10 * kMillisecond;
 inline constexpr TimeNs kMaxEpochNs = 86'400 * kSecond;
+/// Up to this length, consecutive epochs have similar routes, and planning costs more than events.
+inline constexpr TimeNs kMaxShortEpochNs = kSecond;
 /// For `access_delay_ms`, and `delay_ms` of a terrestrial link.
 inline constexpr TimeNs kMaxFixedDelayNs = 10 * kSecond;
 /// For `start_s`, `stop_s` and the serialization time of a full queue.

@@ -4,6 +4,7 @@
 #include "plan/routes/epoch_routing_context.h"
 #include "plan/routes/route_revisions.h"
 #include "plan/routes/scheme_forwarder.h"
+#include "scenario/limits.h"
 
 namespace orbitwarp {
 namespace {
