@@ -26,9 +26,8 @@ class PathSearchKernel {
   ORBITWARP_KERNEL [[gnu::flatten]] static bool run_search(const PathSearch<Distance>& search,
                                                            SearchWorkspace<Distance>& workspace) {
     PathSearchKernel kernel(search, workspace);
-    kernel.reset_labels();
-    if (search.log == nullptr || search.log->routers.empty()) return kernel.search_from_targets();
-    return kernel.search_from_log();
+    if (!kernel.try_search_from_log()) kernel.search_from_targets();
+    return kernel.finish_next_hops();
   }
 
  private:
@@ -92,7 +91,8 @@ class PathSearchKernel {
     }
   }
 
-  ORBITWARP_KERNEL bool search_from_targets() {
+  ORBITWARP_KERNEL void search_from_targets() {
+    reset_labels();
     for (const NodeId target : search_.targets) {
       if (target != kNoNode) enqueue_router_if(true, target);
     }
@@ -103,12 +103,21 @@ class PathSearchKernel {
       std::erase_if(log->routers, [limit = search_.relay_count](NodeId id) { return id >= limit; });
     }
     write_relay_hops<false>();
-    return finish_next_hops();
   }
 
-  ORBITWARP_KERNEL bool search_from_log() {
+  ORBITWARP_KERNEL bool try_search_from_log() {
+    if (search_.log == nullptr || search_.log->routers.empty()) return false;
+    reset_labels();
     replay_log();
     write_relay_hops<true>();
+    // So many corrections cost more than a new search, and are likely in the next epochs too.
+    if (queue_size_ > 16 + router_count_ / 4) {
+      constexpr unsigned kPauseEpochCount = 16;
+      search_.log->pause_count = kPauseEpochCount;
+      std::fill_n(is_queued_, router_count_, 0);
+      queue_size_ = 0;
+      return false;
+    }
     run_rounds();
     search_.log->correction_count += workspace_.scanned.size();
     // A changed label concerns the next hops of its router and of the neighbors.
@@ -121,7 +130,7 @@ class PathSearchKernel {
       write_next_hops(router);
       update_max_distances(labels_[router]);
     }
-    return finish_next_hops();
+    return true;
   }
 
   /// Unlike a scan, a step reads the neighbors and writes one label.

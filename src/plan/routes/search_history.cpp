@@ -23,9 +23,6 @@ void SearchHistory::begin_epoch(const PortGraph& graph, std::span<const NodeId> 
         order_targets_in_batches(graph, targets, kInitialBatchSize, typical_weight, thread_count));
   }
   for (SearchLog& log : logs_) {
-    // Replays lose time while links or weights change much in every epoch.
-    constexpr unsigned kPauseEpochCount = 16;
-    if (2 * log.correction_count > log.routers.size()) log.pause_count = kPauseEpochCount;
     if (log.pause_count > 0) --log.pause_count;
     // A quarter of the scans costs as much as one replay saves.
     if (log.pause_count > 0 || 4 * log.correction_count > log.routers.size()) log.routers.clear();
@@ -40,16 +37,21 @@ bool SearchHistory::update_columns(const PortGraph& graph, std::span<const NodeI
   std::vector columns(graph.get_router_count(), kNoColumn);
   std::vector<bool> is_target(columns.size());
   for (const NodeId target : targets) is_target[target] = true;
+  std::size_t new_count = targets.size();
   for (NodeId& target : column_targets_) {
     if (target != kNoNode && is_target[target]) {
       columns[target] = &target - column_targets_.data();
+      --new_count;
     } else {
       target = kNoNode;
     }
   }
+  inserted_count_ += new_count;
+  // Each new target invalidates a log, and makes the trees of its batch less similar.
+  const std::size_t batch_count = column_targets_.size() / kBatchColumns;
+  if (2 * new_count > batch_count || 4 * inserted_count_ > targets.size()) return false;
   return std::ranges::all_of(targets, [&](NodeId target) {
-    return columns[target] != kNoColumn ||
-           (++inserted_count_ <= targets.size() / 4 && insert_target(graph, target, columns));
+    return columns[target] != kNoColumn || insert_target(graph, target, columns);
   });
 }
 
