@@ -17,7 +17,7 @@ Times are processor seconds of single runs, with Clang at `-O1`, on 8 cores with
 | an agent's lifetime | saved and recreated at every boundary on every layout | keeping it if the router does not migrate: faster, but an undeclared member would then depend on the layout |
 | control bytes in link counters | no, so link bytes stay the sum of the hops, as `verify` checks | |
 | `laser_fraction` | a draw per pair of satellites, so all topologies and `verify` agree without state | an exact count, which depends on the epoch's links |
-| `detection_s` under a central scheme | still takes effect at a boundary, which keeps old digests | replanning within an epoch, which breaks the lookahead's fixed routes |
+| `detection_s` under a central scheme | still takes effect at a boundary, which keeps old digests. [Route revisions](route-revisions.md) later replaced this | replanning within an epoch, which breaks the lookahead's fixed routes |
 
 ## Speed
 
