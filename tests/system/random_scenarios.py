@@ -331,6 +331,7 @@ def write_random_scenario(
     avoids_gso=False,
     has_beams=False,
     revises_routes=False,
+    edit_settings=lambda settings: None,
 ):
     """Returns the path of the scenario and its settings."""
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
@@ -347,6 +348,7 @@ def write_random_scenario(
         add_beams(scenario, random.Random(f"beams {seed}"))
     if revises_routes:
         add_route_revisions(scenario, random.Random(f"revisions {seed}"))
+    edit_settings(scenario)
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")
     return directory / "random.toml", scenario

@@ -1,14 +1,12 @@
 """The engine runs router agents as the reference simulator does, and refuses invalid calls."""
 
-import random
-from pathlib import Path
+from functools import partial
 
 import pytest
 from inspection import read_json
-from plugin_projects import build_library
+from plugin_comparison import build_arbitrary_library, select_agent_scheme
 from program import SCENARIOS, run_orbitwarp
-from random_scenarios import add_link_failures, format_assignments, write_random_scenario
-from reference_comparison import compare_with_reference, run_locally
+from reference_comparison import compare_random_scenario
 
 SEEDS_BY_SCHEME = {
     "arbitrary_agents": [4, 17, 21, 28, 40, 48],
@@ -22,27 +20,18 @@ SEEDS_BY_SCHEME = {
 
 @pytest.fixture(scope="module")
 def library(tmp_path_factory):
-    source = Path(__file__).with_name("arbitrary_agents.cpp").read_text()
-    return build_library(tmp_path_factory.mktemp("plugin"), "agents", source)
+    return build_arbitrary_library(tmp_path_factory.mktemp("plugin"), "agents")
 
 
 def compare_scheme(directory, library, scheme, seed):
     """Returns the summary of the run."""
-    scenario, settings = write_random_scenario(
-        directory, seed, varies_ground_links=seed % 2 == 1, has_servers=seed % 3 == 0
+    compare_random_scenario(
+        directory,
+        seed,
+        varies_ground_links=seed % 2 == 1,
+        has_servers=seed % 3 == 0,
+        edit_settings=partial(select_agent_scheme, library, scheme, seed),
     )
-    generator = random.Random(f"agents {seed}")
-    add_link_failures(settings, generator)
-    settings["plugins"] = [str(library)]
-    settings["routing"] |= {
-        "scheme": scheme,
-        "arbitrary_agents": {"unit_ns": round(settings["epoch_s"] * 1e9 / 4)},
-        "elb": {"low_occupancy": 0.01, "interval_ms": settings["epoch_s"] * 200},
-        "link_state": {"retransmission_ms": max(settings["epoch_s"] * 250, 50)},
-    }
-    scenario.write_text("\n".join(format_assignments(settings)))
-    run_locally(scenario, settings, generator, directory / "run")
-    compare_with_reference(scenario, directory / "run")
     return read_json(directory / "run/stats/summary.json")
 
 
