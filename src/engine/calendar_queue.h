@@ -52,7 +52,9 @@ class CalendarQueue {
     int bucket_bits;
   };
 
-  explicit CalendarQueue(const VectorKernel& kernel = get_vector_kernel()) : kernel_(kernel) {
+  explicit CalendarQueue(const VectorKernel& kernel = get_vector_kernel(),
+                         std::size_t cache_bytes = 4 << 20)
+      : kernel_(kernel), cache_bytes_(cache_bytes) {
     reset(0, 0);
   }
 
@@ -75,6 +77,9 @@ class CalendarQueue {
 
   /// For a caller that does the work of allocate itself.
   Ring get_ring() { return {Lists::Appender(ring_), next_bucket_, ring_mask_, bucket_bits_}; }
+
+  /// True if a new event would leave the cache before its bucket opens.
+  bool exceeds_cache() const { return ring_.get_used_capacity() * sizeof(Event) >= cache_bytes_; }
 
   TimeNs get_clock_ns() const { return clock_ns_; }
   /// Both throw Error if `time_ns` precedes the clock.
@@ -144,6 +149,7 @@ class CalendarQueue {
 
   Event padding_event_{};
   const VectorKernel& kernel_;
+  std::size_t cache_bytes_;
   TimeNs clock_ns_ = 0;
   int bucket_bits_ = 0;
   std::uint64_t ring_mask_ = 0;

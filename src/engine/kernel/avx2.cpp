@@ -31,6 +31,9 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   ORBITWARP_KERNEL static Words replace_first_pair(Words words, const void* pair) {
     return Words(_mm256_inserti128_si256(__m256i(words), *static_cast<const __m128i*>(pair), 0));
   }
+  ORBITWARP_KERNEL static void stream_words(void* first, Words words) {
+    _mm256_stream_si256(static_cast<__m256i*>(first), __m256i(words));
+  }
   ORBITWARP_KERNEL static __m128i get_low_halves(Words words) {
     return _mm256_castsi256_si128(
         _mm256_permutevar8x32_epi32(__m256i(words), __m256i(Keys{0, 2, 4, 6})));

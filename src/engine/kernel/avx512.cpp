@@ -31,6 +31,9 @@ struct Lanes {
   ORBITWARP_KERNEL static Words replace_first_pair(Words words, const void* pair) {
     return Words(_mm512_inserti32x4(__m512i(words), *static_cast<const __m128i*>(pair), 0));
   }
+  ORBITWARP_KERNEL static void stream_words(void* first, Words words) {
+    _mm512_stream_si512(static_cast<__m512i*>(first), __m512i(words));
+  }
   ORBITWARP_KERNEL static __m256i get_low_halves(Words words) {
     return _mm512_maskz_cvtepi64_epi32(0xff, __m512i(words));
   }

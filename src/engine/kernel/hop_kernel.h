@@ -241,6 +241,29 @@ class HopKernel {
             .delivered = arrived & delivered & ~exported};
   }
 
+  template <bool kBypassesCache>
+  ORBITWARP_KERNEL static void append_arrivals(const HopBatch& batch, HopMask hops,
+                                               CalendarQueue::Lists::Appender appender,
+                                               const HopBatch::Column<std::uint64_t>& lists) {
+    const Event* const* const packets = batch.packets;
+    for (; hops != 0; hops &= hops - 1) {
+      const std::size_t hop = std::countr_zero(hops);
+      const char* const packet = reinterpret_cast<const char*>(packets[hop]);
+      char* const arrival = reinterpret_cast<char*>(&appender.append(lists[hop]));
+      if (!kBypassesCache) prefetch(arrival + sizeof(Event));
+#pragma GCC unroll 4
+      for (std::size_t offset = 0; offset < sizeof(Event); offset += sizeof(Words)) {
+        Words words = load_words(packet + offset);
+        if (offset == 0) words = Lanes::replace_first_pair(words, &batch.arrival_words[hop]);
+        if (kBypassesCache) {
+          Lanes::stream_words(arrival + offset, words);
+        } else {
+          store_words(arrival + offset, words);
+        }
+      }
+    }
+  }
+
   ORBITWARP_KERNEL static void schedule_arrivals(const HopBatch& batch, HopMask hops,
                                                  CalendarQueue& queue) {
     const CalendarQueue::Ring ring = queue.get_ring();
@@ -252,16 +275,10 @@ class HopKernel {
       ring_hops |= get_zero_bits((distance | (distance + 1)) & ~ring.mask) << first;
       store_words(&lists[first], bucket & ring.mask);
     }
-    for (HopMask remaining = hops & ring_hops; remaining != 0; remaining &= remaining - 1) {
-      const std::size_t hop = std::countr_zero(remaining);
-      const char* const packet = reinterpret_cast<const char*>(batch.packets[hop]);
-      char* const arrival = reinterpret_cast<char*>(&ring.lists.append(lists[hop]));
-      prefetch(arrival + sizeof(Event));
-      store_words(arrival,
-                  Lanes::replace_first_pair(load_words(packet), &batch.arrival_words[hop]));
-#pragma GCC unroll 4
-      for (std::size_t offset = sizeof(Words); offset < sizeof(Event); offset += sizeof(Words))
-        store_words(arrival + offset, load_words(packet + offset));
+    if (queue.exceeds_cache()) {
+      append_arrivals<true>(batch, hops & ring_hops, ring.lists, lists);
+    } else {
+      append_arrivals<false>(batch, hops & ring_hops, ring.lists, lists);
     }
     for_each_hop(hops & ~ring_hops, [&](std::size_t hop) {
       batch.copy_arrival(hop, queue.allocate(batch.arrive_ns[hop]));

@@ -29,6 +29,10 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   static Words replace_first_pair(Words /*words*/, const void* pair) {
     return Words(*static_cast<const __m128i*>(pair));
   }
+  /// A non-temporal store.
+  static void stream_words(void* first, Words words) {
+    _mm_stream_si128(static_cast<__m128i*>(first), __m128i(words));
+  }
   /// Followed by arbitrary bits.
   static __m128i get_low_halves(Words words) {
     return _mm_shuffle_epi32(__m128i(words), _MM_SHUFFLE(2, 0, 2, 0));

@@ -163,7 +163,7 @@ RC_GTEST_PROP(HopKernel, CompletesHopsAsTheScalarDefinitionsDo, (std::uint32_t s
       complete_scalar_hop(hops.batch, hop, expected, expected_arrivals);
     });
 
-    CalendarQueue queue(*kernel);
+    CalendarQueue queue(*kernel, /*cache_bytes=*/seed % 2 == 0 ? 0 : SIZE_MAX);
     queue.reset(RandomHops::kClockNs, 0);
     kernel->load_hops(hops.batch, HopBatch::kCapacity, 0);
     const HopResults results = kernel->complete_hops(hops.batch, true, queue);
