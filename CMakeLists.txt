@@ -15,6 +15,8 @@ add_compile_options(-ffp-contract=off -fno-math-errno -Wall -Wextra
 if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   # Asio 1.22 does not detect C++20 coroutines under Clang.
   add_compile_definitions(ASIO_HAS_CO_AWAIT)
+  # libstdc++ 12 calls its own deprecated functions.
+  add_compile_options(-Wno-deprecated-declarations)
   # Otherwise Clang 16 omits the constructors that only a target_clones function calls.
   add_compile_options("SHELL:-Xclang -mno-constructor-aliases")
 endif()
