@@ -3,7 +3,7 @@
 The event loop of 0.2.0 followed a pointer from each event to its packet, its route and its transmitter, and did sources and output between
 hops. Tuning it had stopped paying ([event-loop.md](event-loop.md), [source-routes.md](source-routes.md)). A prototype for the reference alone,
 without planning or a disk, ran 2.3 to 2.9 times as fast, and the aim was 2.5 times for whole runs. **The result is 1.7 to 2.0 times.**
-`docs/architecture.md` describes the engine. This file has the options and their numbers.
+`docs/architecture.md` describes the engine. This file has the options and their numbers, and [engine-tuning.md](engine-tuning.md) the later ones.
 
 Figures are for the reference in the partitioned mode on 8 cores, unless stated. *ns* means core-nanoseconds per packet event.
 

@@ -1,0 +1,73 @@
+# Tuning the vector engine
+
+The [vector engine](vector-engine.md) was 1.7 to 1.85 times as fast as 0.2.0, against an aim of 2.5. This entry has the attempts to close that gap.
+All runs are partitioned. *ns* means core-nanoseconds per packet event.
+
+## Method
+
+One run on a shared virtual machine varies by 10%, which hides most steps. Three instruments helped:
+
+- Alternating three runs of each variant on four or five machines, for what depends on eight workers.
+- Running two builds at once on one core, under `perf`, on an eighth of a scenario. That is one worker's working set. Two copies of one build
+  differed by 1.5%. With real-time slices of 100 ms instead of the normal scheduler they differed by 17%.
+- A timeline of `perf` samples for each core, and a list of the hottest single instructions. The list found stalls that no profile by function showed.
+
+## Where the time went
+
+In a profile of the reference, events took 33% of the core time, output 7%, sources 2%, the machine process 9%, and page faults and other kernel work of
+the workers 6%. The rest was waiting and start-up. In the timeline, one worker is busy without a break for 100 ms or more while the others wait
+half of the time, and then another takes that role. So the lockstep follows whichever core is slowest, probably because its sibling hyperthread is busy.
+One step of slack, 14 microseconds, cannot average that out.
+
+On an idle core and with all data in the cache, indexing takes 1.8 ns, the sort 1.9, loading 0.7 and completing the hops 5.1, of which the digest is 1.
+With a busy sibling each takes 1.6 times as long. Huge pages hardly help: one line on each of 2,048 pages costs 7 ns with and without them,
+so the hosts seem to map small pages. Many samples land on prefetch instructions, which wait for the page walk.
+
+## Scheduling
+
+Mean wall seconds for 300 s of the reference, over three runs on each of four machines:
+
+| variant | time | decision |
+|---|---|---|
+| planning starts after the last hand-off | 9.17 | |
+| planning starts when the last worker has executed the epoch, beside the output | 8.96 | kept; the next rows build on it |
+| the machine process at nice 10 | 9.22 | no |
+| pinned workers, without balancing by measured time | 9.04 | |
+| no pinning | 9.08 | kept, see below |
+| 26 microseconds more lookahead, the serialization of the smallest packet: 20% fewer rounds | 9.09 | no |
+| larger contracted groups, for a lookahead of two whole buckets: 25% fewer rounds | 8.84 | no: within the noise, and a risk to the balance |
+| 7 and 6 processes | 9.06 and 9.40 | |
+
+**Pinning was a mistake.** It had seemed to gain 5%. Beside one busy process, 90 s of the reference took 8.7 s pinned, 4.7 s unpinned, and 7.8 s with 0.2.0.
+Beside three, they took 17.6, 5.9 and 9.2 s. The collector has the same effect on `mega`: 90 s took 32 to 35 s pinned, and 27 to 28 s unpinned.
+
+Six workers are almost as fast as eight, which suggests giving two cores to the output. From these phase times, that would gain 10 to 14%, and output during
+waits about 7%. Neither was built. The output of an epoch updates the receivers' histories, which its checkpoint needs, and the replicated mode
+already has its output in other processes. [An earlier attempt](waiting.md) at output during waits was slower.
+
+## Instructions and cache misses
+
+| step | scenario | before | after |
+|---|---|---|---|
+| prefetch node indices while indexing, transmitters during the sort, and shared queues while loading | an eighth of `reference`, those functions | 16.2 ns | 14.8 ns; not visible in whole runs |
+| sort the packet ends straight from their chunks | the same | 3.3 ns | 2.7 ns |
+| append sampled hops to one array, compare rows without a store-forwarding stall, and reserve each block | the same, in all | 40.8 ns | 39.0 ns |
+| the same | `hop_sample = 1` | 120 ns | 121 ns: the partitioning pass costs what the append saves |
+| the kind of a bypass limit in the transmitter, and a repeated transmitter as a predictor of a decision | `queue_aware` | 69 ns | 61 ns |
+| the same, with a further prefetch stage and an inlined distance | `geographic` | 261 ns | 214 ns |
+| TCP batches: jitter in vector lanes, a sliding prefetch, and cheap ties for bursts | `video`, `feedback`, whole runs on five machines | | a median of 4% and 7% less |
+| three prefetch stages instead of a table of addresses | an eighth of each | 185, 141 ns | 183, 140 ns; kept because it is simpler |
+| non-temporal stores of arrivals once the calendar exceeds 4 MiB | `heavy`, `terabit`, four machines | | 3 to 6% less, and from 1% more to 16% less |
+| no records for the packets in flight at the end of the run | 0.3 s of `terabit`, with the unpinning | 10.5 s | 9.6 s |
+
+These gained nothing, or at most 2%:
+
+- Separate loops for finding an arrival's slot and for copying it; other prefetch distances.
+- Non-temporal stores for imported events too, and a threshold of 2 MiB.
+- Buckets of half and of twice the size; lists of 4,096 and 65,536 packet ends instead of 16,384.
+- Huge pages for all of `malloc`.
+- No checkpoints, on the reference. On `mega` and with `hop_sample = 1`, they cost 4 to 10%.
+
+A TCP batch still calls its endpoints in time order, between the hops. Calling them all first would execute events out of order. Calling them all later is
+wrong, because a timer that one call sets may send before that call's own jitter has passed. A call touches four random pages, and each of its packets enters the calendar
+once more than it has hops. No function but the state machine itself, at 15%, has more than 8% of the samples of `video`.
