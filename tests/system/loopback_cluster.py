@@ -7,7 +7,7 @@ import tomllib
 
 from inspection import is_running, read_files, read_json
 from process_signals import send_signal
-from program import FAILPOINT_PROGRAM, SCENARIOS, run_orbitwarp, wait_until
+from program import FAILPOINT_PROGRAM, PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 
 SHORT_RUN = [SCENARIOS / "small.toml", "--set=duration_s=4", "--set=epoch_s=1"]
 # Outlasts every test, and writes little.
@@ -22,7 +22,8 @@ LONG_RUN = [
 
 
 class LoopbackCluster:
-    def __init__(self, directory, node_count):
+    def __init__(self, directory, node_count, program=PROGRAM):
+        self.program = program
         self.directory = directory
         self.node_count = node_count
         self.file = directory / "cluster.toml"
@@ -40,12 +41,13 @@ class LoopbackCluster:
 
     def start_nodes(self):
         arguments = ["--local", self.node_count, "--data", self.directory, "--slots=2"]
-        run_orbitwarp("cluster", "up", *arguments)
+        run_orbitwarp("cluster", "up", *arguments, program=self.program)
 
     def stop_nodes(self):
-        run_orbitwarp("cluster", "down", "--data", self.directory)
+        run_orbitwarp("cluster", "down", "--data", self.directory, program=self.program)
 
     def run_command(self, *arguments, **options):
+        options = {"program": self.program} | options
         return run_orbitwarp(*arguments, "--cluster", self.file, **options)
 
     def submit_run(self, *arguments):
