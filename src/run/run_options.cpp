@@ -62,7 +62,13 @@ std::optional<std::string> advise_on_time_ranges(const Scenario& scenario,
 std::uint32_t count_useful_processes(const Scenario& scenario, const RunEstimate& estimate) {
   const double event_rate =
       estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns);
-  return std::min<double>(1 + event_rate / kEventRatePerProcess, scenario.get_satellite_count());
+  // With a few events per node and epoch, the planner needs the cores more than the workers do.
+  constexpr double kLightEpochProcessCount = 4;
+  const double events_per_node =
+      estimate.packet_events / scenario.get_epoch_count() / scenario.get_node_count();
+  return std::min({1 + event_rate / kEventRatePerProcess,
+                   std::max(events_per_node, kLightEpochProcessCount),
+                   static_cast<double>(scenario.get_satellite_count())});
 }
 
 }  // namespace orbitwarp
