@@ -72,7 +72,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |
 | [run-history](run-history.md) | Ended runs move from etcd to an SQLite database with page checksums on every node |
 | [lost-data](lost-data.md) | Inputs are repaired first, and a run is reported as lost only after every node has answered |
-| [replication-cost](replication-cost.md) | The default layout leaves a core to the copies, since attempts to hide their cost failed |
+| [replication-cost](replication-cost.md) | The default layout leaves a core to the copies, since attempts to hide their cost failed. Large objects travel over four connections |
 | [durability-assumptions](durability-assumptions.md) | The syncs and TLS calls that changed after a comparison with the manuals and sources |
 
 ## Inputs and installation

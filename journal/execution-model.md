@@ -32,3 +32,20 @@ against 5.1 to 6.2 s on eight and about 6 to 7 s on one.
 The first guess scaled the partitioned cost per event with the local one, from 170 to 110 ns. That was wrong: between machines, the new engine gains nothing.
 Alternated with 0.2.0 on the same machines, 3 s of `terabit` took 29.0 s against 28.7, 6 s of `heavy` 19.7 against 17.4, 6 s of `video` 14.1 against 15.9, and 10 s of the
 reference with 1,000 processes 32.7 against 32.8. The constants are now 180 ns and 0.7 round trips. They were fitted to this table, and not checked on other runs.
+
+## More processes than cores
+
+`--processes 256` alone took one machine and 126 s. These are wall seconds for the first 150 s of the reference, one run each, in the mode that the machines chose. Seven processes took 7.7 s.
+
+| processes | 1 machine | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 16 | 10.9 | 7.5 | | 6.3 |
+| 32 | 8.5 | | 7.5 | 6.8 |
+| 64 | 15.9 | 12.0 | 7.9 | 6.6 |
+| 128 | 40.3 | | | 7.5 |
+| 256 | 19.0 | | | |
+
+The model now multiplies the requested processes' time by the square root of their number per core, up to the 4.5 that [feeders](oversubscription.md) cost. That is crude, and misses the peak just below
+the feeders' threshold, but it only has to order the machine counts. With it, the whole reference took 45 s with `--processes 256` and 50 s with 1,000, replicated on all 8 machines.
+
+Such a run holds every core, so a second user would have waited until its end. It therefore shrinks to its fewest machines whenever that lets another run start, and spreads again once it is alone.

@@ -83,3 +83,36 @@ A suspension discards all ranges but the first. So only a greater priority preem
 
 With the vector engine and the spare core for packed runs, 24 references on 8 machines were saved after 135 s, against 192 s. That is 45 s of a machine
 each, where one alone takes 28 s, so packing still loses. The first finished after 78 s and the median after 107 s. Eight workers per node were not compared.
+
+## The backlog's roofline
+
+Eight one-process runs of 150 s side by side are the work of one reference. With `run`, so without copies, they took 19 to 28 s on the eight machines, and 23 s on average.
+
+| part | seconds for three references per machine |
+|---|---|
+| events, planning and output, without lockstep | 69 |
+| sending and receiving 8.25 GB, at 10 core seconds per GB in the machines' tunnel and 5 in the daemon | 15 |
+| 24 clients estimate their runs on four cores, while the cluster is idle | 5 |
+| sum | 89 |
+
+The link to the partner alone needs 63 s at 130 MB/s. So **the target of 66 s is below the roofline of these machines.** Of the remaining 25 s, about 10 lie between the median run's end and the last one's. In profiles
+of the packed nodes, 10 to 13% of the time was idle, and 4% was spent reading the clock in waiting loops.
+
+| version | last run saved, in s | median run |
+|---|---|---|
+| before | 124, 113 | 112, 106 |
+| [stripes](replication-cost.md#one-connection-was-slower-than-the-run) | 117 | 106 |
+| stripes, and a checkpoint every 4 s | 122 | 97 |
+| stripes and disk probes | 116 | 102 |
+| also small send buffers | 109 | 97 |
+| the same with eight workers per node | 122 | 106 |
+| the same with one run of seven workers per machine at a time | stopped at 139, with five left | 108 |
+| final, with seven workers | 120, 115 | 111, 106 |
+
+The hosts' load changed by as much as these rows differ, so the faster copies gained nothing measurable here. They only ended the delays of commits and of etcd. Packing beats whole machines, and eight workers
+do not beat seven, so the default stays. The earlier comparison with one run alone was misleading: that run's machine receives no copies.
+
+## A migration that never settled
+
+A random seed of the property that suspensions cease found one more cycle. A run migrated to a node on which another user's run then preempted it, started on its first node again, and made two runs there shrink each time.
+An allocation that both migrates and preempts is now computed again without the migration. 10,000 further cases pass.

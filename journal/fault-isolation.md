@@ -131,3 +131,48 @@ which is the likely cause. A run with one machine in the minority showed `recove
 
 The simulated 5.4 s for `status` had a cause: a member that lost the challenge probed the old leader for another 1.5 s before it read the new one's name.
 A change of timing exposed that in `RequestsDoNotWaitForALeaderThatHasBeenReplaced`. The member now reads the name at once.
+
+## The slow partner
+
+Logging the duration of every commit and every request to etcd, on eight machines with a full queue, separated three causes.
+
+- **The copies were as slow as the runs**, with or without a fault. The longest gap of the first trial, 6.1 s, was a batch of three segments that also met etcd's election. Before the fault, one commit had taken 4.9 s.
+  [replication-cost.md](replication-cost.md#one-connection-was-slower-than-the-run) has the remedy.
+- **etcd's leader sends nothing during an `fsync`.** In 3.4.23, one goroutine (`raftNode.start` in `etcdserver/raft.go`) ticks, sends and saves the log. A transfer of the leadership needs that same loop, so at 10 IOPS
+  it cannot beat the followers' election. The transfer still serves a disk that is slow, but faster than the election timeout.
+- **The client waited after the election.** A proposal that was forwarded to the old leader is never repeated, and the next attempt could go to the slow member. One write waited 1.3 s longer than etcd was unavailable.
+
+One trial per figure. The runs on one machine are partitioned, and the one on two chooses its mode.
+
+| the slow node is | version, cumulative | longest write to etcd | longest gap of each other run |
+|---|---|---|---|
+| etcd's leader | before | 2.9 s | 3.1 to 6.1 s |
+| | stripes, disk probes, and a further attempt every 150 ms | 1.5 s | 2.0 to 2.9 s |
+| | an election timeout of 0.5 s instead of 1 s | 0.5 to 0.7 s | 1.8 to 2.4 s, and 1.8 to 2.6 s |
+| | `--checkpoint-interval-s 0.5` | 0.6 s | 1.1 to 1.9 s |
+| a follower | before | | 1.8 to 3.6 s |
+| | after | | 1.7 to 3.1 s |
+| | `--checkpoint-interval-s 0.5` | | 1.3 to 2.5 s |
+| no member | before | | 2.5 to 4.0 s |
+| | after | | 1.9 to 3.0 s |
+| none | after | | 1.4 to 2.5 s |
+
+**The target of 2 s is still missed, but it is also missed without a fault.** A segment lasts a second plus up to an epoch, its copy takes 0.5 to 1.4 s, and `status` is polled every 0.16 s. Many of the longest gaps came before the fault.
+The 3.1 s belongs to the slow node's partner, which had to copy a segment twice. Halving the default interval would cost the reference about 1% (two alternated pairs of eight runs, within their noise). It stays, since that did
+not reach 2 s either, and its cost for larger checkpoints is unknown.
+
+The shorter election timeout could have kept slow disks from ever electing a leader. With all three members at 10 IOPS for 43 s, a run on another node still committed at least every 6 s, without a restart.
+`--unsafe-no-fsync` was not tried: it would give up acknowledged writes in a power loss of all members.
+
+Hedging a copy after twice the last one's duration was wrong on a full network. It marked every node as slow, and each hedge added load. The leader now asks the target of a copy every 300 ms to time a small
+write on its own disk, which the network cannot distort, and hedges as soon as that is slow or unanswered.
+
+## `recovering` in a minority
+
+That state was true. The run had been `halted` for about 12 s, and was then being recomputed in the majority, because the minority held both copies of one machine's output. Reading the code found two other
+cases that showed `recovering` while nothing could commit: a machine that falls silent before its workers start, and a silent leader during a recomputation. Both are now `halted`.
+
+## A lost machine, again
+
+Three trials gave 9.0, 9.3 and 9.6 s, and the program before these changes 9.9 s on the same machines. So **the target of 8 s is missed**, and the earlier 7.5 s was a fortunate trial. In the one with timings, 0.8 s had passed since the last
+commit, the failure was declared after 4.5 s, and the replay needed 3.5 to 4 s for its first commit, on cores that it shared with another run. The lost machine's partner stalled for 2.4 to 5.0 s, against 9.4 s before.

@@ -82,3 +82,27 @@ With all of the above, and seven workers, the first 600 s took 17% longer than `
 produces 42 MB/s. The daemon spent 1.7 to 2.1 CPU seconds per GB on it, and the machines' software tunnel needs about 6 more ([halo.md](halo.md): a core for 165 MB/s). Together that is a third of
 a core, or 4% of the machine, even if it never stalled a worker; [waiting.md](waiting.md) shows why it does. The faster engine made the share larger. Fewer bytes would help
 most: regenerating the creation times from the seed would halve them ([trace-format.md](trace-format.md)).
+
+## One connection was slower than the run
+
+With the vector engine, the reference writes up to 100 MB/s. Timing each commit on eight busy machines showed copies of 60 to 100 MB/s, so commits took two to five segments at once, and
+up to 4.9 s. The disks were not the limit: they wrote 1 GB/s. Plain TCP, with all nodes sending and receiving at once beside seven busy loops, gave this per node:
+
+| connections | MB/s in each direction | cores used |
+|---|---|---|
+| one, to the partner | 63 to 103 | 0.7 to 1.1 |
+| four, to the partner | 82 to 154 | 0.9 to 1.5 |
+| eight, to the partner | 96 to 142 | 0.9 to 1.5 |
+| one each, to four nodes | 171 to 257 | 1.4 to 1.7 |
+
+CUBIC instead of BBR changed nothing. The last row was not built, because with several partners almost any two lost nodes hold both copies of something.
+
+| change, cumulative | effect in a backlog of 24 references |
+|---|---|
+| before | commits of up to 11.6 s. All eight nodes were marked as slow within 37 s |
+| an object travels in four stripes of interleaved 1 MiB chunks | etcd's members reported no quorum for up to 2.7 s: their messages waited behind twelve full send buffers |
+| the server's send buffers are limited to 400 KiB | no lost quorum, and the slowest request to etcd took 0.3 s. Commits took 0.7 to 1.6 s on average, by node |
+| a late small write only starts a [disk probe](fault-isolation.md#the-slow-partner) | no node was marked as slow |
+
+Interleaved chunks keep the receiver's checksum and its writes sequential. The sender of a stripe cannot verify its copy, so a receiver that finds a wrong checksum asks once more for the
+whole object. The price of the small buffers is a limit of 400 KiB per round trip and connection, or about 60 MB/s for a `fetch` across 50 ms (computed).
