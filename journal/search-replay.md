@@ -86,3 +86,4 @@ Workers are no longer pinned if each has a core. That costs short epochs most of
 | 8, with the planner's threads at nice 10 | 5.10, 4.57, 5.00 | |
 
 Against release 0.2.0 (7.98, 7.49, 7.10 s), the default takes 4.97, 4.76 and 4.78 s, which is 1.57 times as fast. The bottleneck is now the workers' own work at each boundary.
+Since these measurements, such runs get 4 processes by default.
