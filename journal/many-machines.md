@@ -38,18 +38,30 @@ This is the layout of time ranges with 1,000 processes on 32 machines. `run` for
 | design | wall time |
 |---|---|
 | yielding, as before | 8.5 s |
-| steps that end at bucket boundaries | 8.2, 7.7 s |
+| steps that end at multiples of 0.52 ms | 8.2, 7.7 s |
 | and waiting for a whole lookahead, which halves the steps | 10.4 s |
 | aligned steps, with groups of up to four times a worker's share | 7.1 s |
 | one runnable worker per core | 10.8 s |
 | and waiting for a whole lookahead | 10.7 s |
 
 A step has about 100 events, or 4 microseconds, and a switch through a futex costs as much. With four workers per core, yielding wastes few switches.
-The events themselves take 24 to 28 core-seconds instead of 13 to 16, so even free switches would leave a factor of about 1.3. The gain of the larger groups is within the noise, and costs the balance between processes.
+The events themselves take 24 to 28 core-seconds instead of 13 to 16, so even free switches would leave a factor of about 1.3.
+
+Two other machines then gave these means of two or three alternated runs. Nothing gained beyond the noise on both, so nothing was kept.
+
+| design | first machine | second machine |
+|---|---|---|
+| 8 processes | 5.4 s | 4.1 s |
+| 31 processes | 9.0 s | 6.5 s |
+| steps that end at multiples of 0.52 ms | 9.5 s | 6.0 s |
+| of 1.05 ms, which is a bucket | 10.1 s | 6.6 s |
+| groups of at most 0.3 of a worker's share, instead of 1.15 | 8.9 s | 5.6 s |
+| a slow yield does not suspend yielding | 9.3 s | 5.9 s |
+| and workers yield ten times as long before they sleep | 8.7 s | 6.0 s |
 
 ## The replicated mode
 
-300 s of the reference with 256 processes, on one of the slower machines, which set the time:
+The first 285 s of the reference with 256 processes, on one of the slower machines, which set the time:
 
 | work | core-seconds |
 |---|---|
@@ -62,7 +74,7 @@ Without polling that is 54 core-seconds, so **the roofline is about 29 s** for t
 lockstep alone loses more on one machine ([waiting.md](waiting.md)). The replicas also sleep for about 0.1 s per epoch, while the owners' hand-offs and the planner take their cores.
 The slowest machine never waits for another. The fastest needs 28 ns per event, and waits for 30% of the time.
 
-| option | 256 processes | 1,000 processes |
+| 300 simulated seconds | 256 processes | 1,000 processes |
 |---|---|---|
 | before | 12.9, 12.1, 12.6, 11.5 s | |
 | **exports without branches, and a load prediction from 24,000 flows instead of 200,000** | 12.2, 11.4, 12.3, 12.4, 12.5 s | 13.2, 13.3, 13.1 s |
