@@ -2,8 +2,24 @@
 
 After the [vector engine](vector-engine.md), three layouts on 8 machines missed their aims. This file has every option tried for each.
 
-All figures are from one set of 8-core virtual machines, from `submit` until saved, start-up (about 1 s) included, with equal digests. Each is one run.
+Unless stated, figures are from one set of 8-core virtual machines, from `submit` until saved, start-up (about 1 s) included, with equal digests. Each is one run.
 The same run varies by 5 to 10%, so a smaller difference shows nothing.
+
+## Results
+
+Alternated on seeds 701 to 703. *After* also includes some tuning of the event loop and the output.
+
+| run | before | after | aim |
+|---|---|---|---|
+| `reference`, replicated, 256 processes | 59.4, 45.3, 47.0 s | 48.9, 42.3, 41.9 s | 35 s, missed |
+| the same with 1,000 | 49.7, 48.8, 47.9 s | 44.5, 44.5, 43.0 s | 40 s, missed |
+| `terabit`, partitioned, 3 s | 24.1, 21.3, 21.1 s | 18.6, 17.7, 18.0 s | 18 s |
+| `heavy`, partitioned, 5 s; 0.2.0 took 10.9, 10.9 and 12.9 s | 13.1, 12.4, 13.3 s | 9.7, 8.7, 9.9 s | |
+
+These hosts were quiet. On busier ones, the first row had taken 61 to 89 s before, and `terabit` over 9 s per simulated second.
+
+On 8 other machines, **the whole reference on 1,000 partitioned processes took 26.8 minutes**, with the right digest and no restart.
+That is 2.9 ms per lookahead, and the workers spent 0.5% of their time on events.
 
 ## 1,000 partitioned processes
 
