@@ -29,6 +29,9 @@ The first 30 s of the reference on one process, all four side by side:
 | huge pages, and a table of addresses so that a router's cache misses overlap | 10.7 | 13.4 | 14.9 | 44.5 |
 | an event loop of its own, whose pipeline prefetches those addresses | 11.9 | 14.7 | 15.9 | 30.3 |
 
+In 0.2.0, the first 120 s on 8 partitioned processes took 7.3 and 6.5 s with `shortest_delay`, 7.4 and 7.8 s with `fast_reroute`, 7.9 and 7.7 s with `elb`,
+and 14.5 and 15.1 s with `geographic` (two seeds).
+
 `fast_reroute` and `elb` are cheap because of bypass limits: most packets keep their source route and never reach the agent. The
 reference simulator ignores the limits, so it also checks them. `geographic` decides at every hop and makes 21% more hops. In its
 first profile, two dependent loads, of the host and of the agent's virtual table pointer, had 91% of the samples of `choose_transmitter`.
