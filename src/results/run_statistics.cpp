@@ -98,19 +98,18 @@ Bytes encode_statistics(const Statistics& statistics, unsigned thread_count) {
 Statistics read_statistics_objects(const std::filesystem::path& directory,
                                    const StatisticsShape& shape,
                                    std::span<const ObjectInfo> objects) {
-  // Each thread needs the memory of a whole Statistics.
-  constexpr std::size_t kMaxThreadCount = 4;
-  std::vector<std::optional<Statistics>> parts(
-      std::clamp<std::size_t>(objects.size(), 1, kMaxThreadCount));
-  run_in_parallel(parts.size(), count_available_cores(), [&](std::size_t part, unsigned) {
-    Statistics& statistics = parts[part].emplace(shape);
-    for (std::size_t index = part * objects.size() / parts.size();
-         index < (part + 1) * objects.size() / parts.size(); ++index)
-      merge_encoded_statistics(read_object(directory, objects[index]), statistics);
-  });
-  Statistics total = std::move(parts.front().value());
-  for (const std::optional<Statistics>& part : std::span(parts).subspan(1))
-    total.append(part.value());
+  // Bounds the memory.
+  constexpr std::size_t kBatchSize = 8;
+  const unsigned thread_count = count_available_cores();
+  Statistics total(shape);
+  for (std::size_t first = 0; first < objects.size(); first += kBatchSize) {
+    std::vector<Bytes> contents(std::min(kBatchSize, objects.size() - first));
+    run_in_parallel(contents.size(), thread_count, [&](std::size_t index, unsigned) {
+      contents[index] = read_object(directory, objects[first + index]);
+    });
+    merge_encoded_statistics(std::vector<ByteView>(contents.begin(), contents.end()), total,
+                             thread_count);
+  }
   return total;
 }
 

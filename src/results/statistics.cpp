@@ -9,10 +9,6 @@ void add_elements(auto& sums, const auto& terms) {
   std::ranges::transform(sums, terms, sums.begin(), std::plus());
 }
 
-void merge_elements(auto& totals, const auto& terms) {
-  for (std::size_t index = 0; index < totals.size(); ++index) totals[index].merge(terms[index]);
-}
-
 }  // namespace
 
 std::uint64_t FlowStatistics::count_delay_variations() const {
@@ -118,18 +114,6 @@ void Statistics::append_delay_ends(std::size_t index, const DelayEnds& later) {
 void Statistics::add_late_delivery(FlowId flow, TimeNs time_ns) {
   late_deliveries_ns.resize(flows.size());
   late_deliveries_ns[flow] = std::max(late_deliveries_ns[flow], time_ns);
-}
-
-void Statistics::append(const Statistics& later) {
-  merge_elements(epochs, later.epochs);
-  merge_elements(profiles, later.profiles);
-  merge_elements(flows, later.flows);
-  merge_elements(tables, later.tables);
-  for (std::size_t index = 0; index < later.delay_ends.size(); ++index)
-    append_delay_ends(index, later.delay_ends[index]);
-  for (FlowId flow = 0; flow < later.late_deliveries_ns.size(); ++flow)
-    add_late_delivery(flow, later.late_deliveries_ns[flow]);
-  has_tcp_counts &= later.has_tcp_counts;
 }
 
 EpochStatistics Statistics::sum_epochs(Epoch first_epoch, Epoch end_epoch) const {

@@ -145,7 +145,6 @@ struct Statistics {
   /// `index` is that of `delay_ends`.
   void append_delay_ends(std::size_t index, const DelayEnds& later);
   void add_late_delivery(FlowId flow, TimeNs time_ns);
-  void append(const Statistics& later);
 
   EpochStatistics sum_epochs(Epoch first_epoch, Epoch end_epoch) const;
 

@@ -3,6 +3,7 @@
 #include "results/statistics_codec.h"
 
 #include <mutex>
+#include <ranges>
 
 #include "base/byte_stream.h"
 #include "base/parallel.h"
@@ -56,6 +57,22 @@ class SectionReader {
 
   /// Returns the next page, and the number of words of its rows.
   std::pair<ColumnDecoder, std::size_t> read_page() {
+    const auto [page, word_count] = read_encoded_page();
+    return {ColumnDecoder(Bytes(page), kFirstWordColumn + word_count), word_count};
+  }
+
+  bool has_section() const {
+    constexpr std::array<std::size_t, kFormatVersion> kSectionCounts = {kDelayEnds, kLateDeliveries,
+                                                                        kWordCounts.size()};
+    return section_ < kSectionCounts[version_ - 1];
+  }
+
+  void skip_sections() {
+    while (has_section()) read_encoded_page();
+  }
+
+ private:
+  std::pair<ByteView, std::size_t> read_encoded_page() {
     const std::size_t word_count =
         version_ == 1 ? kVersion1WordCounts[section_] : reader_.read_value<std::uint8_t>();
     if (word_count > kWordCounts[section_]) {
@@ -63,12 +80,9 @@ class SectionReader {
                   section_, word_count, kWordCounts[section_]);
     }
     ++section_;
-    return {ColumnDecoder(Bytes(reader_.read_bytes(reader_.read_value<std::uint64_t>())),
-                          kFirstWordColumn + word_count),
-            word_count};
+    return {reader_.read_bytes(reader_.read_value<std::uint64_t>()), word_count};
   }
 
- private:
   ByteReader& reader_;
   std::uint32_t version_ = 0;
   std::size_t section_ = 0;
@@ -215,27 +229,31 @@ Bytes StatisticsEncoder::finish_object() {
   return encoded;
 }
 
-/// `mutex` guards `statistics`.
-static void merge_objects(ByteView encoded, Statistics& statistics, std::mutex& mutex) {
+using DelayEndRows = std::vector<std::pair<std::size_t, DelayEnds>>;
+
+/// Merges the first object of `encoded`. `mutex` guards `statistics`. Returns the rows that must be
+/// merged in the order of time.
+static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, std::mutex& mutex) {
   ByteReader bytes(encoded);
-  do {
-    SectionReader reader(bytes);
-    if (reader.get_version() == 1) statistics.has_tcp_counts = false;
-    merge_section(reader, statistics.epochs, mutex);
-    merge_section(reader, statistics.profiles, mutex);
-    merge_section(reader, statistics.flows, mutex);
-    const std::scoped_lock lock(mutex);
-    merge_table_sections(reader, statistics.tables);
-    if (reader.get_version() == 1) continue;
-    read_section<DelayEnds>(reader, 2 * statistics.flows.size(),
-                            [&](std::size_t index, const DelayEnds& ends) {
-                              statistics.append_delay_ends(index, ends);
-                            });
-    if (reader.get_version() == 2) continue;
-    read_section<TimeNs>(reader, statistics.flows.size(), [&](std::size_t flow, TimeNs time_ns) {
-      statistics.add_late_delivery(flow, time_ns);
-    });
-  } while (!bytes.is_empty());
+  SectionReader reader(bytes);
+  merge_section(reader, statistics.epochs, mutex);
+  merge_section(reader, statistics.profiles, mutex);
+  merge_section(reader, statistics.flows, mutex);
+  std::unique_lock lock(mutex);
+  if (reader.get_version() == 1) statistics.has_tcp_counts = false;
+  merge_table_sections(reader, statistics.tables);
+  lock.unlock();
+  DelayEndRows rows;
+  if (!reader.has_section()) return rows;
+  read_section<DelayEnds>(
+      reader, 2 * statistics.flows.size(),
+      [&](std::size_t index, const DelayEnds& ends) { rows.emplace_back(index, ends); });
+  if (!reader.has_section()) return rows;
+  lock.lock();
+  read_section<TimeNs>(reader, statistics.flows.size(), [&](std::size_t flow, TimeNs time_ns) {
+    statistics.add_late_delivery(flow, time_ns);
+  });
+  return rows;
 }
 
 void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
@@ -247,11 +265,30 @@ void merge_encoded_statistics(std::span<const ByteView> parts, Statistics& stati
   // About half a millisecond of work, which outweighs starting a thread.
   constexpr std::size_t kMinBytesPerThread = 1 << 17;
   std::size_t total_bytes = 0;
-  for (const ByteView part : parts) total_bytes += part.size();
+  std::vector<ByteView> objects;
+  for (const ByteView part : parts) {
+    total_bytes += part.size();
+    ByteReader bytes(part);
+    do {
+      objects.push_back(bytes.get_remaining());
+      SectionReader(bytes).skip_sections();
+    } while (!bytes.is_empty());
+  }
+  thread_count = std::min<std::size_t>(thread_count, 1 + total_bytes / kMinBytesPerThread);
   std::mutex mutex;
-  run_in_parallel(
-      parts.size(), std::min<std::size_t>(thread_count, 1 + total_bytes / kMinBytesPerThread),
-      [&](std::size_t index, unsigned) { merge_objects(parts[index], statistics, mutex); });
+  std::vector<DelayEndRows> delay_ends(objects.size());
+  run_in_parallel(objects.size(), thread_count, [&](std::size_t index, unsigned) {
+    delay_ends[index] = merge_object(objects[index], statistics, mutex);
+  });
+  if (std::ranges::all_of(delay_ends, std::ranges::empty)) return;
+  statistics.delay_ends.resize(2 * statistics.flows.size());
+  const std::size_t flows_per_task = statistics.flows.size() / thread_count + 1;
+  run_in_parallel(thread_count, thread_count, [&](std::size_t task, unsigned) {
+    for (const auto& [index, ends] : std::views::join(delay_ends)) {
+      if (index / 2 - task * flows_per_task < flows_per_task)
+        statistics.append_delay_ends(index, ends);
+    }
+  });
 }
 
 }  // namespace orbitwarp

@@ -33,7 +33,7 @@ class StatisticsEncoder {
 /// `encoded` is one or more results of finish_object, in the order of time. Throws Error if it is
 /// malformed, or has an index that `statistics` does not have.
 void merge_encoded_statistics(ByteView encoded, Statistics& statistics);
-/// The same in any order, so no two of `parts` may have DelayEnds of one flow direction.
+/// The same for the concatenation of `parts`.
 void merge_encoded_statistics(std::span<const ByteView> parts, Statistics& statistics,
                               unsigned thread_count);
 
