@@ -2,6 +2,7 @@
 
 #include "base/byte_stream.h"
 #include "base/compression.h"
+#include "base/parallel.h"
 #include "base/version.h"
 
 namespace orbitwarp {
@@ -34,8 +35,8 @@ Bytes encode_checkpoint_chunk(CheckpointChunkKind kind, ByteView content) {
   return chunk + compressed;
 }
 
-void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind kind,
-                               const std::function<void(ByteView)>& visit) {
+static std::vector<ByteView> list_compressed_chunks(ByteView object, Epoch epoch,
+                                                    CheckpointChunkKind kind) {
   ByteReader reader(object);
   if (reader.read_bytes(kMagic.size()) != kMagic) throw Error("the object is not a checkpoint");
   check_header_field(reader, "format version", kFormatVersion);
@@ -44,11 +45,28 @@ void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind
     throw Error("the checkpoint has model version {}; expected 1 to {}", version, kModelVersion);
   }
   check_header_field(reader, "epoch", epoch);
+  std::vector<ByteView> chunks;
   while (!reader.is_empty()) {
     const auto chunk_kind = reader.read_value<CheckpointChunkKind>();
     const ByteView compressed = reader.read_bytes(reader.read_value<std::uint64_t>());
-    if (chunk_kind == kind) visit(decompress_bytes(compressed));
+    if (chunk_kind == kind) chunks.push_back(compressed);
   }
+  return chunks;
+}
+
+void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind kind,
+                               const std::function<void(ByteView)>& visit) {
+  for (const ByteView compressed : list_compressed_chunks(object, epoch, kind))
+    visit(decompress_bytes(compressed));
+}
+
+std::vector<Bytes> read_checkpoint_chunks(ByteView object, Epoch epoch, CheckpointChunkKind kind) {
+  const std::vector<ByteView> compressed = list_compressed_chunks(object, epoch, kind);
+  std::vector<Bytes> chunks(compressed.size());
+  run_in_parallel(chunks.size(), count_available_cores(), [&](std::size_t index, unsigned) {
+    chunks[index] = decompress_bytes(compressed[index]);
+  });
+  return chunks;
 }
 
 }  // namespace orbitwarp

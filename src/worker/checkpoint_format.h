@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "orbitwarp/types.h"
@@ -26,5 +27,7 @@ Bytes encode_checkpoint_chunk(CheckpointChunkKind kind, ByteView content);
 /// belongs to another format version or epoch, or to a later model version.
 void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind kind,
                                const std::function<void(ByteView)>& visit);
+/// The same contents, decompressed on all cores.
+std::vector<Bytes> read_checkpoint_chunks(ByteView object, Epoch epoch, CheckpointChunkKind kind);
 
 }  // namespace orbitwarp

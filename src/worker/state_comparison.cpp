@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <future>
 
 #include "base/grouped_values.h"
 #include "base/hash.h"
@@ -50,38 +52,43 @@ class HighestPackets {
   std::vector<std::uint64_t> keys_;
 };
 
-Bytes encode_canonical_state(ByteView checkpoint, Epoch epoch) {
-  const Bytes snapshots = concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kSnapshots);
-  const HighestPackets highest(
-      concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kHighestPackets));
-  NodeId node_count = 0;
-  for_each_canonical_record(snapshots, [&](const SnapshotRecord& record) {
-    node_count = std::max(node_count, record.node + 1);
-  });
-  auto records = group_values<SnapshotRecord>(node_count, [&](auto emit) {
-    for_each_canonical_record(snapshots,
-                              [&](const SnapshotRecord& record) { emit(record.node, record); });
-  });
-  for (NodeId node = 0; node < node_count; ++node) {
-    std::ranges::sort(records.values.begin() + records.offsets[node],
-                      records.values.begin() + records.offsets[node + 1], {},
-                      &SnapshotRecord::bytes);
+struct CanonicalState {
+  CanonicalState(ByteView checkpoint, Epoch epoch)
+      : planner_state(concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kPlanner)),
+        highest_packets(
+            concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kHighestPackets)),
+        chunks(read_checkpoint_chunks(checkpoint, epoch, CheckpointChunkKind::kSnapshots)) {
+    const auto enumerate_records = [&](auto emit) {
+      for (const Bytes& chunk : chunks)
+        for_each_canonical_record(chunk,
+                                  [&](const auto& record) { emit(record.node, record.bytes); });
+    };
+    enumerate_records([&](NodeId node, ByteView) { node_count = std::max(node_count, node + 1); });
+    records = group_values<ByteView>(node_count, enumerate_records);
   }
 
-  const Bytes planner_state = concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kPlanner);
-  Bytes state;
-  state.reserve(planner_state.size() + snapshots.size() + 2 * records.values.size());
-  append_value(state, planner_state.size());
-  state += planner_state;
-  for (const SnapshotRecord& record : records.values) {
-    state += record.bytes;
-    if (record.kind != SnapshotKind::kPacket) continue;
-    const std::uint64_t key = ByteReader(record.get_payload()).read_value<StoredEvent>().key;
-    append_value(state, highest.is_reordered(key));
-    append_value(state, highest.is_reordered(key | 1));
+  std::span<const ByteView> sort_records(NodeId node) {
+    const auto group =
+        std::span(records.values).subspan(records.offsets[node], records[node].size());
+    std::ranges::sort(group);
+    return group;
   }
-  return state;
-}
+
+  /// Whether the packet in `record`, if any, and its echo would count as reordered.
+  std::array<bool, 2> predict_reordering(ByteView record) const {
+    ByteReader reader(record);
+    if (reader.read_value<SnapshotHeader>().kind != SnapshotKind::kPacket) return {};
+    const std::uint64_t key = reader.read_value<StoredEvent>().key;
+    return {highest_packets.is_reordered(key), highest_packets.is_reordered(key | 1)};
+  }
+
+  Bytes planner_state;
+  HighestPackets highest_packets;
+  std::vector<Bytes> chunks;
+  NodeId node_count = 0;
+  /// By node. They point into `chunks`.
+  GroupedValues<ByteView> records;
+};
 
 }  // namespace
 
@@ -93,12 +100,21 @@ std::uint64_t hash_canonical_records(ByteView records) {
 }
 
 bool have_equal_states(Epoch epoch, ByteView first_checkpoint, ByteView second_checkpoint) {
-  const std::array checkpoints = {first_checkpoint, second_checkpoint};
-  std::array<Bytes, 2> states;
-  run_in_parallel(states.size(), states.size(), [&](std::size_t index, unsigned) {
-    states[index] = encode_canonical_state(checkpoints[index], epoch);
+  auto decoding =
+      std::async(std::launch::async, [&] { return CanonicalState(second_checkpoint, epoch); });
+  CanonicalState first(first_checkpoint, epoch);
+  CanonicalState second = decoding.get();
+  if (first.planner_state != second.planner_state || first.node_count != second.node_count)
+    return false;
+  const auto are_equal = [&](ByteView record, ByteView other) {
+    return record == other && first.predict_reordering(record) == second.predict_reordering(other);
+  };
+  std::atomic<bool> is_equal = true;
+  run_in_chunks(first.node_count, [&](NodeId node) {
+    if (!std::ranges::equal(first.sort_records(node), second.sort_records(node), are_equal))
+      is_equal = false;
   });
-  return states[0] == states[1];
+  return is_equal;
 }
 
 }  // namespace orbitwarp
