@@ -52,10 +52,13 @@ TEST(LayoutChoice, GivesTimeRangesTheirShareOfTheMachines) {
   EXPECT_EQ(count_machines({.machine_count = 5, .time_ranges = plan}, 1), 3);
 }
 
-TEST(LayoutChoice, SpreadsGivenProcessesOverOneMachinePerSegment) {
+TEST(LayoutChoice, GivesEachProcessACoreOnAtMostOneMachinePerSegment) {
   const TimeRangePlan plan{.statistics_shape = {.epoch_count = 6}};
   EXPECT_EQ(count_machines({.machine_count = 8, .time_ranges = plan}, 1), 3);
-  EXPECT_EQ(count_machines({.process_count = 24, .machine_count = 8, .time_ranges = plan}, 1), 6);
+  EXPECT_EQ(count_machines({.process_count = 24, .time_ranges = plan}, 1), 3);
+  EXPECT_EQ(count_machines({.process_count = 33, .time_ranges = plan}, 1), 5);
+  EXPECT_EQ(count_machines({.process_count = 99, .time_ranges = plan}, 1), 6);
+  EXPECT_EQ(count_machines({.process_count = 99, .machine_count = 8, .time_ranges = plan}, 1), 6);
 }
 
 TEST(LayoutChoice, NamesALayoutThatLosesToOneMachine) {

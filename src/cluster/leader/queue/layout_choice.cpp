@@ -57,12 +57,15 @@ RunDemand choose_machine_count(RunDemand demand, const NodeResources& capacities
   std::uint32_t machine_count = 1;
   if (demand.time_ranges) {
     const TimeRangePlan& plan = *demand.time_ranges;
-    // Fewer machines than requested would be oversubscribed by a given number of processes.
-    const bool is_layout_given =
-        demand.machine_count && demand.process_count && plan.range_count == kAutomaticRangeCount;
+    std::uint32_t useful_count = count_useful_machines(plan);
+    // Further machines still gain while they relieve cores that run several processes.
+    if (demand.process_count && plan.range_count == kAutomaticRangeCount && !capacities.empty()) {
+      const std::uint32_t core_count = capacities.begin()->second.cores;
+      useful_count = std::clamp((*demand.process_count + core_count - 1) / core_count, useful_count,
+                                plan.count_segments());
+    }
     machine_count = std::min({demand.machine_count.value_or(capacities.size() / run_count),
-                              is_layout_given ? plan.count_segments() : count_useful_machines(plan),
-                              demand.process_count.value_or(UINT32_MAX)});
+                              useful_count, demand.process_count.value_or(UINT32_MAX)});
   } else if (!demand.machine_count && run_count == 1 && !capacities.empty()) {
     machine_count = find_fastest_machine_count(demand, capacities, round_trip_s);
   }
