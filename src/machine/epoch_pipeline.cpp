@@ -147,10 +147,11 @@ std::size_t EpochPipeline::count_balanced_parts() const {
 bool EpochPipeline::decide_segment_end(Epoch epoch) {
   if (epoch + 1 == job_.end_epoch) return true;
   if (job_.is_episode()) return false;
-  if (job_.is_time_range()) return (epoch + 1) % job_.range_segment_epochs == 0;
+  if (job_.is_time_range() && (epoch + 1) % job_.range_boundaries.segment_epochs != 0) return false;
   // The first epoch is a segment of its own, so that committed time moves at once.
   const bool is_due =
       epoch == job_.first_epoch ||
+      (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
       time_since_segment_end_.get_elapsed_s() >=
           std::max(job_.options.checkpoint_interval_s, get_min_checkpoint_interval_s(epoch));
   if (is_due) time_since_segment_end_.restart();

@@ -12,9 +12,11 @@ namespace orbitwarp {
 
 ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpoint_interval_s)
 ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RangeBoundaries, segment_epochs, dense_first_epoch,
+                                   dense_last_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, options,
                                    model_version, input_directory, object_directory,
-                                   credentials_directory, action_file, range_segment_epochs,
+                                   credentials_directory, action_file, range_boundaries,
                                    first_epoch, end_epoch, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,

@@ -38,6 +38,22 @@ struct MachineInfo {
   std::uint32_t core_count = 1;
 };
 
+/// Where the segments of a time range end.
+struct RangeBoundaries {
+  /// Each boundary is a multiple of this epoch. 0 if the job is no time range.
+  Epoch segment_epochs = 0;
+  /// Between these epochs, every multiple is a boundary. Elsewhere every fourth is, and any other
+  /// at which a checkpoint is due.
+  Epoch dense_first_epoch = 0;
+  Epoch dense_last_epoch = UINT32_MAX;
+
+  /// `epoch` is a multiple of `segment_epochs`.
+  bool is_required(Epoch epoch) const {
+    return (epoch >= dense_first_epoch && epoch <= dense_last_epoch) ||
+           epoch / segment_epochs % 4 == 0;
+  }
+};
+
 /// Equal on all machines of a generation, apart from `machine_index` and the directories.
 struct MachineJob {
   /// Unique per start of the run, and usable in a file name. Peers of another generation are
@@ -56,12 +72,11 @@ struct MachineJob {
   std::string credentials_directory;
   /// Only for an episode of orbitwarp.Environment: receives the policy's actions.
   std::string action_file;
-  /// Only for a time range: its segments end at the multiples of this epoch.
-  Epoch range_segment_epochs = 0;
+  RangeBoundaries range_boundaries;
 
   /// A time range runs on one machine, and waits for no commit. The statistics of each of its
   /// segments cover that segment alone, and its checkpoints can be compared.
-  bool is_time_range() const { return range_segment_epochs > 0; }
+  bool is_time_range() const { return range_boundaries.segment_epochs > 0; }
 
   /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
   Epoch first_epoch = 0;

@@ -28,16 +28,17 @@ void CommitAssembler::prepare_output() {
   // By range: the epoch at which a predecessor joins it.
   std::multimap<RangeId, Epoch> entries;
   for (RangeId id = 0; id < graph_.size(); ++id) {
-    if (const std::optional<RangeJoin>& join = graph_[id].join;
+    if (const std::optional<RangeJoin> join = graph_[id].get_expected_join();
         join && join->epoch >= graph_[RangeGraph::kRoot].end_epoch)
       entries.emplace(join->successor, join->epoch);
   }
   for (const auto& [id, first_epoch] : entries) {
     const TimeRange& range = graph_[id];
-    const RangeSlice slice{id, first_epoch, range.join ? range.join->epoch : range.end_epoch};
+    const std::optional<RangeJoin> join = range.get_expected_join();
+    const RangeSlice slice{id, first_epoch, join ? join->epoch : range.end_epoch};
     if (slice.end_epoch <= slice.first_epoch) continue;
     copy_traces(slice);
-    if (range.join || range.end_epoch == job_.end_epoch) merge_statistics(slice);
+    if (join || range.end_epoch == job_.end_epoch) merge_statistics(slice);
   }
   for (RangeId id = 0; id < graph_.size(); ++id) {
     const TimeRange& range = graph_[id];
@@ -55,12 +56,14 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
       !last_commit_time_ || get_elapsed_s(*last_commit_time_) >= job_.options.checkpoint_interval_s;
   if (!is_due && proved_epoch < job_.end_epoch) return {};
   // Later segments must not postpone a commit in preparation, unless they end the run.
-  const Epoch end_epoch = proved_epoch == job_.end_epoch
-                              ? proved_epoch
-                              : std::min(commit_epoch_.value_or(proved_epoch), proved_epoch);
-  commit_epoch_ = end_epoch;
-  std::erase_if(slices, [&](const RangeSlice& slice) { return slice.first_epoch >= end_epoch; });
-  slices.back().end_epoch = end_epoch;
+  if (commit_epoch_ && *commit_epoch_ < proved_epoch && proved_epoch < job_.end_epoch) {
+    std::erase_if(slices,
+                  [&](const RangeSlice& slice) { return slice.first_epoch >= commit_epoch_; });
+    // The range that had this boundary may have been replaced by a sparse one.
+    slices.back().end_epoch =
+        graph_[slices.back().range].segments.lower_bound(*commit_epoch_)->first;
+  }
+  const Epoch end_epoch = commit_epoch_.emplace(slices.back().end_epoch);
   bool is_prepared = true;
   for (const RangeSlice& slice : slices) {
     is_prepared &= copy_traces(slice);
@@ -101,20 +104,25 @@ std::vector<SegmentWritten> CommitAssembler::list_segments(const RangeSlice& sli
 
 bool CommitAssembler::copy_traces(const RangeSlice& slice) {
   std::vector<ObjectInfo> traces;
+  for (const SegmentWritten& segment : list_segments(slice)) traces.push_back(segment.trace);
+  return copy_objects(slice.range, std::move(traces));
+}
+
+bool CommitAssembler::copy_objects(RangeId range, std::vector<ObjectInfo> objects) {
   bool is_complete = true;
-  for (const SegmentWritten& segment : list_segments(slice)) {
-    const auto [entry, is_new] = copies_.try_emplace(segment.trace.name, false);
-    if (is_new) traces.push_back(segment.trace);
+  std::erase_if(objects, [&](const ObjectInfo& object) {
+    const auto [entry, is_new] = copies_.try_emplace(object.name, false);
     is_complete &= entry->second;
-  }
-  if (traces.empty()) return is_complete;
+    return !is_new;
+  });
+  if (objects.empty()) return is_complete;
   // The commit itself makes sure of the second copy, so a failure here costs only time.
-  const auto mark_ended = [this, traces](const auto&) {
-    for (const ObjectInfo& trace : traces) copies_[trace.name] = true;
+  const auto mark_ended = [this, objects](const auto&) {
+    for (const ObjectInfo& object : objects) copies_[object.name] = true;
   };
   tasks_.start_operation(
-      [node_name = graph_[slice.range].node_name, traces](RangeHost& host) {
-        host.copy_objects(node_name, traces);
+      [node_name = graph_[range].node_name, objects](RangeHost& host) {
+        host.copy_objects(node_name, objects);
         return true;
       },
       mark_ended, mark_ended);
@@ -123,7 +131,8 @@ bool CommitAssembler::copy_traces(const RangeSlice& slice) {
 
 bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
   const auto [entry, is_new] = merges_.try_emplace(slice);
-  if (!is_new) return entry->second.object.has_value();
+  const std::optional<ObjectInfo>& merged = entry->second.object;
+  if (!is_new) return merged && copy_objects(slice.range, {*merged});
   StatisticsMerge merge{.shape = shape_,
                         .name = fmt::format("{:08}-{}-{}-{}.statistics", slice.first_epoch,
                                             job_.generation, slice.range, slice.end_epoch)};

@@ -30,6 +30,7 @@ class CommitAssembler {
  private:
   std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
   /// Each returns true if its work is complete.
+  bool copy_objects(RangeId range, std::vector<ObjectInfo> objects);
   bool copy_traces(const RangeSlice& slice);
   bool merge_statistics(const RangeSlice& slice);
 
@@ -46,7 +47,7 @@ class CommitAssembler {
   const StatisticsShape shape_;
   const std::function<void(RangeId, const MachineFailed&)> on_failure_;
 
-  /// By the name of a trace: whether its copy has ended.
+  /// By the name of an object: whether its copy has ended.
   std::map<std::string, bool> copies_;
   std::map<RangeSlice, MergedStatistics> merges_;
   /// The end of the commit in preparation.

@@ -19,7 +19,6 @@ constexpr unsigned kMaxFailureCount = 4;
 RangeExecution::RangeExecution(MachineJob job, const TimeRangePlan& plan,
                                std::unique_ptr<RangeHost> host)
     : job_(std::move(job)),
-      segment_epochs_(plan.segment_epochs),
       tasks_(std::move(host)),
       graph_(job_.first_epoch),
       scheduler_(graph_, plan, job_.machines, job_.end_epoch),
@@ -54,12 +53,13 @@ void RangeExecution::update_ranges() {
 }
 
 void RangeExecution::poll_process(RangeId range, RangeProcess& process) {
-  if (!scheduler_.is_running(range)) return;
+  if (!scheduler_.is_running(range) || graph_[range].is_lost) return;
   const std::vector<CompleteSegment> segments = process.monitor->take_segments(0ms);
   for (const CompleteSegment& segment : segments) graph_.add_segment(range, segment.shares.front());
   if (!segments.empty()) {
     if (const auto last_time = std::exchange(process.last_segment_time, SteadyClock::now()))
-      scheduler_.record_segment_time(range, get_elapsed_s(*last_time) / segments.size());
+      scheduler_.record_segment_time(range, segments.front().shares.front().first_epoch,
+                                     get_elapsed_s(*last_time));
   }
   executed_event_counts_[range] = process.monitor->count_packet_events();
   if (const std::optional<MachineFailed> failure = process.monitor->get_failure())
@@ -128,16 +128,12 @@ void RangeExecution::discard_lost_machines() {
 void RangeExecution::start_comparisons() {
   for (const RangeGraph::Chain& chain : graph_.list_leading_chains()) {
     const RangeId range = chain.head;
-    if (compared_ranges_.contains(range)) continue;
     const std::optional<RangeJoin> candidate = graph_.take_join_candidate(range);
     if (!candidate) continue;
     const RangeJoin join = *candidate;
-    compared_ranges_.insert(range);
-    const auto finish_comparison = [this, range, join](bool is_equal) {
-      compared_ranges_.erase(range);
-      if (!is_equal) return;
-      scheduler_.record_join();
-      graph_.add_join(range, join);
+    const auto finish_comparison = [this, range](bool is_equal) {
+      if (is_equal) scheduler_.record_join();
+      graph_.end_comparison(range, is_equal);
     };
     tasks_.start_operation(
         [join, first = get_checkpoint(range, join.epoch),
@@ -154,7 +150,7 @@ void RangeExecution::start_process(const RangeScheduler::RangeStart& start) {
   job.generation += fmt::format("-r{}", range);
   job.machines = {start.machine};
   job.first_epoch = graph_[range].first_epoch;
-  job.range_segment_epochs = segment_epochs_;
+  job.range_boundaries = start.boundaries;
   job.statistics.clear();
   job.checkpoints.clear();
   if (start.predecessor == RangeGraph::kRoot) {

@@ -45,7 +45,6 @@ class RangeExecution final : public Execution {
   void release_commit();
 
   const MachineJob job_;
-  const Epoch segment_epochs_;
 
   mutable std::mutex mutex_;
   ConditionVariable changed_;
@@ -54,8 +53,6 @@ class RangeExecution final : public Execution {
   RangeScheduler scheduler_;
   CommitAssembler assembler_;
   std::map<RangeId, RangeProcess> processes_;
-  /// The ranges for which a comparison is in progress.
-  std::set<RangeId> compared_ranges_;
 
   /// The released commit, until it is taken.
   std::vector<CompleteSegment> segments_;

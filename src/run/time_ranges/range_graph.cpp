@@ -24,6 +24,9 @@ void RangeGraph::remove_range(RangeId range) {
   for (TimeRange& other : ranges_) {
     if (other.join && other.join->successor == range) other.join.reset();
   }
+  for (RangeId other = 0; other < size(); ++other) {
+    if (ranges_[other].is_sparse && find_head(other) != find_front()) remove_range(other);
+  }
 }
 
 void RangeGraph::advance_root(const RangeSlice& slice) {
@@ -67,14 +70,15 @@ std::vector<RangeGraph::Chain> RangeGraph::list_leading_chains() const {
 
 std::optional<RangeJoin> RangeGraph::take_join_candidate(RangeId range) {
   TimeRange& head = ranges_[range];
+  if (head.pending_join) return std::nullopt;
   for (RangeId successor = 0; successor < size(); ++successor) {
     // Equal states stay equal, so the latest common boundary decides.
     const TimeRange& other = ranges_[successor];
-    const RangeJoin join{successor, std::min(head.end_epoch, other.end_epoch)};
-    const auto own_segment = head.segments.find(join.epoch);
+    auto own_segment = head.segments.upper_bound(other.end_epoch);
+    if (own_segment == head.segments.begin()) continue;
+    const RangeJoin join{successor, (--own_segment)->first};
     const auto other_segment = other.segments.find(join.epoch);
-    if (own_segment == head.segments.end() || other_segment == other.segments.end() ||
-        !own_segment->second.checkpoint ||
+    if (other_segment == other.segments.end() || !own_segment->second.checkpoint ||
         own_segment->second.state_digest != other_segment->second.state_digest) {
       continue;
     }
@@ -82,9 +86,19 @@ std::optional<RangeJoin> RangeGraph::take_join_candidate(RangeId range) {
     const auto own_chain = std::ranges::find(chains, range, &Chain::head);
     const auto chain = std::ranges::find(chains, find_head(successor), &Chain::head);
     if (chain > own_chain && chain != chains.end() && head.attempted_joins.insert(join).second)
-      return join;
+      return head.pending_join = join;
   }
   return std::nullopt;
+}
+
+void RangeGraph::end_comparison(RangeId range, bool is_equal) {
+  const std::optional<RangeJoin> join = std::exchange(ranges_[range].pending_join, std::nullopt);
+  if (join && is_equal) add_join(range, *join);
+}
+
+Epoch RangeGraph::find_proved_epoch() const {
+  const std::vector<RangeSlice> slices = list_proved_slices();
+  return slices.empty() ? ranges_[kRoot].end_epoch : slices.back().end_epoch;
 }
 
 std::vector<RangeSlice> RangeGraph::list_proved_slices() const {

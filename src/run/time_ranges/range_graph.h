@@ -27,13 +27,20 @@ struct TimeRange {
   /// The end of its last segment.
   Epoch end_epoch = 0;
   std::string node_name;
+  /// A sparse range omits boundaries that other ranges have, so a slice of it cannot start at a
+  /// join with another. It starts at the end of the proved slices, and exists only in their chain.
+  bool is_sparse = false;
   /// By end epoch.
   std::map<Epoch, SegmentWritten> segments;
   /// Proved by comparing the states, or because the successor started from this range's checkpoint.
   std::optional<RangeJoin> join;
+  /// The join whose comparison is in progress.
+  std::optional<RangeJoin> pending_join;
   /// The joins whose comparison has started.
   std::set<RangeJoin> attempted_joins;
   bool is_lost = false;
+
+  std::optional<RangeJoin> get_expected_join() const { return join ? join : pending_join; }
 };
 
 /// The epochs [first_epoch, end_epoch) of a range.
@@ -60,10 +67,12 @@ class RangeGraph {
   const TimeRange& operator[](RangeId range) const { return ranges_[range]; }
 
   RangeId add_range(Epoch first_epoch, const std::string& node_name);
+  void mark_sparse(RangeId range) { ranges_[range].is_sparse = true; }
   void add_segment(RangeId range, const SegmentWritten& segment);
   /// Ignores a join that would no longer extend the chain of `range`.
   void add_join(RangeId range, const RangeJoin& join);
-  /// Forgets the output of `range`, and the joins from and to it.
+  /// Forgets the output of `range`, the joins from and to it, and the sparse ranges that thereby
+  /// leave the chain of the front.
   void remove_range(RangeId range);
   /// The end of `slice`, which was the last of list_proved_slices(), becomes the committed state.
   void advance_root(const RangeSlice& slice);
@@ -81,9 +90,12 @@ class RangeGraph {
   std::vector<Chain> list_leading_chains() const;
 
   /// Returns a join of head `range` to a later chain at which the state digests agree, unless it
-  /// was returned before.
+  /// was returned before or another is pending. It is pending until end_comparison.
   std::optional<RangeJoin> take_join_candidate(RangeId range);
+  void end_comparison(RangeId range, bool is_equal);
 
+  /// The end of the last proved slice, or else of the committed state.
+  Epoch find_proved_epoch() const;
   /// The uncommitted output of the true run, in the order of time.
   std::vector<RangeSlice> list_proved_slices() const;
 

@@ -21,6 +21,10 @@ constexpr double kMaxTrialSegments = 10;
 constexpr double kMaxTrialShare = 0.12;
 /// A short run may lose this much instead of kMaxLossShare.
 constexpr double kNegligibleLossS = 1;
+/// A sparse front has every boundary for this long after the start of the next range.
+constexpr Epoch kDenseSegmentCount = 3 * kExpectedOverlapSegments;
+/// With this much work left, a sparse front saves more than its start costs.
+constexpr double kMinSparseRestartWork = 30;
 
 }  // namespace
 
@@ -69,6 +73,9 @@ void RangeScheduler::abandon_later_ranges() {
     });
   enter_stage(Stage::kFrontOnly, 1);
   machines_.resize(executors_.size());
+  if (const RangeId front = graph_.find_front();
+      !graph_[front].is_sparse && remaining >= kMinSparseRestartWork)
+    free_executor(front);
 }
 
 double RangeScheduler::predict_slowdown(const MachineInfo& share) const {
@@ -177,6 +184,7 @@ std::vector<RangeScheduler::RangeStart> RangeScheduler::update_ranges() {
     move_slow_chains();
     release_idle_executors();
   }
+  reduce_front_boundaries();
   last_front_ = graph_.find_front();
   last_front_segment_ = get_front_segment();
   last_front_slowdown_ = predict_front_slowdown();
@@ -306,12 +314,25 @@ void RangeScheduler::release_idle_executors() {
   }
 }
 
+void RangeScheduler::reduce_front_boundaries() {
+  const auto start = std::ranges::find(starts_, graph_.find_front(), &RangeStart::range);
+  // On a shared machine, the slack is checked after every segment.
+  if (start == starts_.end() || predict_slowdown(start->machine) > 1 ||
+      graph_[start->range].first_epoch != graph_.find_proved_epoch())
+    return;
+  graph_.mark_sparse(start->range);
+  const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
+  const Epoch next_epoch = chains.size() > 1 ? chains[1].first_epoch : end_epoch_;
+  start->boundaries.dense_first_epoch = next_epoch + 1;
+  start->boundaries.dense_last_epoch = next_epoch + kDenseSegmentCount * plan_.segment_epochs;
+}
+
 void RangeScheduler::start_range(Executor& executor, Epoch first_epoch,
                                  std::optional<RangeId> predecessor) {
   const RangeId range = graph_.add_range(first_epoch, executor.machine.name);
   if (predecessor) graph_.add_join(*predecessor, {range, first_epoch});
   executor.range = range;
-  starts_.push_back({range, executor.machine, predecessor});
+  starts_.push_back({range, executor.machine, predecessor, {plan_.segment_epochs}});
 }
 
 RangeScheduler::Executor* RangeScheduler::find_idle_executor(const std::string& node_name) {
@@ -332,11 +353,10 @@ std::set<std::string> RangeScheduler::list_used_machines() const {
   return names;
 }
 
-void RangeScheduler::record_segment_time(RangeId range, double wall_s) {
+void RangeScheduler::record_segment_time(RangeId range, Epoch first_epoch, double wall_s) {
   const auto executor = std::ranges::find(executors_, range, &Executor::range);
   if (executor == executors_.end()) return;
-  const double segment = to_segments(graph_[range].end_epoch);
-  wall_s /= forecast_.predict_work(segment - 1, segment);
+  wall_s /= forecast_.predict_work(to_segments(first_epoch), to_segments(graph_[range].end_epoch));
   executor->segment_wall_s =
       executor->segment_wall_s == 0 ? wall_s : std::lerp(executor->segment_wall_s, wall_s, 0.4);
 }

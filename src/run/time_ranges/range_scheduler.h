@@ -20,6 +20,7 @@ class RangeScheduler {
     /// The range from whose last checkpoint it continues. Absent if it starts from an empty
     /// network.
     std::optional<RangeId> predecessor;
+    RangeBoundaries boundaries;
   };
   /// Brings the set of running ranges up to date with the graph, to which it adds the new ones.
   std::vector<RangeStart> update_ranges();
@@ -34,7 +35,8 @@ class RangeScheduler {
     has_joined_ = true;
     last_join_segment_.reset();
   }
-  void record_segment_time(RangeId range, double wall_s);
+  /// `range` took `wall_s` from `first_epoch` to its end.
+  void record_segment_time(RangeId range, Epoch first_epoch, double wall_s);
   /// The process of `range` has ended.
   void free_executor(RangeId range);
   /// The executor of `range` is unusable.
@@ -90,6 +92,8 @@ class RangeScheduler {
   /// Moves the chains that an idle executor would finish much sooner.
   void move_slow_chains();
   void release_idle_executors();
+  /// Spares a front that has just started the boundaries at which it is unlikely to join.
+  void reduce_front_boundaries();
 
   RangeGraph& graph_;
   const TimeRangePlan plan_;

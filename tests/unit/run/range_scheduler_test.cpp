@@ -41,25 +41,33 @@ struct Simulation {
                                      ? true_epochs[*start.predecessor]
                                      : graph[start.range].first_epoch + draw_convergence_length();
       process_counts[start.range] = start.machine.process_count;
+      boundaries[start.range] = start.boundaries;
+      executed_epochs[start.range] = graph[start.range].first_epoch;
     }
     for (RangeId range = 0; range < graph.size(); ++range) {
       if (!scheduler.is_running(range) || !completes_segment(graph[range].node_name)) continue;
       if (++busy_ticks[range] < count_segment_ticks(range)) continue;
       busy_ticks[range] = 0;
-      if (const unsigned last_tick = std::exchange(segment_ticks[range], tick_count); last_tick > 0)
-        scheduler.record_segment_time(range, tick_count - last_tick);
-      const Epoch epoch = graph[range].end_epoch + 1;
+      const Epoch first_epoch = graph[range].end_epoch;
+      const Epoch epoch = ++executed_epochs[range];
+      if (epoch < epoch_count && !boundaries[range].is_required(epoch) &&
+          !graph[range].segments.empty())
+        continue;
       graph.add_segment(
-          range, {.first_epoch = epoch - 1,
+          range, {.first_epoch = first_epoch,
                   .end_epoch = epoch,
                   .checkpoint = epoch < epoch_count ? std::optional(ObjectInfo()) : std::nullopt,
                   .state_digest = epoch >= true_epochs[range] ? kTrueDigest : true_epochs[range]});
+      if (const unsigned last_tick = std::exchange(segment_ticks[range], tick_count); last_tick > 0)
+        scheduler.record_segment_time(range, first_epoch, tick_count - last_tick);
     }
     for (const RangeGraph::Chain& chain : graph.list_leading_chains()) {
-      if (const std::optional<RangeJoin> join = graph.take_join_candidate(chain.head)) {
-        scheduler.record_join();
-        graph.add_join(chain.head, *join);
-      }
+      graph.take_join_candidate(chain.head);
+    }
+    for (RangeId range = 0; range < graph.size(); ++range) {
+      if (!graph[range].pending_join || !completes_comparison()) continue;
+      scheduler.record_join();
+      graph.end_comparison(range, true);
     }
   }
 
@@ -69,9 +77,10 @@ struct Simulation {
     Epoch epoch = graph[RangeGraph::kRoot].end_epoch;
     for (const RangeSlice& slice : slices) {
       if (slice.first_epoch != epoch || epoch < true_epochs[slice.range]) return false;
-      while (epoch < slice.end_epoch) {
-        if (!graph[slice.range].segments.contains(++epoch)) return false;
+      for (const auto& [end_epoch, segment] : graph[slice.range].segments) {
+        if (segment.first_epoch == epoch && end_epoch <= slice.end_epoch) epoch = end_epoch;
       }
+      if (epoch != slice.end_epoch) return false;
     }
     if (!slices.empty()) graph.advance_root(slices.back());
     return true;
@@ -90,10 +99,11 @@ struct Simulation {
     ticks_per_epoch = 13;
     count_segment_ticks = [&](RangeId range) {
       const double load =
-          load_percents[graph[range].end_epoch * load_percents.size() / epoch_count] / 100.0;
+          load_percents[executed_epochs[range] * load_percents.size() / epoch_count] / 100.0;
       const double slowdown = predict_segment_time(process_counts[range]) / predict_segment_time(4);
-      return std::lround(ticks_per_epoch *
-                         (load * slowdown + (graph[range].segments.empty() ? 1.5 : 0)));
+      const bool ends_segment = boundaries[range].is_required(executed_epochs[range] + 1);
+      return std::lround(ticks_per_epoch * (load * slowdown + (ends_segment ? boundary_time : 0) +
+                                            (graph[range].segments.empty() ? 1.5 : 0)));
     };
     run_to_end();
     return 1.0 * tick_count / ticks_per_epoch;
@@ -104,6 +114,11 @@ struct Simulation {
   RangeScheduler scheduler;
   std::function<Epoch()> draw_convergence_length = [] { return 4; };
   std::function<bool(const std::string&)> completes_segment = [](const auto&) { return true; };
+  std::function<bool()> completes_comparison = [] { return true; };
+  /// In measure_time: the cost of a checkpoint.
+  double boundary_time = 0;
+  std::map<RangeId, RangeBoundaries> boundaries;
+  std::map<RangeId, Epoch> executed_epochs;
   unsigned ticks_per_epoch = 1;
   std::function<unsigned(RangeId)> count_segment_ticks = [](RangeId) { return 1; };
   std::map<RangeId, unsigned> busy_ticks;
@@ -168,6 +183,24 @@ TEST(RangeScheduler, LosesAtMost15PercentIfRangesStopJoining) {
   }
 }
 
+TEST(RangeScheduler, LosesAtMost15PercentToCheckpointsIfRangesDoNotJoin) {
+  constexpr Epoch kEpochCount = 200;
+  for (const std::uint32_t machine_count : {2, 3, 8}) {
+    for (const bool joins_at_first : {false, true}) {
+      Simulation simulation(kEpochCount, machine_count, machine_count);
+      simulation.boundary_time = 0.3;
+      simulation.draw_convergence_length = [joins = joins_at_first]() mutable {
+        return std::exchange(joins, false) ? 4 : 1000;
+      };
+      const double one_machine_time = 1.5 + kEpochCount * (1 + simulation.boundary_time / 4);
+      EXPECT_LE(simulation.measure_time(), 1.15 * one_machine_time) << machine_count;
+      if (joins_at_first && machine_count == 2) continue;
+      EXPECT_TRUE(simulation.graph[simulation.graph.find_front()].is_sparse) << machine_count;
+      EXPECT_EQ(simulation.scheduler.list_used_machines().size(), 1) << machine_count;
+    }
+  }
+}
+
 TEST(RangeScheduler, GainsOnOneMachineIfRangesKeepJoining) {
   EXPECT_LT(Simulation(400, 1, 4).measure_time(), 0.95 * 400);
 }
@@ -211,6 +244,7 @@ RC_GTEST_PROP(RangeScheduler, CommitsOnlyTrueSegmentsUnderFaults, (std::uint32_t
       return 1 + random() % (random() % 5 == 0 ? 60 : 6);
     };
     simulation.completes_segment = [&](const std::string&) { return random() % 3 != 0; };
+    simulation.completes_comparison = [&] { return random() % 2 == 0; };
     while (!simulation.is_finished()) {
       simulation.advance_tick();
       const RangeId range = 1 + random() % (simulation.graph.size() - 1);
