@@ -119,7 +119,9 @@ struct CopyObjectsRequest {
   using Response = EmptyMessage;
   std::string run_id;
   std::vector<LocatedObject> objects;
-  ORBITWARP_JSON_MEMBERS(CopyObjectsRequest, run_id, objects)
+  /// The node has just verified and synced these objects, so it skips those that it still has.
+  bool is_repeated = false;
+  ORBITWARP_JSON_MEMBERS(CopyObjectsRequest, run_id, objects, is_repeated)
 };
 
 struct RemoveObjectsRequest {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct CompleteSegment {
   // Only in the last segment of a commit of time ranges.
   /// The statistics from time 0, in the order of time. They replace those of `shares`.
   std::vector<HeldObject> range_statistics{};
+  /// By object name: the node that has already stored its second copy.
+  std::map<std::string, std::string> copy_nodes{};
   /// See RunInfo.
   std::uint64_t discarded_packet_events = 0;
 

@@ -129,7 +129,12 @@ class NodeDaemon {
     server_.add_handler<CopyObjectsRequest>([this](const auto& request) {
       const auto directory = store_.create_run_subdirectory(request.run_id, kObjectDirectoryName);
       run_in_parallel(request.objects.size(), kParallelDownloads, [&](std::size_t index, unsigned) {
-        download_file(clients_, request.run_id, request.objects[index], directory);
+        const LocatedObject& located = request.objects[index];
+        std::error_code ignored;
+        if (request.is_repeated &&
+            file_size(directory / located.object.name, ignored) == located.object.size_bytes)
+          return;
+        download_file(clients_, request.run_id, located, directory);
       });
     });
     server_.add_raw_handler(

@@ -72,16 +72,23 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
   if (!is_prepared) return {};
 
   std::vector<CompleteSegment> segments;
+  std::map<std::string, std::string> copy_nodes;
+  const auto add_copy_node = [&](const ObjectInfo& object) {
+    copy_nodes[object.name] = copies_.at(object.name).value();
+  };
   for (const RangeSlice& slice : slices) {
     const std::string& node_name = graph_[slice.range].node_name;
     for (const SegmentWritten& segment : list_segments(slice)) {
       segments.push_back({.shares = {{segment, node_name}}});
+      add_copy_node(segment.trace);
       packet_event_count_ += segment.packet_events;
     }
     const MergedStatistics& merged = merges_.at(slice);
     if (merged.extends_last) statistics_.pop_back();
     statistics_.push_back({merged.object.value(), node_name});
+    add_copy_node(statistics_.back().object);
   }
+  segments.back().copy_nodes = std::move(copy_nodes);
   segments.back().range_statistics = statistics_;
   if (const std::optional<ObjectInfo>& checkpoint = segments.back().shares.front().checkpoint)
     checkpoints_ = {*checkpoint};
@@ -111,21 +118,18 @@ bool CommitAssembler::copy_traces(const RangeSlice& slice) {
 bool CommitAssembler::copy_objects(RangeId range, std::vector<ObjectInfo> objects) {
   bool is_complete = true;
   std::erase_if(objects, [&](const ObjectInfo& object) {
-    const auto [entry, is_new] = copies_.try_emplace(object.name, false);
-    is_complete &= entry->second;
+    const auto [entry, is_new] = copies_.try_emplace(object.name);
+    is_complete &= entry->second.has_value();
     return !is_new;
   });
   if (objects.empty()) return is_complete;
   // The commit itself makes sure of the second copy, so a failure here costs only time.
-  const auto mark_ended = [this, objects](const auto&) {
-    for (const ObjectInfo& object : objects) copies_[object.name] = true;
+  const auto mark_ended = [this, objects](const std::string& copy_node) {
+    for (const ObjectInfo& object : objects) copies_[object.name] = copy_node;
   };
-  tasks_.start_operation(
-      [node_name = graph_[range].node_name, objects](RangeHost& host) {
-        host.copy_objects(node_name, objects);
-        return true;
-      },
-      mark_ended, mark_ended);
+  tasks_.start_operation([node_name = graph_[range].node_name, objects](
+                             RangeHost& host) { return host.copy_objects(node_name, objects); },
+                         mark_ended, [mark_ended](const MachineFailed&) { mark_ended(""); });
   return false;
 }
 

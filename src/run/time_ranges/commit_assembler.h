@@ -47,8 +47,9 @@ class CommitAssembler {
   const StatisticsShape shape_;
   const std::function<void(RangeId, const MachineFailed&)> on_failure_;
 
-  /// By the name of an object: whether its copy has ended.
-  std::map<std::string, bool> copies_;
+  /// By the name of an object: the node that has its copy. Absent during the copy, and empty after
+  /// a failure.
+  std::map<std::string, std::optional<std::string>> copies_;
   std::map<RangeSlice, MergedStatistics> merges_;
   /// The end of the commit in preparation.
   std::optional<Epoch> commit_epoch_;

@@ -35,8 +35,10 @@ class LocalRangeHost final : public RangeHost {
     return merge_statistics_objects(object_directory_, merge);
   }
 
-  void copy_objects(const std::string& /*node_name*/,
-                    const std::vector<ObjectInfo>& /*objects*/) override {}
+  std::string copy_objects(const std::string& /*node_name*/,
+                           const std::vector<ObjectInfo>& /*objects*/) override {
+    return "";
+  }
   void start_task(std::function<void()> task) override { tasks_.start_task(std::move(task)); }
   bool is_machine_up(const std::string& /*node_name*/) const override { return true; }
   MachineFailed classify_failure(const std::exception& error) const override {

@@ -30,9 +30,9 @@ class RangeHost {
   virtual ObjectInfo merge_statistics(const std::string& node_name,
                                       const StatisticsMerge& merge) = 0;
 
-  /// Gives the objects their second copy ahead of the commit.
-  virtual void copy_objects(const std::string& node_name,
-                            const std::vector<ObjectInfo>& objects) = 0;
+  /// Gives the objects their second copy ahead of the commit, and returns the node that has it.
+  virtual std::string copy_objects(const std::string& node_name,
+                                   const std::vector<ObjectInfo>& objects) = 0;
 
   // These do not block.
   /// Runs `task` on a thread that may outlast the RangeExecution.

@@ -38,9 +38,9 @@ ObjectInfo ClusterRangeHost::merge_statistics(const std::string& node_name,
                           MergeStatisticsRequest{run_id_, merge}, kTransferTimeout);
 }
 
-void ClusterRangeHost::copy_objects(const std::string& node_name,
-                                    const std::vector<ObjectInfo>& objects) {
-  copy_to_second_node(nodes_, run_id_, node_name, objects);
+std::string ClusterRangeHost::copy_objects(const std::string& node_name,
+                                           const std::vector<ObjectInfo>& objects) {
+  return copy_to_second_node(nodes_, run_id_, node_name, objects);
 }
 
 MachineFailed ClusterRangeHost::classify_failure(const std::exception& error) const {

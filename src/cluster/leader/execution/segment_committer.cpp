@@ -21,26 +21,34 @@ std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects) {
 
 }  // namespace
 
-void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const std::string& holder,
-                         const std::vector<ObjectInfo>& objects) {
-  if (is_failpoint_active("skip_second_copy")) return;
+std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
+                                const std::string& holder, const std::vector<ObjectInfo>& objects,
+                                const CopyTarget& preferred) {
+  if (is_failpoint_active("skip_second_copy")) return "";
   const Endpoint source = nodes.get_node(holder).endpoint;
   CopyObjectsRequest request{run_id};
   for (const ObjectInfo& object : objects) request.objects.push_back({object, {source}});
   std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == holder; });
+  std::ranges::stable_partition(
+      targets, [&](const NodeRecord& node) { return node.name == preferred.node_name; });
   const Milliseconds hedge_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
+  const auto first_target = std::make_shared<std::pair<std::once_flag, std::string>>();
   nodes.store_copies(
       targets, kCopyCount - 1, hedge_delay,
-      [&nodes, request](const NodeRecord& target) {
+      [&nodes, request, preferred, first_target](const NodeRecord& target) {
         // The duration alone cannot tell a slow disk from a full network, which a hedge would load
         // further.
         const Thread probe_thread([&](const std::stop_token& stop_token) {
           while (sleep_unless_stopped(stop_token, kWriteHedgeDelay)) nodes.start_disk_probe(target);
         });
-        nodes.call_node(target.endpoint, request, kTransferTimeout);
+        CopyObjectsRequest target_request = request;
+        target_request.is_repeated = preferred.has_copy && target.name == preferred.node_name;
+        nodes.call_node(target.endpoint, target_request, kTransferTimeout);
+        std::call_once(first_target->first, [&] { first_target->second = target.name; });
       },
       holder);
+  return first_target->second;
 }
 
 SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
@@ -68,21 +76,25 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
 }
 
 void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
-  std::map<std::string, std::vector<ObjectInfo>> objects_by_holder;
+  // The key is the holder, and the node that already has a copy.
+  std::map<std::pair<std::string, std::string>, std::vector<ObjectInfo>> objects_by_holder;
+  std::map<std::string, std::string> copy_nodes = segments.back().copy_nodes;
+  const auto add_object = [&](const std::string& holder, const ObjectInfo& object) {
+    objects_by_holder[{holder, copy_nodes[object.name]}].push_back(object);
+  };
   for (const CompleteSegment& segment : segments) {
-    for (const SegmentShare& share : segment.shares)
-      objects_by_holder[share.node_name].push_back(share.trace);
+    for (const SegmentShare& share : segment.shares) add_object(share.node_name, share.trace);
   }
   for (const auto& state :
        {segments.back().list_statistics(), segments.back().list_checkpoints()}) {
     for (const auto& [object, holder] : state) {
-      if (std::ranges::count(manifest_.statistics, object) == 0)
-        objects_by_holder[holder].push_back(object);
+      if (std::ranges::count(manifest_.statistics, object) == 0) add_object(holder, object);
     }
   }
   run_concurrently(objects_by_holder.size(), [&](std::size_t index) {
-    const auto& [holder, objects] = *std::next(objects_by_holder.begin(), index);
-    copy_to_second_node(leader_.nodes, record_.id, holder, objects);
+    const auto& [holders, objects] = *std::next(objects_by_holder.begin(), index);
+    copy_to_second_node(leader_.nodes, record_.id, holders.first, objects,
+                        {holders.second, /*has_copy=*/true});
   });
 }
 

@@ -13,11 +13,20 @@ class FencedError : public Error {
   using Error::Error;
 };
 
-/// Makes a second node hold `objects`, which are on the node `holder`. Another node is tried if
-/// the first has a slow disk, or is late even for a slow network. Throws UnavailableError if none
-/// can.
-void copy_to_second_node(NodeDirectory& nodes, const std::string& run_id, const std::string& holder,
-                         const std::vector<ObjectInfo>& objects);
+/// The node to try first for a copy.
+struct CopyTarget {
+  /// Empty for the holder's partner.
+  std::string node_name;
+  /// It has stored the objects during this generation.
+  bool has_copy = false;
+};
+
+/// Makes a second node hold `objects`, which are on the node `holder`, and returns its name.
+/// Another node is tried if the first has a slow disk, or is late even for a slow network. Throws
+/// UnavailableError if none can.
+std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
+                                const std::string& holder, const std::vector<ObjectInfo>& objects,
+                                const CopyTarget& preferred = {});
 
 /// Commits the segments of one generation, wherever they were produced. Not thread-safe.
 ///
