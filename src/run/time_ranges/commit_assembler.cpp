@@ -9,16 +9,18 @@ namespace {
 
 /// The first segments after a start from an empty network rarely count.
 constexpr std::size_t kUncopiedSegmentCount = 4;
+constexpr std::size_t kMaxShortSegmentsPerMachine = 4;
 
 }  // namespace
 
 CommitAssembler::CommitAssembler(RangeGraph& graph, RangeTasks& tasks, const MachineJob& job,
-                                 const StatisticsShape& shape,
+                                 const TimeRangePlan& plan,
                                  std::function<void(RangeId, const MachineFailed&)> on_failure)
     : graph_(graph),
       tasks_(tasks),
       job_(job),
-      shape_(shape),
+      shape_(plan.statistics_shape),
+      is_short_(plan.count_segments() <= kMaxShortSegmentsPerMachine * job.machines.size()),
       on_failure_(std::move(on_failure)),
       checkpoints_(job.checkpoints) {
   for (const ObjectInfo& object : job.statistics) statistics_.push_back({object});
@@ -112,31 +114,50 @@ std::vector<SegmentWritten> CommitAssembler::list_segments(const RangeSlice& sli
 bool CommitAssembler::copy_traces(const RangeSlice& slice) {
   std::vector<ObjectInfo> traces;
   for (const SegmentWritten& segment : list_segments(slice)) traces.push_back(segment.trace);
-  return copy_objects(slice.range, std::move(traces));
+  return copy_objects(slice, traces);
 }
 
-bool CommitAssembler::copy_objects(RangeId range, std::vector<ObjectInfo> objects) {
+bool CommitAssembler::copy_objects(const RangeSlice& slice,
+                                   const std::vector<ObjectInfo>& objects) {
+  const bool may_wait = is_short_ && slice.end_epoch > commit_epoch_.value_or(0);
   bool is_complete = true;
-  std::erase_if(objects, [&](const ObjectInfo& object) {
-    const auto [entry, is_new] = copies_.try_emplace(object.name);
-    is_complete &= entry->second.has_value();
-    return !is_new;
-  });
-  if (objects.empty()) return is_complete;
+  std::vector<ObjectInfo> partner_objects;
+  for (const ObjectInfo& object : objects) {
+    if (const auto entry = copies_.find(object.name); entry != copies_.end()) {
+      is_complete &= entry->second.has_value();
+      continue;
+    }
+    is_complete = false;
+    if (const auto target = targets_.acquire_target(graph_[slice.range].node_name)) {
+      start_copy(slice.range, {object}, target);
+    } else if (!may_wait) {
+      partner_objects.push_back(object);
+    }
+  }
+  if (!partner_objects.empty()) start_copy(slice.range, partner_objects, std::nullopt);
+  return is_complete;
+}
+
+void CommitAssembler::start_copy(RangeId range, const std::vector<ObjectInfo>& objects,
+                                 const std::optional<std::string>& idle_target) {
+  for (const ObjectInfo& object : objects) copies_.try_emplace(object.name);
   // The commit itself makes sure of the second copy, so a failure here costs only time.
-  const auto mark_ended = [this, objects](const std::string& copy_node) {
+  const auto mark_ended = [this, objects, idle_target](const std::string& copy_node) {
+    if (idle_target) targets_.release_target(*idle_target, copy_node == idle_target);
     for (const ObjectInfo& object : objects) copies_[object.name] = copy_node;
   };
-  tasks_.start_operation([node_name = graph_[range].node_name, objects](
-                             RangeHost& host) { return host.copy_objects(node_name, objects); },
-                         mark_ended, [mark_ended](const MachineFailed&) { mark_ended(""); });
+  tasks_.start_operation(
+      [node_name = graph_[range].node_name, objects, idle_target](RangeHost& host) {
+        return host.copy_objects(node_name, objects, idle_target.value_or(""));
+      },
+      mark_ended, [mark_ended](const MachineFailed&) { mark_ended(""); });
   return false;
 }
 
 bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
   const auto [entry, is_new] = merges_.try_emplace(slice);
   const std::optional<ObjectInfo>& merged = entry->second.object;
-  if (!is_new) return merged && copy_objects(slice.range, {*merged});
+  if (!is_new) return merged && copy_objects(slice, {*merged});
   StatisticsMerge merge{.shape = shape_,
                         .name = fmt::format("{:08}-{}-{}-{}.statistics", slice.first_epoch,
                                             job_.generation, slice.range, slice.end_epoch)};

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "run/time_ranges/idle_copy_targets.h"
 #include "run/time_ranges/range_graph.h"
+#include "run/time_ranges/range_plan.h"
 #include "run/time_ranges/range_tasks.h"
 
 namespace orbitwarp {
@@ -13,9 +15,13 @@ class CommitAssembler {
  public:
   /// `job` describes the generation. `on_failure` learns of a range whose output is unreadable.
   CommitAssembler(RangeGraph& graph, RangeTasks& tasks, const MachineJob& job,
-                  const StatisticsShape& shape,
+                  const TimeRangePlan& plan,
                   std::function<void(RangeId, const MachineFailed&)> on_failure);
 
+  /// The machines that are up and run no range.
+  void set_idle_machines(std::set<std::string> names) {
+    if (is_short_) targets_.set_idle_machines(std::move(names));
+  }
   /// Starts the copies and merges that a commit will probably need.
   void prepare_output();
 
@@ -29,8 +35,11 @@ class CommitAssembler {
 
  private:
   std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
+  /// Without `idle_target`, the copy goes to the partner of the range's machine.
+  void start_copy(RangeId range, const std::vector<ObjectInfo>& objects,
+                  const std::optional<std::string>& idle_target);
   /// Each returns true if its work is complete.
-  bool copy_objects(RangeId range, std::vector<ObjectInfo> objects);
+  bool copy_objects(const RangeSlice& slice, const std::vector<ObjectInfo>& objects);
   bool copy_traces(const RangeSlice& slice);
   bool merge_statistics(const RangeSlice& slice);
 
@@ -45,11 +54,14 @@ class CommitAssembler {
   RangeTasks& tasks_;
   const MachineJob& job_;
   const StatisticsShape shape_;
+  /// A machine has so little output that its copies can wait for idle machines.
+  const bool is_short_;
   const std::function<void(RangeId, const MachineFailed&)> on_failure_;
 
   /// By the name of an object: the node that has its copy. Absent during the copy, and empty after
   /// a failure.
   std::map<std::string, std::optional<std::string>> copies_;
+  IdleCopyTargets targets_;
   std::map<RangeSlice, MergedStatistics> merges_;
   /// The end of the commit in preparation.
   std::optional<Epoch> commit_epoch_;

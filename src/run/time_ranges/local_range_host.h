@@ -36,7 +36,8 @@ class LocalRangeHost final : public RangeHost {
   }
 
   std::string copy_objects(const std::string& /*node_name*/,
-                           const std::vector<ObjectInfo>& /*objects*/) override {
+                           const std::vector<ObjectInfo>& /*objects*/,
+                           const std::string& /*target_name*/) override {
     return "";
   }
   void start_task(std::function<void()> task) override { tasks_.start_task(std::move(task)); }

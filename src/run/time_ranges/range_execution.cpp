@@ -22,7 +22,7 @@ RangeExecution::RangeExecution(MachineJob job, const TimeRangePlan& plan,
       tasks_(std::move(host)),
       graph_(job_.first_epoch),
       scheduler_(graph_, plan, job_.machines, job_.end_epoch),
-      assembler_(graph_, tasks_, job_, plan.statistics_shape,
+      assembler_(graph_, tasks_, job_, plan,
                  [this](RangeId range, const MachineFailed& failure) {
                    handle_failure(range, failure);
                    discard_range(range);
@@ -48,8 +48,18 @@ void RangeExecution::update_ranges() {
   start_comparisons();
   for (const RangeScheduler::RangeStart& start : scheduler_.update_ranges()) start_process(start);
   std::erase_if(processes_, [&](const auto& entry) { return !scheduler_.is_running(entry.first); });
+  assembler_.set_idle_machines(list_idle_machines());
   if (!awaits_acknowledgement_) release_commit();
   assembler_.prepare_output();
+}
+
+std::set<std::string> RangeExecution::list_idle_machines() const {
+  std::set<std::string> names;
+  for (const MachineInfo& machine : job_.machines) {
+    if (tasks_.get_host().is_machine_up(machine.name)) names.insert(machine.name);
+  }
+  for (const auto& [range, process] : processes_) names.erase(graph_[range].node_name);
+  return names;
 }
 
 void RangeExecution::poll_process(RangeId range, RangeProcess& process) {

@@ -34,6 +34,7 @@ class RangeExecution final : public Execution {
   };
 
   void update_ranges();
+  std::set<std::string> list_idle_machines() const;
   void poll_process(RangeId range, RangeProcess& process);
   void handle_failure(RangeId range, const MachineFailed& failure);
   void discard_range(RangeId range);

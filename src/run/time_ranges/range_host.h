@@ -31,8 +31,10 @@ class RangeHost {
                                       const StatisticsMerge& merge) = 0;
 
   /// Gives the objects their second copy ahead of the commit, and returns the node that has it.
+  /// `target_name`, unless empty, is tried first.
   virtual std::string copy_objects(const std::string& node_name,
-                                   const std::vector<ObjectInfo>& objects) = 0;
+                                   const std::vector<ObjectInfo>& objects,
+                                   const std::string& target_name) = 0;
 
   // These do not block.
   /// Runs `task` on a thread that may outlast the RangeExecution.

@@ -39,8 +39,9 @@ ObjectInfo ClusterRangeHost::merge_statistics(const std::string& node_name,
 }
 
 std::string ClusterRangeHost::copy_objects(const std::string& node_name,
-                                           const std::vector<ObjectInfo>& objects) {
-  return copy_to_second_node(nodes_, run_id_, node_name, objects);
+                                           const std::vector<ObjectInfo>& objects,
+                                           const std::string& target_name) {
+  return copy_to_second_node(nodes_, run_id_, node_name, objects, {target_name});
 }
 
 MachineFailed ClusterRangeHost::classify_failure(const std::exception& error) const {

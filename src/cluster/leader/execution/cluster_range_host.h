@@ -15,8 +15,8 @@ class ClusterRangeHost final : public RangeHost {
                    const std::stop_token& stop_token) override;
   bool compare_checkpoints(Epoch epoch, const HeldObject& first, const HeldObject& second) override;
   ObjectInfo merge_statistics(const std::string& node_name, const StatisticsMerge& merge) override;
-  std::string copy_objects(const std::string& node_name,
-                           const std::vector<ObjectInfo>& objects) override;
+  std::string copy_objects(const std::string& node_name, const std::vector<ObjectInfo>& objects,
+                           const std::string& target_name) override;
   void start_task(std::function<void()> task) override {
     nodes_.start_background_task(std::move(task));
   }
