@@ -86,6 +86,18 @@ def test_results_are_exact_where_states_converge_late_or_never(tmp_path, setting
     assert_results(tmp_path / "ranges", run_normally(tmp_path / "normal", *arguments))
 
 
+def test_the_front_omits_checkpoints_once_the_other_ranges_are_abandoned(tmp_path):
+    settings = "lasers.rate_mbps=0.1 lasers.queue_bytes=4000000"
+    arguments = [SCENARIO, *(f"--set={setting}" for setting in settings.split())]
+    layout = ["--time-ranges=2", "--processes=2", "--checkpoint-interval-s=1000"]
+    layout += ["--output", tmp_path / "ranges"]
+    result = run_with_failpoints(["slow_epochs"], "run", *arguments, *layout)
+    assert result.returncode == 0, result.stderr
+    assert_results(tmp_path / "ranges", run_normally(tmp_path / "normal", *arguments))
+    segments = read_json(tmp_path / "ranges/manifest.json")["segments"]
+    assert [segment["end_epoch"] for segment in segments[-2:]] == [20, 24]
+
+
 def test_a_killed_run_resumes_with_or_without_time_ranges(tmp_path, expected_results):
     arguments = ["run", SCENARIO, "--output", tmp_path, "--resume", "--processes=3"]
     for range_count in (3, 1, 2, 1, 3):

@@ -10,6 +10,8 @@ namespace {
 /// The first segments after a start from an empty network rarely count.
 constexpr std::size_t kUncopiedSegmentCount = 4;
 constexpr std::size_t kMaxShortSegmentsPerMachine = 4;
+/// Commits slow the front, which a short run has no time to relieve.
+constexpr double kShortIntervalFactor = 6;
 
 }  // namespace
 
@@ -20,10 +22,12 @@ CommitAssembler::CommitAssembler(RangeGraph& graph, RangeTasks& tasks, const Mac
       tasks_(tasks),
       job_(job),
       shape_(plan.statistics_shape),
-      is_short_(plan.count_segments() <= kMaxShortSegmentsPerMachine * job.machines.size()),
+      is_short_(job.machines.size() > 1 &&
+                plan.count_segments() <= kMaxShortSegmentsPerMachine * job.machines.size()),
       on_failure_(std::move(on_failure)),
       checkpoints_(job.checkpoints) {
   for (const ObjectInfo& object : job.statistics) statistics_.push_back({object});
+  if (is_short_) last_commit_time_ = SteadyClock::now();
 }
 
 void CommitAssembler::prepare_output() {
@@ -54,8 +58,9 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
   std::vector<RangeSlice> slices = graph_.list_proved_slices();
   if (slices.empty()) return {};
   const Epoch proved_epoch = slices.back().end_epoch;
-  const bool is_due =
-      !last_commit_time_ || get_elapsed_s(*last_commit_time_) >= job_.options.checkpoint_interval_s;
+  const double interval_s =
+      job_.options.checkpoint_interval_s * (is_short_ ? kShortIntervalFactor : 1);
+  const bool is_due = !last_commit_time_ || get_elapsed_s(*last_commit_time_) >= interval_s;
   if (!is_due && proved_epoch < job_.end_epoch) return {};
   // Later segments must not postpone a commit in preparation, unless they end the run.
   if (commit_epoch_ && *commit_epoch_ < proved_epoch && proved_epoch < job_.end_epoch) {
@@ -151,7 +156,6 @@ void CommitAssembler::start_copy(RangeId range, const std::vector<ObjectInfo>& o
         return host.copy_objects(node_name, objects, idle_target.value_or(""));
       },
       mark_ended, [mark_ended](const MachineFailed&) { mark_ended(""); });
-  return false;
 }
 
 bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
@@ -166,6 +170,10 @@ bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
   if (entry->second.extends_last) merge.objects.push_back(statistics_.back().object);
   for (const SegmentWritten& segment : list_segments(slice))
     merge.objects.push_back(segment.statistics);
+  if (merge.objects.size() == 1) {
+    entry->second.object = merge.objects.front();
+    return copy_objects(slice, merge.objects);
+  }
   tasks_.start_operation([node_name = graph_[slice.range].node_name, merge](
                              RangeHost& host) { return host.merge_statistics(node_name, merge); },
                          [this, slice](const ObjectInfo& object) {
