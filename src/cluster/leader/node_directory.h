@@ -57,6 +57,7 @@ class NodeDirectory {
   bool confirm_reports();
 
   bool is_node_up(const std::string& name) const { return get_node(name).is_up(); }
+  bool is_node_slow(const std::string& name) const;
 
   /// Also finds a removed node. Throws InputError for an unknown one.
   NodeState get_node(const std::string& name) const;
@@ -120,7 +121,6 @@ class NodeDirectory {
 
  private:
   void poll_node(const std::string& name);
-  bool is_node_slow(const std::string& name) const;
   void mark_node_slow(const std::string& name);
 
   const std::unique_ptr<NodeTransport> transport_;

@@ -30,8 +30,10 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
   for (const ObjectInfo& object : objects) request.objects.push_back({object, {source}});
   std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == holder; });
-  std::ranges::stable_partition(
-      targets, [&](const NodeRecord& node) { return node.name == preferred.node_name; });
+  std::ranges::stable_partition(targets, [&](const NodeRecord& node) {
+    return node.name == preferred.node_name &&
+           (preferred.has_copy || !nodes.is_node_slow(node.name));
+  });
   const Milliseconds hedge_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
   const auto first_target = std::make_shared<std::pair<std::once_flag, std::string>>();
   nodes.store_copies(
