@@ -52,7 +52,7 @@ With 256 processes on 32 machines, three seeds first took 8.3, 7.5 and 9.5 s. Th
 the estimate, which now plans an epoch in the client; fewer iterations of its fluid model gained nothing measurable. Submitting with a rough estimate and correcting it afterwards was not built.
 In two traced runs, two thirds of the machines had finished after 6 s, and a single range ran for the last 1.3 and 3 s. The commit then took 0.6 s.
 
-On 125 machines, `auto` stopped at one machine per two segments, and so put 1,000 processes on 40 machines: 19.5 and 16.9 s, against 13.1 s with 80 ranges. A given layout now gets one machine per segment.
+On 125 machines, `auto` stopped at one machine per two segments, and so put 1,000 processes on 40 machines: 19.5 and 16.9 s, against 13.1 s with 80 ranges. A given process count now gets a core for each process, on at most one machine per segment.
 
 ## Slow machines
 
@@ -139,5 +139,53 @@ The planner now guesses the state before the range's first epoch, not the one be
 
 ## Ranges that never join, with the vector engine
 
-With `handover.scheme=nearest`, the reference took 58 s with time ranges on three machines, against 36 and 47 s on one of them. On other machines it took 41 s, against 28 s for `run`.
-That is more than the intended 1.15 times; with 0.2.0 it was 1.05. It has not been profiled. A range ends a segment at every epoch, and that cost did not shrink with the engine's.
+With `handover.scheme=nearest`, the reference took 58 s with time ranges on three machines, against 36 and 47 s on one of them, and elsewhere 41 s against 28 s for `run`.
+Most of that was the comparison: machines differ by 1.6 times, and `run` makes no second copy, which a slow partner delays by up to 6 s. With the front on the machine of
+the normal run, the times until saved were 36.3 and 31.1 s against 34.9 and 33.2 s. But the front executed 1.11 times as slowly with seven processes, and 1.16 times with eight.
+Two causes: a checkpoint at every epoch (8 and 21% more CPU time than none, in two pairs with two processes), and the daemon's merge for each commit, which stalls all workers in lockstep.
+
+| option | outcome |
+|---|---|
+| continue as a normal run once the others are abandoned | not built: that is after 34 to 62 of 80 epochs, and costs a restart |
+| every range omits boundaries outside its overlaps | not built: a commit or another join can pass a join's epoch, so a slice would start where its range has no boundary |
+| **only a range that starts at the proved time omits them** | nothing joins such a range, and it is removed if it leaves the front's chain. A front that started empty restarts once the others are abandoned, if 30 segments remain |
+| **merge into one total on all cores** | one `Statistics` instead of four. Only the ends of the delays need the order of time. Not timed alone |
+
+Afterwards, until saved, alternated with one machine: 42.0, 41.9 and 37.1 s against 43.0, 37.3 and 41.8 s on eight machines, and 41.7 and 42.8 s against 42.6 and 43.1 s on two.
+The noise between hours exceeds the gain of these changes, so only the simulated scheduler shows it.
+
+## The timeline on 32 machines
+
+The reference with 256 processes, from temporary timestamps in all processes. Seconds after `submit` starts, for a fast machine:
+
+| until | step |
+|---|---|
+| 0.04, 0.12, 0.16 | the client has loaded the scenario, planned an epoch, and solved the fluid model |
+| 0.21 | the run is uploaded and recorded, and the ranges are placed |
+| 0.25, 0.29, 0.32 | the machine process runs, has loaded the scenario, and has forked |
+| 0.38, 0.43, 0.46 | the planner's state is guessed; the first epoch is planned and placed |
+| 0.52 | the sources are ready. The median machine needs 0.6 to 0.8, and the earliest of a run 0.36 to 0.69 |
+| 1.02 | the first segment is written. The median is 1.4, and the slowest 1.7 to 2.6 |
+| about 4.9 | the last range has joined, after seven or eight epochs. An epoch takes 0.37 s, plus 0.16 s for each trace received and 0.10 s for each sent |
+| about 5.6 | the last trace is copied (34 MB in 0.15 to 1.5 s, by pair of machines), and committed |
+
+With 1,000 processes, an epoch takes 0.73 s, of which about 40% is in the kernel, and the first segment ends at 2.1 s.
+The upload takes 0.02 s, so moving it beside the estimate gains nothing. Only admission without an estimate could save the client's 0.12 s.
+
+| tried | result |
+|---|---|
+| each worker touches and frees 96 MB while it waits for the first plan | the first segment ends at 1.07 to 1.23 s against 1.12 to 1.34 s, and the first event is later. A first touch costs 3.5 ms per MB, a second one 0.05. Dropped |
+| no pinning | an epoch takes 0.41 to 0.46 s against 0.38 to 0.42 s |
+| no copies until all ranges have joined | an epoch takes 0.35 s instead of 0.45 s, and the end 1.5 to 3.4 s instead of 0.5 to 1.7 s. Dropped |
+| copy and merge during the comparison, compare in place, and do not read the copies again at the commit | a comparison takes 0.03 to 0.07 s instead of 0.19 s after its transfer. With the next row, whole runs were no faster: 5.6 to 6.7 s against 5.7 to 6.6 s |
+| move an overdue range to a faster machine at its next boundary | 6.03 s against 5.99 s, as means of five. A move costs a start, and the idle machine's speed was measured before the copies began. One run with 1,000 processes lost 2.5 s. Dropped |
+| **copy to machines that have finished, two objects at a time** | 5.8, 6.4, 5.6, 5.7 and 6.7 s against 6.0, 7.1, 6.3, 5.9 and 6.9 s |
+| **commit a short run every 6 s** | commits made the front's epochs take 0.6 to 1.0 s, so that it sometimes ended last. Not timed alone |
+
+The first three rows are from 23 epochs on eight machines, which gives each range the same length. Copies outside the fixed pairs make it likelier that two
+failures lose an object, which is then recomputed. So only runs with at most four segments per machine make them.
+
+On another 32 machines, the final build took 5.4 to 7.2 s (median 6.1) and 8.1 to 10.4 s (median 9.4), where the build before these changes and some of the engine's took
+6.1 to 6.7 s and 9.2 to 10.7 s. The aims were 5 and 7 s. The limit is the longest overlap, of five or six epochs, on whichever machine gets it.
+
+In the surge of docs/performance.md, an epoch takes 1.2 s and every epoch already starts a range on 32 machines. The longest range executes eight or nine of those epochs, whatever the placement.
