@@ -52,6 +52,11 @@ std::uint64_t get_age_ns(const Event& event) {
   return static_cast<std::uint64_t>(event.time_ns) - event.created_ns;
 }
 
+/// The key of the next packet. Like every difference, its low lane wraps without a carry.
+std::uint64_t predict_key(const Event& context) {
+  return (context.key & ~std::uint64_t{UINT32_MAX}) | static_cast<std::uint32_t>(context.key + 2);
+}
+
 /// May write up to 8 bytes.
 void write_integer(char*& cursor, std::uint64_t value, unsigned size_bytes) {
   std::memcpy(cursor, &value, sizeof value);
@@ -87,7 +92,7 @@ std::uint64_t read_integer(ByteReader& reader, unsigned size_bytes) {
 
 /// True if `event` has the next packet id after `context`, and differs otherwise only in its times.
 bool is_successor(const Event& context, const Event& event) {
-  std::uint64_t changed_bits = (event.key ^ (context.key + 2)) |
+  std::uint64_t changed_bits = (event.key ^ predict_key(context)) |
                                (event.get_word(1) ^ context.get_word(1)) |
                                (event.destination_high ^ context.destination_high);
   for (std::size_t word = 0; word < event.words.size(); ++word)
@@ -119,7 +124,7 @@ bool apply_difference(ByteReader& reader, Event& event) {
   event.created_ns = time_ns - age_ns;
   if (static_cast<TimeNs>(time_ns | (time_ns - age_ns)) < 0)
     throw Error("a packet has a negative time");
-  event.key = (event.key & ~std::uint64_t{UINT32_MAX}) | static_cast<std::uint32_t>(event.key + 2);
+  event.key = predict_key(event);
   if ((control & kHasLanes) == 0) return false;
   const std::uint64_t codes = read_integer(reader, kLaneCodeBytes);
   Lanes lanes = get_lanes(event);

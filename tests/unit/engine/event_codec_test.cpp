@@ -110,6 +110,13 @@ RC_GTEST_PROP(EventCodec, RoundTripKeepsEveryField, (std::uint32_t seed)) {
     RC_ASSERT(survives_round_trip(draw_arrivals(random, count)));
 }
 
+TEST(EventCodec, RoundTripKeepsAPacketIdThatCarriesIntoItsHighHalf) {
+  std::vector<Event> events(8);
+  for (std::size_t index = 0; index < events.size(); ++index)
+    events[index].key = make_packet_key(5, (PacketId{1} << 32) - 4 + index);
+  EXPECT_TRUE(survives_round_trip(events));
+}
+
 TEST(EventCodec, RoundTripKeepsTheLargestFrame) {
   std::mt19937_64 random(1);
   EXPECT_TRUE(survives_round_trip(draw_arrivals(random, kMaxEventsPerFrame)));
