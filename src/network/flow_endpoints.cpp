@@ -259,9 +259,9 @@ void FlowEndpoints::record_tcp_header(const Event& packet) const {
 void FlowEndpoints::record_activity() const {
   for (const Responder& responder : responders_) {
     if (responder.packets_created == 0 && responder.goodput_bytes == 0) continue;
-    recorder_.record_endpoint(responder.packets.get_flow(), responder.traffic_table,
-                              responder.packets.key % 2, responder.packets_created, {},
-                              responder.goodput_bytes);
+    recorder_.record_creations(responder.packets.get_flow(), responder.traffic_table,
+                               responder.packets.key % 2, responder.packets_created,
+                               responder.goodput_bytes);
   }
 }
 

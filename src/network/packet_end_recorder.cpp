@@ -98,7 +98,7 @@ bool PacketEndRecorder::try_record_deliveries(std::span<const PacketEnd> packets
     recorder_.record_first_delay(first.get_flow(), direction, first.get_delay_ns());
   history = receiver.history;
   // The copy lets `receiver` stay in registers.
-  recorder_.record_endpoint(first.get_flow(), table, 1 - direction, 0, FlowReceiver(receiver), 0);
+  recorder_.record_deliveries(first.get_flow(), table, direction, FlowReceiver(receiver));
   return true;
 }
 

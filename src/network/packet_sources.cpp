@@ -207,7 +207,7 @@ void PacketSources::record_created_packets() const {
     const std::uint64_t created = arrivals_[index].packet_count - initial_packet_counts_[index];
     if (created == 0) continue;
     const FlowId flow = arrivals_[index].flow;
-    recorder_.record_endpoint(flow, model_.find_traffic_table(flow), 0, created, {}, 0);
+    recorder_.record_creations(flow, model_.find_traffic_table(flow), 0, created);
   }
 }
 

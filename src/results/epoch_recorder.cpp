@@ -213,20 +213,30 @@ void EpochRecorder::record_transfer(const TransferRecord& transfer) {
   save_row(transfers_, transfer);
 }
 
-void EpochRecorder::record_endpoint(FlowId flow, std::uint16_t table, unsigned direction,
-                                    std::uint64_t packets_created, const FlowReceiver& receiver,
-                                    std::uint64_t tcp_goodput_bytes) {
+void EpochRecorder::record_creations(FlowId flow, std::uint16_t table, unsigned direction,
+                                     std::uint64_t packet_count, std::uint64_t tcp_goodput_bytes) {
+  statistics_.add_flow(flow, {.packets_created = packet_count,
+                              .tcp_goodput_bytes = tcp_goodput_bytes,
+                              .unmeasured_goodput_bytes = is_warmup_ ? tcp_goodput_bytes : 0});
+  totals_.packets_created += packet_count;
+  const Protocol protocol = tables_[table].protocol;
+  if (is_ack(protocol, direction)) {
+    tables_[table].statistics.counts.acks_created += packet_count;
+  } else if (protocol == Protocol::kTcp && !tcp_packet_counts_.empty()) {
+    tcp_packet_counts_[flow] = packet_count;
+  }
+}
+
+void EpochRecorder::record_deliveries(FlowId flow, std::uint16_t table, unsigned direction,
+                                      const FlowReceiver& receiver) {
   const Protocol protocol = tables_[table].protocol;
   TableCounts& counts = tables_[table].statistics.counts;
-  const unsigned received_direction = 1 - direction;
-  const bool receives_acks = is_ack(protocol, received_direction);
-  FlowStatistics statistics{.packets_created = packets_created,
-                            .packets_reordered = receives_acks ? 0 : receiver.packets_reordered,
-                            .bytes_delivered = receiver.bytes_delivered,
-                            .tcp_goodput_bytes = tcp_goodput_bytes};
-  statistics.packets_delivered[received_direction] = receiver.packets_delivered;
+  const bool receives_acks = is_ack(protocol, direction);
+  FlowStatistics statistics{.packets_reordered = receives_acks ? 0 : receiver.packets_reordered,
+                            .bytes_delivered = receiver.bytes_delivered};
+  statistics.packets_delivered[direction] = receiver.packets_delivered;
   if (is_warmup_ || receives_acks) {
-    statistics.unmeasured_deliveries[received_direction] = receiver.packets_delivered;
+    statistics.unmeasured_deliveries[direction] = receiver.packets_delivered;
   } else if (receiver.packets_delivered > 0) {
     statistics.delay.sum_ns = receiver.delay_sum_ns;
     statistics.delay.min_ns = receiver.min_delay_ns;
@@ -239,14 +249,10 @@ void EpochRecorder::record_endpoint(FlowId flow, std::uint16_t table, unsigned d
   }
   statistics_.add_flow(flow, statistics);
 
-  totals_.packets_created += packets_created;
   totals_.packets_delivered += receiver.packets_delivered;
   totals_.bytes_delivered += receiver.bytes_delivered;
   balance_.receiver_delay_sum_ns += receiver.delay_sum_ns;
-  if (is_ack(protocol, direction)) counts.acks_created += packets_created;
   if (receives_acks) {
-    if (packets_created > 0 && !tcp_packet_counts_.empty())
-      tcp_packet_counts_[flow] = packets_created;
     counts.acks_ended += receiver.packets_delivered;
     totals_.acks_delivered += receiver.packets_delivered;
   } else {

@@ -75,13 +75,15 @@ class EpochRecorder {
   void record_retransmissions(FlowId flow, std::uint32_t count);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
-  /// Adds deliveries to an endpoint. Its `packets_created` are given once, at the end of the epoch.
-  /// `direction` is 0 at the flow's source. `tcp_goodput_bytes` is 0 for UDP and ping.
-  void record_endpoint(FlowId flow, std::uint16_t table, unsigned direction,
-                       std::uint64_t packets_created, const FlowReceiver& receiver,
-                       std::uint64_t tcp_goodput_bytes);
+  // In these two, `direction` is 0 for packets from the flow's source.
+  /// Takes the totals of an endpoint once per epoch: the packets that it created, and the bytes
+  /// that it passed to its application if it is a TCP receiver.
+  void record_creations(FlowId flow, std::uint16_t table, unsigned direction,
+                        std::uint64_t packet_count, std::uint64_t tcp_goodput_bytes = 0);
+  void record_deliveries(FlowId flow, std::uint16_t table, unsigned direction,
+                         const FlowReceiver& receiver);
 
-  /// Unless it is empty, record_endpoint stores the packets of each TCP sender in it, by flow.
+  /// Unless it is empty, record_creations stores the packets of each TCP sender in it, by flow.
   void set_tcp_packet_counts(std::span<std::uint32_t> counts) { tcp_packet_counts_ = counts; }
 
   void record_control_packet(std::size_t size_bytes) {

@@ -68,8 +68,8 @@ class VerifyTest : public testing::Test {
     recorder.save_packet_rows(ends);
     FlowReceiver receiver;
     receiver.add_delivery(0, ended_ns, kPacketBytes);
-    recorder.record_endpoint(0, 0, 0, packets_created_, {}, 0);
-    recorder.record_endpoint(0, 0, 1, 0, receiver, 0);
+    recorder.record_creations(0, 0, 0, packets_created_);
+    recorder.record_deliveries(0, 0, 0, receiver);
     return recorder.finish_epoch(0);
   }
 

@@ -12,10 +12,10 @@ TEST(EpochRecorder, DeliveriesKeepThePacketCountOfATcpSender) {
   EpochRecorder recorder(scenario, [](ByteView) {});
   std::array<std::uint32_t, 1> packet_counts{};
   recorder.set_tcp_packet_counts(packet_counts);
-  recorder.record_endpoint(0, 0, 0, /*packets_created=*/7, {}, 0);
+  recorder.record_creations(0, 0, /*direction=*/0, /*packet_count=*/7);
   FlowReceiver receiver;
   receiver.add_delivery(1, kMillisecond, 40);
-  recorder.record_endpoint(0, 0, 0, /*packets_created=*/0, receiver, 0);
+  recorder.record_deliveries(0, 0, /*direction=*/1, receiver);
   EXPECT_EQ(packet_counts[0], 7U);
 }
 
