@@ -110,13 +110,7 @@ void EventLoop::process_packet(Event& packet) {
 }
 
 void EventLoop::route_responses(std::span<Event> responses) {
-  for (Event& response : responses) {
-    if (response.time_ns > state_.queue.get_clock_ns()) {
-      state_.queue.schedule(response);
-    } else {
-      execute_event(response, router_.find_transmitter(response));
-    }
-  }
+  for (Event& response : responses) execute_event(response, router_.find_transmitter(response));
 }
 
 }  // namespace orbitwarp

@@ -136,14 +136,15 @@ inline void LinkPropagator::copy_to_outbox(const HopBatch& batch, std::size_t ho
   batch.copy_arrival(hop, *arrival);
 }
 
-[[gnu::noinline]] void LinkPropagator::export_hop(const HopBatch& batch, std::size_t hop) {
+[[gnu::noinline]] void LinkPropagator::export_with_attachment(const HopBatch& batch,
+                                                              std::size_t hop) {
   const Event& packet = *batch.packets[hop];
   Event arrival;
   batch.copy_arrival(hop, arrival);
   const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
   for (const ReceiverIndex receiver : receivers.others) {
     if (receiver == kNoReceiver) continue;
-    if (packet.has_attachment()) state_.attachments.export_fragments(arrival, receiver, outbox_);
+    state_.attachments.export_fragments(arrival, receiver, outbox_);
     copy_to_outbox(batch, hop, receiver);
   }
   if (receivers.includes_sender) return scheduler_.schedule_arrival(arrival);
@@ -160,7 +161,7 @@ ORBITWARP_HOT_LOOP void LinkPropagator::export_packets(const HopBatch& batch, Ho
     const Event& packet = *batch.packets[hop];
     earliest_export_ns_ = std::min(earliest_export_ns_, batch.arrive_ns[hop]);
     if (packet.has_attachment()) [[unlikely]] {
-      return export_hop(batch, hop);
+      return export_with_attachment(batch, hop);
     }
     const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
     others[hop] = receivers.others;

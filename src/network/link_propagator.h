@@ -69,7 +69,7 @@ class LinkPropagator {
   void record_hops(const HopBatch& batch, const HopResults& results);
   /// Passes arrivals to all partitions that need the packets of their transmitters.
   void export_packets(const HopBatch& batch, HopMask hops);
-  void export_hop(const HopBatch& batch, std::size_t hop);
+  void export_with_attachment(const HopBatch& batch, std::size_t hop);
   void copy_to_outbox(const HopBatch& batch, std::size_t hop, ReceiverIndex receiver);
   void schedule_imported_packets(std::span<const Event> packets);
 

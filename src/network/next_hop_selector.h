@@ -47,8 +47,7 @@ class NextHopSelector {
   }
 
   void prefetch_target(const Event& packet) const {
-    const NodeId terminal = std::max(packet.get_destination(), routes_.router_count);
-    prefetch(plan_->primary_satellites.data() + (terminal - routes_.router_count));
+    prefetch_access_router(*plan_, routes_.router_count, packet.get_destination());
   }
 
   /// True at a router other than `target`.

@@ -51,10 +51,8 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
   std::vector<Trace> traces;
   traces.reserve(packets.size());
-  for (const Event* packet : packets) {
-    const NodeId terminal = std::max(packet->get_destination(), plan.routes.router_count);
-    prefetch(plan.primary_satellites.data() + (terminal - plan.routes.router_count));
-  }
+  for (const Event* packet : packets)
+    prefetch_access_router(plan, plan.routes.router_count, packet->get_destination());
   for (Event* packet : packets) {
     const NodeId router = get_access_router(plan, packet->node);
     const NodeId target = get_access_router(plan, packet->get_destination());

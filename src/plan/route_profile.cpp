@@ -51,9 +51,9 @@ FirstEpoch::FirstEpoch(const Scenario& scenario)
 RouteProfile FirstEpoch::measure_route_profile() const {
   RouteProfile profile = solve_fluid_model(scenario_, plan_);
   profile.target_count = count_route_targets(plan_.routes);
-  profile.has_forwarder = planner_.get_forwarder() != nullptr;
+  profile.has_distances = planner_.get_forwarder() != nullptr;
   if (const DistributedScheme* scheme = planner_.get_distributed_scheme()) {
-    profile.has_forwarder = scheme->get_plan_use() >= PlanUse::kDistances;
+    profile.has_distances = scheme->get_plan_use() >= PlanUse::kDistances;
     profile.agent_state_bytes = scheme->estimate_state_bytes(scenario_.get_router_count());
     profile.port_count = plan_.ports.size();
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "orbitwarp/topology.h"
+#include "results/link_utilization.h"
 
 namespace orbitwarp {
 
@@ -18,12 +20,10 @@ RoutingObservation::RoutingObservation(std::span<const DirectedLink> links,
 void RoutingObservation::add_row(const DirectedLink& link, const LinkLoads& loads) {
   LinkCounters counters;
   double utilization = 0;
-  const LinkEnds ends{std::min(link.from, link.to), std::max(link.from, link.to)};
-  const auto record = std::ranges::lower_bound(loads.links, ends, std::less<LinkEnds>());
-  if (record != loads.links.end() && *record == ends) {
-    const std::size_t direction = link.from == ends.node_a ? 0 : 1;
+  if (const LinkRecord* record = find_link_record(loads.links, link.from, link.to)) {
+    const std::size_t direction = link.from == record->node_a ? 0 : 1;
     counters = record->counters[direction];
-    utilization = loads.utilizations[2 * (record - loads.links.begin()) + direction];
+    utilization = loads.utilizations[2 * (record - loads.links.data()) + direction];
   }
   mask_.push_back(link.from == kNoNode ? 0 : 1);
   from_nodes_.push_back(link.from);
@@ -51,7 +51,6 @@ PolicyMessage RoutingObservation::create_message() const {
 }
 
 std::size_t count_max_directed_links(const Scenario& scenario) {
-  constexpr std::size_t kMaxLasersPerSatellite = 4;
   const std::size_t satellite_count = scenario.get_satellite_count();
   return kMaxLasersPerSatellite * satellite_count + 2 * scenario.terrestrial_links.size() +
          2 * scenario.gateways.sites.size() *

@@ -47,14 +47,6 @@ void pass_limit(const Scenario& scenario, ArrivalState& state) {
   }
 }
 
-/// Applies the gap before packet `state.packet_count`. A periodic flow ignores `drawn_gap_ns`.
-inline void add_gap(const Scenario& scenario, ArrivalState& state, double drawn_gap_ns) {
-  state.next_ns += state.is_periodic != 0
-                       ? compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count)
-                       : truncate_time(drawn_gap_ns);
-  if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
-}
-
 /// Passes a whole block of Poisson gaps if that ends before `end_ns` and the state's limit.
 bool try_skip_block(const Scenario& scenario, ArrivalState& state, TimeNs end_ns) {
   constexpr std::size_t kGapCount = poisson::GapBlock::kCapacity;
@@ -105,8 +97,11 @@ ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
 
 void advance_arrivals(const Scenario& scenario, ArrivalState& state) {
   ++state.packet_count;
-  add_gap(scenario, state,
-          poisson::draw_gap_ns(scenario.seed, state.flow, state.packet_count, state.mean_gap_ns));
+  state.next_ns += state.is_periodic != 0
+                       ? compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count)
+                       : truncate_time(poisson::draw_gap_ns(scenario.seed, state.flow,
+                                                            state.packet_count, state.mean_gap_ns));
+  if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
 }
 
 std::size_t draw_send_times(const Scenario& scenario, ArrivalState& state, TimeNs end_ns,

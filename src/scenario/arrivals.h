@@ -29,7 +29,8 @@ static_assert(sizeof(ArrivalState) == 48);
 
 ArrivalState start_arrivals(const Scenario& scenario, FlowId flow);
 
-/// Advances `state` by one packet.
+/// Advances `state` by one packet. This scalar form defines the send times: the sequential
+/// simulator uses it, and the two functions below must agree with it.
 void advance_arrivals(const Scenario& scenario, ArrivalState& state);
 
 using SendTimes = std::array<TimeNs, 128>;

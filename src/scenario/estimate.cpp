@@ -90,7 +90,7 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   // Short epochs add a table that is planned ahead, and the logs of the searches.
   const double table_count =
       (scenario.epoch_ns <= kMaxShortEpochNs ? 3.25 : 2) * (1 + bound_revision_count(scenario));
-  const double route_bytes = routes.has_forwarder ? 5 * table_count * entry_count + cache_bytes
+  const double route_bytes = routes.has_distances ? 5 * table_count * entry_count + cache_bytes
                                                   : table_count * entry_count;
   double flow_bytes = 0;
   for (const TrafficTable& table : scenario.traffic)

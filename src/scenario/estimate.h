@@ -32,7 +32,7 @@ struct RouteProfile {
   /// The sum of the lengths of the flows' routes.
   std::size_t path_hop_count = 0;
   /// The routing scheme reads distances per packet.
-  bool has_forwarder = false;
+  bool has_distances = false;
   /// The state of one router's agent, if routers have four ports.
   std::size_t agent_state_bytes = 0;
   /// Of all routers with an agent.

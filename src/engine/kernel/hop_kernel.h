@@ -142,7 +142,7 @@ class HopKernel {
 
   /// DelayCurve::get_delay_ns in each lane.
   ORBITWARP_KERNEL static void compute_arrivals(HopBatch& batch) {
-    constexpr double kMinSquaredDelay = kMicrosecond * kMicrosecond;
+    constexpr double kMinSquaredDelay = DelayCurve::kMinSquaredDelay;
     HopBatch::Column<TimeNs> known_ns;
     for_each_hop(batch.known_arrivals, [&](int hop) { known_ns[hop] = batch.arrive_ns[hop]; });
     const std::uint64_t start_ns = batch.start_ns;

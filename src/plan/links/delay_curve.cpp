@@ -3,8 +3,6 @@
 namespace orbitwarp {
 namespace {
 
-constexpr double kMinSquaredDelay = kMicrosecond * kMicrosecond;
-
 /// A polynomial is at least the least of its Bernstein coefficients. Bisects until that bound is
 /// close to the value at an end of the interval.
 double bound_squared_delay(const DelayCurve& curve, double from_s, double length_s) {
@@ -20,10 +18,11 @@ double bound_squared_delay(const DelayCurve& curve, double from_s, double length
   const double last = curve.get_squared_delay(from_s + length_s);
   const double first_step = get_slope(from_s) * length_s / 4;
   const double upper_bound = std::min(first, last);
-  const double lower_bound = std::max(
-      kMinSquaredDelay, std::min({upper_bound, first + first_step,
-                                  first + 2 * first_step + half_curvature * length_s * length_s / 6,
-                                  last - get_slope(from_s + length_s) * length_s / 4}));
+  const double lower_bound =
+      std::max(DelayCurve::kMinSquaredDelay,
+               std::min({upper_bound, first + first_step,
+                         first + 2 * first_step + half_curvature * length_s * length_s / 6,
+                         last - get_slope(from_s + length_s) * length_s / 4}));
   if (lower_bound >= upper_bound * (1 - kRelativeTolerance) || length_s < kMinLengthS)
     return lower_bound;
   const double half_s = length_s / 2;

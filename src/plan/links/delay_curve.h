@@ -10,6 +10,8 @@ namespace orbitwarp {
 /// A quartic fit of a link's squared propagation delay, in ns^2, as a function of the seconds since
 /// the start of the epoch. Unlike the delay itself, its square stays smooth at a close pass.
 struct DelayCurve {
+  static constexpr double kMinSquaredDelay = kMicrosecond * kMicrosecond;
+
   double constant = -1;
   double linear = 0;
   double quadratic = 0;
@@ -27,8 +29,8 @@ struct DelayCurve {
   }
 
   TimeNs get_delay_ns(TimeNs epoch_offset_ns) const {
-    return to_delay_ns(std::max(get_squared_delay(convert_to_seconds(epoch_offset_ns)),
-                                double{kMicrosecond * kMicrosecond}));
+    return to_delay_ns(
+        std::max(get_squared_delay(convert_to_seconds(epoch_offset_ns)), kMinSquaredDelay));
   }
 
   static TimeNs to_delay_ns(double squared_delay) {

@@ -328,8 +328,6 @@ class PathSearchKernel {
   NodeId* released_;
   NodeId* released_with_extra_arcs_;
   std::size_t queue_size_ = 0;
-  std::uint32_t* logged_ports_ = nullptr;
-  std::size_t logged_count_ = 0;
   /// Of the finite labels.
   Vector max_distances_{};
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "plan/epoch_plan.h"
 
 namespace orbitwarp {
@@ -9,6 +10,11 @@ namespace orbitwarp {
 inline NodeId get_access_router(const EpochPlan& plan, NodeId node) {
   const NodeId router_count = plan.routes.router_count;
   return node < router_count ? node : plan.primary_satellites[node - router_count];
+}
+
+/// Starts loading what get_access_router will read.
+inline void prefetch_access_router(const EpochPlan& plan, NodeId router_count, NodeId node) {
+  prefetch(plan.primary_satellites.data() + (std::max(node, router_count) - router_count));
 }
 
 }  // namespace orbitwarp
