@@ -211,6 +211,31 @@ TEST_F(FaultIsolationTest, DeterministicErrorFailsTheRun) {
   }
 }
 
+TEST_F(FaultIsolationTest, LostMachineCountsAsNoCrashAtAnyPhaseOfTheNodePolls) {
+  const auto set_failing_method = [&](const char* method) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).failing_method = method;
+  };
+  for (Milliseconds delay = 0ms; delay < 400ms; delay += 25ms) {
+    set_failing_method(PrepareMachineRequest::kMethod);
+    const std::string id = cluster_.submit_run(std::to_string(delay.count()), 2);
+    // A fifth crash would fail the run.
+    while (cluster_.get_record(id).generation < 4) sleep_for(10ms);
+    sleep_for(200ms);
+    set_failing_method("");
+    while (list_nodes_of(id).empty()) sleep_for(10ms);
+    const std::size_t index = list_nodes_of(id).at(0);
+    sleep_for(delay);
+    cluster_.crash_node(index);
+    ASSERT_EQ(cluster_.get_record(id).generation, 5U);
+    ASSERT_EQ(cluster_.get_record(id).committed_epoch, 0U);
+    const RunStatus status = wait_for_end(cluster_, id);
+    EXPECT_EQ(status.state, RunState::kFinished) << status.reason;
+    cluster_.start_node(index);
+    wait_for_replication(cluster_);
+  }
+}
+
 TEST_F(FaultIsolationTest, HistorySurvivesTheLossOfEtcd) {
   const std::string id = start_run(2);
   archive_runs();

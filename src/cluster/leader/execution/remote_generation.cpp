@@ -60,8 +60,11 @@ void RemoteGeneration::suspect_links(std::uint32_t machine_index, const MachineR
 std::optional<MachineFailed> RemoteGeneration::get_failure() const {
   if (const std::optional<std::string> cut_link = links_.describe_cut_link(job_.machines))
     return MachineFailed{MachineFailed::Kind::kPeerLost, *cut_link};
-  // A lost machine is a cause, so no other report is worth waiting for.
-  const bool is_cause_known = std::ranges::any_of(machines_, &RemoteMachine::is_unreachable);
+  // A lost machine is a cause, so no other report is worth waiting for. But until the directory
+  // also finds a node down, the coordinator would count the failure as a crash.
+  const auto is_down = [&](const MachineInfo& machine) { return !nodes_.is_node_up(machine.name); };
+  const bool is_cause_known = std::ranges::any_of(machines_, &RemoteMachine::is_unreachable) &&
+                              std::ranges::any_of(job_.machines, is_down);
   return monitor_->get_failure(is_cause_known);
 }
 
