@@ -24,7 +24,9 @@ struct ExecutionOptions {
   double checkpoint_interval_s = 1;
 
   std::optional<bool> get_forced_replication() const {
-    return halo_ms < 0 ? std::nullopt : std::optional(halo_ms > 0);
+    if (halo_ms >= 0) return halo_ms > 0;
+    // A window waits for every worker in every round, so replicas would gain nothing.
+    return sync == SyncMode::kWindow ? std::optional(false) : std::nullopt;
   }
 };
 

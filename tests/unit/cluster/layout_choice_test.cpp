@@ -43,6 +43,14 @@ TEST(LayoutChoice, SpreadsMoreProcessesThanCoresOverAnIdleCluster) {
   EXPECT_EQ(count_machines({.process_count = 100, .event_rate = 1e4}, 1), 1);
 }
 
+TEST(LayoutChoice, KeepsLightTrafficOnOneMachineUnderTheWindowProtocol) {
+  const RunDemand demand{
+      .process_count = 100,
+      .event_rate = kLightEventRate,
+      .is_replicated = ExecutionOptions{.sync = SyncMode::kWindow}.get_forced_replication()};
+  EXPECT_EQ(count_machines(demand, 1), 1);
+}
+
 TEST(LayoutChoice, GivesTimeRangesTheirShareOfTheMachines) {
   TimeRangePlan plan{.statistics_shape = {.epoch_count = 80}};
   EXPECT_EQ(count_machines({.time_ranges = plan}, 1), 8);
