@@ -194,7 +194,7 @@ void MemberSupervisor::wait_for_promotion(const MemberAddress& contact,
   int failure_count = 0;
   for (int attempt = 0; attempt < kMaxPromotionAttempts; ++attempt) {
     if (!sleep_for(kRecoveryPollInterval) || etcd_.get_pid() == 0) break;
-    // Once promoted, this member may be essential to the quorum and must not give up.
+    // Once promoted, this member may be essential to the quorum and must keep running.
     if (membership.promote_learner(learner_id)) return;
     if (!membership.has_quorum()) {
       if (++failure_count == kMaxProbeFailures) break;

@@ -16,7 +16,7 @@ from history import Fault, append_record
 from isolated_cluster import SLOTS_PER_NODE, IsolatedCluster, Node, wait_until
 from process_signals import deliver_signal, send_signal
 
-# Shorter and longer than the time after which the cluster gives an unresponsive process up.
+# Shorter and longer than the timeout after which an unresponsive process counts as lost.
 SHORT_FAULT_S = 7
 LONG_FAULT_S = 16
 

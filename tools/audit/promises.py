@@ -12,7 +12,7 @@ RECOMPUTATION_REASON = "both copies are lost"
 PROGRESS_DELAY_S = 3
 # Twice the target, so that a loaded machine does not fail a check of correctness.
 HALT_TIMEOUT_S = 6
-# The cluster gives an unresponsive process up after at most 11 s.
+# An unresponsive process counts as lost after at most 11 s.
 REPLACEMENT_TIMEOUT_S = 14
 # By a pattern in the workload: the mode that it forces. The first match applies.
 FORCED_MODES = {

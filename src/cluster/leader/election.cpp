@@ -115,7 +115,7 @@ std::optional<Revision> Election::commit_election(const Transaction& election) {
     const TransactionResult result = store_.commit_transaction(election);
     if (result.outcome == TransactionOutcome::kCommitted) return result.revision;
     if (result.outcome == TransactionOutcome::kConflict) return std::nullopt;
-    // Giving up would cost another probe and another challenge.
+    // Aborting the election would cost another probe and another challenge.
     const std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
     if (entry && entry->value == own_record_ &&
         entry->revision != election.conditions.front().expected_revision)

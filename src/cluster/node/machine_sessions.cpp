@@ -14,8 +14,8 @@
 namespace orbitwarp {
 namespace {
 
-/// A machine process whose coordinator has not polled it for this long has been given up. That
-/// leaves time for a new leader to adopt it.
+/// A machine process whose coordinator has not polled it for this long is an orphan. That leaves
+/// time for a new leader to adopt it.
 constexpr Milliseconds kOrphanTimeout = 2 * kLossTimeout;
 /// A process that waits for an acknowledgement or a stop gets it at most this late.
 constexpr Milliseconds kControlInterval = 10ms;

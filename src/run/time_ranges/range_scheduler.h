@@ -47,7 +47,7 @@ class RangeScheduler {
 
  private:
   enum class Stage : std::uint8_t {
-    /// Two ranges test whether states converge, before the front gives up most of its machine.
+    /// Two ranges test whether states converge, before the front releases most of its machine.
     kTrial,
     /// Ranges share machines, and cover only as much of the run as the slack allows.
     kWave,
