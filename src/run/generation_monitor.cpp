@@ -15,6 +15,8 @@ using FailureKind = MachineFailed::Kind;
 
 constexpr Milliseconds kRootCauseTimeout = 700ms;
 constexpr Milliseconds kRateWindow = 5s;
+/// A shorter window may hold only the start of the first epoch.
+constexpr Milliseconds kMinForecastWindow = 700ms;
 constexpr std::size_t kMaxHaltReasons = 3;
 /// Polling an unresponsive node takes kHeartbeatTimeout. A longer gap between polls than this means
 /// that the monitoring process itself was suspended.
@@ -166,7 +168,7 @@ void GenerationMonitor::update_status(RunStatus& status) const {
   const double elapsed_s = get_elapsed_s(oldest.time);
   status.events_per_s =
       static_cast<double>(latest.packet_events - oldest.packet_events) / elapsed_s;
-  if (latest.simulated_ns > oldest.simulated_ns) {
+  if (latest.simulated_ns > oldest.simulated_ns && has_elapsed(oldest.time, kMinForecastWindow)) {
     status.remaining_wall_s = elapsed_s *
                               static_cast<double>(status.duration_ns - latest.simulated_ns) /
                               static_cast<double>(latest.simulated_ns - oldest.simulated_ns);
