@@ -11,7 +11,7 @@ namespace orbitwarp {
 inline constexpr Milliseconds kHeartbeatTimeout = 1500ms;
 /// The runs of a node whose daemon has not answered for this long replay without it. The daemon has
 /// a higher CPU priority than the workers, so load does not delay it as it does them.
-inline constexpr Milliseconds kUnreachableTimeout = 4s;
+inline constexpr Milliseconds kUnreachableTimeout = 3s;
 /// After this long a process or node is *lost*: its runs replay, and output of which it held the
 /// last copy is recomputed.
 inline constexpr Milliseconds kLossTimeout = 10s;
