@@ -6,13 +6,13 @@ namespace orbitwarp {
 namespace {
 
 // Core seconds per event, with the time for which workers in lockstep wait for the slowest.
-constexpr double kLocalEventS = 65e-9;
-constexpr double kPartitionedEventS = 180e-9;
+constexpr double kLocalEventS = 55e-9;
+constexpr double kPartitionedEventS = 120e-9;
 
 constexpr double kFrameHandlingS = 60e-6;
 /// A lookahead waits for the slowest frame between any two machines: this many round
 /// trips times the square root of the machine count.
-constexpr double kRoundTripsPerLookahead = 0.7;
+constexpr double kRoundTripsPerLookahead = 0.6;
 
 }  // namespace
 
