@@ -39,6 +39,8 @@ run the whole network, and send each owner its incoming packets. An owner wakes 
 So feeders start above 16 owners per core. Every event is executed twice, and the layout is still four times slower than eight
 processes. It makes a poor choice of layout affordable; it does not make it a good one.
 
+With the vector engine, 150 s took 15.9 s with 64 processes, 40.3 s with 128, and 19.0 s with 256 and feeders. The threshold is now 10 owners per core.
+
 ## Feeders on many machines
 
 1,000 processes on 8 machines took 8.5 to 17 minutes, and lost to the baseline. The complete halo ran only the *other* machines' nodes, so a machine's 125 owners

@@ -15,7 +15,7 @@ namespace {
 constexpr double kMinReplicaEventsPerSecond = 200'000;
 /// With more owners per core, and fewer events per owner, context switches cost more than executing
 /// every event twice.
-constexpr unsigned kMaxOwnersPerCore = 16;
+constexpr unsigned kMaxOwnersPerCore = 10;
 constexpr double kMinOwnerEventsPerSecond = 30'000;
 /// Beside many runnable owners, the relay and the kernel's network work would each get only one
 /// owner's share of a core. So such owners leave them three cores in eight, up to this count.
@@ -27,8 +27,6 @@ std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
   const MachineLayout& layout = settings.layout;
   if (options.get_forced_replication().has_value()) return options.get_forced_replication();
-  // A window waits for every worker in every round, so replicas would gain nothing.
-  if (options.sync == SyncMode::kWindow) return false;
   if (layout.machine_count > 1) return std::nullopt;
   return options.sync == SyncMode::kAuto &&
          layout.owner_count > kMaxOwnersPerCore * settings.core_count &&
