@@ -1,6 +1,7 @@
 #include "machine/collector.h"
 
 #include "results/statistics_codec.h"
+#include "transport/frame_assembler.h"
 #include "worker/checkpoint_format.h"
 
 namespace orbitwarp {
@@ -68,22 +69,24 @@ void Collector::acknowledge_commit(Epoch end_epoch) {
 
 void Collector::receive_frames() {
   Inbox& inbox = machine_.bus.get_collector_inbox();
+  FrameAssembler assembler;
+  const auto accept_frame = [&](const Frame& frame) {
+    if (frame.kind == FrameKind::kTraceBlock) {
+      append_trace_blocks(frame.epoch, frame.payload);
+    } else if (frame.kind == FrameKind::kCheckpointChunk) {
+      append_checkpoint_chunks(frame.epoch, frame.payload);
+    } else {
+      const std::scoped_lock lock(mutex_);
+      OpenEpoch& state = open_epochs_.at(frame.epoch);
+      state.worker_reports.emplace_back(frame.payload);
+      report_added_.notify_one();
+      if (is_complete(state)) epoch_completed_.notify_one();
+    }
+  };
   for (;;) {
     machine_.bus.get_collector_notifier().sleep_unless(kCollectorTopic,
                                                        [&] { return !inbox.is_empty(); });
-    inbox.receive([&](const Frame& frame) {
-      if (frame.kind == FrameKind::kTraceBlock) {
-        append_trace_blocks(frame.epoch, frame.payload);
-      } else if (frame.kind == FrameKind::kCheckpointChunk) {
-        append_checkpoint_chunks(frame.epoch, frame.payload);
-      } else {
-        const std::scoped_lock lock(mutex_);
-        OpenEpoch& state = open_epochs_.at(frame.epoch);
-        state.worker_reports.emplace_back(frame.payload);
-        report_added_.notify_one();
-        if (is_complete(state)) epoch_completed_.notify_one();
-      }
-    });
+    inbox.receive([&](const Frame& frame) { assembler.add_frame(frame, accept_frame); });
   }
 }
 

@@ -114,8 +114,10 @@ class MachineBus {
   /// Does what `send` does for each of `frames`, with overlapping cache misses.
   void send_all(std::span<AddressedFrame> frames, const std::function<void()>& make_progress) const;
 
-  /// The collector of the machine process receives the output of the workers.
-  void send_to_collector(const Frame& frame) const;
+  /// The collector of the machine process receives the output of the workers, through a
+  /// FrameAssembler. A payload of more than a quarter of an inbox travels in parts, during which
+  /// `worker` may send no other.
+  void send_to_collector(PartitionIndex worker, Frame frame) const;
   Inbox& get_collector_inbox() const { return inboxes_.back(); }
   Notifier& get_collector_notifier() const { return notifiers_[inboxes_.size() - 1]; }
   Notifier& get_planner_notifier() const { return notifiers_.back(); }

@@ -21,6 +21,8 @@ enum class FrameKind : std::uint16_t {
   kTraceBlock,
   kCheckpointChunk,
   kEpochReport,
+  /// The start of the payload of the sender's next frame of another kind.
+  kPayloadPart,
 
   // Between machine processes.
   kProgress,
@@ -49,8 +51,9 @@ struct Frame {
   Epoch epoch = 0;
   ByteView payload;
   std::uint16_t machine = 0;
-  // Only for kEncodedEvents.
+  /// Only for kEncodedEvents, and from a worker to its machine process.
   std::uint16_t sending_worker = 0;
+  /// Only for kEncodedEvents.
   std::uint16_t receiving_worker = 0;
 
   FrameHeader make_header() const {

@@ -17,6 +17,8 @@ class alignas(kCacheLineBytes) Inbox {
  public:
   Inbox(Arena& shared_arena, std::size_t capacity_bytes);
 
+  std::size_t get_capacity_bytes() const { return capacity_bytes_; }
+
   /// Room for one frame. The receiver waits until it is committed.
   struct Reservation {
     std::span<char> bytes;

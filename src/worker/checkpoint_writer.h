@@ -22,10 +22,10 @@ class CheckpointWriter {
 
   /// `epoch` ends at the checkpoint. Returns this worker's share of the state digest, if it is
   /// comparable.
-  std::uint64_t send_to_collector(const MachineBus& bus, Epoch epoch) {
+  std::uint64_t send_to_collector(const MachineBus& bus, PartitionIndex worker, Epoch epoch) {
     const auto send_chunk = [&](CheckpointChunkKind kind, ByteView content) {
       bus.send_to_collector(
-          {FrameKind::kCheckpointChunk, epoch, encode_checkpoint_chunk(kind, content)});
+          worker, {FrameKind::kCheckpointChunk, epoch, encode_checkpoint_chunk(kind, content)});
     };
     const auto highest_keys = std::exchange(highest_keys_, std::nullopt);
     if (highest_keys)

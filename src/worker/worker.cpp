@@ -95,7 +95,7 @@ class Worker final : private LogicalProcess {
         recorder_(
             machine.scenario,
             [this](ByteView block) {
-              bus_.send_to_collector({FrameKind::kTraceBlock, epoch_, block});
+              bus_.send_to_collector(index_, {FrameKind::kTraceBlock, epoch_, block});
             },
             get_max_buffered_rows(settings_.layout)),
         simulator_(machine.model, make_partition_options(machine, is_owner_),
@@ -244,7 +244,7 @@ class Worker final : private LogicalProcess {
   }
 
   void report_epoch(std::uint64_t packets_in_flight) {
-    const std::uint64_t state_digest = checkpoint_.send_to_collector(bus_, epoch_);
+    const std::uint64_t state_digest = checkpoint_.send_to_collector(bus_, index_, epoch_);
     charge_time(profile_.checkpoint_s);
     const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
     charge_time(profile_.output_s);
@@ -253,7 +253,7 @@ class Worker final : private LogicalProcess {
                              state_digest,
                              packet_events - std::exchange(reported_packet_events_, packet_events)};
     bus_.send_to_collector(
-        {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
+        index_, {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
   }
 
   void accept_frame(const Frame& frame) {
