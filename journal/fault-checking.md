@@ -122,3 +122,42 @@ Waiting longer in the injector would have hidden that. The leader now asks every
 
 A campaign on eight real machines with the vector engine had 25 faults (power losses, erased disks, pauses, partitions and slow disks), 169 runs in all
 three modes, TCP and preemption included, and 518 fetches. The checker found no violation.
+
+## Version 0.3.0 on eight real machines
+
+Nine clients kept runs going for ten minutes. Some run was waiting in 401 of 500 listings of the queue, and the runs held 50 of the 64 cores on average.
+The 48 faults came one at a time: 7 power losses, 6 kills with an emptied disk, 11 pauses, 6 partitions, 6 one-way partitions, 6 sets of cut links and 6 disks at 10 IOPS.
+They lasted 4 to 10 s, except one pause of 17 s. In another pause, the daemon was stopped for seconds but its last worker for only 0.4 s. The leader changed 12 times.
+
+| workload, with sampled packets | mode | machines | runs | on a faulty node | restarts | suspensions |
+|---|---|---|---|---|---|---|
+| 600 s of the reference | time ranges | 3 | 23 | 8 | 7 | 5 |
+| 270 s, priority 2 | time ranges | 7 | 14 | 7 | 0 | 0 |
+| 240 s | replicated | 2 | 26 | 10 | 9 | 10 |
+| 5 s | partitioned | 2 | 38 | 12 | 10 | 17 |
+| 300 s with two `[[failures]]` tables | partitioned | 1 | 24 | 6 | 4 | 73 |
+| 120 s with `--processes 256` alone | replicated | 1 | 24 | 5 | 6 | 7 |
+| 120 s with `elb`, priority 1 | partitioned | 1 | 35 | 3 | 1 | 3 |
+| `small.toml` with `link_state` and failures | partitioned | 2 | 56 | 14 | 10 | 11 |
+| `tools/audit/workload.toml`, with TCP | partitioned | 1 | 148 | 10 | 6 | 15 |
+
+All 388 runs finished with the statistics and packets of a fault-free run. The checker found no violation in 10,474 statuses and 1,098 fetches, and no call failed.
+A one-off script checked what the checker omits, and found no violation in these:
+
+- A finished run stays finished, a queued run has a reason, and the counts of restarts and suspensions never fall.
+- A tenth client submitted twice with one key, cancelled, fetched and deleted, 42 times. Each key gave one run, each fetch reached the committed time, and no deleted run returned.
+- `orbitwarp verify` accepted all of a sample of 82 fetches.
+- At the end, each of the 5,357 objects on the disks was on at least two of them, and no worker or shared memory was left.
+- Every node that a leader logged as unreachable is explained by a fault on one of the two.
+
+Three findings:
+
+- **`status` says `partitioned` until a run's first commit**, whatever its mode. All 37 runs with time ranges showed that while `running`. `RunRecord::mode` has that default, and only a commit sets it.
+  `check_status_is_consistent` skips those statuses.
+- **`check_stopped_worker_halts_run` examined one status.** It ignores the first 3 s of a fault, and a machine is now replaced after 3 s. With 0.5 s instead, and `halted` required after 2 s instead of 6 s,
+  it examined 34 statuses and passed.
+- **The time until all objects had two copies again grew with the stored output**: 2.5, 19, 29, 19, 42 and 70 s after the six emptied disks, with other faults meanwhile. One copy of all output was 13 GB at the end.
+
+Two log lines with "no node that is up has a copy" looked like lost output. Each came from a replaced leader that had just been resumed, and was reading a checkpoint of a later range in a generation that its successor had ended.
+
+The campaign had no overlapping faults, corrupt or full disks, old disks, plugins or changes of membership.
