@@ -41,6 +41,20 @@ Mean wall seconds for 300 s of the reference, over three runs on each of four ma
 **Pinning was a mistake.** It had seemed to gain 5%. Beside one busy process, 90 s of the reference took 8.7 s pinned, 4.7 s unpinned, and 7.8 s with 0.2.0.
 Beside three, they took 17.6, 5.9 and 9.2 s. The collector has the same effect on `mega`: 90 s took 32 to 35 s pinned, and 27 to 28 s unpinned.
 
+A later comparison suggested that pinning had gained after all, so an adaptive form was built: a worker leaves its core when it gets under 75% of it for 30 ms,
+and returns with exponential backoff. It did no harm beside busy processes (6.8 against 6.6 s with one, and 8.5 s for both with three), but it gained nothing, and was dropped.
+Median seconds of three or four alternated runs:
+
+| run | before this entry | unpinned | unpinned, balanced by time | adaptive | adaptive, balanced |
+|---|---|---|---|---|---|
+| `reference`, 450 s, on a quiet machine | 11.7 | 11.7 | 12.2 | 12.2 | 12.6 |
+| the same on a noisy one | 13.8 | 15.5 | 14.5 | 12.9 | 13.2 |
+| `feedback`, 200 s | 8.9 | 8.6 | 8.8 | 8.8 | 8.6 |
+| `elb`, 150 s | 6.6 | 6.3 | 6.7 | 6.4 | 6.8 |
+| `hop_sample = 1`, 105 s | 9.1 | 8.7 | 8.7 | 8.6 | 8.3 |
+
+The first two columns also show that **all of this entry's steps together do not measurably speed up the reference on eight idle cores.**
+
 Six workers are almost as fast as eight, which suggests giving two cores to the output. From these phase times, that would gain 10 to 14%, and output during
 waits about 7%. Neither was built. The output of an epoch updates the receivers' histories, which its checkpoint needs, and the replicated mode
 already has its output in other processes. [An earlier attempt](waiting.md) at output during waits was slower.
@@ -67,6 +81,28 @@ These gained nothing, or at most 2%:
 - Buckets of half and of twice the size; lists of 4,096 and 65,536 packet ends instead of 16,384.
 - Huge pages for all of `malloc`.
 - No checkpoints, on the reference. On `mega` and with `hop_sample = 1`, they cost 4 to 10%.
+
+## 32 cores
+
+| run | wall seconds |
+|---|---|
+| 300 s with 26 processes, the default | 5.0, 4.4, 4.8 |
+| with 16 | 4.5, 4.5, 4.8 |
+| with 8, 10 and 16, whose sources and output use the other cores (medians) | 6.2, 5.2, 4.6 |
+| the whole reference, alternated with 0.2.0 at 23.4, 24.4 and 30.0 | 12.4, 18.4, 17.2 |
+| with `--time-ranges auto` and 32 processes | 18.2, 20.2, 33.7, 17.5 |
+| with 24 processes, which is now the default for ranges | 13.9, 13.8 |
+
+With 26 workers a step has 100 events, an event costs 62 ns instead of 36, and waiting costs as much again. More threads for sources and output save 2 ns of those, so they stay off.
+Confining each of four runs to eight cores gained nothing (11.3 and 9.9 s, against 12.4 and 10.2 s). The aims of 9 s, and 12 s with ranges, are missed.
+
+## Faults found afterwards
+
+- Each pass over the packet ends adds a row for every active flow to the epoch's statistics, which went to the collector as one frame. With 1.8 million
+  flows in one process, that exceeded the inbox and failed the run. Frames now travel in parts. The rows still accumulate until the epoch ends.
+- The faster [event encoder](many-machines.md) predicted the next packet id with a carry into bit 32, and the decoder without. A review found it.
+
+## TCP
 
 A TCP batch still calls its endpoints in time order, between the hops. Calling them all first would execute events out of order. Calling them all later is
 wrong, because a timer that one call sets may send before that call's own jitter has passed. A call touches four random pages, and each of its packets enters the calendar
