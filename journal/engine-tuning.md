@@ -96,6 +96,33 @@ These gained nothing, or at most 2%:
 With 26 workers a step has 100 events, an event costs 62 ns instead of 36, and waiting costs as much again. More threads for sources and output save 2 ns of those, so they stay off.
 Confining each of four runs to eight cores gained nothing (11.3 and 9.9 s, against 12.4 and 10.2 s). The aims of 9 s, and 12 s with ranges, are missed.
 
+## The result
+
+Version 0.3.0 against 0.2.0, alternated on seeds 801 to 803, which no tuning had used. The ratio is that of the medians. Digests are equal, except with TCP, whose
+model changed; those rows compare core-ns per event.
+
+| run | 0.3.0 | 0.2.0 | ratio | aim |
+|---|---|---|---|---|
+| `reference` | 31.9, 31.3, 32.6 s | 58.3, 55.6, 54.8 s | 1.74 | 2.5 |
+| the same on another machine | 34.4, 36.4, 34.6 s | 61.0, 58.7, 56.8 s | 1.70 | 2.5 |
+| eight one-process runs of 120 s | 19.7, 21.2, 20.5 s | 34.3, 33.6, 32.2 s | 1.64 | 3 |
+| `heavy`, 8 s | 10.9, 11.1, 13.3 s | 22.3, 23.7, 22.0 s | 2.01 | 2 |
+| `terabit`, 0.6 s | 9.2, 9.2, 9.0 s | 16.3, 16.8, 17.8 s | 1.83 | 2 |
+| `mega`, 90 s | 34.9, 34.8, 37.3 s | 62.5, 60.8, 61.9 s | 1.77 | 2 |
+| `storm`, 600 s | 19.7, 18.6, 21.7 s | 35.6, 28.3, 35.7 s | 1.81 | 2 |
+| `hotspot` | 18.4, 18.6, 19.7 s | 30.1, 31.9, 32.9 s | 1.72 | 2 |
+| `polar` | 6.9, 6.8, 7.7 s | 9.6, 9.4, 9.3 s | 1.36 | 2 |
+| `feedback`, 300 s | 150, 187, 182 ns | 188, 230, 233 ns | 1.26 | 2 |
+| `video`, 8 s | 192, 186, 163 ns | 270, 279, 211 ns | 1.45 | 2.5 |
+| `queue_aware`, 300 s | 11.5, 10.0, 13.4 s | 15.2, 14.1, 17.9 s | 1.32 | 1.5 |
+| `elb`, 300 s | 9.4, 9.0, 14.1 s | 14.7, 13.7, 19.2 s | 1.56 | 1.5 |
+| `geographic`, 210 s | 19.3, 20.0, 24.9 s | 20.3, 20.0, 27.1 s | 1.02 | 1.5 |
+| 2% of the lasers fail, detected at a boundary, 450 s | 10.4, 10.9, 12.4 s | 19.2, 17.8, 20.1 s | 1.76 | 1.5 |
+| `hop_sample = 1`, 300 s | 22.0, 21.3, 21.7 s | 27.5, 26.6, 26.5 s | 1.23 | 1.5 |
+| `epoch_s = 0.1`, 10 s | 3.6, 3.9, 3.6 s | 7.5, 7.2, 7.0 s | 2.0 | 4 |
+
+[The baseline](baseline.md#version-030) has the runs on clusters.
+
 ## Faults found afterwards
 
 - Each pass over the packet ends adds a row for every active flow to the epoch's statistics, which went to the collector as one frame. With 1.8 million

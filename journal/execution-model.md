@@ -31,7 +31,10 @@ against 5.1 to 6.2 s on eight and about 6 to 7 s on one.
 
 The first guess scaled the partitioned cost per event with the local one, from 170 to 110 ns. That was wrong: between machines, the new engine gains nothing.
 Alternated with 0.2.0 on the same machines, 3 s of `terabit` took 29.0 s against 28.7, 6 s of `heavy` 19.7 against 17.4, 6 s of `video` 14.1 against 15.9, and 10 s of the
-reference with 1,000 processes 32.7 against 32.8. The constants are now 180 ns and 0.7 round trips. They were fitted to this table, and not checked on other runs.
+reference with 1,000 processes 32.7 against 32.8. Fitted to this table, the constants were 180 ns and 0.7 round trips.
+
+After the [relay was tuned](many-machines.md), they became 120 ns and 0.6. On new seeds, the model then gave `video` one machine (5.5 to 7.6 s for 6 s, against 8.6 to 12.3 s on eight), and
+`heavy-tcp` six (10.5 s for 4 s, against 13.8 s on one and 12.6 s on eight).
 
 ## More processes than cores
 
