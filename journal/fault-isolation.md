@@ -176,3 +176,22 @@ cases that showed `recovering` while nothing could commit: a machine that falls 
 
 Three trials gave 9.0, 9.3 and 9.6 s, and the program before these changes 9.9 s on the same machines. So **the target of 8 s is missed**, and the earlier 7.5 s was a fortunate trial. In the one with timings, 0.8 s had passed since the last
 commit, the failure was declared after 4.5 s, and the replay needed 3.5 to 4 s for its first commit, on cores that it shared with another run. The lost machine's partner stalled for 2.4 to 5.0 s, against 9.4 s before.
+
+## A timeout of 3 s
+
+With the timeout for a machine lowered from 4 to 3 s, three trials on eight other machines gave 9.7, 9.8 and 9.0 s for the partitioned run on the lost machine. **The target of 8 s is still missed.**
+That run restarted once, and no other run did. In the two trials that were sampled every 2 s, the replay had begun 4 to 5 s after the cut. It shared its machine with a replicated run, simulated about 5 s per second
+instead of 15 to 25, and so needed another 4 to 5 s for its first commit. The timeout of 4 s was not measured on these machines, so the gain of the change is unknown.
+
+Without a fault, seven runs with a full queue had no restart in three windows of 60, 60 and 40 s, and no node was declared down. But some gaps between commits were long:
+
+| run on | longest gap in each window |
+|---|---|
+| three ordinary machines, partitioned | 1.9 to 2.5 s |
+| two machines, in the mode that they chose | 2.5 to 3.1 s |
+| a machine with 38 to 50% steal time in the first window | 6.2, 6.1 and 3.3 s |
+| the leader | 5.4, 4.1 and 6.4 s |
+| the leader's partner | 7.7, 9.1 and 6.8 s |
+
+The last two rows are unexplained. Before the cut of the first trial, the partner's run kept simulating, and was up to 270 simulated seconds ahead of its committed time. Its steal time was 1 to 5%, and it read
+about 35 MB/s from its disk. So the copies between that pair were probably slower than the runs. In the last two trials, the pair's gaps were 3.0 to 4.0 s.
