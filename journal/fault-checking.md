@@ -152,8 +152,8 @@ A one-off script checked what the checker omits, and found no violation in these
 
 Three findings:
 
-- **`status` says `partitioned` until a run's first commit**, whatever its mode. All 37 runs with time ranges showed that while `running`. `RunRecord::mode` has that default, and only a commit sets it.
-  `check_status_is_consistent` skips those statuses.
+- **`status` said `partitioned` until a run's first commit** in all 37 runs with time ranges, because only a commit set their mode.
+  `check_status_is_consistent` skipped those statuses. Both are fixed.
 - **`check_stopped_worker_halts_run` examined one status.** It ignores the first 3 s of a fault, and a machine is now replaced after 3 s. With 0.5 s instead, and `halted` required after 2 s instead of 6 s,
   it examined 34 statuses and passed.
 - **The time until all objects had two copies again grew with the stored output**: 2.5, 19, 29, 19, 42 and 70 s after the six emptied disks, with other faults meanwhile. One copy of all output was 13 GB at the end.

@@ -77,6 +77,7 @@ def test_concurrent_operations_may_disagree(record):
         (10, {"simulated_ns": 1}, "after simulated time"),
         (40, {"duration_ns": 10}, "finished before its end"),
         (23, {"mode": "replicated"}, "wrong mode"),
+        (10, {"mode": "replicated", "committed_ns": 0}, "wrong mode"),
         (12, {"objects": {"trace-0": "other"}}, "output changed"),
         (12, {"blocks": {"packets": ["other"]}}, "output changed"),
         (50, {"blocks": {"packets": ["other"]}}, "wrong result"),

@@ -79,3 +79,13 @@ def test_no_range_is_discarded_if_all_are_briefly_unresponsive(blocked_run):
         assert send_signal(machine_pids, signal_number, "machine") == machine_pids
         time.sleep(duration_s)
         assert list_child_pids(blocked_run.pid) == machine_pids
+
+
+def test_status_names_the_mode_before_the_first_commit(tmp_path):
+    with FailpointCluster(tmp_path) as cluster:
+        cluster.set_failpoints(["before_epoch_0"])
+        scenario_path = Path(__file__).with_name("time_ranges.toml")
+        run_id = cluster.submit_run(scenario_path, "--time-ranges=2", "--processes=2")
+        wait_until(lambda: cluster.get_run_status(run_id)["workers"])
+        status = cluster.get_run_status(run_id)
+        assert (status["committed_ns"], status["mode"]) == (0, "time_ranges")

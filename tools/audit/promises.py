@@ -103,7 +103,7 @@ def check_status_is_consistent(run: RunHistory) -> Iterator[str]:
             yield f"committed time is after simulated time at {status.start_s:.3f}"
         if result["state"] == "finished" and result["committed_ns"] != result["duration_ns"]:
             yield f"finished before its end at {status.start_s:.3f}"
-        if mode and result["committed_ns"] > 0 and result["mode"] != mode:
+        if mode and result["simulated_ns"] > 0 and result["mode"] != mode:
             yield f"wrong mode at {status.start_s:.3f}: {result['mode']}, expected {mode}"
 
 

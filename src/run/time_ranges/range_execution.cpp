@@ -230,6 +230,7 @@ bool RangeExecution::uses_machine(const std::string& node_name) const {
 
 void RangeExecution::update_status(RunStatus& status) const {
   const std::scoped_lock lock(mutex_);
+  status.mode = ExecutionMode::kTimeRanges;
   status.simulated_ns = std::max(status.simulated_ns, released_ns_);
   std::string halt_reason;
   for (const auto& [range, process] : processes_) {
