@@ -161,3 +161,6 @@ Three findings:
 Two log lines with "no node that is up has a copy" looked like lost output. Each came from a replaced leader that had just been resumed, and was reading a checkpoint of a later range in a generation that its successor had ended.
 
 The campaign had no overlapping faults, corrupt or full disks, old disks, plugins or changes of membership.
+
+After the fix of the mode, the same clients ran under 44 drawn faults of the same kinds, except that killed nodes kept their disks. The stricter checker found no violation
+in 375 runs, 8,863 statuses and 953 fetches. Of those statuses, 143 showed a run with time ranges running before its first commit. The one-off script was not repeated.
