@@ -14,7 +14,7 @@
 namespace orbitwarp {
 namespace {
 
-static_assert(kModelVersion == 3, "list the changes of the new model version in this file");
+static_assert(kModelVersion == 4, "list the changes of the new model version in this file");
 
 bool has_scaled_queue(const Scenario& scenario) {
   const auto is_scaled = [](std::optional<std::int64_t> stated_bytes, std::int64_t rate_bps) {
@@ -58,6 +58,8 @@ std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
   return changes;
 }
 
+std::vector<std::string> list_changes_of_version_4(const Scenario& /*scenario*/) { return {}; }
+
 /// Version 3 changed the goodput of such traffic, and only a complete trace gives the new value of
 /// an earlier run: see add_late_deliveries_from_trace.
 bool has_untraced_late_deliveries(const Scenario& scenario) {
@@ -69,7 +71,8 @@ bool has_untraced_late_deliveries(const Scenario& scenario) {
 std::string describe_packet_changes(const Scenario& scenario, int model_version) {
   if (model_version < 1 || model_version > kModelVersion)
     return fmt::format(", and this program has version {}", kModelVersion);
-  constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3};
+  constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3,
+                                       list_changes_of_version_4};
   std::string text;
   for (int version = model_version + 1; version <= kModelVersion; ++version) {
     const std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);

@@ -37,7 +37,7 @@ def exchange_bytes(cluster, request):
         return json.loads(stream.read(*struct.unpack("<I", stream.read(4))))
 
 
-def read_log(cluster, run_id, model_version=3):
+def read_log(cluster, run_id, model_version=4):
     versions = {"protocol_version": 3, "model_version": model_version}
     request = {"method": "read_log", "body": {"run_id": run_id}, "has_attachment": False}
     message = json.dumps(versions | request).encode()
