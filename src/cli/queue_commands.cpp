@@ -77,7 +77,7 @@ void print_statuses(ClusterClient& client, const QueueArguments& arguments) {
 
 /// Calls `stop_run` with the id of each selected run. An unknown id does not skip the others.
 void stop_runs(ClusterClient& client, const QueueArguments& arguments,
-               const std::function<void(const std::string&)>& stop_run) {
+               bool (ClusterClient::*stop_run)(const std::string&, const RunFilter&)) {
   std::vector<std::string> ids = arguments.run_ids;
   if (!arguments.filter.is_empty()) {
     ids.clear();
@@ -89,22 +89,25 @@ void stop_runs(ClusterClient& client, const QueueArguments& arguments,
     throw InputError("expected a run id, or one of --user, --label and --state");
   }
   std::vector<std::string> errors;
+  std::size_t unmatched_count = 0;
   for (const std::string& id : ids) {
     try {
-      stop_run(id);
+      if (!(client.*stop_run)(id, arguments.filter)) ++unmatched_count;
     } catch (const InputError& error) {
       errors.emplace_back(error.what());
     }
   }
+  if (unmatched_count > 0)
+    fmt::print(stderr, "runs that no longer matched, and are unchanged: {}\n", unmatched_count);
   if (!errors.empty()) throw InputError("{}", fmt::join(errors, "; "));
 }
 
 void cancel_runs(ClusterClient& client, const QueueArguments& arguments) {
-  stop_runs(client, arguments, [&](const std::string& id) { client.cancel_run(id); });
+  stop_runs(client, arguments, &ClusterClient::cancel_run);
 }
 
 void delete_runs(ClusterClient& client, const QueueArguments& arguments) {
-  stop_runs(client, arguments, [&](const std::string& id) { client.delete_run(id); });
+  stop_runs(client, arguments, &ClusterClient::delete_run);
 }
 
 void fetch_run(ClusterClient& client, const QueueArguments& arguments) {

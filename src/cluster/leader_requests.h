@@ -8,6 +8,14 @@
 
 namespace orbitwarp {
 
+/// The response is the number of runs that were submitted with the key and have been deleted.
+struct CountDeletedRunsRequest {
+  static constexpr const char* kMethod = "count_deleted_runs";
+  using Response = std::uint64_t;
+  std::string idempotency_key;
+  ORBITWARP_JSON_MEMBERS(CountDeletedRunsRequest, idempotency_key)
+};
+
 /// The attachment is the encoded input bundle. The response is the run id.
 struct SubmitRunRequest {
   static constexpr const char* kMethod = "submit_run";
@@ -19,11 +27,11 @@ struct SubmitRunRequest {
   Epoch epoch_count = 0;
   Manifest manifest;
   RunTags tags;
-  /// The user chose the key, and may use it again once its run is deleted. Any other key reappears
-  /// only in a delayed retry.
-  bool is_key_reusable = false;
+  /// Present if the user chose the key: the response to CountDeletedRunsRequest. It determines the
+  /// run id with the key, so a delayed copy of this request cannot create another run.
+  std::optional<std::uint64_t> deleted_run_count;
   ORBITWARP_JSON_MEMBERS(SubmitRunRequest, idempotency_key, name, demand, options, epoch_count,
-                         manifest, tags, is_key_reusable)
+                         manifest, tags, deleted_run_count)
 };
 
 inline constexpr Milliseconds kMaxStatusWait = 500ms;
@@ -64,12 +72,14 @@ struct LocateOutputRequest {
   ORBITWARP_JSON_MEMBERS(LocateOutputRequest, run_id)
 };
 
+/// The response is false if the run stays unchanged because it does not match `filter`.
 struct CancelRunRequest {
   static constexpr const char* kMethod = "cancel_run";
-  using Response = RunStatus;
+  using Response = bool;
   std::string run_id;
   bool deletes_data = false;
-  ORBITWARP_JSON_MEMBERS(CancelRunRequest, run_id, deletes_data)
+  RunFilter filter;
+  ORBITWARP_JSON_MEMBERS(CancelRunRequest, run_id, deletes_data, filter)
 };
 
 /// The response maps node names to logs.
@@ -112,9 +122,9 @@ struct SetMembershipRequest {
   ORBITWARP_JSON_MEMBERS(SetMembershipRequest, name, membership)
 };
 
-inline constexpr std::array<std::string_view, 8> kLeaderMethods = {
+inline constexpr std::array<std::string_view, 9> kLeaderMethods = {
     SubmitRunRequest::kMethod,     RunStatusRequest::kMethod,   LocateOutputRequest::kMethod,
     CancelRunRequest::kMethod,     CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
-    SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod};
+    SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod, CountDeletedRunsRequest::kMethod};
 
 }  // namespace orbitwarp

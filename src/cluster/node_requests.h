@@ -65,11 +65,31 @@ struct ForceRecoveryRequest : EmptyMessage {
   using Response = EmptyMessage;
 };
 
+/// Orders the records of one run, as RunRecord::is_newer_than does.
+struct RecordVersion {
+  bool is_deleted = false;
+  TimeNs committed_ns = 0;
+  std::uint64_t sequence = 0;
+  ORBITWARP_JSON_MEMBERS(RecordVersion, is_deleted, committed_ns, sequence)
+
+  auto operator<=>(const RecordVersion&) const = default;
+};
+
+inline RecordVersion get_record_version(const RunRecord& record) {
+  return {record.is_deleted, record.committed_ns, record.sequence};
+}
+
+/// Whether `record` lacks the deletion, the committed time or the end state of `other`.
+inline bool lacks_progress_of(const RunRecord& record, const RunRecord& other) {
+  return !record.is_deleted && (other.is_deleted || record.committed_ns < other.committed_ns ||
+                                (other.end_state && !record.end_state));
+}
+
 /// What one node holds of one run.
 struct RunInventory {
   std::map<std::string, std::uint64_t> object_sizes;
-  std::uint64_t marker_sequence = 0;
-  ORBITWARP_JSON_MEMBERS(RunInventory, object_sizes, marker_sequence)
+  RecordVersion marker_version;
+  ORBITWARP_JSON_MEMBERS(RunInventory, object_sizes, marker_version)
 
   bool has_object(const ObjectInfo& object) const {
     const auto entry = object_sizes.find(object.name);
@@ -93,7 +113,7 @@ struct ScrubObjectsRequest {
   ORBITWARP_JSON_MEMBERS(ScrubObjectsRequest, run_id, objects)
 };
 
-/// The attachment is the content.
+/// The attachment is the content. A node that has other content under that name refuses it.
 struct StoreObjectRequest {
   static constexpr const char* kMethod = "store_object";
   using Response = EmptyMessage;
@@ -124,16 +144,19 @@ struct CopyObjectsRequest {
   ORBITWARP_JSON_MEMBERS(CopyObjectsRequest, run_id, objects, is_repeated)
 };
 
+/// A node refuses it if its marker or history has a newer record than `record_version`.
 struct RemoveObjectsRequest {
   static constexpr const char* kMethod = "remove_objects";
   using Response = EmptyMessage;
   std::string run_id;
-  /// Absent: all of the run's files but its marker.
+  /// Of the record according to which the objects are not needed.
+  RecordVersion record_version;
+  /// Absent: all files of a deleted run but its marker.
   std::optional<std::vector<std::string>> names;
-  ORBITWARP_JSON_MEMBERS(RemoveObjectsRequest, run_id, names)
+  ORBITWARP_JSON_MEMBERS(RemoveObjectsRequest, run_id, record_version, names)
 };
 
-/// The node keeps the marker with the highest sequence.
+/// The node keeps the newest marker, and refuses a record that lacks the progress of its own.
 struct StoreMarkerRequest {
   static constexpr const char* kMethod = "store_marker";
   using Response = EmptyMessage;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/disk_probe.h"
+#include "cluster/node/record_checks.h"
 #include "run/timing.h"
 
 namespace orbitwarp {
@@ -79,6 +80,12 @@ const Bytes* FakeNode::find_object(const std::string& run_id, const std::string&
   return objects.contains(name) ? &objects.at(name) : nullptr;
 }
 
+std::optional<RunRecord> FakeNode::find_marker(const std::string& run_id) {
+  if (disk_.markers.contains(run_id)) return disk_.markers.at(run_id);
+  const std::vector<RunRecord> archived = history_.query_records({.run_ids = {run_id}});
+  return archived.empty() ? std::nullopt : std::optional(archived.front());
+}
+
 NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
   constexpr std::uint64_t kTerabyte = 1ULL << 40;
   return {.etcd_pid = machine_.runs_etcd ? 1 : 0,
@@ -99,8 +106,8 @@ RunInventory FakeNode::list_objects(const ListObjectsRequest& request) {
   RunInventory inventory;
   for (const auto& [name, content] : disk_.objects[request.run_id])
     inventory.object_sizes[name] = content.size();
-  if (disk_.markers.contains(request.run_id))
-    inventory.marker_sequence = disk_.markers.at(request.run_id).sequence;
+  if (const auto marker = find_marker(request.run_id))
+    inventory.marker_version = get_record_version(*marker);
   return inventory;
 }
 
@@ -128,6 +135,7 @@ EmptyMessage FakeNode::copy_objects(const CopyObjectsRequest& request) {
 }
 
 EmptyMessage FakeNode::remove_objects(const RemoveObjectsRequest& request) {
+  check_removal(find_marker(request.run_id), request);
   std::erase_if(disk_.objects[request.run_id], [&](const auto& object) {
     if (request.names && std::ranges::count(*request.names, object.first) == 0) return false;
     checker_.check_removal(request.run_id, object.first);
@@ -143,8 +151,8 @@ bool FakeNode::probe_disk(const ProbeDiskRequest&) {
 
 EmptyMessage FakeNode::store_marker(const StoreMarkerRequest& request) {
   wait_for_write();
-  RunRecord& marker = disk_.markers[request.record.id];
-  if (request.record.is_newer_than(marker)) marker = request.record;
+  if (check_marker(find_marker(request.record.id), request.record))
+    disk_.markers[request.record.id] = request.record;
   return {};
 }
 
@@ -161,7 +169,7 @@ EmptyMessage FakeNode::store_history(const StoreHistoryRequest& request) {
   history_.store_batch(request.batch);
   disk_.history_batches.push_back(request.batch);
   for (const RunRecord& record : request.batch.records) {
-    if (record.is_deleted) remove_objects({record.id});
+    if (record.is_deleted) remove_objects({record.id, get_record_version(record)});
     if (record.supersedes(disk_.markers[record.id])) disk_.markers.erase(record.id);
   }
   return {};

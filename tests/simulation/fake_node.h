@@ -68,6 +68,7 @@ class FakeNode {
   void wait_for_write();
   void store_object(const std::string& run_id, const std::string& name, ByteView content);
   const Bytes* find_object(const std::string& run_id, const std::string& name);
+  std::optional<RunRecord> find_marker(const std::string& run_id);
   Bytes download_object(const std::string& run_id, const LocatedObject& located);
 
   NodeReport describe_node(const DescribeNodeRequest& request);

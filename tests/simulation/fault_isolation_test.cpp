@@ -162,10 +162,11 @@ TEST_F(FaultIsolationTest, CancelDoesNotWaitForACommitThatLacksItsMarkers) {
     cluster_.get_machine(index).failing_method = StoreMarkerRequest::kMethod;
   sleep_for(2 * kCommitInterval);
   const SteadyClock::time_point start_time = SteadyClock::now();
-  const RunStatus status = cluster_.call_leader(CancelRunRequest{id});
+  EXPECT_TRUE(cluster_.call_leader(CancelRunRequest{id}));
   EXPECT_FALSE(has_elapsed(start_time, 2s));
-  EXPECT_EQ(status.state, RunState::kCancelled);
-  EXPECT_LT(status.committed_ns, cluster_.get_record(id).committed_ns);
+  EXPECT_EQ(cluster_.get_record(id).end_state, RunState::kCancelled);
+  // No node reports the time of that commit.
+  EXPECT_THROW(cluster_.get_status(id), UnavailableError);
 }
 
 TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnce) {

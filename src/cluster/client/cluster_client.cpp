@@ -67,11 +67,13 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
   for (auto& [key, value] : tags.settings) {
     if (value.size() > kMaxSettingBytes) value.replace(kMaxSettingBytes, value.size(), "...");
   }
+  std::optional<std::uint64_t> deleted_run_count;
+  if (!idempotency_key.empty())
+    deleted_run_count = leader_->call_leader(CountDeletedRunsRequest{idempotency_key});
   std::string id = leader_->call_leader(
       SubmitRunRequest{idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
                        scenario.name, demand, options.execution, scenario.get_epoch_count(),
-                       create_initial_manifest(loaded), std::move(tags),
-                       /*is_key_reusable=*/!idempotency_key.empty()},
+                       create_initial_manifest(loaded), std::move(tags), deleted_run_count},
       bundle);
   return {std::move(id), demand};
 }
@@ -147,12 +149,12 @@ TimeNs ClusterClient::fetch_run(const std::string& run_id,
   return manifest.committed_ns;
 }
 
-RunStatus ClusterClient::cancel_run(const std::string& run_id) {
-  return leader_->call_leader(CancelRunRequest{run_id});
+bool ClusterClient::cancel_run(const std::string& run_id, const RunFilter& filter) {
+  return leader_->call_leader(CancelRunRequest{run_id, /*deletes_data=*/false, filter});
 }
 
-void ClusterClient::delete_run(const std::string& run_id) {
-  leader_->call_leader(CancelRunRequest{.run_id = run_id, .deletes_data = true});
+bool ClusterClient::delete_run(const std::string& run_id, const RunFilter& filter) {
+  return leader_->call_leader(CancelRunRequest{run_id, /*deletes_data=*/true, filter});
 }
 
 std::string ClusterClient::collect_logs(const std::string& run_id) {

@@ -54,11 +54,12 @@ class ClusterClient {
   /// repeated fetch into one directory transfers only what is missing.
   TimeNs fetch_run(const std::string& run_id, const std::filesystem::path& output_directory);
 
-  /// Stops the run, unless it has ended, and keeps its saved output.
-  RunStatus cancel_run(const std::string& run_id);
+  // These two return false, and change nothing, if the run does not match `filter`.
 
+  /// Stops the run, unless it has ended, and keeps its saved output.
+  bool cancel_run(const std::string& run_id, const RunFilter& filter = {});
   /// Stops the run and removes all of its data.
-  void delete_run(const std::string& run_id);
+  bool delete_run(const std::string& run_id, const RunFilter& filter = {});
 
   /// The run's log from every node, each line prefixed with the node's name.
   std::string collect_logs(const std::string& run_id);

@@ -209,20 +209,21 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
   const RunRecord record = decode_run_record(stored->value);
   if (record.is_deleted) throw_unknown_run(record.id);
   // The leader may have stopped before the markers, without which the time must not be reported.
-  std::vector<NodeState> targets;
-  for (const MemberAddress& node : host_.cluster.nodes) {
-    if (node.name != leader.name) targets.push_back({{node.name, get_endpoint(node)}});
-  }
-  std::ranges::rotate(targets, std::ranges::find(targets, host_.self.name, &NodeState::name));
-  targets.push_back({leader});
+  // Its own node does not count: with only one other node, it may report the earlier time.
+  std::vector<NodeRecord> targets = read_node_records(store_);
+  std::erase_if(targets, [&](const NodeRecord& node) { return node.name == leader.name; });
+  std::ranges::rotate(targets, std::ranges::find(targets, host_.self.name, &NodeRecord::name));
   std::size_t marker_count = 0;
   for (auto node = targets.begin(); marker_count < kCopyCount; ++node) {
     if (node == targets.end()) throw_without_leader();
     try {
       transport_->call_method(node->endpoint, StoreMarkerRequest{record}, kStatusTimeout);
       ++marker_count;
-    } catch (const Error&) {
+    } catch (const UnavailableError&) {
       // The next node is tried.
+    } catch (const Error&) {
+      // The node may have a newer record than `record`.
+      throw_without_leader();
     }
   }
   RunStatus status = record.get_status();

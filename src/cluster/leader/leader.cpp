@@ -9,6 +9,14 @@
 #include "storage/object_file.h"
 
 namespace orbitwarp {
+namespace {
+
+/// The id follows from the key, so a repeated request finds its run.
+std::string derive_run_id(const std::string& idempotency_key, std::uint64_t deleted_run_count) {
+  return fmt::format("run-{:016x}", hash_bytes(idempotency_key, deleted_run_count));
+}
+
+}  // namespace
 
 Leader::Leader(const LeaderHost& host, Revision revision, const NodeNames& unreachable_nodes)
     : host_(host),
@@ -53,16 +61,11 @@ bool Leader::has_lost_leadership() const {
          nodes_.get_node(host_.self.name).membership == Membership::kRemoved;
 }
 
-void Leader::refresh_nodes() {
-  for (const MetadataEntry& entry : store_.get_store().get_range(kNodeKeyPrefix)) {
-    nodes_.register_node(nlohmann::json::parse(entry.value));
-  }
-}
-
 nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   store_.confirm_leadership();
   const std::string& method = request.method;
   if (method == SubmitRunRequest::kMethod) return submit_run(request.body, request.attachment);
+  if (method == CountDeletedRunsRequest::kMethod) return count_deleted_runs(request.body);
   if (method == RunStatusRequest::kMethod) return list_statuses(request.body);
   if (method == LocateOutputRequest::kMethod) return locate_output(request.body);
   if (method == CancelRunRequest::kMethod) return cancel_run(request.body);
@@ -73,18 +76,30 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   return describe_cluster();
 }
 
+std::uint64_t Leader::count_deleted_runs(const CountDeletedRunsRequest& request) const {
+  for (std::uint64_t count = 0;; ++count) {
+    const auto record = runs_.find_record(derive_run_id(request.idempotency_key, count));
+    if (!record || !record->is_deleted) return count;
+  }
+}
+
 std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_bundle) {
-  // The id follows from the key, so a repeated request finds its run, unless that was deleted.
-  std::string id;
-  for (std::uint64_t attempt = 0;; ++attempt) {
-    id = fmt::format("run-{:016x}", hash_bytes(request.idempotency_key, attempt));
-    const std::optional<RunRecord> existing = runs_.find_record(id);
-    if (!existing) break;
-    if (existing->is_deleted && request.is_key_reusable) continue;
-    if (existing->input_bundle.checksum == compute_checksum(input_bundle)) return id;
+  std::string id = derive_run_id(request.idempotency_key, request.deleted_run_count.value_or(0));
+  std::optional<RunRecord> record = runs_.find_record(id);
+  if (!record) {
+    record = create_run(id, request, input_bundle);
+  } else if (record->needs_execution()) {
+    runs_.require_markers(*record);
+  }
+  if (record->input_bundle.checksum != compute_checksum(input_bundle)) {
     throw InputError("key \"{}\" belongs to {}, which has other inputs", request.idempotency_key,
                      id);
   }
+  return id;
+}
+
+RunRecord Leader::create_run(const std::string& id, const SubmitRunRequest& request,
+                             ByteView input_bundle) {
   decode_input_bundle(input_bundle);
   scheduler_.check_demand(request.demand);
   const std::shared_ptr<const std::string> reservation = reserve_queue_slot(id);
@@ -92,8 +107,11 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   std::array<ObjectInfo, 2> inputs = {{{"input.bundle"}, {"initial.manifest"}}};
   const Bytes manifest_content = encode_manifest_object(request.manifest);
   run_concurrently(inputs.size(), [&](std::size_t index) {
-    inputs[index] = upload_object(nodes_, host_.self.name, id, inputs[index].name,
-                                  index == 0 ? input_bundle : ByteView(manifest_content));
+    const ByteView content = index == 0 ? input_bundle : ByteView(manifest_content);
+    // Submissions with a key that a user chose can have one id and different inputs.
+    const std::string prefix = request.deleted_run_count ? compute_checksum(content) + "-" : "";
+    inputs[index] =
+        upload_object(nodes_, host_.self.name, id, prefix + inputs[index].name, content);
   });
   const RunRecord submitted{.model_version = kModelVersion,
                             .id = id,
@@ -110,12 +128,13 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
                             .manifest = inputs[1],
                             .size_bytes = 0};
   crash_at_failpoint("submit_after_copies");
-  runs_.update_record(id, [&](RunRecord& record) {
+  RunRecord stored = runs_.update_record(id, [&](RunRecord& record) {
     if (record.sequence == 0) record = submitted;
   });
+  runs_.require_markers(stored);
   crash_at_failpoint("submit_before_response");
   scheduler_.notify_change();
-  return id;
+  return stored;
 }
 
 std::shared_ptr<const std::string> Leader::reserve_queue_slot(const std::string& run_id) {
@@ -138,7 +157,7 @@ std::shared_ptr<const std::string> Leader::reserve_queue_slot(const std::string&
   return reservation;
 }
 
-std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) const {
+std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) {
   if (request.run_id) {
     runs_.wait_for_end(*request.run_id, request.get_max_wait());
     return {scheduler_.get_status(runs_.get_record(*request.run_id))};
@@ -150,7 +169,7 @@ std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) co
   return statuses;
 }
 
-std::vector<RunStatus> Leader::list_status_page(const RunStatusRequest& request) const {
+std::vector<RunStatus> Leader::list_status_page(const RunStatusRequest& request) {
   RunPageQuery query{request.filter, request.max_count};
   if (request.end_run_id) {
     const std::optional<RunRecord> end_record = runs_.find_record(*request.end_run_id);
@@ -187,17 +206,25 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
   }
 }
 
-RunStatus Leader::cancel_run(const CancelRunRequest& request) {
-  return scheduler_.get_status(runs_.update_record(request.run_id, [&](RunRecord& record) {
-    // A deletion that is repeated after a lost response must succeed again.
+bool Leader::cancel_run(const CancelRunRequest& request) {
+  if (request.deletes_data && !runs_.can_store_markers())
+    throw UnavailableError("a deletion is stored on two nodes, but fewer are up; start another");
+  bool is_matched = true;
+  runs_.update_record(request.run_id, [&](RunRecord& record) {
     if (record.sequence == 0 || (record.is_deleted && !request.deletes_data))
       throw_unknown_run(request.run_id);
+    // A request that is repeated after a lost response must succeed again.
+    const bool is_repeated =
+        request.deletes_data ? record.is_deleted : record.end_state == RunState::kCancelled;
+    is_matched = is_repeated || request.filter.matches_status(scheduler_.get_status(record));
+    if (!is_matched) return;
     if (!record.end_state) {
       record.end_state = RunState::kCancelled;
     }
     record.is_deleted |= request.deletes_data;
     ++record.generation;
-  }));
+  });
+  return is_matched;
 }
 
 CollectLogsRequest::Response Leader::collect_logs(const CollectLogsRequest& request) {
@@ -227,9 +254,10 @@ nlohmann::json Leader::describe_cluster() const {
 }
 
 bool Leader::set_membership(const SetMembershipRequest& request) {
+  refresh_nodes();
   const NodeState node = nodes_.get_node(request.name);
   if (request.membership == Membership::kActive) {
-    store_node_record({node.name, node.endpoint, Membership::kActive});
+    node_table_.store_membership(node.name, Membership::kActive);
     return true;
   }
   if (node.membership == Membership::kRemoved) return true;
@@ -238,7 +266,7 @@ bool Leader::set_membership(const SetMembershipRequest& request) {
         std::ranges::count(nodes_.list_nodes(), Membership::kActive, &NodeState::membership);
     if (active_count <= kCopyCount)
       throw InputError("without {}, fewer than two nodes would remain", node.name);
-    store_node_record({node.name, node.endpoint, Membership::kDraining});
+    node_table_.store_membership(node.name, Membership::kDraining);
   }
   if (scheduler_.count_used_slots(node.name) > 0 ||
       replicator_.get_status().under_replicated_count > 0) {
@@ -252,7 +280,7 @@ bool Leader::set_membership(const SetMembershipRequest& request) {
     return false;
   }
   if (contains_member(metadata.previous_members, node.name)) return false;
-  store_node_record({node.name, node.endpoint, Membership::kRemoved});
+  node_table_.store_membership(node.name, Membership::kRemoved);
   return true;
 }
 
@@ -275,11 +303,6 @@ void Leader::add_metadata_members() {
   if (metadata.previous_members.empty() && selected.size() > metadata.members.size()) {
     host_.metadata.set_members(selected, store_.get_fence());
   }
-}
-
-void Leader::store_node_record(const NodeRecord& record) {
-  store_.overwrite_entry(kNodeKeyPrefix + record.name, encode_json(record));
-  nodes_.register_node(record);
 }
 
 }  // namespace orbitwarp

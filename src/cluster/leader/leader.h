@@ -2,6 +2,7 @@
 
 #include "cluster/leader/leader_host.h"
 #include "cluster/leader/queue/scheduler.h"
+#include "cluster/leader/records/node_table.h"
 #include "cluster/leader/replication/replicator.h"
 
 namespace orbitwarp {
@@ -18,8 +19,7 @@ class Leader {
   void stop() { store_.end_leadership(); }
   /// Also true once this node has been removed.
   bool has_lost_leadership() const;
-  /// Reads the nodes that have registered or changed their membership.
-  void refresh_nodes();
+  void refresh_nodes() { node_table_.refresh_nodes(); }
   /// Gives etcd three members once three nodes accept work.
   void add_metadata_members();
 
@@ -30,24 +30,28 @@ class Leader {
   /// Contacts every node, restores the records from their markers, and returns `context_`.
   const LeaderContext& recover_state(const NodeNames& unreachable_nodes);
   void maintain_history(const std::stop_token& stop_token);
+  std::uint64_t count_deleted_runs(const CountDeletedRunsRequest& request) const;
   std::string submit_run(const SubmitRunRequest& request, ByteView input_bundle);
+  /// Returns the record of `id`, which is that of a concurrent submission if that was first.
+  RunRecord create_run(const std::string& id, const SubmitRunRequest& request,
+                       ByteView input_bundle);
   /// Counts the run toward `max_unfinished_runs` until the result is destroyed. Throws Error if the
   /// queue is full.
   std::shared_ptr<const std::string> reserve_queue_slot(const std::string& run_id);
-  std::vector<RunStatus> list_statuses(const RunStatusRequest& request) const;
-  std::vector<RunStatus> list_status_page(const RunStatusRequest& request) const;
+  std::vector<RunStatus> list_statuses(const RunStatusRequest& request);
+  std::vector<RunStatus> list_status_page(const RunStatusRequest& request);
   SavedOutput locate_output(const LocateOutputRequest& request);
-  RunStatus cancel_run(const CancelRunRequest& request);
+  bool cancel_run(const CancelRunRequest& request);
   CollectLogsRequest::Response collect_logs(const CollectLogsRequest& request);
   nlohmann::json describe_cluster() const;
   bool set_membership(const SetMembershipRequest& request);
-  void store_node_record(const NodeRecord& record);
   /// One or three of the nodes that accept work, the current members first.
   std::vector<MemberAddress> select_metadata_members() const;
 
   const LeaderHost& host_;
   NodeDirectory nodes_;
   FencedStore store_;
+  NodeTable node_table_{store_, nodes_};
   LinkMonitor links_;
   RunHistory history_;
   RunTable runs_;

@@ -143,7 +143,16 @@ void HistoryStore::access_database(std::uint64_t min_number,
 
 void HistoryStore::store_batch(const HistoryBatch& batch) {
   access_database(batch.previous_number, [&] {
-    if (batch.number <= batch_number_) return;
+    if (batch.number <= batch_number_) {
+      // If etcd has lost writes, a leader may use a number again for other records.
+      for (const RunRecord& record : batch.records) {
+        if (const auto stored = read_record(record.id); !stored || record.is_newer_than(*stored)) {
+          throw UnavailableError("its history has another batch {}, without this record of run {}",
+                                 batch.number, record.id);
+        }
+      }
+      return;
+    }
     database_->execute_statement("BEGIN");
     for (const RunRecord& record : batch.records) {
       const std::optional<RunRecord> stored = read_record(record.id);

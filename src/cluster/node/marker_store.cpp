@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "cluster/node/record_checks.h"
 #include "storage/json_file.h"
 
 namespace orbitwarp {
@@ -47,11 +48,7 @@ std::mutex& MarkerStore::get_file_mutex(const std::string& run_id) {
 
 void MarkerStore::store_marker(const RunRecord& record) {
   const std::scoped_lock file_lock(get_file_mutex(record.id));
-  if (const auto marker = find_marker(record.id); marker && !record.is_newer_than(*marker)) {
-    if (marker->committed_ns <= record.committed_ns) return;
-    throw UnavailableError("run {} has a commit marker at {} ns, but its record is at {} ns",
-                           record.id, marker->committed_ns, record.committed_ns);
-  }
+  if (!check_marker(find_marker(record.id), record)) return;
   write_json_file(get_path(record.id), kMarkerFormatVersion, {{"record", record}});
   const std::scoped_lock lock(mutex_);
   markers_[record.id] = record;

@@ -13,7 +13,7 @@ class MarkerStore {
  public:
   MarkerStore(std::filesystem::path directory, HistoryStore& history);
 
-  /// Throws UnavailableError if the stored marker has a later committed time.
+  /// Throws Error if `record` lacks the progress of the stored one.
   void store_marker(const RunRecord& record);
   /// The marker, or else the record in the history.
   std::optional<RunRecord> find_marker(const std::string& run_id) const;

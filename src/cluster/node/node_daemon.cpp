@@ -137,14 +137,11 @@ class NodeDaemon {
         download_file(clients_, request.run_id, located, directory);
       });
     });
-    server_.add_raw_handler(
-        StoreObjectRequest::kMethod, [this](const RequestEnvelope& envelope, TlsConnection&) {
-          const StoreObjectRequest request = envelope.body;
-          write_file_durably(store_.create_run_subdirectory(request.run_id, kObjectDirectoryName) /
-                                 request.object.name,
-                             envelope.attachment);
-          return nlohmann::json();
-        });
+    server_.add_raw_handler(StoreObjectRequest::kMethod,
+                            [this](const RequestEnvelope& envelope, TlsConnection&) {
+                              store_.store_object(envelope.body, envelope.attachment);
+                              return nlohmann::json();
+                            });
     server_.add_raw_handler(ReadObjectRequest::kMethod, [this](const RequestEnvelope& envelope,
                                                                TlsConnection& connection) {
       store_.read_object(envelope.body, [&](ByteView chunk) { connection.send_message(chunk); });

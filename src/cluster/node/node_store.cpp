@@ -7,8 +7,10 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/hash.h"
 #include "base/nonce.h"
 #include "cluster/node/node_lock.h"
+#include "cluster/node/record_checks.h"
 #include "storage/direct_file.h"
 #include "storage/json_file.h"
 #include "storage/object_file.h"
@@ -91,7 +93,7 @@ RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
     inventory.object_sizes[entry.path().filename()] = entry.file_size(ignored);
   }
   if (const auto marker = markers_.find_marker(request.run_id))
-    inventory.marker_sequence = marker->sequence;
+    inventory.marker_version = get_record_version(*marker);
   return inventory;
 }
 
@@ -117,7 +119,18 @@ void NodeStore::read_object(const ReadObjectRequest& request,
   consume({});
 }
 
+void NodeStore::store_object(const StoreObjectRequest& request, ByteView content) {
+  const fs::path path =
+      create_run_subdirectory(request.run_id, kObjectDirectoryName) / request.object.name;
+  const std::scoped_lock lock(object_mutexes_[hash_bytes(path.native()) % object_mutexes_.size()]);
+  if (exists(path) && read_file(path) != content)
+    throw Error("object {} of run {} exists with other content", request.object.name,
+                request.run_id);
+  write_file_durably(path, content);
+}
+
 void NodeStore::remove_objects(const RemoveObjectsRequest& request) const {
+  check_removal(markers_.find_marker(request.run_id), request);
   const fs::path directory = get_run_directory(request.run_id);
   if (!request.names) {
     fs::remove_all(directory);
@@ -131,7 +144,7 @@ void NodeStore::remove_objects(const RemoveObjectsRequest& request) const {
 void NodeStore::store_history(const HistoryBatch& batch) {
   // The files go first, since a batch that is stored is never sent again.
   for (const RunRecord& record : batch.records) {
-    if (record.is_deleted) remove_objects({record.id});
+    if (record.is_deleted) remove_objects({record.id, get_record_version(record)});
   }
   history_.store_batch(batch);
   for (const RunRecord& record : batch.records) markers_.remove_marker(record);

@@ -24,6 +24,7 @@ class NodeStore {
   RunInventory list_objects(const ListObjectsRequest& request);
   /// The last chunk is empty, even on failure. Discards the object, and throws, if it is corrupt.
   void read_object(const ReadObjectRequest& request, const std::function<void(ByteView)>& consume);
+  void store_object(const StoreObjectRequest& request, ByteView content);
   void remove_objects(const RemoveObjectsRequest& request) const;
 
   MarkerStore& get_markers() { return markers_; }
@@ -46,6 +47,8 @@ class NodeStore {
   std::atomic<std::uint64_t> version_;
   HistoryStore history_;
   MarkerStore markers_;
+  /// Held by store_object from its comparison to its write.
+  std::array<std::mutex, 64> object_mutexes_;
 };
 
 }  // namespace orbitwarp

@@ -110,7 +110,7 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
   if (is_failpoint_active("slow_commit")) sleep_unless_stopped({}, 200ms);
   // A client that sees `finished` fetches at once.
   const bool needs_recomputation = manifest.is_finished() && has_lost_objects(manifest);
-  leader_.runs.update_record(record_.id, [&](RunRecord& record) {
+  const auto replace_manifest = [&](RunRecord& record) {
     if (record.generation != record_.generation)
       throw FencedError("generation {} is fenced", record_.generation);
     std::swap(record.manifest, object);
@@ -122,7 +122,9 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
     if (record.needs_recomputation && !record.end_state) record.is_suspended = true;
     if (manifest.is_finished()) record.end_run(RunState::kFinished);
     record.needs_recomputation = needs_recomputation;
-  });
+  };
+  record_version_ =
+      get_record_version(leader_.runs.update_record(record_.id, replace_manifest, first_node));
   return object;
 }
 
@@ -139,7 +141,7 @@ void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects
   }
   if (names.empty()) return;
   leader_.nodes.start_background_task(
-      [&nodes = leader_.nodes, request = RemoveObjectsRequest{record_.id, names}] {
+      [&nodes = leader_.nodes, request = RemoveObjectsRequest{record_.id, record_version_, names}] {
         nodes.broadcast(request, kHeartbeatTimeout);
       });
 }

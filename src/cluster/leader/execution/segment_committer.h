@@ -59,6 +59,8 @@ class SegmentCommitter {
 
   const LeaderContext& leader_;
   const RunRecord record_;
+  /// After the last commit.
+  RecordVersion record_version_ = get_record_version(record_);
   Manifest manifest_;
   const std::optional<std::uint64_t> verified_change_count_;
   const double earlier_wall_s_ = manifest_.execution.wall_s;

@@ -52,12 +52,14 @@ Revision FencedStore::write_entry(const std::string& key, const Bytes& value,
   return revision;
 }
 
-void FencedStore::overwrite_entry(const std::string& key, const Bytes& value) {
+Revision FencedStore::write_entry_once(const std::string& key, const Bytes& value,
+                                       std::vector<Transaction::Condition> conditions) {
+  conditions.push_back(get_fence());
   const TransactionResult result =
-      store_.commit_transaction({.conditions = {get_fence()}, .puts = {{key, value}}});
-  if (result.outcome == TransactionOutcome::kConflict) throw_lost_leadership();
-  if (result.outcome != TransactionOutcome::kCommitted)
-    throw UnavailableError("etcd did not confirm the write of {}", key);
+      store_.commit_transaction({.conditions = std::move(conditions), .puts = {{key, value}}});
+  if (result.outcome == TransactionOutcome::kCommitted) return result.revision;
+  confirm_leadership();
+  throw UnavailableError("etcd did not confirm the write of {}", key);
 }
 
 void FencedStore::retry_until_success(const std::function<void()>& attempt) {

@@ -29,8 +29,10 @@ class FencedStore {
   Revision write_entry(const std::string& key, const Bytes& value, Revision expected_revision,
                        std::vector<std::string> deleted_keys = {});
 
-  /// Replaces any value of `key`. Throws UnavailableError if that is not confirmed.
-  void overwrite_entry(const std::string& key, const Bytes& value);
+  /// Replaces the value of `key` if `conditions` hold, and returns its new revision. Throws
+  /// UnavailableError if they do not, or if the write is not confirmed.
+  Revision write_entry_once(const std::string& key, const Bytes& value,
+                            std::vector<Transaction::Condition> conditions);
 
   /// Repeats `attempt` while it throws Error. Throws UnavailableError if the leadership ends first.
   void retry_until_success(const std::function<void()>& attempt);

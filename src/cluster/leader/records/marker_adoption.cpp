@@ -5,34 +5,52 @@
 namespace orbitwarp {
 namespace {
 
-void adopt_marker(RunTable& runs, const RunRecord& marker, const std::string& node_name) {
-  const RunRecord known = runs.find_record(marker.id).value_or(RunRecord());
-  if (known.supersedes(marker)) return;
-  spdlog::warn("restoring run {} from its commit marker on {}", marker.id, node_name);
-  runs.update_record(marker.id, [&](RunRecord& record) {
+using RecordsById = std::map<std::string, RunRecord>;
+
+bool covers_record(const RunRecord& record, const RunRecord& other) {
+  return record.supersedes(other) && !lacks_progress_of(record, other);
+}
+
+bool covers_record(const RecordsById& records, const RunRecord& other) {
+  const auto record = records.find(other.id);
+  return record != records.end() && covers_record(record->second, other);
+}
+
+/// Makes `record` cover `other`. If etcd lost writes between them, neither need follow the other.
+void merge_record(RunRecord& record, RunRecord other) {
+  if (other.is_newer_than(record)) std::swap(record, other);
+  record.sequence = std::max(record.sequence, other.sequence);
+  record.generation = std::max(record.generation, other.generation);
+  if (other.end_state && !record.end_state) {
+    record.end_state = other.end_state;
+    record.failure_reason = other.failure_reason;
+  }
+}
+
+void adopt_record(RunTable& runs, const RunRecord& newest) {
+  runs.restore_record(newest.id, [&](RunRecord& record) {
+    if (covers_record(record, newest)) return;
+    spdlog::warn("restoring run {} from its commit markers and the history", newest.id);
+    merge_record(record, newest);
     // The new generation fences any coordinator that started from the outdated record.
-    const std::uint32_t generation = std::max(record.generation, marker.generation);
-    const std::uint64_t sequence = std::max(record.sequence, marker.sequence);
-    if (marker.is_newer_than(record)) record = marker;
-    record.sequence = sequence;
-    record.generation = generation == 0 ? 0 : generation + 1;
+    if (record.generation > 0) ++record.generation;
   });
 }
 
-/// The markers of `node` that no record of `resident_records`, which is by id, supersedes.
-std::vector<RunRecord> read_unmatched_markers(
-    NodeDirectory& nodes, const NodeState& node,
-    const std::map<std::string, RunRecord>& resident_records) {
-  std::vector<RunRecord> unmatched;
-  for (ListMarkersRequest request;;) {
-    const std::vector<RunRecord> markers = nodes.call_node(node.endpoint, request);
-    std::ranges::copy_if(markers, std::back_inserter(unmatched), [&](const RunRecord& marker) {
-      const auto resident = resident_records.find(marker.id);
-      return resident == resident_records.end() || !resident->second.supersedes(marker);
-    });
-    if (markers.size() < ListMarkersRequest::kMaxCount) return unmatched;
-    request.previous_id = markers.back().id;
+std::vector<RunRecord> read_markers(NodeDirectory& nodes, const NodeState& node) {
+  std::vector<RunRecord> markers;
+  for (ListMarkersRequest request;; request.previous_id = markers.back().id) {
+    const std::vector<RunRecord> page = nodes.call_node(node.endpoint, request);
+    markers.insert(markers.end(), page.begin(), page.end());
+    if (page.size() < ListMarkersRequest::kMaxCount) return markers;
   }
+}
+
+std::vector<std::string> list_ids(const RecordsById& records) {
+  std::vector<std::string> ids;
+  ids.reserve(records.size());
+  for (const auto& [id, record] : records) ids.push_back(id);
+  return ids;
 }
 
 }  // namespace
@@ -43,22 +61,45 @@ bool adopt_markers(const LeaderContext& leader) {
   std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
   if (nodes.size() < min_node_count) throw UnavailableError("fewer than two nodes are up");
 
-  std::map<std::string, RunRecord> resident_records;
+  RecordsById resident_records;
   for (const RunRecord& record : leader.runs.list_resident_records())
     resident_records.emplace(record.id, record);
+  // Only of the runs for which some node knows more than `resident_records`.
+  RecordsById newest_records;
+  const auto add_record = [&](const RunRecord& record) {
+    if (!covers_record(resident_records, record)) merge_record(newest_records[record.id], record);
+  };
+
   std::vector<std::vector<RunRecord>> markers(nodes.size());
   run_concurrently(nodes.size(), [&](std::size_t index) {
-    markers[index] = read_unmatched_markers(leader.nodes, nodes[index], resident_records);
+    markers[index] = read_markers(leader.nodes, nodes[index]);
   });
-  bool is_complete = true;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    for (const RunRecord& marker : markers[index]) {
-      try {
-        adopt_marker(leader.runs, marker, nodes[index].name);
-      } catch (const UnavailableError&) {
-        if (resident_records.contains(marker.id)) throw;
-        is_complete = false;
-      }
+  std::map<std::string, std::size_t> current_marker_counts;
+  for (const std::vector<RunRecord>& node_markers : markers) {
+    for (const RunRecord& marker : node_markers) {
+      add_record(marker);
+      const auto resident = resident_records.find(marker.id);
+      if (resident != resident_records.end() && covers_record(marker, resident->second) &&
+          ++current_marker_counts[marker.id] == kCopyCount)
+        leader.runs.acknowledge_markers(resident->second);
+    }
+  }
+
+  // A node removes a marker once its history has the record.
+  QueryHistoryRequest query{.run_ids = list_ids(resident_records)};
+  std::ranges::move(list_ids(newest_records), std::back_inserter(query.run_ids));
+  const auto histories = leader.nodes.broadcast(query);
+  if (histories.size() < min_node_count)
+    throw UnavailableError("fewer than two nodes can read their history");
+  for (const auto& [node, records] : histories) std::ranges::for_each(records, add_record);
+
+  bool is_complete = histories.size() >= nodes.size();
+  for (const auto& [id, newest] : newest_records) {
+    try {
+      adopt_record(leader.runs, newest);
+    } catch (const UnavailableError&) {
+      if (resident_records.contains(id)) throw;
+      is_complete = false;
     }
   }
   return is_complete;

@@ -1,6 +1,7 @@
 #include "cluster/leader/records/run_table.h"
 
 #include "base/failpoint.h"
+#include "cluster/leader/records/node_table.h"
 
 namespace orbitwarp {
 namespace {
@@ -13,9 +14,9 @@ constexpr std::size_t kMaxDeletedKeys = 100;
 /// A change that saves nothing, such as a cancellation, must also work with one node left.
 constexpr Milliseconds kOptionalMarkerTimeout = 1s;
 
-void store_markers_near(NodeDirectory& nodes, const std::string& first_node,
-                        const RunRecord& record) {
-  nodes.store_copies(nodes.rank_copy_targets(first_node), kCopyCount, kWriteHedgeDelay,
+void store_markers_on(NodeDirectory& nodes, const std::vector<NodeRecord>& targets,
+                      const RunRecord& record) {
+  nodes.store_copies(targets, kCopyCount, kWriteHedgeDelay,
                      [&nodes, request = StoreMarkerRequest{record}](const NodeRecord& node) {
                        nodes.call_node(node.endpoint, request);
                        crash_at_failpoint("commit_after_first_marker");
@@ -41,7 +42,7 @@ RunTable::RunTable(FencedStore& store, NodeDirectory& nodes, RunHistory& history
     : store_(store), nodes_(nodes), history_(history) {
   for (const MetadataEntry& stored : store_.get_store().get_range(kRunKeyPrefix)) {
     const RunRecord record = decode_run_record(stored.value);
-    entries_[record.id] = {record, stored.revision, record};
+    entries_[record.id] = {record, stored.revision, record, record.sequence};
   }
 }
 
@@ -67,17 +68,26 @@ std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
   return archived.empty() ? std::nullopt : std::optional(archived.front());
 }
 
-std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::string>& ids) const {
-  const bool can_commit = can_store_copies();
+std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::string>& ids) {
+  // Two other nodes can store the markers of an unfinished commit and report its time, as
+  // Election::get_status_without_leader does. The earlier time is then no longer true.
+  const bool may_skip_commits =
+      !can_store_markers() && read_node_records(store_.get_store()).size() <= kCopyCount;
   std::vector<RunRecord> records;
   std::vector<std::string> archived_ids;
   for (const std::string& id : ids) {
     std::unique_lock lock(mutex_);
     const auto found = entries_.find(id);
-    const bool skips_change =
-        !can_commit && found != entries_.end() && found->second.confirmed.sequence > 0;
+    const bool skips_change = may_skip_commits && found != entries_.end() &&
+                              found->second.confirmed.sequence > 0 &&
+                              !found->second.has_follower_reports;
     if (const Entry* entry = skips_change ? &found->second : wait_for_change(lock, id)) {
-      records.push_back(entry->get_reported_record());
+      const RunRecord& record = records.emplace_back(entry->get_reported_record());
+      const bool has_result = record.committed_ns > 0 || record.end_state == RunState::kFailed;
+      if (entry->unmarked_sequence == 0 || record.is_deleted || !has_result) continue;
+      const RunRecord confirmed = entry->confirmed;
+      lock.unlock();
+      store_markers(confirmed);
     } else {
       archived_ids.push_back(id);
     }
@@ -89,13 +99,13 @@ std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::st
   return records;
 }
 
-RunRecord RunTable::get_record(const std::string& id) const {
+RunRecord RunTable::get_record(const std::string& id) {
   const std::vector<RunRecord> records = find_reported_records({id});
   if (records.empty()) throw_unknown_run(id);
   return records.front();
 }
 
-std::vector<RunRecord> RunTable::list_page_candidates(const RunPageQuery& query) const {
+std::vector<RunRecord> RunTable::list_page_candidates(const RunPageQuery& query) {
   std::vector<std::string> resident_ids;
   {
     const std::scoped_lock lock(mutex_);
@@ -156,71 +166,175 @@ std::optional<RunRecord> RunTable::lock_entry(const std::string& id) {
   return entry.record.sequence > 0 ? std::optional(entry.record) : std::nullopt;
 }
 
-RunRecord RunTable::update_record(const std::string& id,
-                                  const std::function<void(RunRecord&)>& change) {
+std::pair<RunRecord, RunRecord> RunTable::write_record(
+    const std::string& id, const std::function<void(RunRecord&)>& change) {
   const std::optional<RunRecord> resident = lock_entry(id);
   RunRecord previous = resident.value_or(RunRecord());
   RunRecord record;
   std::unique_lock lock(mutex_);
   Entry& entry = entries_.at(id);
   lock.unlock();
+  const auto abort_change = [&] {
+    lock.lock();
+    entry.is_locked = false;
+    if (!resident) entries_.erase(id);
+    entry_changed_.notify_all();
+  };
   try {
     if (!resident) {
       for (RunRecord& archived : history_.find_records({id})) previous = std::move(archived);
     }
     change(record = previous);
-    ++record.sequence;
-    entry.revision = store_.write_entry(kRunKeyPrefix + id, encode_json(record), entry.revision);
+    if (nlohmann::json(record) != nlohmann::json(previous)) {
+      ++record.sequence;
+      entry.revision = store_.write_entry(kRunKeyPrefix + id, encode_json(record), entry.revision);
+      return {previous, record};
+    }
   } catch (...) {
-    lock.lock();
-    entry.is_locked = false;
-    if (!resident) entries_.erase(id);
-    entry_changed_.notify_all();
+    abort_change();
     throw;
   }
+  abort_change();
+  return {previous, record};
+}
 
-  const bool saves_data = record.manifest != previous.manifest;
-  lock.lock();
-  if (!saves_data && entry.confirmed.sequence == entry.record.sequence) entry.confirmed = record;
+void RunTable::unlock_entry(Entry& entry, const RunRecord& record) {
   entry.record = record;
   entry.is_locked = false;
   entry.change_time = SteadyClock::now();
   entry_changed_.notify_all();
+}
+
+RunRecord RunTable::update_record(const std::string& id,
+                                  const std::function<void(RunRecord&)>& change,
+                                  const std::string& manifest_node) {
+  const bool has_follower_reports = nodes_.list_nodes().size() > kCopyCount;
+  const auto [previous, record] = write_record(id, change);
+  if (record.sequence == previous.sequence) return record;
+  const bool saves_data = record.manifest != previous.manifest;
+  const bool ends_run = !saves_data && lacks_progress_of(previous, record);
+  // Readers wait meanwhile, since the entry is locked.
+  if (ends_run) post_markers_to_all(record);
+  const bool has_markers = ends_run && store_markers_briefly(record);
+
+  std::unique_lock lock(mutex_);
+  Entry& entry = entries_.at(id);
+  if (saves_data) {
+    entry.manifest_node = manifest_node;
+    entry.has_follower_reports = has_follower_reports;
+  } else if (entry.confirmed.sequence == entry.record.sequence) {
+    entry.confirmed = record;
+  }
+  if (ends_run && !has_markers && record.end_state == RunState::kFailed)
+    entry.unmarked_sequence = record.sequence;
+  unlock_entry(entry, record);
   RunRecord result = saves_data ? record : entry.get_reported_record();
   lock.unlock();
   if (saves_data) {
     confirm_commit(record);
-  } else {
-    store_markers_briefly(record);
+  } else if (!ends_run && store_markers_briefly(record)) {
+    acknowledge_markers(record);
   }
   return result;
+}
+
+void RunTable::restore_record(const std::string& id,
+                              const std::function<void(RunRecord&)>& change) {
+  const auto [previous, record] = write_record(id, change);
+  if (record.sequence == previous.sequence) return;
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = entries_.at(id);
+  entry.confirmed = record;
+  entry.unmarked_sequence = record.sequence;
+  unlock_entry(entry, record);
 }
 
 void RunTable::confirm_commit(const RunRecord& record) {
   crash_at_failpoint("commit_after_swap");
   pause_at_failpoint("before_markers");
-  store_.retry_until_success([&] { store_markers(record); });
+  if (record.end_state) post_markers_to_all(record);
+  const auto find_entry = [&] {
+    const auto entry = entries_.find(record.id);
+    const bool is_current =
+        entry != entries_.end() && entry->second.record.manifest == record.manifest;
+    return is_current ? &entry->second : nullptr;
+  };
+  // The nodes refuse `record` itself once a cancellation or a restored record has followed it.
+  store_.retry_until_success([&] {
+    std::unique_lock lock(mutex_);
+    const Entry* entry = find_entry();
+    if (entry == nullptr) return;
+    const RunRecord latest = entry->record;
+    lock.unlock();
+    store_markers(latest);
+  });
   crash_at_failpoint("commit_after_markers");
   const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(record.id);
-  if (entry != entries_.end() && entry->second.record.manifest == record.manifest)
-    entry->second.confirmed = entry->second.record;
+  Entry* entry = find_entry();
+  if (entry == nullptr) throw UnavailableError("the record of run {} has changed", record.id);
+  entry->confirmed = entry->record;
   entry_changed_.notify_all();
 }
 
+bool RunTable::can_store_markers() const {
+  return std::cmp_greater_equal(std::ranges::count_if(nodes_.list_nodes(), &NodeState::is_up),
+                                kCopyCount);
+}
+
+std::vector<NodeRecord> RunTable::rank_marker_targets(const std::string& id) const {
+  std::string first_node = store_.get_leader_name();
+  if (const std::scoped_lock lock(mutex_);
+      entries_.contains(id) && !entries_.at(id).manifest_node.empty())
+    first_node = entries_.at(id).manifest_node;
+  const std::vector<NodeState> nodes = nodes_.list_nodes();
+  std::vector<NodeRecord> targets = nodes_.rank_copy_targets(first_node);
+  std::ranges::copy_if(nodes, std::back_inserter(targets),
+                       [](const NodeState& node) { return node.is_up() && !node.accepts_work(); });
+  // A node that changed its membership between the two lists must not count twice.
+  NodeNames names;
+  std::erase_if(targets, [&](const NodeRecord& node) { return !names.insert(node.name).second; });
+  return targets;
+}
+
 void RunTable::store_markers(const RunRecord& record) {
-  store_markers_near(nodes_, store_.get_leader_name(), record);
+  store_markers_on(nodes_, rank_marker_targets(record.id), record);
+  acknowledge_markers(record);
+}
+
+void RunTable::require_markers(const RunRecord& record) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = entries_.find(record.id);
+    if (entry == entries_.end() || (entry->second.unmarked_sequence == 0 &&
+                                    entry->second.confirmed.sequence >= record.sequence))
+      return;
+  }
+  store_markers(record);
+}
+
+void RunTable::acknowledge_markers(const RunRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(record.id);
+  if (entry != entries_.end() && record.sequence >= entry->second.unmarked_sequence)
+    entry->second.unmarked_sequence = 0;
+}
+
+void RunTable::post_markers_to_all(const RunRecord& record) {
+  for (const NodeState& node : nodes_.list_nodes()) {
+    if (node.is_up()) nodes_.post_request(node.endpoint, StoreMarkerRequest{record});
+  }
 }
 
 /// If this fails, the replicator stores them later.
-void RunTable::store_markers_briefly(const RunRecord& record) {
-  if (!can_store_copies()) return;
-  const auto stored = std::make_shared<WakeupEvent>();
-  nodes_.start_background_task([&nodes = nodes_, name = store_.get_leader_name(), record, stored] {
-    store_markers_near(nodes, name, record);
-    stored->notify();
-  });
-  stored->wait_for({}, kOptionalMarkerTimeout);
+bool RunTable::store_markers_briefly(const RunRecord& record) {
+  if (!can_store_markers()) return false;
+  const auto stored = std::make_shared<std::stop_source>();
+  nodes_.start_background_task(
+      [&nodes = nodes_, targets = rank_marker_targets(record.id), record, stored] {
+        store_markers_on(nodes, targets, record);
+        stored->request_stop();
+      });
+  return !sleep_unless_stopped(stored->get_token(), kOptionalMarkerTimeout);
 }
 
 bool RunTable::archive_ended_runs() {

@@ -18,19 +18,21 @@ class RunTable {
   /// Also returns the record of a deleted run. Throws UnavailableError if a change is stuck.
   std::optional<RunRecord> find_record(const std::string& id) const;
 
-  // The next three are for clients, and omit deleted runs. While too few nodes are up for a commit
-  // to finish, they show the output before that commit, so they must not guide a deletion of
-  // objects.
+  // The next three are for clients, and omit deleted runs. They throw UnavailableError rather than
+  // show a time or a failure that lacks its markers. While one node of a two-node cluster is down,
+  // they show the output before an unfinished commit, so they must not guide a deletion of objects.
 
   /// Throws InputError for an unknown run.
-  RunRecord get_record(const std::string& id) const;
+  RunRecord get_record(const std::string& id);
   /// The records of those runs that exist, in the order of submission.
-  std::vector<RunRecord> find_reported_records(const std::vector<std::string>& ids) const;
+  std::vector<RunRecord> find_reported_records(const std::vector<std::string>& ids);
   /// A superset of the page, in the order of submission: it has all resident records before the
   /// end of the page, since their states depend on more than the record.
-  std::vector<RunRecord> list_page_candidates(const RunPageQuery& query) const;
+  std::vector<RunRecord> list_page_candidates(const RunPageQuery& query);
 
   bool can_store_copies() const { return nodes_.count_active_nodes() >= kCopyCount; }
+  /// Unlike copies, markers also go to a draining node.
+  bool can_store_markers() const;
 
   /// Returns once the run needs no execution, or after `timeout`.
   void wait_for_end(const std::string& id, Milliseconds timeout) const;
@@ -42,11 +44,20 @@ class RunTable {
 
   /// Applies `change`, which may throw to refuse it, to the record of `id` or to a new one. Blocks
   /// while etcd is unavailable, and, if the manifest changes, until two nodes have the marker.
-  /// Throws UnavailableError if the leadership ends first.
-  RunRecord update_record(const std::string& id, const std::function<void(RunRecord&)>& change);
+  /// Throws UnavailableError if the leadership ends first. An unchanged record is not written. The
+  /// markers go to `manifest_node`, by default the leader, and to its partner.
+  RunRecord update_record(const std::string& id, const std::function<void(RunRecord&)>& change,
+                          const std::string& manifest_node = "");
+  /// Like update_record, for a change that etcd has lost. It leaves the markers to the first
+  /// reader.
+  void restore_record(const std::string& id, const std::function<void(RunRecord&)>& change);
 
   /// Throws UnavailableError unless two nodes store the marker.
   void store_markers(const RunRecord& record);
+  /// Calls store_markers, unless the run is not resident or is known to have them.
+  void require_markers(const RunRecord& record);
+  /// Notes that two nodes have `record` as their marker.
+  void acknowledge_markers(const RunRecord& record);
 
   /// Moves a batch of ended runs to the history. Returns false if none was due. It uses the
   /// methods of RunHistory that are not thread-safe.
@@ -57,8 +68,14 @@ class RunTable {
     /// As in etcd. A sequence of 0 means that it is not there yet.
     RunRecord record;
     Revision revision = kAbsentRevision;
-    /// The last record whose manifest has its markers.
+    /// The last record that follows no unfinished commit of this leader.
     RunRecord confirmed;
+    /// If not 0: the sequence of an inherited, restored or failed record that may lack its markers.
+    std::uint64_t unmarked_sequence = 0;
+    /// The first choice for the markers. Empty for the leader.
+    std::string manifest_node;
+    /// The cluster had more than two nodes at the last commit.
+    bool has_follower_reports = false;
     /// A thread is writing the key.
     bool is_locked = false;
     SteadyClock::time_point change_time = SteadyClock::now();
@@ -72,8 +89,17 @@ class RunTable {
   const Entry* wait_for_change(std::unique_lock<std::mutex>& lock, const std::string& id) const;
   /// Returns the resident record, if there is one.
   std::optional<RunRecord> lock_entry(const std::string& id);
+  /// Writes the changed record to etcd, and leaves its entry locked. Returns the previous and the
+  /// new record, which have the same sequence, and an unlocked entry, if nothing has changed.
+  std::pair<RunRecord, RunRecord> write_record(const std::string& id,
+                                               const std::function<void(RunRecord&)>& change);
+  /// Ends the change that write_record began. The caller holds `mutex_`.
+  void unlock_entry(Entry& entry, const RunRecord& record);
   void confirm_commit(const RunRecord& record);
-  void store_markers_briefly(const RunRecord& record);
+  std::vector<NodeRecord> rank_marker_targets(const std::string& id) const;
+  void post_markers_to_all(const RunRecord& record);
+  /// Returns false if two nodes have not stored the marker within a short timeout.
+  bool store_markers_briefly(const RunRecord& record);
   void erase_archived_records(std::span<const RunRecord> records);
 
   FencedStore& store_;

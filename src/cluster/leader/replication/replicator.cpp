@@ -124,7 +124,7 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   check.generation = record->generation;
   if (record->is_deleted) {
     leader_.runs.store_markers(*record);
-    leader_.nodes.broadcast(RemoveObjectsRequest{run_id});
+    leader_.nodes.broadcast(RemoveObjectsRequest{run_id, get_record_version(*record)});
     check.loss_time.reset();
     return;
   }
@@ -132,6 +132,7 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   check.record_copies(copies);
   if (update_loss(*record, copies)) return;
   if (!copies.has_markers()) leader_.runs.store_markers(*record);
+  copies.post_markers();
   if (copies.is_complete()) {
     check.loss_time.reset();
     copies.remove_garbage();

@@ -51,7 +51,7 @@ bool RunCopies::has_inputs() const {
 
 bool RunCopies::has_markers() const {
   return count_active_nodes(locations_, [&](const RunInventory& inventory) {
-           return inventory.marker_sequence >= record_.sequence;
+           return inventory.marker_version >= get_record_version(record_);
          }) >= std::min(kCopyCount, active_node_count_);
 }
 
@@ -115,6 +115,13 @@ void RunCopies::repair_objects(ObjectKind kind) {
   if (!failure.empty()) throw UnavailableError("{}", failure);
 }
 
+void RunCopies::post_markers() {
+  for (const auto& [node, inventory] : locations_.get_inventories()) {
+    if (!inventory.object_sizes.empty() && inventory.marker_version < get_record_version(record_))
+      nodes_.post_request(node.endpoint, StoreMarkerRequest{record_});
+  }
+}
+
 /// Only objects of fenced generations are garbage. They can never be committed, so this is safe
 /// even on a leader that has been replaced without knowing it.
 void RunCopies::remove_garbage() {
@@ -122,6 +129,8 @@ void RunCopies::remove_garbage() {
   const bool may_be_copying = record_.needs_execution() || needs_repair(ObjectKind::kOutput);
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations_.get_inventories()) {
+    // That node would refuse the removal, but one without the marker would not.
+    if (inventory.marker_version > get_record_version(record_)) return;
     for (const auto& [name, size_bytes] : inventory.object_sizes) {
       if (may_be_copying && name.ends_with(".tmp")) continue;
       if (find_generation_counter(name).value_or(record_.generation) < record_.generation)
@@ -130,7 +139,8 @@ void RunCopies::remove_garbage() {
   }
   for (const ObjectInfo& object : objects_) garbage.erase(object.name);
   if (garbage.empty()) return;
-  nodes_.broadcast(RemoveObjectsRequest{record_.id, std::vector(garbage.begin(), garbage.end())});
+  nodes_.broadcast(RemoveObjectsRequest{record_.id, get_record_version(record_),
+                                        std::vector(garbage.begin(), garbage.end())});
 }
 
 }  // namespace orbitwarp

@@ -33,6 +33,8 @@ class RunCopies {
 
   /// Makes the missing copies. Throws UnavailableError if one fails.
   void repair_objects(ObjectKind kind);
+  /// Sends the record to each node that holds an object, so that it survives as long as the data.
+  void post_markers();
   void remove_garbage();
 
  private:
