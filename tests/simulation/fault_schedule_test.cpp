@@ -201,6 +201,45 @@ TEST(FaultScheduleTest, PromisesHoldWithTimeRanges) {
   EXPECT_GE(joining_count, count / 2);
 }
 
+/// Two clients submit with one key, and one more per node polls only that node.
+void execute_shared_run_schedule(std::uint64_t seed) {
+  SimulatedCluster cluster(seed, 2 + seed % 3);
+  FaultInjector injector(cluster);
+  std::vector<ClientRun> runs(1);
+  ClientRun& run = runs.front();
+  const auto poll_node = [&](std::size_t index) {
+    wait_until("the node reports the end", [&] {
+      const TimeNs min_committed_ns = run.committed_ns;
+      const std::optional<RunStatus> status = cluster.query_status(index, run.id);
+      if (!status) return false;
+      EXPECT_GE(status->committed_ns, min_committed_ns) << "node" << index;
+      run.committed_ns = std::max(run.committed_ns, status->committed_ns);
+      return status->has_ended();
+    });
+  };
+  run_concurrently(3, [&](std::size_t index) {
+    if (index > 0) {
+      sleep_for(draw_duration(8s));
+      return injector.inject_random_fault();
+    }
+    std::array<std::string, 2> ids;
+    run_concurrently(ids.size(), [&](std::size_t client) { ids[client] = cluster.submit_run("key", 8); });
+    EXPECT_EQ(ids[0], ids[1]);
+    run.id = ids[0];
+    run_concurrently(cluster.get_node_count(), poll_node);
+  });
+  check_final_state(cluster, runs);
+}
+
+TEST(FaultScheduleTest, PromisesHoldOnEveryNodeOfSmallClusters) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 2);
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(execute_shared_run_schedule(seed));
+  }
+}
+
 TEST(FaultScheduleTest, SeedDeterminesTheSchedule) {
   EXPECT_EQ(execute_schedule(5).end_time, execute_schedule(5).end_time);
 }

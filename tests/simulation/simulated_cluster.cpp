@@ -8,7 +8,6 @@
 namespace orbitwarp {
 namespace {
 
-constexpr std::size_t kMemberCount = 3;
 constexpr Milliseconds kMaxLatency = 3ms;
 constexpr Milliseconds kRetransmissionInterval = 500ms;
 /// Longer than any sequence of faults.
@@ -115,13 +114,13 @@ class SimulatedCluster::Transport final : public NodeTransport {
 };
 
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::size_t node_count)
-    : daemons_(node_count) {
+    : member_count_(node_count < 3 ? 1 : 3), daemons_(node_count) {
   reset_simulation(seed);
   etcd_.observe_put = std::bind_front(&StorageChecker::check_put, &checker_);
   for (std::size_t index = 0; index < node_count; ++index) {
     const std::string name = fmt::format("node{}", index);
     file_.nodes.push_back(make_member_address(name, name, kDefaultNodePort));
-    machines_.push_back({name, index < kMemberCount});
+    machines_.push_back({name, index < member_count_});
   }
   for (std::size_t index = 0; index < node_count; ++index) start_node(index);
 }
@@ -139,8 +138,8 @@ void SimulatedCluster::start_node(std::size_t index) {
   const auto find_named_peer = [=, this](const std::string& name) {
     return find_peer(index, get_node_index(name));
   };
-  const MetadataStatus status{.members = {file_.nodes.begin(), file_.nodes.begin() + kMemberCount},
-                              .is_voter = index < kMemberCount};
+  const MetadataStatus status{.members = {file_.nodes.begin(), file_.nodes.begin() + member_count_},
+                              .is_voter = index < member_count_};
   daemons_[index].reset(new Daemon{
       index, {machines_[index], checker_, find_named_peer}, {etcd_, status, has_quorum}});
   Daemon& daemon = *daemons_[index];
@@ -200,8 +199,9 @@ FakeNode* SimulatedCluster::find_peer(std::size_t caller, std::size_t peer) cons
 }
 
 bool SimulatedCluster::reaches_quorum(std::size_t caller) const {
-  for (std::size_t member = 0; member < kMemberCount; ++member) {
-    for (std::size_t other = 0; other < kMemberCount; ++other) {
+  if (member_count_ == 1) return find_peer(caller, 0) != nullptr;
+  for (std::size_t member = 0; member < member_count_; ++member) {
+    for (std::size_t other = 0; other < member_count_; ++other) {
       if (other != member && find_peer(caller, member) != nullptr &&
           find_peer(member, other) != nullptr)
         return true;
@@ -221,6 +221,17 @@ nlohmann::json SimulatedCluster::call_any_node(const RequestEnvelope& request) {
     } catch (const Error& error) {
       if (!is_transient_error(error) || has_elapsed(start_time, kClientTimeout)) throw;
     }
+  }
+}
+
+std::optional<RunStatus> SimulatedCluster::query_status(std::size_t index, const std::string& run_id) {
+  try {
+    return Transport(*this, nullptr)
+        .call_method(get_endpoint(file_.nodes[index]), RunStatusRequest{run_id}, 2 * kRequestTimeout)
+        .at(0);
+  } catch (const Error& error) {
+    if (!is_transient_error(error)) throw;
+    return std::nullopt;
   }
 }
 

@@ -9,7 +9,7 @@
 namespace orbitwarp {
 
 /// The real election and leader on each of several fake nodes, with a network that can be cut. The
-/// first three nodes are the members of a FakeEtcd.
+/// first three nodes, or the first of two, are the members of a FakeEtcd.
 class SimulatedCluster {
  public:
   SimulatedCluster(std::uint64_t seed, std::size_t node_count);
@@ -47,6 +47,8 @@ class SimulatedCluster {
   RunStatus get_status(const std::string& run_id) {
     return call_leader(RunStatusRequest{run_id}).at(0);
   }
+  /// One request to the node `index`. Returns nothing if it is unavailable.
+  std::optional<RunStatus> query_status(std::size_t index, const std::string& run_id);
   std::size_t find_leader() {
     return get_node_index(call_leader(ClusterStatusRequest()).at("leader"));
   }
@@ -60,6 +62,7 @@ class SimulatedCluster {
   FakeNode* find_peer(std::size_t caller, std::size_t peer) const;
   bool reaches_quorum(std::size_t caller) const;
 
+  const std::size_t member_count_;
   ClusterFile file_;
   StorageChecker checker_;
   FakeEtcd etcd_;

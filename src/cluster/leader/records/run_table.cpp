@@ -214,7 +214,7 @@ RunRecord RunTable::update_record(const std::string& id,
   const bool saves_data = record.manifest != previous.manifest;
   const bool ends_run = !saves_data && lacks_progress_of(previous, record);
   // Readers wait meanwhile, since the entry is locked.
-  if (ends_run) post_markers_to_all(record);
+  if (ends_run) post_markers(record);
   const bool has_markers = ends_run && store_markers_briefly(record);
 
   std::unique_lock lock(mutex_);
@@ -252,7 +252,8 @@ void RunTable::restore_record(const std::string& id,
 void RunTable::confirm_commit(const RunRecord& record) {
   crash_at_failpoint("commit_after_swap");
   pause_at_failpoint("before_markers");
-  if (record.end_state) post_markers_to_all(record);
+  // The committed time then outlasts both copies of the output, as the inputs do.
+  post_markers(record, record.end_state ? SIZE_MAX : kCopyCount + 1);
   const auto find_entry = [&] {
     const auto entry = entries_.find(record.id);
     const bool is_current =
@@ -319,10 +320,10 @@ void RunTable::acknowledge_markers(const RunRecord& record) {
     entry->second.unmarked_sequence = 0;
 }
 
-void RunTable::post_markers_to_all(const RunRecord& record) {
-  for (const NodeState& node : nodes_.list_nodes()) {
-    if (node.is_up()) nodes_.post_request(node.endpoint, StoreMarkerRequest{record});
-  }
+void RunTable::post_markers(const RunRecord& record, std::size_t max_count) {
+  const std::vector<NodeRecord> targets = rank_marker_targets(record.id);
+  for (std::size_t index = kCopyCount; index < std::min(max_count, targets.size()); ++index)
+    nodes_.post_request(targets[index].endpoint, StoreMarkerRequest{record});
 }
 
 /// If this fails, the replicator stores them later.

@@ -97,7 +97,9 @@ class RunTable {
   void unlock_entry(Entry& entry, const RunRecord& record);
   void confirm_commit(const RunRecord& record);
   std::vector<NodeRecord> rank_marker_targets(const std::string& id) const;
-  void post_markers_to_all(const RunRecord& record);
+  /// Sends the marker, without waiting, to those of the first `max_count` targets that follow the
+  /// two of store_markers.
+  void post_markers(const RunRecord& record, std::size_t max_count = SIZE_MAX);
   /// Returns false if two nodes have not stored the marker within a short timeout.
   bool store_markers_briefly(const RunRecord& record);
   void erase_archived_records(std::span<const RunRecord> records);

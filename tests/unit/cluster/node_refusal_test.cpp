@@ -1,0 +1,64 @@
+// The requests that a node refuses because they would destroy or misreport what it stores.
+#include <gtest/gtest.h>
+
+#include "base/temporary_directory.h"
+#include "cluster/node/node_store.h"
+
+namespace orbitwarp {
+namespace {
+
+class NodeRefusalTest : public testing::Test {
+ protected:
+  NodeRefusalTest() { store_.store_object({"run", {"object"}}, "first"); }
+
+  const TemporaryDirectory directory_;
+  NodeStore store_{directory_.get_path(), "node"};
+  const std::filesystem::path path_ = store_.get_run_directory("run") / "objects/object";
+  const RunRecord record_{.id = "run",
+                          .sequence = 5,
+                          .input_bundle = {"object"},
+                          .initial_manifest = {"object"},
+                          .committed_ns = 2,
+                          .manifest = {"object"},
+                          .end_state = RunState::kCancelled};
+};
+
+TEST_F(NodeRefusalTest, ObjectIsNotReplacedByOtherContent) {
+  EXPECT_NO_THROW(store_.store_object({"run", {"object"}}, "first"));
+  EXPECT_THROW(store_.store_object({"run", {"object"}}, "other"), Error);
+  EXPECT_EQ(read_file(path_), "first");
+}
+
+TEST_F(NodeRefusalTest, RemovalFromAnOlderRecordIsRefused) {
+  const std::vector<std::string> names = {"object"};
+  const RemoveObjectsRequest outdated{"run", {.committed_ns = 1, .sequence = 9}, names};
+  store_.get_markers().store_marker(record_);
+  EXPECT_THROW(store_.remove_objects(outdated), Error);
+  store_.store_history({0, 1, {record_}});
+  EXPECT_THROW(store_.remove_objects(outdated), Error);
+  EXPECT_THROW(store_.remove_objects({"run", get_record_version(record_)}), Error);
+  EXPECT_TRUE(exists(path_));
+  store_.remove_objects({"run", get_record_version(record_), names});
+  EXPECT_FALSE(exists(path_));
+}
+
+TEST_F(NodeRefusalTest, MarkerWithoutTheStoredEndStateIsRefused) {
+  store_.get_markers().store_marker(record_);
+  RunRecord restarted = record_;
+  restarted.end_state.reset();
+  ++restarted.sequence;
+  EXPECT_THROW(store_.get_markers().store_marker(restarted), Error);
+}
+
+TEST_F(NodeRefusalTest, BatchWithAUsedNumberAndOtherRecordsIsNotAcknowledged) {
+  store_.store_history({0, 1, {record_}});
+  EXPECT_NO_THROW(store_.store_history({0, 1, {record_}}));
+  RunRecord other = record_;
+  other.id = "other";
+  store_.get_markers().store_marker(other);
+  EXPECT_THROW(store_.store_history({0, 1, {other}}), UnavailableError);
+  EXPECT_TRUE(store_.get_markers().find_marker(other.id).has_value());
+}
+
+}  // namespace
+}  // namespace orbitwarp
