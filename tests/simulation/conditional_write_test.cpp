@@ -73,7 +73,8 @@ TEST(ConditionalWriteTest, ConcurrentDrainsLeaveTwoActiveNodes) {
     std::size_t refusal_count = 0;
     run_concurrently(cluster.get_node_count(), [&](std::size_t index) {
       try {
-        cluster.call_leader(SetMembershipRequest{cluster.get_machine(index).name, Membership::kDraining});
+        cluster.call_leader(
+            SetMembershipRequest{cluster.get_machine(index).name, Membership::kDraining});
       } catch (const InputError&) {
         ++refusal_count;
       }

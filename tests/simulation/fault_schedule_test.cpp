@@ -223,7 +223,8 @@ void execute_shared_run_schedule(std::uint64_t seed) {
       return injector.inject_random_fault();
     }
     std::array<std::string, 2> ids;
-    run_concurrently(ids.size(), [&](std::size_t client) { ids[client] = cluster.submit_run("key", 8); });
+    run_concurrently(ids.size(),
+                     [&](std::size_t client) { ids[client] = cluster.submit_run("key", 8); });
     EXPECT_EQ(ids[0], ids[1]);
     run.id = ids[0];
     run_concurrently(cluster.get_node_count(), poll_node);

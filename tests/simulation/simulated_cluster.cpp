@@ -224,10 +224,12 @@ nlohmann::json SimulatedCluster::call_any_node(const RequestEnvelope& request) {
   }
 }
 
-std::optional<RunStatus> SimulatedCluster::query_status(std::size_t index, const std::string& run_id) {
+std::optional<RunStatus> SimulatedCluster::query_status(std::size_t index,
+                                                        const std::string& run_id) {
   try {
     return Transport(*this, nullptr)
-        .call_method(get_endpoint(file_.nodes[index]), RunStatusRequest{run_id}, 2 * kRequestTimeout)
+        .call_method(get_endpoint(file_.nodes[index]), RunStatusRequest{run_id},
+                     2 * kRequestTimeout)
         .at(0);
   } catch (const Error& error) {
     if (!is_transient_error(error)) throw;

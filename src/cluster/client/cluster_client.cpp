@@ -56,6 +56,9 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
                                        RunTags tags, const std::string& idempotency_key) {
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, options);
+  // A request would carry U+FFFD for each invalid byte, so that different keys became equal.
+  if (nlohmann::json::parse(encode_json(idempotency_key)) != idempotency_key)
+    throw InputError("--key: expected UTF-8 text");
   const Bytes bundle = encode_input_bundle(loaded.bundle);
   if (bundle.size() > kMaxMessageBytes) {
     throw InputError("the scenario's files have {} bytes; the upload limit is {}", bundle.size(),
