@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/flow_option.h"
 #include "study/compare.h"
 
 namespace orbitwarp {
@@ -36,9 +37,14 @@ void add_compare_command(CLI::App& app) {
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      .add_option("--flow", request->report_flows,
-                  "A flow for the report's time series and map (default: the traced flows, and a "
-                  "busy one of each other traffic table)")
+      .add_option_function<std::vector<std::string>>(
+          "--flow",
+          [=](const std::vector<std::string>& values) {
+            for (const std::string& text : values)
+              request->report_flows.push_back(parse_flow_id(text));
+          },
+          "A flow for the report's time series and map (default: the traced flows, and a "
+          "busy one of each other traffic table)")
       ->type_name("ID")
       ->allow_extra_args(false)
       ->needs("--output");

@@ -6,6 +6,7 @@
 #include "analysis/explain.h"
 #include "cli/commands.h"
 #include "cli/flow_option.h"
+#include "cli/run_arguments.h"
 
 namespace orbitwarp {
 namespace {
@@ -36,7 +37,7 @@ void add_explain_command(CLI::App& app) {
   command
       .add_option("--top", arguments->options.max_entry_count,
                   "The most entries of each list (default: 5)")
-      ->check(CLI::Range(1, 1000))
+      ->transform(create_count_validator(1000))
       ->type_name("N");
   command.add_flag("--json", arguments->is_json, "Print JSON");
   command.footer(

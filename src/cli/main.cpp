@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/errors.h"
+#include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/standard_streams.h"
 
@@ -18,7 +19,7 @@ constexpr int kExitBadInput = 2;
 void execute_command(CLI::App& app, int argument_count, char** arguments) {
   defer_stream_errors();
   try {
-    app.parse(argument_count, arguments);
+    parse_command_line(app, {arguments + 1, arguments + argument_count});
   } catch (const CLI::Success& request) {
     std::ostringstream text;
     app.exit(request, text);
