@@ -11,7 +11,7 @@
 
 namespace orbitwarp {
 
-inline constexpr int kRunRecordFormatVersion = 3;
+inline constexpr int kRunRecordFormatVersion = 4;
 
 /// What a run needs from the scheduler.
 struct RunDemand {
@@ -68,8 +68,10 @@ struct RunRecord {
   std::optional<std::uint64_t> size_bytes;
   /// No copy of some committed object is left.
   bool needs_recomputation = false;
+  /// If not empty, a recomputation failed with this error, and another would fail too.
+  std::string recomputation_error;
   /// If not empty, the run is *lost*: no node has some saved object, and nothing can recompute it.
-  /// That ends only if a disk with a copy returns.
+  /// That ends if a disk with a copy returns, or a recomputation becomes possible.
   std::string loss_reason;
 
   /// kFinished, kFailed or kCancelled.
@@ -97,10 +99,13 @@ struct RunRecord {
     return sequence >= marker.sequence && !marker.is_newer_than(*this);
   }
 
-  /// Also fences the current generation, which makes its uncommitted objects garbage.
+  /// Also fences the current generation, which makes its uncommitted objects garbage. A run that
+  /// has ended keeps its state and its reason.
   void end_run(RunState state, std::string reason = "") {
-    end_state = state;
-    failure_reason = std::move(reason);
+    if (!end_state) {
+      end_state = state;
+      failure_reason = std::move(reason);
+    }
     needs_recomputation = false;
     ++generation;
   }
@@ -142,7 +147,7 @@ struct RunRecord {
                          initial_manifest, generation, restarts, committed_ns, committed_epoch,
                          committed_digest, manifest, mode, needs_recomputation, end_state,
                          failure_reason, is_deleted, tags, submission_time_s, suspensions,
-                         is_suspended, size_bytes, loss_reason)
+                         is_suspended, size_bytes, loss_reason, recomputation_error)
 };
 
 [[noreturn]] inline void throw_unknown_run(const std::string& id) {

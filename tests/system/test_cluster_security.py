@@ -38,7 +38,7 @@ def exchange_bytes(cluster, request):
 
 
 def read_log(cluster, run_id, model_version=4):
-    versions = {"protocol_version": 3, "model_version": model_version}
+    versions = {"protocol_version": 4, "model_version": model_version}
     request = {"method": "read_log", "body": {"run_id": run_id}, "has_attachment": False}
     message = json.dumps(versions | request).encode()
     return exchange_bytes(cluster, struct.pack("<I", len(message)) + message)

@@ -24,6 +24,10 @@ class Coordinator {
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
   /// After has_ended(): the next generation will fail too, until space or a lost copy is back.
   bool is_blocked() const { return is_blocked_; }
+  /// After has_ended(): the generation was a recomputation, and a repetition would fail too.
+  bool is_recomputation_impossible() const {
+    return record_.needs_recomputation && failure_ && failure_->kind == MachineFailed::Kind::kFatal;
+  }
 
   /// Ends the generation after its next commit, without a failure.
   void request_suspension() { is_suspending_ = true; }

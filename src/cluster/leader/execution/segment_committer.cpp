@@ -25,9 +25,11 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
                                 const std::string& holder, const std::vector<ObjectInfo>& objects,
                                 const CopyTarget& preferred) {
   if (is_failpoint_active("skip_second_copy")) return "";
-  const Endpoint source = nodes.get_node(holder).endpoint;
+  const NodeState source = nodes.get_node(holder);
+  // The copy on a draining node does not count.
+  const std::size_t copy_count = kCopyCount - (source.membership == Membership::kActive ? 1 : 0);
   CopyObjectsRequest request{run_id};
-  for (const ObjectInfo& object : objects) request.objects.push_back({object, {source}});
+  for (const ObjectInfo& object : objects) request.objects.push_back({object, {source.endpoint}});
   std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == holder; });
   std::ranges::stable_partition(targets, [&](const NodeRecord& node) {
@@ -37,7 +39,7 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
   const Milliseconds hedge_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
   const auto first_target = std::make_shared<std::pair<std::once_flag, std::string>>();
   nodes.store_copies(
-      targets, kCopyCount - 1, hedge_delay,
+      targets, copy_count, hedge_delay,
       [&nodes, request, preferred, first_target](const NodeRecord& target) {
         // The duration alone cannot tell a slow disk from a full network, which a hedge would load
         // further.

@@ -111,6 +111,7 @@ void Scheduler::handle_ended_generations() {
   const std::vector<RunRecord> records = leader_.runs.list_resident_records();
   remove_archived_runs(records);
   std::map<std::string, std::string> failure_reasons;
+  std::set<std::string> unrecomputable_ids;
   for (const RunRecord& record : records) {
     const std::scoped_lock lock(mutex_);
     const auto entry = runs_.find(record.id);
@@ -131,12 +132,15 @@ void Scheduler::handle_ended_generations() {
       run.next_start_time = SteadyClock::now() + get_restart_delay(*ended, leader_.nodes);
       if (const auto reason = run.restart_policy.record_failure(failure, record.committed_epoch)) {
         failure_reasons[record.id] = *reason;
+        if (ended->is_recomputation_impossible()) unrecomputable_ids.insert(record.id);
       }
     }
   }
   for (const auto& failed : failure_reasons) {
     leader_.runs.update_record(failed.first, [&](RunRecord& record) {
-      if (record.needs_execution()) record.end_run(RunState::kFailed, failed.second);
+      if (!record.needs_execution()) return;
+      if (unrecomputable_ids.contains(record.id)) record.recomputation_error = failed.second;
+      record.end_run(RunState::kFailed, failed.second);
     });
   }
 }

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/version.h"
 #include "cluster/leader/records/marker_adoption.h"
 
 namespace orbitwarp {
@@ -62,8 +61,8 @@ ReplicationStatus Replicator::get_status() const {
   }
   for (const RunRecord& record : records) {
     const auto check = checks_.find(record.id);
-    is_checking |=
-        check == checks_.end() || (is_draining && check->second.generation != record.generation);
+    is_checking |= check == checks_.end() || check->second.has_unchecked_commit(record) ||
+                   (is_draining && check->second.generation != record.generation);
   }
   return {std::max<std::uint64_t>(object_count, is_checking), is_checking};
 }
@@ -81,7 +80,9 @@ std::vector<std::string> Replicator::take_due_runs() {
   std::set<std::string_view> resident_ids;
   for (const RunRecord& record : records) {
     resident_ids.insert(record.id);
-    if (checks_[record.id].generation != record.generation) due_ids.insert(record.id);
+    const Check& check = checks_[record.id];
+    if (check.generation != record.generation || check.has_unchecked_commit(record))
+      due_ids.insert(record.id);
   }
   for (auto entry = checks_.begin(); entry != checks_.end();) {
     const auto& [id, check] = *entry;
@@ -103,8 +104,8 @@ void Replicator::check_due_runs(const std::stop_token& stop_token) {
   for (const std::string& run_id : take_due_runs()) {
     if (stop_token.stop_requested()) return;
     std::unique_lock lock(mutex_);
-    Check check{.change_count = change_count};
-    if (checks_.contains(run_id)) check.loss_time = checks_.at(run_id).loss_time;
+    const Check previous = checks_[run_id];
+    Check check{.change_count = change_count, .loss_time = previous.loss_time};
     lock.unlock();
     try {
       check_run(run_id, check);
@@ -112,6 +113,10 @@ void Replicator::check_due_runs(const std::stop_token& stop_token) {
       check.under_replicated_count = std::max<std::uint64_t>(check.under_replicated_count, 1);
     }
     check.time = SteadyClock::now();
+    check.covers_next_commit =
+        previous.change_count == change_count && !previous.manifest_checksum.empty() &&
+        !check.manifest_checksum.empty() &&
+        (previous.covers_next_commit || previous.manifest_checksum != check.manifest_checksum);
     lock.lock();
     checks_[run_id] = check;
     archived_checks_.erase(run_id);
@@ -122,6 +127,7 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   const std::optional<RunRecord> record = leader_.runs.find_record(run_id);
   if (!record) return;
   check.generation = record->generation;
+  check.manifest_checksum = record->manifest.checksum;
   if (record->is_deleted) {
     leader_.runs.store_markers(*record);
     leader_.nodes.broadcast(RemoveObjectsRequest{run_id});
@@ -146,10 +152,11 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
 }
 
 bool Replicator::can_recompute(const RunRecord& record, const RunCopies& copies) const {
+  const std::uint64_t change_count = leader_.nodes.get_change_count();
   const std::scoped_lock lock(mutex_);
-  // The attempt fails a run that a change of the model affects, so an ended run does not risk it.
-  return copies.has_inputs() && (record.model_version == kModelVersion || !record.end_state) &&
-         !recomputed_checksums_.contains(record.manifest.checksum);
+  const auto attempt = recomputation_change_counts_.find(record.manifest.checksum);
+  return copies.has_inputs() && record.recomputation_error.empty() &&
+         (attempt == recomputation_change_counts_.end() || attempt->second != change_count);
 }
 
 void Replicator::set_recomputation(const RunRecord& record, bool needs_recomputation) {
@@ -157,16 +164,18 @@ void Replicator::set_recomputation(const RunRecord& record, bool needs_recomputa
     if (current.needs_recomputation == needs_recomputation)
       throw UnavailableError("the record of run {} has changed", record.id);
     current.needs_recomputation = needs_recomputation;
+    current.loss_reason.clear();
     ++current.generation;
   });
   leader_.append_log(record.id, needs_recomputation
                                     ? "both copies of saved output are lost; recomputing it"
                                     : "a copy of the lost output is back");
+  const std::uint64_t change_count = leader_.nodes.get_change_count();
   const std::scoped_lock lock(mutex_);
-  if (needs_recomputation && record.end_state == RunState::kFailed) {
-    recomputed_checksums_.insert(record.manifest.checksum);
+  if (needs_recomputation) {
+    recomputation_change_counts_[record.manifest.checksum] = change_count;
   } else {
-    recomputed_checksums_.erase(record.manifest.checksum);
+    recomputation_change_counts_.erase(record.manifest.checksum);
   }
 }
 
@@ -175,12 +184,12 @@ bool Replicator::update_loss(const RunRecord& record, const RunCopies& copies) {
   const bool is_recoverable =
       can_recompute(record, copies) || (record.needs_recomputation && copies.has_inputs());
   const bool is_lost =
-      missing_name && !is_recoverable && (record.is_lost() || copies.have_all_nodes_answered());
+      missing_name && (record.is_lost() || (!is_recoverable && copies.have_all_nodes_answered()));
   if (is_lost == record.is_lost()) return false;
-  const char* blocking_condition = !copies.has_inputs() ? "without the inputs"
-                                   : record.model_version != kModelVersion
-                                       ? "with this model version"
-                                       : "after a failed attempt";
+  const std::string blocking_condition =
+      !copies.has_inputs()                 ? "without the inputs"
+      : record.recomputation_error.empty() ? "on these nodes, where it keeps crashing"
+                                           : "because of this error: " + record.recomputation_error;
   const std::string reason =
       is_lost ? fmt::format(
                     "saved data is lost: no node has a copy of {}, and the run cannot be "
@@ -191,6 +200,7 @@ bool Replicator::update_loss(const RunRecord& record, const RunCopies& copies) {
     if (current.sequence != record.sequence)
       throw UnavailableError("the record of run {} has changed", record.id);
     current.loss_reason = reason;
+    if (!is_lost) current.recomputation_error.clear();
     ++current.generation;
   });
   leader_.append_log(record.id, is_lost ? reason : "a copy of the lost data is back");

@@ -16,10 +16,10 @@ struct ReplicationStatus {
 
 /// Keeps two intact copies of all saved data, and removes the rest. Thread-safe.
 ///
-/// It checks a run when its generation changes, and every run when a node changes. It also scrubs
-/// one run after another, at a limited rate. Checks, repairs of inputs and repairs of output have
-/// threads of their own, so that a long copy delays neither the detection of a loss nor the repair
-/// of what cannot be recomputed.
+/// It checks a run when its generation changes, and every run when a node changes and after the
+/// next commit. It also scrubs one run after another, at a limited rate. Checks, repairs of inputs
+/// and repairs of output have threads of their own, so that a long copy delays neither the
+/// detection of a loss nor the repair of what cannot be recomputed.
 class Replicator {
  public:
   explicit Replicator(const LeaderContext& leader);
@@ -34,6 +34,10 @@ class Replicator {
   struct Check {
     std::uint64_t change_count = 0;
     std::uint32_t generation = 0;
+    std::string manifest_checksum;
+    /// The commit that was in progress at the last change of the nodes, if any, is checked. It may
+    /// have stored a copy on a node that no longer counts.
+    bool covers_next_commit = false;
     std::uint64_t under_replicated_count = 0;
     /// The kinds of its objects that need a repair.
     std::set<ObjectKind> damaged_kinds;
@@ -42,7 +46,12 @@ class Replicator {
     std::optional<SteadyClock::time_point> loss_time;
 
     void record_copies(const RunCopies& copies);
-    bool has_defect() const { return under_replicated_count > 0 || !damaged_kinds.empty(); }
+    bool has_defect() const {
+      return under_replicated_count > 0 || !damaged_kinds.empty() || loss_time;
+    }
+    bool has_unchecked_commit(const RunRecord& record) const {
+      return !covers_next_commit && manifest_checksum != record.manifest.checksum;
+    }
   };
 
   void check_due_runs(const std::stop_token& stop_token);
@@ -68,9 +77,10 @@ class Replicator {
   /// By run id.
   std::map<std::string, Check> checks_;
   std::set<std::string> requested_ids_;
-  /// The checksums of the manifests of failed runs whose output was recomputed. Repeating a
-  /// recomputation that has failed itself would never end.
-  std::set<std::string> recomputed_checksums_;
+  /// NodeDirectory::get_change_count at the start of a recomputation, by the checksum of the
+  /// manifest that it replaces. One that keeps crashing is repeated only after a change of the
+  /// nodes.
+  std::map<std::string, std::uint64_t> recomputation_change_counts_;
   /// NodeDirectory::get_change_count at the last adoption of markers.
   std::uint64_t adopted_change_count_ = 0;
   /// The runs of the history that have under-replicated objects, and no entry in `checks_`.

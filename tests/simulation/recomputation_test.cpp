@@ -1,0 +1,97 @@
+// What a recomputation and a drain do to saved runs. All times are virtual.
+#include "simulation/eight_node_fixture.h"
+
+namespace orbitwarp {
+namespace {
+
+class RecomputationTest : public EightNodeFixture {
+ protected:
+  /// Removes all copies of the run's traces, and has the leader notice it.
+  void erase_traces(const std::string& id) {
+    wait_for_replication(cluster_);
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      std::map<std::string, Bytes>& objects = cluster_.get_machine(index).disk.objects[id];
+      previous_objects_[index] = objects;
+      std::erase_if(objects, [](const auto& object) { return object.first.ends_with(".trace"); });
+    }
+    restart_last_node();
+  }
+
+  void restore_traces(const std::string& id) {
+    for (const auto& [index, objects] : previous_objects_)
+      cluster_.get_machine(index).disk.objects[id] = objects;
+    restart_last_node();
+  }
+
+  void restart_last_node() {
+    cluster_.crash_node(7);
+    cluster_.start_node(7);
+  }
+
+  void set_failing_method(const std::string& method) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).failing_method = method;
+  }
+
+  void fail_recomputation(const std::string& id) {
+    set_failing_method(PrepareMachineRequest::kMethod);
+    erase_traces(id);
+    wait_until("the run is lost", [&] { return cluster_.get_status(id).is_output_lost; });
+    set_failing_method("");
+  }
+
+ private:
+  std::map<std::size_t, std::map<std::string, Bytes>> previous_objects_;
+};
+
+TEST_F(RecomputationTest, FailureKeepsTheEndState) {
+  for (const RunState state : {RunState::kFinished, RunState::kCancelled}) {
+    const std::string id = start_run(state == RunState::kFinished ? 3 : kLongRunEpochs);
+    if (state == RunState::kCancelled) cluster_.call_leader(CancelRunRequest{id});
+    ASSERT_EQ(wait_for_end(cluster_, id).state, state);
+    fail_recomputation(id);
+    restore_traces(id);
+    wait_until("the run is back", [&] { return !cluster_.get_status(id).is_output_lost; });
+    EXPECT_EQ(cluster_.get_status(id).state, state);
+    EXPECT_EQ(cluster_.get_status(id).reason, "");
+  }
+}
+
+TEST_F(RecomputationTest, CrashedRecomputationIsRepeatedOnlyAfterAChangeOfTheNodes) {
+  const std::string id = start_run(3);
+  wait_for_end(cluster_, id);
+  fail_recomputation(id);
+  const std::uint32_t generation = cluster_.get_record(id).generation;
+  sleep_for(60s);
+  EXPECT_EQ(cluster_.get_record(id).generation, generation);
+  restart_last_node();
+  wait_until("the run is back",
+             [&] { return cluster_.get_status(id).state == RunState::kFinished; });
+  EXPECT_GE(count_output_copies(cluster_, id), 2U);
+}
+
+class DrainTest : public EightNodeFixture {};
+
+TEST_F(DrainTest, OutputOfADrainingNodeHasTwoOtherCopies) {
+  const std::string id = start_run(kLongRunEpochs);
+  const std::size_t index = list_nodes_of(id).at(0);
+  FakeMachine& machine = cluster_.get_machine(index);
+  cluster_.call_leader(SetMembershipRequest{machine.name, Membership::kDraining});
+  sleep_for(5s);
+  for (int sample = 0; sample < 20; ++sample, sleep_for(700ms)) {
+    const std::vector<LocatedObject> objects =
+        cluster_.call_leader(LocateOutputRequest{id}).objects;
+    wait_for_replication(cluster_);
+    for (const LocatedObject& located : objects) {
+      std::size_t copy_count = 0;
+      for (std::size_t other = 0; other < cluster_.get_node_count(); ++other) {
+        if (other != index)
+          copy_count += cluster_.get_machine(other).disk.objects[id].count(located.object.name);
+      }
+      ASSERT_GE(copy_count, 2U) << located.object.name;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp
