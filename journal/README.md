@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their measurements, and what failed. Its figures are those of the
-version that it describes. [The architecture](../docs/architecture.md) describes the current design.
+version that it describes. [The architecture](../docs/architecture.md) describes the current design. [Fixed bugs](bugs/README.md) have an index of their own.
 
 ## Engine
 

@@ -125,6 +125,23 @@ def test_node_data_without_etcd_files_opens(tmp_path):
     assert summary["digest"] == "166e55806cb16fc1"
 
 
+def test_lost_output_of_an_earlier_model_version_is_recomputed(tmp_path):
+    data_directory = shutil.copytree(SAMPLES / "nodes-v1", tmp_path / "cluster")
+    (marker,) = (data_directory / "local-0/markers").iterdir()
+    for trace in list(data_directory.glob("*/runs/*/objects/*.trace")):
+        trace.unlink()
+    with LoopbackCluster(data_directory, 2) as cluster:
+
+        def has_restarted():
+            status = cluster.get_run_status(marker.stem)
+            assert not status["is_output_lost"], status["reason"]
+            return status["restarts"] > 0 and status["state"] == "finished"
+
+        wait_until(has_restarted)
+        summary = fetch_verified_summary(cluster, marker.stem, tmp_path / "run")
+    assert summary["digest"] == "166e55806cb16fc1"
+
+
 def extract_cluster(directory, has_markers):
     with tarfile.open(SAMPLES / "cluster-v1.tar.xz") as archive:
         members = [member for member in archive if has_markers or "/markers/" not in member.name]
