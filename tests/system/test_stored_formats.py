@@ -125,23 +125,6 @@ def test_node_data_without_etcd_files_opens(tmp_path):
     assert summary["digest"] == "166e55806cb16fc1"
 
 
-def test_lost_output_of_an_earlier_model_version_is_recomputed(tmp_path):
-    data_directory = shutil.copytree(SAMPLES / "nodes-v1", tmp_path / "cluster")
-    (marker,) = (data_directory / "local-0/markers").iterdir()
-    for trace in list(data_directory.glob("*/runs/*/objects/*.trace")):
-        trace.unlink()
-    with LoopbackCluster(data_directory, 2) as cluster:
-
-        def has_restarted():
-            status = cluster.get_run_status(marker.stem)
-            assert not status["is_output_lost"], status["reason"]
-            return status["restarts"] > 0 and status["state"] == "finished"
-
-        wait_until(has_restarted)
-        summary = fetch_verified_summary(cluster, marker.stem, tmp_path / "run")
-    assert summary["digest"] == "166e55806cb16fc1"
-
-
 def extract_cluster(directory, has_markers):
     with tarfile.open(SAMPLES / "cluster-v1.tar.xz") as archive:
         members = [member for member in archive if has_markers or "/markers/" not in member.name]
@@ -159,6 +142,24 @@ def test_etcd_files_alone_hold_every_run(tmp_path):
         run_ids = get_run_ids_by_name(cluster)
         summary = fetch_verified_summary(cluster, run_ids["finished"], tmp_path / "run")
     assert (len(run_ids), summary["digest"]) == (6, UDP_DIGEST)
+
+
+def test_lost_output_of_an_earlier_model_version_is_recomputed(tmp_path):
+    with extract_cluster(tmp_path, has_markers=True) as cluster:
+        run_id = get_run_ids_by_name(cluster)["finished"]
+        cluster.stop_nodes()
+        for trace in cluster.list_copies(run_id, "*.trace"):
+            trace.unlink()
+        cluster.start_nodes()
+
+        def is_recomputed():
+            status = cluster.get_run_status(run_id)
+            assert not status["is_output_lost"], status["reason"]
+            return status["restarts"] > 0 and status["state"] == "finished"
+
+        wait_until(is_recomputed)
+        summary = fetch_verified_summary(cluster, run_id, tmp_path / "run")
+    assert summary["digest"] == UDP_DIGEST
 
 
 def test_node_data_opens_and_unaffected_runs_continue(tmp_path):
