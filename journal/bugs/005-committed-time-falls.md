@@ -11,6 +11,9 @@ took the other nodes to be down, reported the old one.
 etcd lists no such two nodes. Otherwise the request fails. A new leader also stores missing markers before it reports an inherited time,
 as any leader does for a failure. The response to `cancel` no longer has a time.
 
+At first the follower of a two-node cluster reported nothing, which `test_status_and_fetch_answer_after_second_node_is_lost_during_commit` detected.
+It now reports the previous commit while neither node has a marker of the new one.
+
 The new random schedules also showed a call that began while its node was down and waited for the whole transfer timeout.
 Such calls now end when the node returns.
 

@@ -201,12 +201,29 @@ nlohmann::json Election::route_request(const RequestEnvelope& request) {
   }
 }
 
+RunRecord Election::read_previous_commit(const RunRecord& record,
+                                         const std::vector<NodeRecord>& nodes) {
+  // A prefix of the id precedes it.
+  const ListMarkersRequest request{record.id.substr(0, record.id.size() - 1)};
+  RunRecord newest;
+  for (const NodeRecord& node : nodes) {
+    for (const RunRecord& marker :
+         transport_->call_method(node.endpoint, request, kStatusTimeout)) {
+      if (marker.id == record.id && marker.is_newer_than(newest)) newest = marker;
+    }
+  }
+  if (newest.id.empty() || newest.committed_ns >= record.committed_ns ||
+      record.end_state == RunState::kCancelled)
+    throw_without_leader();
+  return newest;
+}
+
 RunStatus Election::get_status_without_leader(const std::string& run_id, const NodeRecord& leader) {
   const std::optional<MetadataEntry> ready = store_.get_entry(kLeaderReadyKey);
   if (!ready || ready->value != encode_json(leader)) throw_without_leader();
   const std::optional<MetadataEntry> stored = store_.get_entry(kRunKeyPrefix + run_id);
   if (!stored) throw_without_leader();
-  const RunRecord record = decode_run_record(stored->value);
+  RunRecord record = decode_run_record(stored->value);
   if (record.is_deleted) throw_unknown_run(record.id);
   // The leader may have stopped before the markers, without which the time must not be reported.
   // Its own node does not count: with only one other node, it may report the earlier time.
@@ -214,6 +231,11 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == leader.name; });
   std::ranges::rotate(targets, std::ranges::find(targets, host_.self.name, &NodeRecord::name));
   std::size_t marker_count = 0;
+  if (targets.size() < kCopyCount) {
+    targets.push_back(leader);
+    record = read_previous_commit(record, targets);
+    marker_count = kCopyCount;
+  }
   for (auto node = targets.begin(); marker_count < kCopyCount; ++node) {
     if (node == targets.end()) throw_without_leader();
     try {

@@ -44,6 +44,9 @@ class Election {
                    const NodeNames& unreachable_nodes);
   void defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision);
   RunStatus get_status_without_leader(const std::string& run_id, const NodeRecord& leader);
+  /// The newest marker on the two `nodes` of a cluster. Throws UnavailableError unless it precedes
+  /// the commit of `record`, which the leader then cannot have reported.
+  RunRecord read_previous_commit(const RunRecord& record, const std::vector<NodeRecord>& nodes);
 
   const LeaderHost host_;
   MetadataStore& store_ = host_.metadata.get_store();
