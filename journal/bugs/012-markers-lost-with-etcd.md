@@ -12,3 +12,7 @@ An end or a deletion is sent to all nodes. Each check of a run sends its record 
 **Cost.** One more small synced write per commit, one per holder of the inputs when a run is queued or starts, and one per node when it ends. Not timed.
 
 **Tests.** `RunsSurviveTheLossOfEtcdWithTheLeaderAndItsPartner`.
+
+With the markers alone the run survived, but the cluster never reported health: the two disks had held the only copies of its initial
+manifest, which counted as under-replicated although nothing needs or can rebuild it. It no longer counts
+(`LostInitialManifestOfAFinishedRunDoesNotBlockADrain`).

@@ -79,6 +79,19 @@ TEST(RecordRecoveryTest, RunsSurviveTheLossOfEtcdWithTheLeaderAndItsPartner) {
   EXPECT_EQ(cluster.get_status(finished_id).committed_ns, 3 * kSecond);
 }
 
+TEST(RecordRecoveryTest, LostInitialManifestOfAFinishedRunDoesNotBlockADrain) {
+  SimulatedCluster cluster(1, 3);
+  const std::string id = wait_for_end(cluster, cluster.submit_run("key", 2)).id;
+  restart_cluster(cluster, [&] {
+    for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+      cluster.get_machine(index).disk.objects[id].erase("initial.manifest");
+  });
+  wait_until("the node is drained", [&] {
+    return cluster.call_leader(SetMembershipRequest{"node2", Membership::kDraining});
+  });
+  EXPECT_EQ(cluster.get_status(id).state, RunState::kFinished);
+}
+
 TEST(RecordRecoveryTest, LeaderDoesNotUndercutTheTimeThatAFollowerReported) {
   SimulatedCluster cluster(1, 3);
   const std::string id = start_run(cluster, "key", 1000);

@@ -67,6 +67,10 @@ std::optional<std::string> RunCopies::find_missing_object() const {
 
 std::uint64_t RunCopies::count_under_replicated_objects() const {
   return std::ranges::count_if(objects_, [&](const ObjectInfo& object) {
+    // Nothing can rebuild a lost initial manifest, and a run with all its output does not need it.
+    if (object == record_.initial_manifest && !locations_.has_objects({object}) &&
+        have_all_nodes_answered() && !find_missing_object())
+      return false;
     return count_active_copies(locations_, object) < kCopyCount &&
            (!record_.is_lost() || locations_.has_objects({object}));
   });
