@@ -42,4 +42,13 @@ Bytes decompress_bytes(ByteView frame) {
   return content;
 }
 
+std::optional<Bytes> decompress_first_frame(ByteView bytes) {
+  try {
+    return decompress_bytes(bytes.substr(
+        0, check_zstd_result(ZSTD_findFrameCompressedSize(bytes.data(), bytes.size()))));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace orbitwarp

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.h"
 
 namespace orbitwarp {
@@ -9,5 +11,8 @@ Bytes compress_bytes(ByteView bytes, int level = 1);
 
 /// Throws Error if `frame` is corrupt.
 Bytes decompress_bytes(ByteView frame);
+
+/// The content of the frame with which `bytes` starts. Absent if that is incomplete or corrupt.
+std::optional<Bytes> decompress_first_frame(ByteView bytes);
 
 }  // namespace orbitwarp

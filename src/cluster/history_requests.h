@@ -35,9 +35,43 @@ struct HistoryBatch {
   ORBITWARP_JSON_MEMBERS(HistoryBatch, previous_number, number, records)
 };
 
-struct GetHistoryNumberRequest : EmptyMessage {
-  static constexpr const char* kMethod = "get_history_number";
-  using Response = std::uint64_t;
+struct HistoryStatus {
+  std::uint64_t batch_number = 0;
+  /// The node's earlier copies that were found to be corrupt.
+  std::vector<std::string> quarantined_files;
+  ORBITWARP_JSON_MEMBERS(HistoryStatus, batch_number, quarantined_files)
+};
+
+struct GetHistoryStatusRequest : EmptyMessage {
+  static constexpr const char* kMethod = "get_history_status";
+  using Response = HistoryStatus;
+};
+
+struct SalvagedRecords {
+  /// A run may have several.
+  std::vector<RunRecord> records;
+  /// Absent at the end of the file.
+  std::optional<std::uint64_t> next_page_index;
+  ORBITWARP_JSON_MEMBERS(SalvagedRecords, records, next_page_index)
+};
+
+/// Returns the intact records of some pages of a quarantined file.
+struct SalvageHistoryRequest {
+  static constexpr const char* kMethod = "salvage_history";
+  using Response = SalvagedRecords;
+  std::string file_name;
+  std::uint64_t first_page_index = 0;
+  ORBITWARP_JSON_MEMBERS(SalvageHistoryRequest, file_name, first_page_index)
+};
+
+/// Ends the quarantine of a file whose intact records are in the history.
+struct ReleaseHistoryRequest {
+  static constexpr const char* kMethod = "release_history";
+  using Response = EmptyMessage;
+  std::string file_name;
+  /// No intact copy was left, so the file is renamed instead of removed.
+  bool keeps_file = false;
+  ORBITWARP_JSON_MEMBERS(ReleaseHistoryRequest, file_name, keeps_file)
 };
 
 /// The node also removes the markers that the records supersede, and the files of deleted runs.

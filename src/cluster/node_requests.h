@@ -25,7 +25,7 @@ struct NodeReport {
   std::uint64_t memory_bytes = 0;
   std::uint64_t disk_total_bytes = 0;
   std::uint64_t disk_free_bytes = 0;
-  /// Changes when the daemon restarts or discards a corrupt object or history.
+  /// Changes when the daemon restarts or quarantines a corrupt object or history.
   std::uint64_t store_version = 0;
   ORBITWARP_JSON_MEMBERS(NodeReport, pid, etcd_pid, metadata_status, data_directory, slots, cores,
                          memory_bytes, disk_total_bytes, disk_free_bytes, store_version)
@@ -104,7 +104,10 @@ struct ListObjectsRequest {
   ORBITWARP_JSON_MEMBERS(ListObjectsRequest, run_id)
 };
 
-/// The node discards those of its copies that fail their checksum.
+/// Follows the name of a copy that failed its checksum, until the object has two intact copies.
+inline constexpr const char* kCorruptObjectSuffix = ".corrupt";
+
+/// The node quarantines those of its copies that are unreadable or fail their checksum.
 struct ScrubObjectsRequest {
   static constexpr const char* kMethod = "scrub_objects";
   using Response = EmptyMessage;

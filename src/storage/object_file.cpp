@@ -100,6 +100,11 @@ void check_object(const std::filesystem::path& directory, const ObjectInfo& obje
   stream_object(directory, object, [](ByteView) {});
 }
 
+bool is_file_fault(const std::system_error& error) {
+  const int code = error.code().value();
+  return code != EMFILE && code != ENFILE && code != ENOMEM && code != EAGAIN;
+}
+
 bool is_object_intact(const std::filesystem::path& directory, const ObjectInfo& object) {
   try {
     check_object(directory, object);
@@ -107,7 +112,7 @@ bool is_object_intact(const std::filesystem::path& directory, const ObjectInfo& 
   } catch (const Error&) {
     return false;
   } catch (const std::system_error& error) {
-    if (error.code().value() == ENOENT || error.code().value() == EIO) return false;
+    if (is_file_fault(error)) return false;
     throw;
   }
 }

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <system_error>
 
 #include "base/bytes.h"
 #include "storage/manifest.h"
@@ -40,6 +41,10 @@ ObjectInfo write_object(const std::filesystem::path& directory, const std::strin
 
 /// Throws Error, naming the file, unless it has the size and checksum of `object`.
 void check_object(const std::filesystem::path& directory, const ObjectInfo& object);
+
+/// Whether a failed read says something about the file, and not only about this process's
+/// resources.
+bool is_file_fault(const std::system_error& error);
 
 /// False if the file is missing, unreadable or corrupt.
 bool is_object_intact(const std::filesystem::path& directory, const ObjectInfo& object);

@@ -48,7 +48,7 @@ nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   const auto& [method, body, attachment, is_forwarded] = request;
   if (method == machine_.failing_method) throw Error("{} has a defect", method);
   if (handlers_.contains(method)) return handlers_.at(method)(request);
-  if (method == GetHistoryNumberRequest::kMethod) return history_.get_batch_number();
+  if (method == GetHistoryStatusRequest::kMethod) return history_.get_status();
   if (method == ReadHistoryRequest::kMethod)
     return history_.read_batches(body.at("previous_number"));
   if (method == QueryHistoryRequest::kMethod) return history_.query_records(body);

@@ -39,6 +39,7 @@ const LeaderContext& Leader::recover_state(const NodeNames& unreachable_nodes) {
     nodes_.wait_for_first_contact(unreachable_nodes);
     try {
       history_.survey_nodes();
+      if (history_.is_incomplete()) history_.update_lagging_nodes();
       adopt_markers(context_);
       break;
     } catch (const UnavailableError&) {

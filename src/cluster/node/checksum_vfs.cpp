@@ -69,6 +69,13 @@ int open_file(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int fl
 
 }  // namespace
 
+bool is_page_intact(ByteView content, std::uint64_t offset) {
+  Page page;
+  if (content.size() < sizeof page) return false;
+  std::memcpy(&page, content.data(), sizeof page);
+  return page.checksum == page.compute_checksum(offset);
+}
+
 const char* register_checksum_vfs() {
   static sqlite3_vfs vfs;
   static std::once_flag registration;

@@ -6,6 +6,9 @@
 
 #include "base/compression.h"
 #include "base/files.h"
+#include "cluster/node/checksum_vfs.h"
+#include "storage/direct_file.h"
+#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {
@@ -103,6 +106,8 @@ void HistoryStore::open_database() {
   SqliteDatabase database(path_, /*has_checksums=*/true);
   // Unlike FULL, this also syncs the removal of the journal, which is the commit.
   database.execute_statement("PRAGMA synchronous = EXTRA");
+  // Otherwise a free page may never be written, and so lack its checksum.
+  database.execute_statement("PRAGMA secure_delete = ON");
   const std::uint64_t version = read_integer(database, "PRAGMA user_version");
   if (version == 0) {
     create_tables(database);
@@ -115,11 +120,44 @@ void HistoryStore::open_database() {
 }
 
 void HistoryStore::reset_database(const CorruptDatabaseError& error) {
-  spdlog::warn("discarding this node's copy of the history: {}", error.what());
+  spdlog::warn("quarantining this node's copy of the history: {}", error.what());
+  database_.reset();
+  scrub_position_ = {};
   batch_number_ = 0;
   ++reset_count_;
-  database_.reset();
-  std::filesystem::remove(path_);
+  quarantine_.add_database();
+}
+
+HistoryStatus HistoryStore::get_status() const {
+  // A number that was reset must come with the quarantined file.
+  const std::scoped_lock lock(mutex_);
+  return {batch_number_, quarantine_.list_files()};
+}
+
+void HistoryStore::scrub_pages() {
+  access_database(0, [&] {
+    if (read_integer(*database_, "SELECT batch FROM progress") < batch_number_)
+      throw CorruptDatabaseError("{} was replaced by an older copy", path_.string());
+    const std::uint64_t size_bytes =
+        read_integer(*database_, "PRAGMA page_count") * kDatabasePageBytes;
+    auto& [chunk_index, offset] = scrub_position_;
+    try {
+      DirectFileReader file(path_);
+      file.skip_chunks(chunk_index++);
+      ByteView chunk = file.read_chunk();
+      do {
+        if (!is_page_intact(chunk, offset))
+          throw CorruptDatabaseError("{}: the page at byte {} is corrupt", path_.string(), offset);
+        chunk.remove_prefix(kDatabasePageBytes);
+        offset += kDatabasePageBytes;
+      } while (!chunk.empty() && offset < size_bytes);
+    } catch (const std::system_error& error) {
+      scrub_position_ = {};
+      if (!is_file_fault(error)) throw;
+      throw CorruptDatabaseError("{}", error.what());
+    }
+    if (offset >= size_bytes) scrub_position_ = {};
+  });
 }
 
 void HistoryStore::access_database(std::uint64_t min_number,

@@ -4,27 +4,32 @@
 #include <functional>
 #include <mutex>
 
-#include "cluster/history_requests.h"
+#include "cluster/node/history_quarantine.h"
 #include "cluster/node/sqlite_database.h"
 
 namespace orbitwarp {
 
 /// A node's copy of the history, in an SQLite database. No operation reads all of it, but
-/// each page has a checksum. A database that is found to be corrupt is emptied, and the leader then
-/// fills it again. Thread-safe.
+/// each page has a checksum. A database that is found to be corrupt is quarantined, and the leader
+/// then fills a new one. Thread-safe.
 class HistoryStore {
  public:
   /// Throws Error if the database has another format version.
   explicit HistoryStore(std::filesystem::path path);
 
   std::uint64_t get_batch_number() const { return batch_number_; }
-  /// How often the database was emptied.
+  HistoryStatus get_status() const;
+  const HistoryQuarantine& get_quarantine() const { return quarantine_; }
+  /// How often the database was replaced by an empty one.
   std::uint64_t get_reset_count() const { return reset_count_; }
 
   // These throw UnavailableError if the store lacks the batches that the argument presumes.
   void store_batch(const HistoryBatch& batch);
   HistoryBatch read_batches(std::uint64_t previous_number);
   std::vector<RunRecord> query_records(const QueryHistoryRequest& request);
+
+  /// Checks the next mebibyte of the file, and starts again after the last.
+  void scrub_pages();
 
  private:
   void open_database();
@@ -36,10 +41,13 @@ class HistoryStore {
   void write_record(const RunRecord& record, std::uint64_t batch_number);
 
   const std::filesystem::path path_;
-  std::mutex mutex_;
+  const HistoryQuarantine quarantine_{path_};
+  mutable std::mutex mutex_;
   std::optional<SqliteDatabase> database_;
   std::atomic<std::uint64_t> batch_number_ = 0;
   std::atomic<std::uint64_t> reset_count_ = 0;
+  /// The position of the scrub, in chunks of DirectFileReader and in bytes.
+  std::pair<std::size_t, std::uint64_t> scrub_position_;
 };
 
 }  // namespace orbitwarp

@@ -8,6 +8,7 @@
 #include "base/disk_probe.h"
 #include "base/parallel.h"
 #include "cluster/leader/election.h"
+#include "cluster/leader/periodic_thread.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/object_download.h"
 #include "cluster/range_requests.h"
@@ -97,8 +98,11 @@ class NodeDaemon {
     HistoryStore& history = store_.get_history();
     server_.add_handler<StoreHistoryRequest>(
         [this](const auto& request) { store_.store_history(request.batch); });
-    server_.add_handler<GetHistoryNumberRequest>(
-        [&](const auto&) { return history.get_batch_number(); });
+    server_.add_handler<GetHistoryStatusRequest>([&](const auto&) { return history.get_status(); });
+    server_.add_handler<SalvageHistoryRequest>(
+        [&](const auto& request) { return history.get_quarantine().salvage_records(request); });
+    server_.add_handler<ReleaseHistoryRequest>(
+        [&](const auto& request) { history.get_quarantine().release_file(request); });
     server_.add_handler<ReadHistoryRequest>(
         [&](const auto& request) { return history.read_batches(request.previous_number); });
     server_.add_handler<QueryHistoryRequest>(
@@ -169,6 +173,8 @@ class NodeDaemon {
   const ClusterFile cluster_ = read_cluster_file(options_.cluster_file);
   const MemberAddress self_ = cluster_.find_node(options_.name);
   NodeStore store_{options_.data_directory, self_.name};
+  PeriodicThread history_scrub_thread_{"scrub of the history", 1s,
+                                       [this](const auto&) { store_.get_history().scrub_pages(); }};
   DiskProbe disk_probe_{store_.get_data_directory() / "probe"};
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcServer server_{tls_context_, {cluster_.listen_address, self_.rpc_port}};

@@ -71,16 +71,13 @@ fs::path NodeStore::create_run_subdirectory(const std::string& run_id, const cha
   return directory;
 }
 
-void NodeStore::discard_if_corrupt(const fs::path& directory, const ObjectInfo& object) {
-  const fs::path path = directory / object.name;
-  if (!exists(path) || is_object_intact(directory, object) || !fs::remove(path)) return;
-  spdlog::warn("discarded the corrupt object {}", path.string());
-  ++version_;
+void NodeStore::check_copy(const fs::path& directory, const ObjectInfo& object) {
+  if (quarantine_.check_copy(directory, object)) ++version_;
 }
 
 void NodeStore::scrub_objects(const ScrubObjectsRequest& request) {
   for (const ObjectInfo& object : request.objects) {
-    discard_if_corrupt(get_run_directory(request.run_id) / kObjectDirectoryName, object);
+    check_copy(get_run_directory(request.run_id) / kObjectDirectoryName, object);
   }
 }
 
@@ -90,6 +87,7 @@ RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
   // The directory may not exist, and files may be removed meanwhile.
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    if (quarantine_.is_hidden(entry)) continue;
     inventory.object_sizes[entry.path().filename()] = entry.file_size(ignored);
   }
   if (const auto marker = markers_.find_marker(request.run_id))
@@ -112,7 +110,7 @@ void NodeStore::read_object(const ReadObjectRequest& request,
       }
     }
   } catch (const std::exception&) {
-    discard_if_corrupt(directory, request.object);
+    check_copy(directory, request.object);
     consume({});
     throw;
   }

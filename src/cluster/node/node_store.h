@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "cluster/node/marker_store.h"
+#include "cluster/node/object_quarantine.h"
 
 namespace orbitwarp {
 
@@ -22,7 +23,8 @@ class NodeStore {
 
   void scrub_objects(const ScrubObjectsRequest& request);
   RunInventory list_objects(const ListObjectsRequest& request);
-  /// The last chunk is empty, even on failure. Discards the object, and throws, if it is corrupt.
+  /// The last chunk is empty, even on failure. Quarantines the object, and throws, if it is
+  /// corrupt.
   void read_object(const ReadObjectRequest& request, const std::function<void(ByteView)>& consume);
   void store_object(const StoreObjectRequest& request, ByteView content);
   void remove_objects(const RemoveObjectsRequest& request) const;
@@ -40,13 +42,14 @@ class NodeStore {
   std::string read_log(const std::string& run_id) const;
 
  private:
-  void discard_if_corrupt(const std::filesystem::path& directory, const ObjectInfo& object);
+  void check_copy(const std::filesystem::path& directory, const ObjectInfo& object);
 
   const std::filesystem::path data_directory_;
   FileDescriptor lock_;
   std::atomic<std::uint64_t> version_;
   HistoryStore history_;
   MarkerStore markers_;
+  ObjectQuarantine quarantine_;
   /// Held by store_object from its comparison to its write.
   std::array<std::mutex, 64> object_mutexes_;
 };

@@ -26,8 +26,7 @@ SqliteDatabase::Row read_row(sqlite3_stmt* statement) {
 
 }  // namespace
 
-SqliteDatabase::SqliteDatabase(std::string path, bool has_checksums)
-    : path_(std::move(path)), has_checksums_(has_checksums) {
+SqliteDatabase::SqliteDatabase(std::string path, bool has_checksums) : path_(std::move(path)) {
   sqlite3* connection = nullptr;
   const int result =
       sqlite3_open_v2(path_.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
@@ -69,9 +68,9 @@ void SqliteDatabase::roll_back_transaction() {
 void SqliteDatabase::check_result(int result) const {
   if (result == SQLITE_OK || result == SQLITE_DONE) return;
   const std::string message = fmt::format("{}: {}", path_, sqlite3_errmsg(connection_.get()));
-  // Without checksums, a corrupt schema shows only as an invalid statement.
-  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB ||
-      (result == SQLITE_ERROR && !has_checksums_))
+  // An emptied file, or a corrupt schema without checksums, shows only as an invalid statement.
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR ||
+      sqlite3_extended_errcode(connection_.get()) == SQLITE_READONLY_DBMOVED)
     throw CorruptDatabaseError("{}", message);
   throw Error("{}", message);
 }

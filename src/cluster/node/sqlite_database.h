@@ -41,7 +41,6 @@ class SqliteDatabase {
   void check_result(int result) const;
 
   std::string path_;
-  bool has_checksums_;
   std::shared_ptr<sqlite3> connection_;
   std::map<std::string, std::shared_ptr<sqlite3_stmt>> statements_;
 };

@@ -3,10 +3,13 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <random>
+#include <set>
 
 #include "base/files.h"
 #include "base/temporary_directory.h"
+#include "cluster/node/checksum_vfs.h"
 
 namespace orbitwarp {
 namespace {
@@ -38,6 +41,29 @@ class HistoryStoreTest : public testing::Test {
     for (const RunRecord& record : store_->query_records({.page = query}))
       indices.push_back(record.submission_index);
     return indices;
+  }
+
+  void scrub_file() {
+    try {
+      for (int chunk_index = 0; chunk_index < 10; ++chunk_index) store_->scrub_pages();
+    } catch (const UnavailableError&) {
+      // The file was corrupt.
+    }
+  }
+
+  /// Also empties the quarantine.
+  std::set<std::string> salvage_ids() {
+    std::set<std::string> ids;
+    const HistoryQuarantine& quarantine = store_->get_quarantine();
+    for (const std::string& name : quarantine.list_files()) {
+      for (std::optional<std::uint64_t> page_index = 0; page_index;) {
+        const SalvagedRecords salvaged = quarantine.salvage_records({name, *page_index});
+        for (const RunRecord& record : salvaged.records) ids.insert(record.id);
+        page_index = salvaged.next_page_index;
+      }
+      quarantine.release_file({name});
+    }
+    return ids;
   }
 
   const TemporaryDirectory directory_;
@@ -117,6 +143,65 @@ TEST_F(HistoryStoreTest, NoFlippedBitChangesAnAnswerOrPreventsOpening) {
       ASSERT_EQ(store_->get_reset_count(), 1U) << offset;
     }
   }
+}
+
+TEST_F(HistoryStoreTest, ScrubFindsEachCorruptPageAndOnlyTouchedRecordsAreLost) {
+  const SyncSuspension sync_suspension;
+  spdlog::set_level(spdlog::level::err);
+  store_records(0, 12);
+  // This record needs several overflow pages.
+  RunRecord large = create_record(12);
+  std::minstd_rand generator(large.submission_index);
+  while (large.failure_reason.size() < 30'000) large.failure_reason += std::to_string(generator());
+  store_->store_batch({1, 2, {large}});
+  const Bytes original = read_file(path_);
+  std::size_t complete_count = 0;
+  for (std::size_t offset = 0; offset < original.size(); offset += kDatabasePageBytes) {
+    for (const int offset_in_page : {0, 4, 9, kDatabasePageBytes / 2, kDatabasePageBytes - 1}) {
+      Bytes content = original;
+      content[offset + offset_in_page] ^= 1;
+      write_file_durably(path_, content);
+      store_.emplace(path_);
+      scrub_file();
+      ASSERT_EQ(store_->get_batch_number(), 0U) << offset;
+      const std::set<std::string> ids = salvage_ids();
+      EXPECT_GE(ids.size(), 12U) << offset;
+      complete_count += offset_in_page == kDatabasePageBytes - 1 && ids.size() == 13;
+    }
+  }
+  // The last byte of a page belongs to no record.
+  EXPECT_EQ(complete_count, original.size() / kDatabasePageBytes);
+}
+
+TEST_F(HistoryStoreTest, ScrubAndSalvageReachTheEndOfALargeFile) {
+  const SyncSuspension sync_suspension;
+  store_records(0, 4000);
+  store_records(0, 4000);
+  scrub_file();
+  ASSERT_EQ(store_->get_reset_count(), 0U);
+  Bytes content = read_file(path_);
+  ASSERT_GT(content.size(), 2U << 20);
+  content.back() ^= 1;
+  std::ofstream(path_) << content;
+  scrub_file();
+  EXPECT_EQ(salvage_ids().size(), 4000U);
+}
+
+TEST_F(HistoryStoreTest, EmptiedOrRemovedFileIsReplaced) {
+  for (const bool is_removed : {false, true}) {
+    for (const bool is_scrubbed : {false, true}) {
+      store_records(0, 1);
+      is_removed ? void(remove(path_)) : resize_file(path_, 0);
+      if (is_scrubbed) {
+        scrub_file();
+      } else {
+        EXPECT_THROW(store_records(1, 2), UnavailableError);
+      }
+      ASSERT_EQ(store_->get_batch_number(), 0U);
+    }
+  }
+  store_records(0, 1);
+  EXPECT_THAT(list_indices({}), ElementsAre(0));
 }
 
 TEST_F(HistoryStoreTest, MigratesFormatVersion1) {

@@ -7,13 +7,16 @@ namespace orbitwarp {
 RunHistory::RunHistory(FencedStore& store, NodeDirectory& nodes) : store_(store), nodes_(nodes) {
   const std::optional<MetadataEntry> entry = store_.get_store().get_entry(kHistoryKey);
   if (!entry) return;
-  state_ = nlohmann::json::parse(entry->value);
+  nlohmann::json stored = nlohmann::json::parse(entry->value);
+  stored.emplace("is_incomplete", false);
+  state_ = stored;
   if (state_.format_version != State().format_version) {
     throw Error("the history has format version {}; expected {}", state_.format_version,
                 State().format_version);
   }
   revision_ = entry->revision;
   committed_number_ = state_.committed_number;
+  is_incomplete_ = state_.is_incomplete;
 }
 
 std::vector<RunRecord> RunHistory::find_records(std::vector<std::string> run_ids) const {
@@ -26,7 +29,14 @@ std::vector<RunRecord> RunHistory::list_page(const RunPageQuery& query) const {
 }
 
 std::vector<RunRecord> RunHistory::query_records(QueryHistoryRequest request) const {
-  request.min_number = committed_number_;
+  const std::uint64_t committed_number = committed_number_;
+  if (is_incomplete_)
+    throw UnavailableError("the history of ended runs is being restored from corrupt copies");
+  request.min_number = committed_number;
+  return query_current_copy(request);
+}
+
+std::vector<RunRecord> RunHistory::query_current_copy(const QueryHistoryRequest& request) const {
   if (request.min_number == 0) return {};
   std::vector<NodeState> nodes = nodes_.list_nodes();
   std::ranges::rotate(nodes, std::ranges::find(nodes, store_.get_leader_name(), &NodeState::name));
@@ -42,51 +52,73 @@ std::vector<RunRecord> RunHistory::query_records(QueryHistoryRequest request) co
 }
 
 bool RunHistory::is_replicated() const {
-  return committed_number_ == 0 || replicated_change_count_ == nodes_.get_change_count();
+  return !is_incomplete_ &&
+         (committed_number_ == 0 || replicated_change_count_ == nodes_.get_change_count());
 }
 
 void RunHistory::survey_nodes() {
   const std::uint64_t change_count = nodes_.get_change_count();
   const std::vector<NodeState> nodes = nodes_.list_nodes();
-  node_numbers_ = nodes_.broadcast(GetHistoryNumberRequest());
+  node_statuses_ = nodes_.broadcast(GetHistoryStatusRequest());
   std::uint64_t max_number = 0;
-  for (const auto& [node, number] : node_numbers_) max_number = std::max(max_number, number);
+  bool has_quarantine = false;
+  for (auto& [node, status] : node_statuses_) {
+    max_number = std::max(max_number, status.batch_number);
+    std::erase_if(status.quarantined_files,
+                  [&](const std::string& name) { return salvaged_files_.contains(name); });
+    has_quarantine |= !status.quarantined_files.empty();
+  }
+  // Without etcd's value, only the quarantine shows that there were batches.
+  const bool lacks_batches = max_number < committed_number_ || (max_number == 0 && has_quarantine);
   if (max_number > state_.reserved_number) {
     spdlog::warn("restoring the history up to batch {}, which etcd has lost", max_number);
     committed_number_ = max_number;
-    for (const RunRecord& last : list_page({.max_count = 1}))
+    for (const RunRecord& last : query_current_copy({max_number, {}, RunPageQuery{.max_count = 1}}))
       state_.next_submission_index =
           std::max(state_.next_submission_index, last.submission_index + 1);
     state_.reserved_number = max_number;
     write_state();
-  } else if (max_number < committed_number_ && node_numbers_.size() == nodes.size()) {
-    spdlog::error("all copies of the history after batch {} are lost", max_number);
+  } else if (lacks_batches && node_statuses_.size() == nodes.size()) {
+    spdlog::error("no intact copy of the history after batch {} is left", max_number);
+    if (has_quarantine) is_incomplete_ = true;
     committed_number_ = max_number;
     write_state();
   }
 
   std::size_t current_count = 0;
   std::size_t active_count = 0;
-  for (const auto& [node, number] : node_numbers_) {
-    current_count += number >= committed_number_;
-    active_count += number >= committed_number_ && node.accepts_work();
+  for (const auto& [node, status] : node_statuses_) {
+    current_count += status.batch_number >= committed_number_;
+    active_count += status.batch_number >= committed_number_ && node.accepts_work();
   }
   if (active_count >= kCopyCount) replicated_change_count_ = change_count;
   const std::size_t up_count = std::ranges::count_if(nodes, &NodeState::is_up);
-  if (current_count >= up_count) synchronized_change_count_ = change_count;
-  if (node_numbers_.size() < std::min(nodes.size(), kCopyCount))
+  if (current_count >= up_count && !has_quarantine && !is_incomplete_)
+    synchronized_change_count_ = change_count;
+  if (node_statuses_.size() < std::min(nodes.size(), kCopyCount))
     throw UnavailableError("fewer than two nodes have reported their history");
 }
 
 bool RunHistory::update_lagging_nodes() {
   if (synchronized_change_count_ == nodes_.get_change_count()) return false;
   survey_nodes();
-  const auto& source =
-      *std::ranges::max_element(node_numbers_, {}, &std::pair<NodeState, std::uint64_t>::second);
+  if (send_missing_batches()) return true;
+  try {
+    return salvage_quarantined_files();
+  } catch (const Error& error) {
+    spdlog::warn("cannot salvage a corrupt copy of the history: {}", error.what());
+    return false;
+  }
+}
+
+bool RunHistory::send_missing_batches() {
+  const NodeStatus& source = *std::ranges::max_element(
+      node_statuses_, {}, [](const NodeStatus& entry) { return entry.second.batch_number; });
   std::atomic<bool> has_sent = false;
-  run_concurrently(node_numbers_.size(), [&](std::size_t index) {
-    const auto& [node, number] = node_numbers_[index];
-    if (number >= std::min(committed_number_.load(), source.second)) return;
+  run_concurrently(node_statuses_.size(), [&](std::size_t index) {
+    const NodeState& node = node_statuses_[index].first;
+    const std::uint64_t number = node_statuses_[index].second.batch_number;
+    if (number >= std::min(committed_number_.load(), source.second.batch_number)) return;
     try {
       nodes_.call_node(node.endpoint, StoreHistoryRequest{nodes_.call_node(
                                           source.first.endpoint, ReadHistoryRequest{number})});
@@ -96,6 +128,49 @@ bool RunHistory::update_lagging_nodes() {
     }
   });
   return has_sent;
+}
+
+bool RunHistory::salvage_quarantined_files() {
+  const std::size_t current_count = std::ranges::count_if(
+      node_statuses_,
+      [&](const NodeStatus& entry) { return entry.second.batch_number >= committed_number_; });
+  if (current_count < kCopyCount) return false;
+  bool has_salvaged = false;
+  for (const auto& [node, status] : node_statuses_) {
+    for (const std::string& name : status.quarantined_files) {
+      const bool keeps_file = salvage_file(node, name) || is_incomplete_;
+      salvaged_files_.insert(name);
+      nodes_.post_request(node.endpoint, ReleaseHistoryRequest{name, keeps_file});
+      has_salvaged = true;
+    }
+  }
+  if (is_incomplete_ && node_statuses_.size() == nodes_.list_nodes().size()) {
+    is_incomplete_ = false;
+    write_state();
+  }
+  return has_salvaged;
+}
+
+bool RunHistory::salvage_file(const NodeState& node, const std::string& file_name) {
+  bool has_added = false;
+  for (std::optional<std::uint64_t> page_index = 0; page_index;) {
+    SalvagedRecords salvaged =
+        nodes_.call_node(node.endpoint, SalvageHistoryRequest{file_name, *page_index});
+    page_index = salvaged.next_page_index;
+    QueryHistoryRequest query{committed_number_};
+    for (const RunRecord& record : salvaged.records) query.run_ids.push_back(record.id);
+    for (const RunRecord& stored : query_current_copy(query)) {
+      std::erase_if(salvaged.records, [&](const RunRecord& record) {
+        return record.id == stored.id && !record.is_newer_than(stored);
+      });
+    }
+    if (salvaged.records.empty()) continue;
+    spdlog::warn("restoring {} records of the history from {} of {}", salvaged.records.size(),
+                 file_name, node.name);
+    append_batch(std::move(salvaged.records));
+    has_added = true;
+  }
+  return has_added;
 }
 
 void RunHistory::append_batch(std::vector<RunRecord> records) {
@@ -121,6 +196,7 @@ void RunHistory::delete_run_keys(std::vector<std::string> keys) { write_state(st
 
 void RunHistory::write_state(std::vector<std::string> deleted_keys) {
   state_.committed_number = committed_number_;
+  state_.is_incomplete = is_incomplete_;
   ++state_.sequence;
   revision_ =
       store_.write_entry(kHistoryKey, encode_json(state_), revision_, std::move(deleted_keys));

@@ -27,8 +27,12 @@ class RunHistory {
   std::uint64_t get_next_submission_index() const { return state_.next_submission_index; }
   /// Reads the batch numbers of the nodes, and adopts batches that etcd has lost.
   void survey_nodes();
-  /// Sends some missing batches to each node that lacks them. Returns true if it sent any.
+  /// Sends some missing batches to each node that lacks them, or else adds the records of corrupt
+  /// copies that the history lacks. Returns true if it changed anything.
   bool update_lagging_nodes();
+  /// No intact copy was left, and the records of the corrupt ones are still to be added. The
+  /// queries fail meanwhile.
+  bool is_incomplete() const { return is_incomplete_; }
   /// Commits a batch. Throws UnavailableError if too few nodes store it.
   void append_batch(std::vector<RunRecord> records);
   /// Deletes the keys of committed records from etcd, at most 100 at once.
@@ -44,11 +48,20 @@ class RunHistory {
     std::uint64_t next_submission_index = 0;
     /// Distinguishes each value from the previous one, as FencedStore::write_entry needs.
     std::uint64_t sequence = 0;
+    bool is_incomplete = false;
     ORBITWARP_JSON_MEMBERS(State, format_version, committed_number, reserved_number,
-                           next_submission_index, sequence)
+                           next_submission_index, sequence, is_incomplete)
   };
 
+  using NodeStatus = std::pair<NodeState, HistoryStatus>;
+
+  /// Throws UnavailableError while the history is incomplete.
   std::vector<RunRecord> query_records(QueryHistoryRequest request) const;
+  std::vector<RunRecord> query_current_copy(const QueryHistoryRequest& request) const;
+  bool send_missing_batches();
+  bool salvage_quarantined_files();
+  /// Returns whether the history lacked any record of the file.
+  bool salvage_file(const NodeState& node, const std::string& file_name);
   void write_state(std::vector<std::string> deleted_keys = {});
 
   FencedStore& store_;
@@ -56,8 +69,11 @@ class RunHistory {
   State state_;
   Revision revision_ = kAbsentRevision;
   std::atomic<std::uint64_t> committed_number_ = 0;
-  /// The nodes that answered the last survey, with their batch numbers.
-  std::vector<std::pair<NodeState, std::uint64_t>> node_numbers_;
+  std::atomic<bool> is_incomplete_ = false;
+  /// Of the nodes that answered the last survey, without `salvaged_files_`.
+  std::vector<NodeStatus> node_statuses_;
+  /// A node with a read-only disk cannot release them.
+  std::set<std::string> salvaged_files_;
   /// NodeDirectory::get_change_count at the last survey that found all nodes current, and at the
   /// last one that found two.
   std::uint64_t synchronized_change_count_ = 0;
