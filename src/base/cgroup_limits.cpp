@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <functional>
 #include <sstream>
 #include <string>
 
@@ -49,19 +50,19 @@ Mount parse_mount(const std::string& line) {
   return mount;
 }
 
-void apply_hierarchy_limits(const Mount& mount, const fs::path& cgroup, CgroupLimits& limits) {
+using CgroupVisitor = std::function<void(const fs::path&)>;
+
+void visit_hierarchy(const Mount& mount, const fs::path& cgroup, const CgroupVisitor& visit) {
   fs::path directory = mount.directory;
   for (const fs::path& name : cgroup.lexically_relative(mount.root) / ".") {
     if (name == "..") return;
-    apply_limits(directory, limits);
+    visit(directory);
     directory /= name;
   }
 }
 
-}  // namespace
-
-CgroupLimits read_cgroup_limits(const fs::path& process_directory) {
-  CgroupLimits limits;
+/// Visits the directories of a process's cgroups and of their visible ancestors.
+void visit_cgroups(const fs::path& process_directory, const CgroupVisitor& visit) {
   std::ifstream memberships(process_directory / "cgroup");
   for (std::string id, controllers, cgroup; std::getline(memberships, id, ':') &&
                                             std::getline(memberships, controllers, ':') &&
@@ -69,10 +70,25 @@ CgroupLimits read_cgroup_limits(const fs::path& process_directory) {
     std::ifstream mounts(process_directory / "mountinfo");
     for (std::string line; std::getline(mounts, line);) {
       const Mount mount = parse_mount(line);
-      if (mount.has_hierarchy(controllers)) apply_hierarchy_limits(mount, cgroup, limits);
+      if (mount.has_hierarchy(controllers)) visit_hierarchy(mount, cgroup, visit);
     }
   }
+}
+
+}  // namespace
+
+CgroupLimits read_cgroup_limits(const fs::path& process_directory) {
+  CgroupLimits limits;
+  visit_cgroups(process_directory, [&](const fs::path& cgroup) { apply_limits(cgroup, limits); });
   return limits;
+}
+
+bool is_cgroup_frozen(const fs::path& process_directory) {
+  bool is_frozen = false;
+  visit_cgroups(process_directory, [&](const fs::path& cgroup) {
+    if (!is_frozen) std::ifstream(cgroup / "cgroup.freeze") >> is_frozen;
+  });
+  return is_frozen;
 }
 
 }  // namespace orbitwarp

@@ -16,4 +16,7 @@ struct CgroupLimits {
 /// The least limits of a process's cgroups and their visible ancestors.
 CgroupLimits read_cgroup_limits(const std::filesystem::path& process_directory = "/proc/self");
 
+/// Whether the freezer of version 2 holds the process.
+bool is_cgroup_frozen(const std::filesystem::path& process_directory);
+
 }  // namespace orbitwarp

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <csignal>
@@ -95,6 +96,11 @@ std::string describe_wait_status(int wait_status) {
   if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
   const int signal_number = WTERMSIG(wait_status);
   return fmt::format("was killed by signal {} ({})", signal_number, strsignal(signal_number));
+}
+
+bool has_ended_itself(int wait_status) {
+  constexpr std::array kFaultSignals = {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+  return WIFEXITED(wait_status) || std::ranges::count(kFaultSignals, WTERMSIG(wait_status)) > 0;
 }
 
 ChildProcess::ChildProcess(const ChildProcessOptions& options)

@@ -33,6 +33,8 @@ pid_t start_daemon(const ChildProcessOptions& options);
 
 /// For example "was killed by signal 9 (Killed)".
 std::string describe_wait_status(int wait_status);
+/// False if the signal that ended the process must have come from outside, such as SIGKILL.
+bool has_ended_itself(int wait_status);
 
 /// The child has its own process group, so a terminal's SIGINT reaches only the parent. It receives
 /// SIGKILL when this object is destroyed, and when the *thread* that created it exits. If the

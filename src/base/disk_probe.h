@@ -18,23 +18,49 @@ class DiskProbe {
   /// Returns within kSlowWriteTime, although the write can take many seconds behind those of a run.
   bool is_disk_slow() {
     std::unique_lock lock(mutex_);
-    if (!write_.valid() || write_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
-      write_ =
-          std::async(std::launch::async, [path = path_] { write_file_durably(path, "probe"); });
-      deadline_ = std::chrono::steady_clock::now() + kSlowWriteTime;
-    }
-    const auto [write, deadline] = std::pair(write_, deadline_);
+    start_write();
+    const auto [write, deadline] = std::pair(write_, start_time_ + kSlowWriteTime);
     lock.unlock();
     if (write.wait_until(deadline) != std::future_status::ready) return true;
     write.get();
     return false;
   }
 
+  /// Returns at once: the error of the last write that ended, if it failed. Repeats the write every
+  /// few seconds.
+  std::string get_write_error() {
+    constexpr std::chrono::seconds kWriteInterval{2};
+    const std::scoped_lock lock(mutex_);
+    if (std::chrono::steady_clock::now() - start_time_ >= kWriteInterval) start_write();
+    collect_write();
+    return write_error_;
+  }
+
  private:
+  /// Returns false while a write is in progress.
+  bool collect_write() {
+    if (!write_.valid()) return true;
+    if (write_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
+    try {
+      std::exchange(write_, {}).get();
+      write_error_.clear();
+    } catch (const std::exception& error) {
+      write_error_ = error.what();
+    }
+    return true;
+  }
+
+  void start_write() {
+    if (!collect_write()) return;
+    write_ = std::async(std::launch::async, [path = path_] { write_file_durably(path, "probe"); });
+    start_time_ = std::chrono::steady_clock::now();
+  }
+
   const std::filesystem::path path_;
   std::mutex mutex_;
   std::shared_future<void> write_;
-  std::chrono::steady_clock::time_point deadline_;
+  std::chrono::steady_clock::time_point start_time_;
+  std::string write_error_;
 };
 
 }  // namespace orbitwarp

@@ -27,8 +27,10 @@ struct NodeReport {
   std::uint64_t disk_free_bytes = 0;
   /// Changes when the daemon restarts or quarantines a corrupt object or history.
   std::uint64_t store_version = 0;
+  /// Why the last test write to the data directory failed.
+  std::string disk_error;
   ORBITWARP_JSON_MEMBERS(NodeReport, pid, etcd_pid, metadata_status, data_directory, slots, cores,
-                         memory_bytes, disk_total_bytes, disk_free_bytes, store_version)
+                         memory_bytes, disk_total_bytes, disk_free_bytes, store_version, disk_error)
 };
 
 struct DescribeNodeRequest {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <ctime>
+#include <set>
 
 #include "base/errors.h"
 #include "run/run_options.h"
@@ -27,6 +28,8 @@ struct RunDemand {
   /// Absent if the machines choose the mode.
   std::optional<bool> is_replicated;
   std::optional<TimeRangePlan> time_ranges;
+  /// Set by the scheduler, and not stored.
+  std::set<std::string> avoided_nodes;
 
   ORBITWARP_JSON_MEMBERS(RunDemand, process_count, machine_count, useful_process_count, disk_bytes,
                          machine_memory_bytes, process_memory_bytes, event_rate, is_replicated,

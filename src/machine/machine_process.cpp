@@ -88,7 +88,10 @@ class MachineProcess {
       body();
     } catch (const std::exception& error) {
       const std::scoped_lock lock(failure_mutex_);
-      if (!failure_) failure_ = {classify_exception(error), error.what()};
+      if (!failure_) {
+        failure_ = {classify_exception(error),
+                    std::string(std::string_view(error.what()).substr(0, kMaxFailureMessageBytes))};
+      }
     }
   }
 
@@ -110,7 +113,7 @@ class MachineProcess {
     const TimeNs start_ns = machine_->scenario.get_boundary_ns(machine_->settings.job.first_epoch);
     Heartbeat heartbeat{
         .simulated_ns = std::max(start_ns, get_promised_time_ns(bus.get_owner_promise())),
-        .unresponsive_pids = workers_->find_stopped_workers()};
+        .unresponsive_pids = workers_->list_paused_workers()};
     for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
       heartbeat.packet_events += bus.get_progress(worker).packet_events;
     }

@@ -24,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unres
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,
                                    transfer_balance, trace, statistics, checkpoint, state_digest,
                                    packet_events, mode)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {
   using Kind = MachineFailed::Kind;

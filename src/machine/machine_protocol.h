@@ -80,7 +80,14 @@ struct MachineFailed {
   };
   Kind kind = Kind::kFatal;
   std::string message;
+  /// A process ended itself, so a replay will probably crash at the same simulated time.
+  bool is_repeatable = false;
+  /// Where it happened, if the control plane knows that.
+  std::string node_name;
 };
+
+/// A longer MachineFailed::message is cut, since a run's record stores it.
+inline constexpr std::size_t kMaxFailureMessageBytes = 4096;
 
 /// The failure that `error` means if it ends a worker or a thread of the machine process.
 MachineFailed::Kind classify_exception(const std::exception& error);

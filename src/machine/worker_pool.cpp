@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "base/affinity.h"
 #include "base/child_process.h"
@@ -13,10 +14,10 @@ namespace orbitwarp {
 
 WorkerPool::WorkerPool(const MachineContext& machine)
     : machine_(machine),
-      message_arena_(sizeof(WorkerError) * machine.settings.layout.get_worker_count(),
+      message_arena_(sizeof(WorkerResult) * machine.settings.layout.get_worker_count(),
                      Arena::Sharing::kSharedWithChildren),
       // A fresh mapping holds zeros, so each message starts empty.
-      errors_(message_arena_.allocate<WorkerError>(machine.settings.layout.get_worker_count())) {}
+      results_(message_arena_.allocate<WorkerResult>(machine.settings.layout.get_worker_count())) {}
 
 WorkerPool::~WorkerPool() {
   for (const auto& [pid, worker] : live_workers_) kill(pid, SIGKILL);
@@ -46,11 +47,12 @@ void WorkerPool::run_child(PartitionIndex worker, int parent_pid) const {
     if (machine_.settings.pins_replicas && worker >= owner_count) pin_thread(worker - owner_count);
     run_worker(machine_, worker);
   } catch (const std::exception& error) {
-    auto& [kind, message] = errors_[worker];
+    auto& [is_complete, kind, message] = results_[worker];
     kind = classify_exception(error);
     std::string_view(error.what()).copy(message.data(), message.size() - 1);
     _exit(EXIT_FAILURE);
   }
+  results_[worker].is_complete = true;
   _exit(EXIT_SUCCESS);
 }
 
@@ -60,33 +62,24 @@ WorkersStarted WorkerPool::get_process_ids() const {
 }
 
 std::optional<MachineFailed> WorkerPool::poll_workers() {
-  for (;;) {
-    int status = 0;
-    const int pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED);
-    if (pid <= 0) return std::nullopt;
+  int status = 0;
+  for (int pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
     if (!live_workers_.contains(pid)) continue;
-    stopped_workers_.erase(pid);
-    if (WIFSTOPPED(status)) stopped_workers_.emplace(pid, Stopwatch());
-    if (WIFSTOPPED(status) || WIFCONTINUED(status)) continue;
     const PartitionIndex worker = live_workers_.extract(pid).mapped();
-    if (status != 0) return describe_failure(worker, status);
+    if (status != 0 || !results_[worker].is_complete) return describe_failure(worker, status);
   }
+  const auto live_ids = std::views::keys(live_workers_);
+  pause_detector_.sample_processes({live_ids.begin(), live_ids.end()});
+  return std::nullopt;
 }
 
 MachineFailed WorkerPool::describe_failure(PartitionIndex worker, int wait_status) const {
-  const auto& [kind, message] = errors_[worker];
+  const auto& [is_complete, kind, message] = results_[worker];
   if (message.front() != '\0') return {kind, message.data()};
   return {MachineFailed::Kind::kCrash,
           fmt::format("worker {} (pid {}) {}", worker, process_ids_[worker],
-                      describe_wait_status(wait_status))};
-}
-
-std::vector<int> WorkerPool::find_stopped_workers() const {
-  std::vector<int> process_ids;
-  for (const auto& [pid, stopped_time] : stopped_workers_) {
-    if (stopped_time.get_elapsed_s() >= 1) process_ids.push_back(pid);
-  }
-  return process_ids;
+                      describe_wait_status(wait_status)),
+          has_ended_itself(wait_status)};
 }
 
 }  // namespace orbitwarp

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/stopwatch.h"
 #include "machine/machine_protocol.h"
+#include "machine/pause_detector.h"
 #include "worker/worker.h"
 
 namespace orbitwarp {
@@ -24,14 +24,15 @@ class WorkerPool {
 
   WorkersStarted get_process_ids() const;
 
-  /// Takes note of the workers that ended, stopped or continued, and returns the first failure.
+  /// Takes note of the workers that ended or are paused, and returns the first failure.
   std::optional<MachineFailed> poll_workers();
 
-  /// The workers that have been stopped by a signal for at least a second.
-  std::vector<int> find_stopped_workers() const;
+  std::vector<int> list_paused_workers() const { return pause_detector_.list_paused_processes(); }
 
  private:
-  struct WorkerError {
+  struct WorkerResult {
+    /// Exit status 0 does not prove it, since a plugin can call `exit`.
+    bool is_complete;
     MachineFailed::Kind kind;
     std::array<char, 1023> message;
   };
@@ -41,13 +42,13 @@ class WorkerPool {
 
   const MachineContext& machine_;
   Arena message_arena_;
-  /// By worker: the exception that ended it.
-  std::span<WorkerError> errors_;
+  /// By worker. The message is that of the exception that ended it.
+  std::span<WorkerResult> results_;
   /// By worker.
   std::vector<int> process_ids_;
   /// By process id: the workers that have not been reaped.
   std::map<int, PartitionIndex> live_workers_;
-  std::map<int, Stopwatch> stopped_workers_;
+  PauseDetector pause_detector_;
 };
 
 }  // namespace orbitwarp

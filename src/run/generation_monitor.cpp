@@ -66,6 +66,7 @@ void GenerationMonitor::record_reports(std::size_t machine_index,
 
 void GenerationMonitor::record_report(Machine& machine, const WorkersStarted& report) {
   machine.worker_pids = report.worker_pids;
+  machine.worker_start_time = SteadyClock::now();
   machine.heartbeat.is_connected = machines_.size() == 1;
 }
 
@@ -106,7 +107,8 @@ void GenerationMonitor::record_report(Machine& machine, const MachineFailed& rep
       (failure_->kind != FailureKind::kPeerLost || report.kind == FailureKind::kPeerLost)) {
     return;
   }
-  failure_ = {report.kind, fmt::format("{}: {}", machine.name, report.message)};
+  failure_ = {report.kind, fmt::format("{}: {}", machine.name, report.message),
+              report.is_repeatable, machine.name};
   failure_time_ = SteadyClock::now();
   condition_.notify_all();
 }
@@ -183,11 +185,20 @@ std::optional<std::string> GenerationMonitor::describe_timeout(const Machine& ma
   if (!heartbeat.unresponsive_pids.empty()) {
     return fmt::format("worker process {} is silent", fmt::join(heartbeat.unresponsive_pids, ", "));
   }
-  if (!heartbeat.unresponsive_machines.empty()) {
-    return fmt::format("its peer {} is silent",
-                       machines_.at(heartbeat.unresponsive_machines.front()).name);
-  }
+  if (const Machine* peer = find_silent_peer(machine))
+    return fmt::format("its peer {} is silent", peer->name);
   return std::nullopt;
+}
+
+const GenerationMonitor::Machine* GenerationMonitor::find_silent_peer(
+    const Machine& machine) const {
+  for (const std::uint32_t index : machine.heartbeat.unresponsive_machines) {
+    const Machine& peer = machines_.at(index);
+    const bool is_starting =
+        peer.worker_pids.empty() || !has_elapsed(peer.worker_start_time, kHeartbeatTimeout);
+    if (machine.heartbeat.is_connected || !is_starting) return &peer;
+  }
+  return nullptr;
 }
 
 GenerationMonitor::ProgressSample GenerationMonitor::sample_progress() const {
@@ -204,7 +215,10 @@ std::optional<std::string> RestartPolicy::record_failure(const MachineFailed& fa
                                                          Epoch progress_epoch) {
   if (failure.kind == FailureKind::kFatal) return failure.message;
   if (failure.kind != FailureKind::kCrash) return std::nullopt;
-  if (std::exchange(crash_epoch_, progress_epoch) != progress_epoch) crash_count_ = 0;
+  const Epoch previous_epoch = std::exchange(crash_epoch_, progress_epoch);
+  if (failure.is_repeatable ? has_passed_first_epoch(previous_epoch, progress_epoch)
+                            : progress_epoch != previous_epoch)
+    crash_count_ = 0;
   if (++crash_count_ < kMaxCrashCount) return std::nullopt;
   return fmt::format(
       "crashed {} times without passing the checkpoint after epoch {}; last cause: {}",

@@ -49,6 +49,7 @@ class GenerationMonitor {
   struct Machine {
     std::string name;
     std::vector<int> worker_pids;
+    SteadyClock::time_point worker_start_time;
     Heartbeat heartbeat;
     /// Its workers have passed this time. A heartbeat can lag behind a segment.
     TimeNs simulated_ns = 0;
@@ -70,6 +71,8 @@ class GenerationMonitor {
   void record_report(Machine& machine, const SegmentWritten& report);
   void record_report(Machine& machine, const MachineFailed& report);
   std::optional<std::string> describe_timeout(const Machine& machine) const;
+  /// Null if there is none. A peer that is still loading the scenario cannot answer yet.
+  const Machine* find_silent_peer(const Machine& machine) const;
   bool has_available_segments() const;
   ProgressSample sample_progress() const;
 
@@ -83,6 +86,12 @@ class GenerationMonitor {
   std::optional<MachineFailed> failure_;
   SteadyClock::time_point failure_time_;
 };
+
+/// The first epoch of a generation is always a segment of its own, so even a generation that
+/// crashes before its first regular checkpoint commits that.
+inline bool has_passed_first_epoch(Epoch first_epoch, Epoch committed_epoch) {
+  return committed_epoch > first_epoch + 1;
+}
 
 /// Decides whether a run replays after the failure of a generation.
 class RestartPolicy {

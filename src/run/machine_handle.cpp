@@ -69,9 +69,11 @@ void MachineHandle::send_pending_output() {
 
 MachineFailed MachineHandle::describe_exit() {
   const std::optional<int> wait_status = process_.wait_for_exit(kExitTimeout);
-  return {MachineFailed::Kind::kCrash, fmt::format("machine process {} {}", process_.get_pid(),
-                                                   wait_status ? describe_wait_status(*wait_status)
-                                                               : "closed its control socket")};
+  return {
+      MachineFailed::Kind::kCrash,
+      fmt::format("machine process {} {}", process_.get_pid(),
+                  wait_status ? describe_wait_status(*wait_status) : "closed its control socket"),
+      wait_status && has_ended_itself(*wait_status)};
 }
 
 }  // namespace orbitwarp

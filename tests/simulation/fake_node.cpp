@@ -52,7 +52,10 @@ nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   if (method == ReadHistoryRequest::kMethod)
     return history_.read_batches(body.at("previous_number"));
   if (method == QueryHistoryRequest::kMethod) return history_.query_records(body);
-  if (method == ScrubObjectsRequest::kMethod) return {};
+  if (method == ScrubObjectsRequest::kMethod) {
+    machine_.scrubbed_run_ids.insert(body.at("run_id"));
+    return {};
+  }
   const std::string name = body.at("object").at("name");
   if (method == StoreObjectRequest::kMethod) {
     wait_for_write();
@@ -68,6 +71,7 @@ void FakeNode::wait_for_write() {
   sleep_for(machine_.write_duration);
   if (has_crashed_) throw UnavailableError("connection reset");
   if (machine_.is_disk_full) throw DiskFullError("no space left on device");
+  if (!machine_.disk_error.empty()) throw Error("{}", machine_.disk_error);
 }
 
 void FakeNode::store_object(const std::string& run_id, const std::string& name, ByteView content) {
@@ -94,7 +98,8 @@ NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
           .memory_bytes = kTerabyte,
           .disk_total_bytes = kTerabyte,
           .disk_free_bytes = machine_.is_disk_full ? 0 : kTerabyte,
-          .store_version = store_version_};
+          .store_version = store_version_,
+          .disk_error = machine_.disk_error};
 }
 
 bool FakeNode::probe_node(const ProbeNodeRequest& request) {
@@ -190,6 +195,10 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   const MachineJob job = decode_machine_job(request.job);
   if (!processes_.contains(job.generation) || processes_.at(job.generation)->job) return {};
   Process& process = *processes_.at(job.generation);
+  if (machine_.lacks_library) {
+    process.reports.add_report(MachineFailed{MachineFailed::Kind::kFatal, "cannot load plugin"});
+    return {};
+  }
   process.job = job;
   process.next_epoch = job.first_epoch;
   process.reports.add_report(WorkersStarted{{1}});
@@ -290,13 +299,16 @@ std::vector<std::uint32_t> FakeNode::find_silent_peers(const MachineJob& job) co
   std::vector<std::uint32_t> indices;
   for (std::uint32_t index = 0; index < job.machines.size(); ++index) {
     const FakeNode* peer = find_peer_(job.machines[index].name);
-    if (peer == nullptr || !peer->processes_.contains(job.generation)) indices.push_back(index);
+    const bool is_blocked = machine_.blocks_run_ports && index != job.machine_index;
+    if (peer == nullptr || !peer->processes_.contains(job.generation) || is_blocked)
+      indices.push_back(index);
   }
   return indices;
 }
 
 void FakeNode::write_segment(Process& process) {
   report_added_.notify_all();
+  if (machine_.process_failure) return process.reports.add_report(*machine_.process_failure);
   if (machine_.is_disk_full)
     return process.reports.add_report(MachineFailed{MachineFailed::Kind::kDiskFull, "disk full"});
   const MachineJob& job = *process.job;

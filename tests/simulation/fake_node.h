@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/node/history_store.h"
 #include "cluster/node/report_log.h"
 #include "cluster/range_requests.h"
@@ -27,6 +29,17 @@ struct FakeMachine {
   bool is_disk_full = false;
   /// Requests with this method fail as they would because of a defect of the program.
   std::string failing_method;
+  /// The test write fails with this, and so does every other write.
+  std::string disk_error;
+  /// Its machine processes end with this failure instead of writing a segment.
+  std::optional<MachineFailed> process_failure;
+  /// Its machine processes refuse the inputs.
+  bool lacks_library = false;
+  /// Its machine processes reach no peer, although its daemon does.
+  bool blocks_run_ports = false;
+  /// It cannot connect to these nodes, although they can connect to it.
+  std::set<std::string> unreachable_names;
+  std::set<std::string> scrubbed_run_ids;
   /// Of the checkpoints of two time ranges.
   std::size_t equal_comparison_count = 0;
 };

@@ -70,6 +70,54 @@ TEST_F(RecomputationTest, CrashedRecomputationIsRepeatedOnlyAfterAChangeOfTheNod
   EXPECT_GE(count_output_copies(cluster_, id), 2U);
 }
 
+TEST_F(RecomputationTest, ErrorOfTheNodesIsNotPermanent) {
+  const auto set_library_missing = [&](bool is_missing) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).lacks_library = is_missing;
+  };
+  const std::string id = wait_for_end(cluster_, start_run(3)).id;
+  set_library_missing(true);
+  erase_traces(id);
+  wait_until("the run is lost", [&] { return cluster_.get_status(id).is_output_lost; });
+  set_library_missing(false);
+  restart_last_node();
+  wait_until("the run is back",
+             [&] { return cluster_.get_status(id).state == RunState::kFinished; });
+}
+
+TEST_F(RecomputationTest, RunThatLosesItsInputsMeanwhileReturnsWithThem) {
+  const std::string id = start_run(30);
+  wait_for_end(cluster_, id);
+  erase_traces(id);
+  wait_until("the recomputation", [&] { return cluster_.get_record(id).needs_recomputation; });
+  const ObjectInfo bundle = cluster_.get_record(id).input_bundle;
+  Bytes content;
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    if (auto copy = cluster_.get_machine(index).disk.objects[id].extract(bundle.name))
+      content = copy.mapped();
+  }
+  restart_last_node();
+  wait_until("the run is lost", [&] { return cluster_.get_status(id).is_output_lost; });
+  cluster_.get_machine(0).disk.objects[id][bundle.name] = content;
+  wait_until("the run is back",
+             [&] { return cluster_.get_status(id).state == RunState::kFinished; });
+}
+
+class ScrubTest : public EightNodeFixture {};
+
+TEST_F(ScrubTest, ShortTermsReachTheOldestRun) {
+  std::vector<std::string> ids(40);
+  for (std::string& id : ids) id = start_run(1);
+  archive_runs();
+  restart_nodes([&] { cluster_.get_machine(0).scrubbed_run_ids.clear(); });
+  for (int term = 0; term < 20; ++term) {
+    cluster_.find_leader();
+    sleep_for(8s);
+    restart_nodes([] {});
+  }
+  EXPECT_TRUE(cluster_.get_machine(0).scrubbed_run_ids.contains(ids.front()));
+}
+
 class DrainTest : public EightNodeFixture {};
 
 TEST_F(DrainTest, OutputOfADrainingNodeHasTwoOtherCopies) {

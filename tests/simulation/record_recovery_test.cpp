@@ -49,6 +49,40 @@ TEST(RecordRecoveryTest, HistoryOverridesTheOldDiskOfTheOnlyEtcdMember) {
   EXPECT_EQ(count_output_copies(cluster, finished_id), 2U);
 }
 
+TEST(RecordRecoveryTest, DeletionIsNeitherConfirmedNorShownWithoutItsMarkers) {
+  SimulatedCluster cluster(1, 2);
+  const std::string id = wait_for_end(cluster, cluster.submit_run("key", 2)).id;
+  cluster.get_machine(1).failing_method = StoreMarkerRequest::kMethod;
+  const CancelRunRequest request{.run_id = id, .deletes_data = true};
+  cluster.get_machine(1).threads.resume_time = SteadyClock::now() + 1000s;
+  EXPECT_THROW(cluster.call_leader(request), UnavailableError);
+  EXPECT_FALSE(cluster.query_status(0, id));
+  cluster.get_machine(1).failing_method.clear();
+  restart_cluster(cluster, [&] { cluster.get_machine(1).threads.resume_time = {}; });
+  EXPECT_TRUE(cluster.call_leader(request));
+}
+
+TEST(RecordRecoveryTest, FollowerOfTwoNodesPrefersItsHistoryToAnOldMarker) {
+  SimulatedCluster cluster(1, 2);
+  const std::string id = start_run(cluster, "key", 1000);
+  const FakeDisk old_disk = cluster.get_machine(0).disk;
+  sleep_for(3s);
+  const auto old_entries = cluster.get_etcd().entries;
+  sleep_for(3s);
+  cluster.call_leader(CancelRunRequest{id});
+  const TimeNs reported_ns = cluster.get_status(id).committed_ns;
+  wait_until("the history has the run",
+             [&] { return !cluster.get_etcd().entries.contains(kRunKeyPrefix + id); });
+  cluster.crash_node(0);
+  cluster.get_etcd().entries = old_entries;
+  cluster.get_machine(0).disk = old_disk;
+  cluster.start_node(0);
+  for (int sample = 0; sample < 200; ++sample, sleep_for(50ms)) {
+    if (const auto status = cluster.query_status(1, id))
+      ASSERT_EQ(status->committed_ns, reported_ns);
+  }
+}
+
 TEST(RecordRecoveryTest, NewLeaderAdoptsOnlyTheNewestMarker) {
   SimulatedCluster cluster(1, 2);
   const std::string id = start_run(cluster, "key", 1000);

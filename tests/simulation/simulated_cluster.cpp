@@ -136,7 +136,9 @@ void SimulatedCluster::start_node(std::size_t index) {
     return !(*self)->node.has_crashed() && reaches_quorum(index);
   };
   const auto find_named_peer = [=, this](const std::string& name) {
-    return find_peer(index, get_node_index(name));
+    return machines_[index].unreachable_names.contains(name)
+               ? nullptr
+               : find_peer(index, get_node_index(name));
   };
   const MetadataStatus status{.members = {file_.nodes.begin(), file_.nodes.begin() + member_count_},
                               .is_voter = index < member_count_};

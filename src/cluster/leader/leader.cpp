@@ -11,6 +11,9 @@
 namespace orbitwarp {
 namespace {
 
+/// etcd and the pages of `status` must hold a record with them.
+constexpr std::size_t kMaxTagBytes = 128 << 10;
+
 /// The id follows from the key, so a repeated request finds its run.
 std::string derive_run_id(const std::string& idempotency_key, std::uint64_t deleted_run_count) {
   return fmt::format("run-{:016x}", hash_bytes(idempotency_key, deleted_run_count));
@@ -77,10 +80,11 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   return describe_cluster();
 }
 
-std::uint64_t Leader::count_deleted_runs(const CountDeletedRunsRequest& request) const {
+std::uint64_t Leader::count_deleted_runs(const CountDeletedRunsRequest& request) {
   for (std::uint64_t count = 0;; ++count) {
     const auto record = runs_.find_record(derive_run_id(request.idempotency_key, count));
     if (!record || !record->is_deleted) return count;
+    runs_.require_markers(*record);
   }
 }
 
@@ -102,6 +106,10 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
 RunRecord Leader::create_run(const std::string& id, const SubmitRunRequest& request,
                              ByteView input_bundle) {
   decode_input_bundle(input_bundle);
+  if (const std::size_t size_bytes = encode_json(request.tags).size(); size_bytes > kMaxTagBytes) {
+    throw InputError("the --set options take {} bytes in the run's record; the limit is {}",
+                     size_bytes, kMaxTagBytes);
+  }
   scheduler_.check_demand(request.demand);
   const std::shared_ptr<const std::string> reservation = reserve_queue_slot(id);
 
@@ -225,6 +233,8 @@ bool Leader::cancel_run(const CancelRunRequest& request) {
     record.is_deleted |= request.deletes_data;
     ++record.generation;
   });
+  // This throws unless two nodes have the deletion.
+  if (request.deletes_data && is_matched) runs_.find_reported_records({request.run_id});
   return is_matched;
 }
 
@@ -244,6 +254,7 @@ nlohmann::json Leader::describe_cluster() const {
                  {"host", node.endpoint.host},
                  {"state", node.is_up() ? "up" : "down"},
                  {"error", node.error},
+                 {"fault", scheduler_.describe_node_fault(node)},
                  {"draining", node.membership == Membership::kDraining},
                  {"used_slots", scheduler_.count_used_slots(node.name)}});
   }

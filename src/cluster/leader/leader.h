@@ -30,7 +30,7 @@ class Leader {
   /// Contacts every node, restores the records from their markers, and returns `context_`.
   const LeaderContext& recover_state(const NodeNames& unreachable_nodes);
   void maintain_history(const std::stop_token& stop_token);
-  std::uint64_t count_deleted_runs(const CountDeletedRunsRequest& request) const;
+  std::uint64_t count_deleted_runs(const CountDeletedRunsRequest& request);
   std::string submit_run(const SubmitRunRequest& request, ByteView input_bundle);
   /// Returns the record of `id`, which is that of a concurrent submission if that was first.
   RunRecord create_run(const std::string& id, const SubmitRunRequest& request,

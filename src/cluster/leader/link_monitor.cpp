@@ -63,7 +63,8 @@ void LinkMonitor::probe_links() {
   lock.unlock();
   run_concurrently(suspects.size(), [&](std::size_t index) {
     const Link& link = suspects[index].first;
-    const bool has_failed = has_probe_failed(link);
+    const bool has_failed =
+        has_probe_failed(link.first, link.second) || has_probe_failed(link.second, link.first);
     const std::scoped_lock result_lock(mutex_);
     if (!has_failed) {
       failure_counts_.erase(link);
@@ -73,11 +74,11 @@ void LinkMonitor::probe_links() {
   });
 }
 
-bool LinkMonitor::has_probe_failed(const Link& link) {
+bool LinkMonitor::has_probe_failed(const std::string& source_name, const std::string& target_name) {
   try {
-    const NodeState target = nodes_.get_node(link.second);
+    const NodeState target = nodes_.get_node(target_name);
     return target.is_up() &&
-           !nodes_.call_node(nodes_.get_node(link.first).endpoint,
+           !nodes_.call_node(nodes_.get_node(source_name).endpoint,
                              ProbeNodeRequest{target.name, target.endpoint},
                              2 * kHeartbeatTimeout) &&
            nodes_.get_transport().is_node_reachable(target.name, target.endpoint);

@@ -25,7 +25,7 @@ class LinkMonitor {
 
   std::vector<Link> list_cut_links() const;
   void probe_links();
-  bool has_probe_failed(const Link& link);
+  bool has_probe_failed(const std::string& source_name, const std::string& target_name);
 
   NodeDirectory& nodes_;
   mutable std::mutex mutex_;

@@ -153,7 +153,9 @@ std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name
   std::vector<NodeRecord> targets;
   for (const bool is_slow : {false, true}) {
     for (const NodeState& node : nodes) {
-      if (node.accepts_work() && (node.slow_until_time > now) == is_slow) targets.push_back(node);
+      if (node.accepts_work() &&
+          (node.slow_until_time > now || !node.report->disk_error.empty()) == is_slow)
+        targets.push_back(node);
     }
   }
   return targets;

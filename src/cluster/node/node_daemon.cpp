@@ -62,7 +62,7 @@ class NodeDaemon {
             .call_peer = call_peer};
   }
 
-  NodeReport describe_node(const DescribeNodeRequest& request) const {
+  NodeReport describe_node(const DescribeNodeRequest& request) {
     if (request.name != self_.name)
       throw Error("this is node {}, not {}", self_.name, request.name);
     const MetadataStatus metadata = metadata_.get_status();
@@ -76,7 +76,8 @@ class NodeDaemon {
             .memory_bytes = memory_bytes_,
             .disk_total_bytes = disk.capacity,
             .disk_free_bytes = disk.available,
-            .store_version = store_.get_version()};
+            .store_version = store_.get_version(),
+            .disk_error = disk_probe_.get_write_error()};
   }
 
   void add_node_handlers() {

@@ -118,6 +118,27 @@ class SimulatedQueue {
   int suspension_count_ = 0;
 };
 
+TEST(QueuePolicyTest, WaitingRunLeavesANodeThatHasLostItsRoom) {
+  const NodeResources capacities = {{"a", {.slots = 8, .cores = 8}},
+                                    {"b", {.slots = 8, .cores = 8, .disk_bytes = 100}}};
+  const std::vector<QueueEntry> queue = {
+      {.demand = {.process_count = 8, .disk_bytes = 10},
+       .next_layout = {{"a", {.slots = 8, .cores = 8, .disk_bytes = 20}}}}};
+  EXPECT_TRUE(schedule_runs(queue, capacities).at(0).layout.contains("b"));
+}
+
+TEST(QueuePolicyTest, PreemptorTakesANodeThatBecomesIdleBeforeALesserPriority) {
+  const Resources node{.slots = 8, .cores = 8};
+  const RunDemand demand{.process_count = 8};
+  const std::vector<QueueEntry> queue = {
+      {.demand = demand, .layout = {{"a", node}}, .is_suspending = true, .elapsed_s = 100},
+      {.demand = demand, .priority = -1},
+      {.demand = demand, .priority = 1, .next_layout = {{"a", node}}}};
+  const std::vector<QueueDecision> decisions = schedule_runs(queue, {{"a", node}, {"b", node}});
+  EXPECT_TRUE(decisions[2].layout.contains("b"));
+  EXPECT_TRUE(decisions[1].layout.empty());
+}
+
 TEST(QueuePolicyTest, BacklogIsPackedEvenlyAlthoughItArrivesGradually) {
   SimulatedQueue queue(8);
   for (int batch = 0; batch < 6; ++batch) {

@@ -102,6 +102,23 @@ TEST_F(GenerationMonitorTest, WithholdsSegmentsWhileAPeerIsSilent) {
   EXPECT_EQ(monitor_.take_segments(0ms).size(), 1U);
 }
 
+TEST_F(GenerationMonitorTest, PeerThatIsStillLoadingIsNotSilent) {
+  monitor_.record_reports(
+      0, {WorkersStarted{{1}}, Heartbeat{.unresponsive_machines = {1}, .is_connected = false}});
+  monitor_.record_reports(1, {Heartbeat()});
+  RunStatus status{.state = RunState::kQueued};
+  monitor_.update_status(status);
+  EXPECT_EQ(status.state, RunState::kQueued);
+}
+
+TEST(RestartPolicyTest, CommitOfTheFirstEpochDoesNotExcuseARepeatableCrash) {
+  const MachineFailed crash{FailureKind::kCrash, "signal 6", /*is_repeatable=*/true};
+  RestartPolicy policy;
+  for (Epoch epoch = 2; epoch < 40; epoch += 2) EXPECT_FALSE(policy.record_failure(crash, epoch));
+  for (const Epoch epoch : {39, 40, 41}) EXPECT_FALSE(policy.record_failure(crash, epoch));
+  EXPECT_TRUE(policy.record_failure(crash, 42));
+}
+
 TEST(RestartPolicyTest, ReplaysAfterAFailedAllocation) {
   EXPECT_FALSE(RestartPolicy().record_failure({classify_exception(std::bad_alloc())}, 0));
 }

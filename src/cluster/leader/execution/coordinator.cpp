@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "base/version.h"
 #include "cluster/leader/execution/cluster_range_host.h"
 #include "cluster/leader/execution/remote_generation.h"
 #include "run/time_ranges/range_execution.h"
@@ -51,13 +52,31 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
 void Coordinator::reclassify_failure() {
   FailureKind& kind = failure_->kind;
   is_blocked_ |= kind == FailureKind::kDiskFull;
-  // A loss that no fault of a node or a link explains may repeat forever, so it counts as a crash.
-  if (kind == FailureKind::kPeerLost && execution_ &&
-      leader_.nodes.get_change_count() == initial_change_count_ &&
-      !leader_.links.describe_cut_link(job_.machines))
+  const bool has_node_changed = leader_.nodes.get_change_count() != initial_change_count_;
+  const bool has_failed_to_start = !execution_ && !failure_->node_name.empty();
+  if (kind == FailureKind::kPeerLost &&
+      (has_node_changed || (execution_ ? leader_.links.describe_cut_link(job_.machines).has_value()
+                                       : !has_failed_to_start))) {
+    failure_origin_ = FailureOrigin::kReported;
+  } else if (kind == FailureKind::kDiskFull ||
+             (has_failed_to_start && kind != FailureKind::kFatal)) {
+    failure_origin_ = FailureOrigin::kNode;
+  } else if (kind == FailureKind::kPeerLost) {
+    // A loss that no fault of a node or a link explains may repeat forever, so it counts as a
+    // crash.
+    failure_origin_ = FailureOrigin::kConnection;
     kind = FailureKind::kCrash;
+  } else if (RunStatus status; kind == FailureKind::kFatal && execution_ && !adopted_job_) {
+    execution_->update_status(status);
+    if (status.workers.empty()) failure_origin_ = FailureOrigin::kLoading;
+  }
   // If etcd has lost writes, the segments of an adopted generation may not fit the record.
   if (kind == FailureKind::kFatal && adopted_job_) kind = FailureKind::kCrash;
+}
+
+bool Coordinator::is_recomputation_impossible() const {
+  return record_.needs_recomputation && record_.model_version != kModelVersion &&
+         failure_origin_ == FailureOrigin::kLoading;
 }
 
 void Coordinator::start_generation() {
@@ -177,7 +196,10 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
         const std::size_t count = ends_stall ? 1 : segments.size();
         committer_->commit_segments(std::span(segments).first(count));
         segments.erase(segments.begin(), segments.begin() + count);
-        if (committer_->get_end_epoch() == job_.end_epoch) return;
+        const bool is_complete = committer_->get_end_epoch() == job_.end_epoch;
+        has_progressed_ =
+            is_complete || has_passed_first_epoch(job_.first_epoch, committer_->get_end_epoch());
+        if (is_complete) return;
         if (is_suspending_) return record_suspension();
         execution_->acknowledge_commit(committer_->get_end_epoch());
       }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/leader/execution/segment_committer.h"
-#include "cluster/leader/queue/admission.h"
+#include "cluster/leader/queue/fault_avoidance.h"
 #include "cluster/leader/replication/object_locations.h"
 #include "run/execution.h"
 #include "run/generation_monitor.h"
@@ -22,12 +22,13 @@ class Coordinator {
   bool has_ended() const { return has_ended_; }
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
+  FailureOrigin get_failure_origin() const { return failure_origin_; }
+  /// It has committed more than its first epoch, or its last.
+  bool has_progressed() const { return has_progressed_; }
   /// After has_ended(): the next generation will fail too, until space or a lost copy is back.
   bool is_blocked() const { return is_blocked_; }
-  /// After has_ended(): the generation was a recomputation, and a repetition would fail too.
-  bool is_recomputation_impossible() const {
-    return record_.needs_recomputation && failure_ && failure_->kind == MachineFailed::Kind::kFatal;
-  }
+  /// After has_ended(): the generation was a recomputation that a change of the model prevents.
+  bool is_recomputation_impossible() const;
 
   /// Ends the generation after its next commit, without a failure.
   void request_suspension() { is_suspending_ = true; }
@@ -65,7 +66,9 @@ class Coordinator {
   std::string commit_error_;
 
   std::optional<MachineFailed> failure_;
+  FailureOrigin failure_origin_ = FailureOrigin::kUnknown;
   bool is_blocked_ = false;
+  std::atomic<bool> has_progressed_ = false;
   std::atomic<bool> is_suspending_ = false;
   std::atomic<bool> has_ended_ = false;
   Thread thread_;

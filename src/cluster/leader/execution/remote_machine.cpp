@@ -5,9 +5,32 @@ namespace {
 
 constexpr Milliseconds kRetryInterval = 100ms;
 
+/// A node did not prepare a machine.
+class MachineStartError : public Error {
+ public:
+  explicit MachineStartError(MachineFailed start_failure)
+      : Error("{}", start_failure.message), failure(std::move(start_failure)) {}
+
+  MachineFailed failure;
+};
+
+template <typename Request>
+auto call_start_step(NodeDirectory& nodes, const std::string& node_name, const Request& request,
+                     Milliseconds timeout) {
+  try {
+    return nodes.call_node(nodes.get_node(node_name).endpoint, request, timeout);
+  } catch (const std::exception& error) {
+    throw MachineStartError({.kind = classify_leader_exception(error).kind,
+                             .message = fmt::format("{}: {}", node_name, error.what()),
+                             .node_name = node_name});
+  }
+}
+
 }  // namespace
 
 MachineFailed classify_leader_exception(const std::exception& error) {
+  if (const auto* start_error = dynamic_cast<const MachineStartError*>(&error))
+    return start_error->failure;
   if (dynamic_cast<const InputError*>(&error) != nullptr)
     return {MachineFailed::Kind::kFatal, error.what()};
   if (is_disk_full_error(error)) return {MachineFailed::Kind::kDiskFull, error.what()};
@@ -71,6 +94,7 @@ struct RemoteMachine::Supervisor {
 RemoteMachine::RemoteMachine(NodeDirectory& nodes, const std::string& node_name, std::string run_id,
                              std::string generation)
     : nodes_(nodes),
+      node_name_(node_name),
       run_id_(std::move(run_id)),
       supervisor_(
           new Supervisor{nodes, nodes.get_node(node_name).endpoint, std::move(generation)}) {}
@@ -86,13 +110,14 @@ RemoteMachine::~RemoteMachine() {
 }
 
 void RemoteMachine::copy_objects(const std::vector<LocatedObject>& objects) {
-  nodes_.call_node(supervisor_->endpoint, CopyObjectsRequest{run_id_, objects}, kTransferTimeout);
+  call_start_step(nodes_, node_name_, CopyObjectsRequest{run_id_, objects}, kTransferTimeout);
 }
 
 std::uint16_t RemoteMachine::prepare_process(const ObjectInfo& input_bundle, bool has_peers) {
-  return nodes_.call_node(supervisor_->endpoint,
-                          PrepareMachineRequest{run_id_, supervisor_->generation, nodes_.get_term(),
-                                                input_bundle, has_peers});
+  return call_start_step(nodes_, node_name_,
+                         PrepareMachineRequest{run_id_, supervisor_->generation, nodes_.get_term(),
+                                               input_bundle, has_peers},
+                         kRequestTimeout);
 }
 
 void RemoteMachine::start_process(const MachineJob& job, ReportHandler handle_reports) {

@@ -46,6 +46,7 @@ class RemoteMachine {
   struct Supervisor;
 
   NodeDirectory& nodes_;
+  const std::string node_name_;
   const std::string run_id_;
   const std::shared_ptr<Supervisor> supervisor_;
 };

@@ -39,23 +39,31 @@ std::string describe_shortage(const Resources& needed, const Resources& free) {
   return "";
 }
 
+/// Empty if a machine of the run may use the node, given room.
+std::string describe_exclusion(const RunDemand& demand, std::size_t machine_count,
+                               const std::string& name, const Resources& capacity) {
+  if (demand.avoided_nodes.contains(name)) return "is avoided after a failure";
+  return machine_count > 1 && capacity.has_cut_link ? "cannot reach another node" : "";
+}
+
 Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
                        const NodeResources& capacities, const NodeResources& free) {
   std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
   std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
     const double load =
         static_cast<double>(node.second.requested_cores) / capacities.at(node.first).cores;
-    return std::tuple(-load, node.second.cores, node.second.slots,
-                      !capacities.at(node.first).runs_etcd, node.second.disk_bytes >> 30);
+    return std::tuple(!capacities.at(node.first).is_suspect, -load, node.second.cores,
+                      node.second.slots, !capacities.at(node.first).runs_etcd,
+                      node.second.disk_bytes >> 30);
   });
   NodeResources layout;
   std::string shortage = fmt::format("{} are available", capacities.size());
   for (const auto& [name, node_free] : candidates) {
     const Resources needed =
         get_machine_demand(demand, machine_count, layout.size(), capacities.at(name));
-    const std::string node_shortage = machine_count > 1 && capacities.at(name).has_cut_link
-                                          ? "cannot reach another node"
-                                          : describe_shortage(needed, node_free);
+    std::string node_shortage =
+        describe_exclusion(demand, machine_count, name, capacities.at(name));
+    if (node_shortage.empty()) node_shortage = describe_shortage(needed, node_free);
     if (!node_shortage.empty()) {
       shortage = fmt::format("{} {}", name, node_shortage);
       continue;
@@ -173,6 +181,22 @@ Admission choose_layout(const RunDemand& demand, const NodeResources& capacities
   return choose_nodes(demand, machine_count, capacities, free);
 }
 
+NodeResources relocate_layout(const NodeResources& layout, const RunDemand& demand,
+                              const NodeResources& free) {
+  NodeResources relocated;
+  for (const auto& machine : layout) {
+    const auto node = std::ranges::find_if(free, [&](const auto& candidate) {
+      const auto& [name, node_free] = candidate;
+      return !relocated.contains(name) &&
+             describe_exclusion(demand, layout.size(), name, node_free).empty() &&
+             describe_shortage(machine.second, node_free).empty();
+    });
+    if (node == free.end()) return {};
+    relocated[node->first] = machine.second;
+  }
+  return relocated;
+}
+
 RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities) {
   if (capacities.empty() || !choose_layout(demand, capacities, capacities).layout.empty())
     return demand;
@@ -180,12 +204,20 @@ RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities) {
       std::ranges::count_if(capacities, [](const auto& node) { return !node.second.has_cut_link; });
   const std::uint32_t machine_count = std::clamp<std::uint32_t>(
       connected_count, 1, demand.machine_count.value_or(kMaxMachinesPerRun));
-  if (demand.machine_count) demand.machine_count = machine_count;
-  for (const auto& [name, capacity] : capacities) {
-    if (demand.process_count > machine_count * capacity.slots)
-      demand.process_count = machine_count * capacity.slots;
+  const auto limit_demand = [&](std::uint32_t count) {
+    RunDemand limited = demand;
+    if (limited.machine_count) limited.machine_count = count;
+    for (const auto& [name, capacity] : capacities) {
+      if (limited.process_count > count * capacity.slots)
+        limited.process_count = count * capacity.slots;
+    }
+    return limited;
+  };
+  for (std::uint32_t count = machine_count; count > 0; --count) {
+    if (!choose_layout(limit_demand(count), capacities, capacities).layout.empty())
+      return limit_demand(count);
   }
-  return demand;
+  return limit_demand(machine_count);
 }
 
 }  // namespace orbitwarp

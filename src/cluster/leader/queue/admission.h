@@ -19,6 +19,8 @@ struct Resources {
   std::int64_t requested_cores = 0;
   /// Of a node. It cannot reach some other node, and so takes no part in runs on several machines.
   bool has_cut_link = false;
+  /// Of a node. It is the last choice: see FaultAvoidance.
+  bool is_suspect = false;
 };
 
 inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::cores,
@@ -64,6 +66,10 @@ Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count
 /// it asks for more or needs more, since light traffic finishes soonest there.
 Admission choose_layout(const RunDemand& demand, const NodeResources& capacities,
                         const NodeResources& free);
+
+/// Moves the machines of `layout` to nodes that have room for them. Empty if there are too few.
+NodeResources relocate_layout(const NodeResources& layout, const RunDemand& demand,
+                              const NodeResources& free);
 
 /// The demand of a run that has started, reduced to the nodes that remain.
 RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities);

@@ -276,7 +276,9 @@ class Allocator {
 
   static bool can_preempt(const Group& group, std::int64_t added_core_count,
                           const PlannedRun& victim) {
-    if (!keeps_running(victim) || !victim.entry->is_suspendable) return false;
+    if (!keeps_running(victim)) return false;
+    if (victim.entry->is_recomputation) return victim.group->priority < group.priority;
+    if (!victim.entry->is_suspendable) return false;
     if (victim.group->priority != group.priority) return victim.group->priority < group.priority;
     if (victim.entry->is_overdue() || victim.entry->get_provisional_s() > kRestartCostS)
       return false;

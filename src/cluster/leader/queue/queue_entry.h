@@ -33,6 +33,8 @@ struct QueueEntry {
   NodeResources next_layout;
   /// False if a suspension would discard the work of its generation.
   bool is_suspendable = true;
+  /// A greater priority preempts it although it is not suspendable.
+  bool is_recomputation = false;
   /// It waits because of a failure, and shares cores if none are free.
   bool is_displaced = false;
   /// Increases whenever a waiting run gets a layout. Resizing keeps it.

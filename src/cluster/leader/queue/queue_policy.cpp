@@ -1,6 +1,7 @@
 #include "cluster/leader/queue/queue_policy.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "cluster/leader/queue/fair_allocation.h"
@@ -13,10 +14,21 @@ constexpr double kMinResizeAgeS = 2;
 
 /// Such a run counts as running with its next layout. Otherwise the finished suspensions could lead
 /// to another allocation than the one that caused them, and repeat without end.
-bool has_next_layout(const QueueEntry& run, const NodeResources& capacities) {
-  const auto is_available = [&](const auto& node) { return capacities.contains(node.first); };
-  return !run.is_running() && !run.next_layout.empty() &&
-         std::ranges::all_of(run.next_layout, is_available);
+bool has_next_layout(const QueueEntry& run, std::span<const QueueEntry> queue,
+                     const NodeResources& capacities) {
+  const auto is_available = [&](const auto& node) {
+    return capacities.contains(node.first) && !run.demand.avoided_nodes.contains(node.first);
+  };
+  if (run.is_running() || run.next_layout.empty() ||
+      !std::ranges::all_of(run.next_layout, is_available))
+    return false;
+  // The layout is void if it would lack room even after the suspensions that can still come.
+  NodeResources future_free = capacities;
+  for (const QueueEntry& other : queue) {
+    if (other.is_running() && other.elapsed_s >= 2 * kMinResizeAgeS)
+      acquire_layout(future_free, other.layout);
+  }
+  return has_room(future_free, run.next_layout);
 }
 
 bool has_same_nodes(const NodeResources& first, const NodeResources& second) {
@@ -76,7 +88,11 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
                    const NodeResources& capacities, std::span<QueueDecision> decisions) {
   NodeResources free = capacities;
   for (const QueueEntry& run : queue) acquire_layout(free, run.layout);
-  for (std::size_t index = 0; index < queue.size(); ++index) {
+  std::vector<std::size_t> indices(queue.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, std::greater(),
+                           [&](std::size_t index) { return queue[index].priority; });
+  for (const std::size_t index : indices) {
     const QueueEntry& run = queue[index];
     if (!run.layout.empty()) continue;
     const auto& [target, reason, pass_count] = targets[index];
@@ -85,6 +101,15 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
       decision.layout = choose_shared_layout(run.demand, capacities, free);
     } else if (has_room(free, target)) {
       decision.layout = target;
+    } else {
+      // Other nodes may have become idle since it chose its victims.
+      NodeResources unclaimed = free;
+      for (const std::size_t other : indices) {
+        if (other != index && queue[other].layout.empty() && decisions[other].layout.empty() &&
+            queue[other].priority >= run.priority)
+          acquire_layout(unclaimed, targets[other].layout);
+      }
+      decision.layout = relocate_layout(target, run.demand, unclaimed);
     }
     if (decision.layout.empty())
       decision.reason = target.empty() ? reason : "waiting for other runs to reach a checkpoint";
@@ -121,7 +146,7 @@ std::vector<QueueDecision> schedule_runs(std::span<const QueueEntry> queue,
                                          const NodeResources& capacities) {
   std::vector<QueueEntry> future_queue(queue.begin(), queue.end());
   for (QueueEntry& run : future_queue) {
-    if (!has_next_layout(run, capacities)) continue;
+    if (!has_next_layout(run, queue, capacities)) continue;
     run.layout = run.next_layout;
     run.is_suspending = false;
   }

@@ -70,6 +70,7 @@ void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
                                   const NodeResources& layout,
                                   std::optional<MachineJob> adopted_job) {
   run.start_time = SteadyClock::now();
+  run.is_progress_recorded = false;
   run.coordinator = std::make_unique<Coordinator>(
       leader_, run_id, layout, [this] { notify_change(); }, std::move(adopted_job));
 }
@@ -107,6 +108,19 @@ void Scheduler::remove_archived_runs(const std::vector<RunRecord>& resident_reco
   });
 }
 
+std::optional<std::string> Scheduler::handle_failure(const RunRecord& record, ActiveRun& run,
+                                                     const Coordinator& failed) {
+  const MachineFailed& failure = run.last_failure.emplace(failed.get_failure().value());
+  leader_.append_log(record.id,
+                     fmt::format("generation {} failed: {}", record.generation, failure.message));
+  run.is_blocked = failed.is_blocked();
+  run.next_start_time = SteadyClock::now() + get_restart_delay(failed, leader_.nodes);
+  if (!fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
+                                       failed.get_layout()))
+    return std::nullopt;
+  return run.restart_policy.record_failure(failure, record.committed_epoch);
+}
+
 void Scheduler::handle_ended_generations() {
   const std::vector<RunRecord> records = leader_.runs.list_resident_records();
   remove_archived_runs(records);
@@ -117,7 +131,11 @@ void Scheduler::handle_ended_generations() {
     const auto entry = runs_.find(record.id);
     if (entry == runs_.end()) continue;
     ActiveRun& run = entry->second;
-    if (run.coordinator && !run.coordinator->has_ended()) continue;
+    const bool is_executing = run.coordinator && !run.coordinator->has_ended();
+    if (run.coordinator && run.coordinator->has_progressed() &&
+        !std::exchange(run.is_progress_recorded, true))
+      fault_avoidance_.record_progress(run.failures, run.coordinator->get_layout());
+    if (is_executing) continue;
     const std::unique_ptr<Coordinator> ended = std::move(run.coordinator);
     if (!record.needs_execution()) {
       if (ended) user_ranks_[record.tags.user] = ++last_user_rank_;
@@ -125,12 +143,7 @@ void Scheduler::handle_ended_generations() {
     } else if (ended && !ended->get_failure()) {
       run.last_failure.reset();
     } else if (ended) {
-      const MachineFailed& failure = run.last_failure.emplace(*ended->get_failure());
-      leader_.append_log(
-          record.id, fmt::format("generation {} failed: {}", record.generation, failure.message));
-      run.is_blocked = ended->is_blocked();
-      run.next_start_time = SteadyClock::now() + get_restart_delay(*ended, leader_.nodes);
-      if (const auto reason = run.restart_policy.record_failure(failure, record.committed_epoch)) {
+      if (const auto reason = handle_failure(record, run, *ended)) {
         failure_reasons[record.id] = *reason;
         if (ended->is_recomputation_impossible()) unrecomputable_ids.insert(record.id);
       }
@@ -152,8 +165,11 @@ std::optional<std::string> Scheduler::check_layout(const RunDemand& demand) cons
 NodeResources Scheduler::get_capacities() const {
   NodeResources capacities;
   for (const NodeState& node : leader_.nodes.list_nodes()) {
-    if (node.accepts_work())
-      capacities[node.name] = get_capacity(*node.report, node.report->disk_free_bytes);
+    if (!node.accepts_work()) continue;
+    const NodeReport& report = *node.report;
+    Resources& capacity = capacities[node.name] =
+        get_capacity(report, report.disk_error.empty() ? report.disk_free_bytes : 0);
+    capacity.is_suspect = !describe_node_fault(node).empty();
   }
   for (const std::string& name : leader_.links.select_excluded_nodes()) {
     if (capacities.contains(name)) capacities[name].has_cut_link = true;
@@ -161,20 +177,31 @@ NodeResources Scheduler::get_capacities() const {
   return capacities;
 }
 
+std::string Scheduler::describe_node_fault(const NodeState& node) const {
+  if (node.report && !node.report->disk_error.empty()) return node.report->disk_error;
+  const std::scoped_lock lock(mutex_);
+  return fault_avoidance_.get_cause(node.name);
+}
+
 QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeResources& capacities) {
+  const bool is_recomputation = record.needs_execution() && record.needs_recomputation;
+  // Its saved output must come back, but any other run gets its cores.
+  const bool is_cancelled = is_recomputation && record.end_state == RunState::kCancelled;
   QueueEntry entry{.id = record.id,
                    .demand = record.demand,
                    .user = record.tags.user,
-                   .priority = record.tags.priority,
+                   .priority = is_cancelled ? INT32_MIN : record.tags.priority,
                    .is_suspendable = !record.end_state && !record.needs_recomputation,
-                   .is_displaced = !record.is_queued()};
+                   .is_recomputation = is_recomputation,
+                   .is_displaced = !record.is_queued() && !is_cancelled};
   // What a run has already written is no longer in the free space of its nodes.
   entry.demand.disk_bytes *= get_remaining_share(record);
-  if (record.generation > 0) entry.demand = shrink_demand(entry.demand, capacities);
 
   const std::scoped_lock lock(mutex_);
   entry.user_rank = user_ranks_[entry.user];
   const ActiveRun& run = runs_[record.id];
+  entry.demand = fault_avoidance_.restrict_demand(entry.demand, run.failures, record.generation > 0,
+                                                  capacities);
   entry.next_layout = run.next_layout;
   entry.start_index = run.start_index;
   entry.pass_count = run.pass_count;

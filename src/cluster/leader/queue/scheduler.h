@@ -20,11 +20,16 @@ class Scheduler {
   RunStatus get_status(const RunRecord& record) const;
   /// The worker processes that runs have on `node_name`.
   std::int64_t count_used_slots(const std::string& node_name) const;
+  /// Why runs avoid the node. Empty if they do not.
+  std::string describe_node_fault(const NodeState& node) const;
 
  private:
   struct ActiveRun {
     std::unique_ptr<Coordinator> coordinator;
     RestartPolicy restart_policy;
+    FaultAvoidance::RunFailures failures;
+    /// FaultAvoidance knows of the coordinator's progress.
+    bool is_progress_recorded = false;
     std::optional<MachineFailed> last_failure;
     /// As Coordinator::is_blocked, for `last_failure`.
     bool is_blocked = false;
@@ -43,6 +48,9 @@ class Scheduler {
   void start_coordinator(ActiveRun& run, const std::string& run_id, const NodeResources& layout,
                          std::optional<MachineJob> adopted_job = {});
   void handle_ended_generations();
+  /// Returns the reason for which the run fails, or nothing if it replays.
+  std::optional<std::string> handle_failure(const RunRecord& record, ActiveRun& run,
+                                            const Coordinator& failed);
   /// Forgets the runs that moved to the history before their coordinators had ended.
   void remove_archived_runs(const std::vector<RunRecord>& resident_records);
   void apply_queue_policy();
@@ -54,6 +62,7 @@ class Scheduler {
   const LeaderContext& leader_;
   WakeupEvent wakeup_;
   mutable std::mutex mutex_;
+  FaultAvoidance fault_avoidance_;
   std::map<std::string, ActiveRun> runs_;
   /// QueueEntry::user_rank by user.
   std::map<std::string, std::uint64_t> user_ranks_;

@@ -67,6 +67,8 @@ void FencedStore::retry_until_success(const std::function<void()>& attempt) {
        delay = std::min<Milliseconds>(2 * delay + 50ms, 500ms)) {
     try {
       return attempt();
+    } catch (const InputError&) {
+      throw;
     } catch (const Error& error) {
       spdlog::warn("retrying: {}", error.what());
     }

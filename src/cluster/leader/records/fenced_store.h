@@ -34,7 +34,8 @@ class FencedStore {
   Revision write_entry_once(const std::string& key, const Bytes& value,
                             std::vector<Transaction::Condition> conditions);
 
-  /// Repeats `attempt` while it throws Error. Throws UnavailableError if the leadership ends first.
+  /// Repeats `attempt` while it throws Error, but not InputError. Throws UnavailableError if the
+  /// leadership ends first.
   void retry_until_success(const std::function<void()>& attempt);
 
  private:

@@ -23,6 +23,11 @@ void store_markers_on(NodeDirectory& nodes, const std::vector<NodeRecord>& targe
                      });
 }
 
+/// Whether no client may learn of the run's end before two nodes have its marker.
+bool needs_markers(const RunRecord& record) {
+  return record.is_deleted || record.end_state == RunState::kFailed;
+}
+
 void sort_by_submission(std::vector<RunRecord>& records) {
   std::ranges::sort(records, {}, [](const RunRecord& record) {
     return std::tie(record.submission_index, record.id);
@@ -83,11 +88,11 @@ std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::st
                               !found->second.has_follower_reports;
     if (const Entry* entry = skips_change ? &found->second : wait_for_change(lock, id)) {
       const RunRecord& record = records.emplace_back(entry->get_reported_record());
-      const bool has_result = record.committed_ns > 0 || record.end_state == RunState::kFailed;
-      if (entry->unmarked_sequence == 0 || record.is_deleted || !has_result) continue;
-      const RunRecord confirmed = entry->confirmed;
+      if (entry->unmarked_sequence == 0 || !(record.committed_ns > 0 || needs_markers(record)))
+        continue;
+      const RunRecord marker = record.is_deleted ? entry->record : entry->confirmed;
       lock.unlock();
-      store_markers(confirmed);
+      store_markers(marker);
     } else {
       archived_ids.push_back(id);
     }
@@ -225,8 +230,7 @@ RunRecord RunTable::update_record(const std::string& id,
   } else if (entry.confirmed.sequence == entry.record.sequence) {
     entry.confirmed = record;
   }
-  if (ends_run && !has_markers && record.end_state == RunState::kFailed)
-    entry.unmarked_sequence = record.sequence;
+  if (ends_run && !has_markers && needs_markers(record)) entry.unmarked_sequence = record.sequence;
   unlock_entry(entry, record);
   RunRecord result = saves_data ? record : entry.get_reported_record();
   lock.unlock();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "cluster/leader/records/marker_adoption.h"
 
 namespace orbitwarp {
@@ -202,9 +203,12 @@ bool Replicator::update_loss(const RunRecord& record, const RunCopies& copies) {
       throw UnavailableError("the record of run {} has changed", record.id);
     current.loss_reason = reason;
     if (!is_lost) current.recomputation_error.clear();
+    current.needs_recomputation = false;
     ++current.generation;
   });
   leader_.append_log(record.id, is_lost ? reason : "a copy of the lost data is back");
+  const std::scoped_lock lock(mutex_);
+  if (!copies.has_inputs()) recomputation_change_counts_.erase(record.manifest.checksum);
   return true;
 }
 
@@ -229,8 +233,9 @@ void Replicator::repair_runs(ObjectKind kind, const std::stop_token& stop_token)
 }
 
 void Replicator::for_each_archived_run(const std::stop_token& stop_token, std::size_t thread_count,
-                                       const std::function<void(const RunRecord&)>& visit) const {
-  for (RunPageQuery query;;) {
+                                       const std::function<void(const RunRecord&)>& visit,
+                                       RunPageQuery query) const {
+  for (;;) {
     const std::vector<RunRecord> records = leader_.history.list_page(query);
     std::atomic<std::size_t> next_index = 0;
     run_concurrently(std::min(thread_count, records.size()), [&](std::size_t) {
@@ -310,11 +315,18 @@ void Replicator::repair_archived_runs(const std::stop_token& stop_token) {
 void Replicator::scrub_runs(const std::stop_token& stop_token) {
   for (const RunRecord& record : leader_.runs.list_resident_records())
     scrub_run(stop_token, record.id);
-  for_each_archived_run(stop_token, 1,
-                        [&](const RunRecord& record) { scrub_run(stop_token, record.id); });
+  // If each leader started with the newest run, short terms would never reach the oldest.
+  RunPageQuery query;
+  for (const RunRecord& last : leader_.history.list_page({.max_count = 1})) {
+    const std::uint64_t term_hash = hash_bytes(std::to_string(leader_.nodes.get_term()));
+    if (!std::exchange(has_scrubbed_history_, true))
+      query.end_position.first = 1 + term_hash % (last.submission_index + 1);
+  }
+  for_each_archived_run(
+      stop_token, 1, [&](const RunRecord& record) { scrub_run(stop_token, record.id); }, query);
 }
 
-/// A node discards a corrupt copy, and the following check finds it missing.
+/// A node quarantines a corrupt copy, and the following check finds it missing.
 void Replicator::scrub_run(const std::stop_token& stop_token, const std::string& run_id) {
   if (!sleep_unless_stopped(stop_token, kMinScrubInterval)) return;
   std::vector<ObjectInfo> pending;

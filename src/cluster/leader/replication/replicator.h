@@ -70,7 +70,8 @@ class Replicator {
   void scrub_run(const std::stop_token& stop_token, const std::string& run_id);
   /// Calls `visit` on `thread_count` threads.
   void for_each_archived_run(const std::stop_token& stop_token, std::size_t thread_count,
-                             const std::function<void(const RunRecord&)>& visit) const;
+                             const std::function<void(const RunRecord&)>& visit,
+                             RunPageQuery query = {}) const;
 
   const LeaderContext& leader_;
   mutable std::mutex mutex_;
@@ -87,6 +88,7 @@ class Replicator {
   std::map<std::string, Check> archived_checks_;
   /// NodeDirectory::get_change_count before the last complete check of the history's runs.
   std::atomic<std::uint64_t> archive_change_count_ = 0;
+  bool has_scrubbed_history_ = false;
   PeriodicThread check_thread_;
   PeriodicThread input_repair_thread_;
   PeriodicThread output_repair_thread_;

@@ -1,0 +1,131 @@
+// Faults of one node or link, while every node answers the leader.
+#include "simulation/eight_node_fixture.h"
+
+namespace orbitwarp {
+namespace {
+
+using testing::HasSubstr;
+
+const std::map<std::string, std::function<void(FakeMachine&)>> kLocalFaults = {
+    {"ReadOnlyDisk", [](FakeMachine& machine) { machine.disk_error = "Read-only file system"; }},
+    {"FailingStart",
+     [](FakeMachine& machine) { machine.failing_method = PrepareMachineRequest::kMethod; }},
+    {"CrashingProcesses",
+     [](FakeMachine& machine) {
+       machine.process_failure = {MachineFailed::Kind::kCrash, "EIO"};
+     }},
+    {"MissingLibrary", [](FakeMachine& machine) { machine.lacks_library = true; }},
+    {"ExhaustedQuota",
+     [](FakeMachine& machine) {
+       machine.process_failure = {MachineFailed::Kind::kDiskFull, "EDQUOT"};
+     }},
+    {"NoOutgoingConnections", [](FakeMachine& machine) {
+       for (int index = 0; index < 8; ++index)
+         machine.unreachable_names.insert(fmt::format("node{}", index));
+     }}};
+
+class LocalFaultTest : public EightNodeFixture {
+ protected:
+  std::string get_fault(std::size_t index) {
+    return cluster_.call_leader(ClusterStatusRequest()).at("nodes").at(index).value("fault", "");
+  }
+
+  /// The node that an idle cluster prefers.
+  std::size_t find_first_choice() {
+    const std::string id = start_run(kLongRunEpochs);
+    const std::size_t index = list_nodes_of(id).at(0);
+    cluster_.call_leader(CancelRunRequest{id});
+    sleep_for(2s);
+    return index;
+  }
+};
+
+class EachLocalFaultTest : public LocalFaultTest,
+                           public testing::WithParamInterface<std::string> {};
+
+TEST_P(EachLocalFaultTest, QueueFinishesElsewhereAndTheNodeReturnsOnceItIsRepaired) {
+  const std::size_t index = find_first_choice();
+  FakeMachine& machine = cluster_.get_machine(index);
+  kLocalFaults.at(GetParam())(machine);
+  std::vector<std::string> ids(24);
+  for (std::string& id : ids) id = cluster_.submit_run(fmt::format("run {}", &id - ids.data()), 20);
+  std::uint32_t restart_count = 0;
+  for (const std::string& id : ids) {
+    const RunStatus status = wait_for_end(cluster_, id);
+    EXPECT_EQ(status.state, RunState::kFinished) << status.reason;
+    restart_count += status.restarts;
+  }
+  EXPECT_LE(restart_count, 8U);
+  EXPECT_NE(get_fault(index), "");
+
+  machine.disk_error = machine.failing_method = "";
+  machine.process_failure.reset();
+  machine.lacks_library = false;
+  machine.unreachable_names.clear();
+  sleep_for(120s);
+  EXPECT_TRUE(fill_nodes().contains(index));
+  wait_until("the node is healthy", [&] { return get_fault(index).empty(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, EachLocalFaultTest,
+                         testing::Values("ReadOnlyDisk", "FailingStart", "CrashingProcesses",
+                                         "MissingLibrary", "ExhaustedQuota",
+                                         "NoOutgoingConnections"),
+                         [](const auto& info) { return info.param; });
+
+TEST_F(LocalFaultTest, RunThatCrashesEverywhereFailsAndBlamesNoNode) {
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    kLocalFaults.at("CrashingProcesses")(cluster_.get_machine(index));
+  EXPECT_THAT(wait_for_end(cluster_, cluster_.submit_run("key", 5)).reason,
+              HasSubstr("crashed 5 times"));
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    EXPECT_EQ(get_fault(index), "");
+}
+
+TEST_F(LocalFaultTest, RunOnAllNodesShrinksAroundAFullDisk) {
+  const std::string id = start_run(30, 8);
+  cluster_.get_machine(5).is_disk_full = true;
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+}
+
+TEST_F(LocalFaultTest, RunLeavesALinkThatIsCutInEitherDirection) {
+  for (const std::size_t source : {0, 1}) {
+    const std::string id = start_run(40, 2);
+    const std::vector<std::size_t> indices = list_nodes_of(id);
+    std::set<std::string>& names = cluster_.get_machine(indices[source]).unreachable_names;
+    names = {cluster_.get_machine(indices[1 - source]).name};
+    wait_until("the reason names the link", [&] {
+      return cluster_.get_status(id).reason.find("cannot reach each other") != std::string::npos;
+    });
+    EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+    names.clear();
+    sleep_for(5s);
+  }
+}
+
+TEST_F(LocalFaultTest, RunShrinksToOneMachineIfNoMachinesCanConnect) {
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).blocks_run_ports = true;
+  EXPECT_EQ(wait_for_end(cluster_, cluster_.submit_run("key", 5, 8)).state, RunState::kFinished);
+}
+
+TEST_F(LocalFaultTest, CancelledRecomputationYieldsItsCoresAndEndsLater) {
+  const std::string id = start_run(kLongRunEpochs, 8);
+  sleep_for(60s);
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    std::erase_if(cluster_.get_machine(index).disk.objects[id],
+                  [](const auto& object) { return object.first.starts_with("00000000-"); });
+  }
+  wait_until("the recomputation executes", [&] {
+    return cluster_.get_record(id).needs_recomputation && !list_nodes_of(id).empty();
+  });
+  cluster_.call_leader(CancelRunRequest{id});
+  sleep_for(5s);
+  EXPECT_EQ(wait_for_end(cluster_, cluster_.submit_run("next", 2, 8)).state, RunState::kFinished);
+  EXPECT_TRUE(cluster_.get_record(id).needs_recomputation);
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kCancelled);
+  EXPECT_GE(count_output_copies(cluster_, id), 2U);
+}
+
+}  // namespace
+}  // namespace orbitwarp
