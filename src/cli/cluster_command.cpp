@@ -60,20 +60,20 @@ void change_membership(const ClusterArguments& arguments, Membership membership)
 }
 
 void add_node(const ClusterArguments& arguments) {
-  ClusterFile file = read_cluster_file(arguments.cluster_file);
-  const bool is_local = file.listen_address == kLoopbackAddress;
-  const std::string host =
-      arguments.host.value_or(is_local ? kLoopbackAddress : arguments.node_name);
-  file.add_node(arguments.node_name, host, arguments.port.value_or(file.choose_port(host)));
-  write_cluster_file(file);
+  update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
+    const bool is_local = file.listen_address == kLoopbackAddress;
+    const std::string host =
+        arguments.host.value_or(is_local ? kLoopbackAddress : arguments.node_name);
+    file.add_node(arguments.node_name, host, arguments.port.value_or(file.choose_port(host)));
+  });
 }
 
 void remove_node(const ClusterArguments& arguments) {
   change_membership(arguments, Membership::kRemoved);
-  ClusterFile file = read_cluster_file(arguments.cluster_file);
-  std::erase_if(file.nodes,
-                [&](const MemberAddress& node) { return node.name == arguments.node_name; });
-  write_cluster_file(file);
+  update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
+    std::erase_if(file.nodes,
+                  [&](const MemberAddress& node) { return node.name == arguments.node_name; });
+  });
 }
 
 void warn_if_single_node(std::size_t node_count) {
@@ -88,6 +88,7 @@ void initialize_cluster(const ClusterArguments& arguments) {
   ClusterFile file{.path = std::filesystem::absolute(arguments.directory) / kClusterFileName};
   file.first_run_port = port + kRunPortOffset;
   for (const std::string& host : arguments.hosts) file.add_node(host, host, port);
+  const FileDescriptor lock = lock_cluster_file(file.path);
   create_cluster(file);
   fmt::print("{}\n", file.path.string());
   warn_if_single_node(file.nodes.size());
@@ -170,6 +171,7 @@ void add_maintenance_commands(CLI::App& cluster, const Arguments& arguments) {
   add_cluster_option(replace, arguments->cluster_file)->required();
   replace.callback([=] {
     const auto directory = read_cluster_file(arguments->cluster_file).get_credentials_directory();
+    const FileDescriptor lock = lock_cluster_file(arguments->cluster_file);
     replace_credentials(directory);
     fmt::print(stderr, "copy {} to all nodes and clients, and start the nodes\n",
                directory.string());

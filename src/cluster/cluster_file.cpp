@@ -1,5 +1,6 @@
 #include "cluster/cluster_file.h"
 
+#include <sys/file.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -108,11 +109,29 @@ void write_cluster_file(const ClusterFile& cluster) {
   write_file_durably(cluster.path, text.view());
 }
 
-void create_cluster(ClusterFile cluster) {
+FileDescriptor lock_cluster_file(const std::filesystem::path& path) {
+  const std::filesystem::path directory = absolute(path).parent_path();
+  create_directories_durably(directory);
+  FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX) != 0) throw_system_error("cannot lock " + directory.string());
+  return lock;
+}
+
+void update_cluster_file(const std::filesystem::path& path,
+                         const std::function<void(ClusterFile&)>& update) {
+  // A mistyped path must not create a directory.
+  read_cluster_file(path);
+  const FileDescriptor lock = lock_cluster_file(path);
+  ClusterFile cluster = read_cluster_file(path);
+  update(cluster);
+  write_cluster_file(cluster);
+}
+
+void create_cluster(ClusterFile cluster, const std::string& cluster_id) {
   cluster.initial_member_count = count_metadata_members(cluster.nodes.size());
   if (exists(cluster.path)) throw InputError("{} already exists", cluster.path.string());
   create_directories_durably(cluster.path.parent_path());
-  generate_credentials(cluster.get_credentials_directory());
+  generate_credentials(cluster.get_credentials_directory(), cluster_id);
   write_cluster_file(cluster);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/files.h"
 #include "metadata/member_options.h"
 
 namespace orbitwarp {
@@ -54,12 +55,20 @@ struct ClusterFile {
   void add_node(const std::string& name, const std::string& host, std::uint16_t port);
 };
 
+/// Creates the directory of the cluster file `path`, and waits until no other command changes the
+/// file or the credentials. The lock ends with the descriptor.
+FileDescriptor lock_cluster_file(const std::filesystem::path& path);
+
+/// Reads, updates and writes the file under its lock.
+void update_cluster_file(const std::filesystem::path& path,
+                         const std::function<void(ClusterFile&)>& update);
+
 /// Throws InputError.
 ClusterFile read_cluster_file(const std::filesystem::path& path);
 void write_cluster_file(const ClusterFile& cluster);
 
 /// Chooses the etcd members, and writes the file and new credentials beside it. Throws InputError
-/// if either exists.
-void create_cluster(ClusterFile cluster);
+/// if either exists. The caller holds the lock. See generate_credentials for `cluster_id`.
+void create_cluster(ClusterFile cluster, const std::string& cluster_id = "");
 
 }  // namespace orbitwarp

@@ -11,6 +11,7 @@
 #include "base/nonce.h"
 #include "base/parallel.h"
 #include "cluster/client/leader_connection.h"
+#include "cluster/node/node_identity.h"
 #include "cluster/node/node_lock.h"
 
 namespace orbitwarp {
@@ -86,14 +87,18 @@ fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count
                              std::uint32_t slot_count) {
   fs::path path = absolute(directory) / kClusterFileName;
   PortRange ports;
-  if (!exists(path)) {
+  if (const FileDescriptor lock = lock_cluster_file(path); !exists(path)) {
+    std::string cluster_id;
     ClusterFile cluster{.path = path, .listen_address = kLoopbackAddress};
     ports = reserve_ports(kPortsPerNode * node_count);
     for (std::uint32_t index = 0; index < node_count; ++index) {
       cluster.add_node(fmt::format("local-{}", index), kLoopbackAddress,
                        ports.first_port + kPortsPerNode * index);
+      // Node data that was copied without its cluster file remains one cluster.
+      if (cluster_id.empty())
+        cluster_id = find_stored_cluster_id(directory / cluster.nodes.back().name);
     }
-    create_cluster(cluster);
+    create_cluster(cluster, cluster_id);
   }
   LeaderConnection connection(path);
   const ClusterFile& cluster = connection.get_cluster();

@@ -1,2 +1,2 @@
-orbitwarp_add_module(metadata orbitwarp_transport nlohmann_json::nlohmann_json PkgConfig::httplib
-                     spdlog::spdlog)
+orbitwarp_add_module(metadata orbitwarp_storage orbitwarp_transport nlohmann_json::nlohmann_json
+                     PkgConfig::httplib spdlog::spdlog)

@@ -3,6 +3,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <memory>
 
 #include "base/files.h"
@@ -91,22 +92,38 @@ bool is_ip_address(const std::string& host) {
 
 }  // namespace
 
-void generate_credentials(const fs::path& credentials_directory) {
+void generate_credentials(const fs::path& credentials_directory, const std::string& cluster_id) {
   if (fs::exists(credentials_directory / kPrivateKeyFileName)) {
     throw InputError("{} already holds credentials", credentials_directory.string());
   }
   const auto key = generate_key();
-  const auto certificate =
-      create_certificate(fmt::format("OrbitWarp cluster {:016x}", generate_nonce()), key.get());
+  const auto certificate = create_certificate(
+      cluster_id.empty() ? fmt::format("OrbitWarp cluster {:016x}", generate_nonce()) : cluster_id,
+      key.get());
   add_extension(certificate.get(), NID_basic_constraints, "critical,CA:TRUE");
   add_extension(certificate.get(), NID_key_usage, "critical,digitalSignature,keyCertSign");
   sign_certificate(certificate.get(), certificate.get(), key.get());
   write_credentials(credentials_directory, certificate.get(), key.get());
 }
 
+std::string read_cluster_id(const fs::path& credentials_directory) {
+  const fs::path path = credentials_directory / kCertificateFileName;
+  if (!fs::exists(path)) {
+    throw InputError("{}, which holds the cluster id, is missing; copy it from a node",
+                     path.string());
+  }
+  const auto certificate = read_pem_file(path, PEM_read_bio_X509, X509_free);
+  std::array<char, ub_common_name + 1> name{};
+  check_openssl(X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName,
+                                          name.data(), name.size()) > 0,
+                "read the cluster id in " + path.string());
+  return name.data();
+}
+
 void replace_credentials(const fs::path& credentials_directory) {
+  const std::string cluster_id = read_cluster_id(credentials_directory);
   fs::remove(credentials_directory / kPrivateKeyFileName);
-  generate_credentials(credentials_directory);
+  generate_credentials(credentials_directory, cluster_id);
 }
 
 void issue_host_certificate(const fs::path& credentials_directory, const std::string& host,

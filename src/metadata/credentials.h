@@ -3,6 +3,8 @@
 // All nodes and clients share one credentials directory: whoever may submit a plugin can run code
 // on every node, so separate identities would protect nothing. It names no host, and therefore also
 // serves nodes that are added later. Certificates are valid at any clock reading.
+//
+// The name of the authority is the *cluster id*, by which a node recognizes its data directory.
 #pragma once
 
 #include <filesystem>
@@ -11,10 +13,15 @@
 namespace orbitwarp {
 
 /// Creates `credentials_directory` with mode 0700 and a new certificate authority, for use with
-/// configure_tls_context. Throws InputError if it already holds credentials.
-void generate_credentials(const std::filesystem::path& credentials_directory);
+/// configure_tls_context. Throws InputError if it already holds credentials. An empty `cluster_id`
+/// stands for a new one.
+void generate_credentials(const std::filesystem::path& credentials_directory,
+                          const std::string& cluster_id = "");
 
-/// Replaces the authority in `credentials_directory`. It may be repeated after an interruption.
+std::string read_cluster_id(const std::filesystem::path& credentials_directory);
+
+/// Replaces the authority in `credentials_directory`, and keeps the cluster id. It may be repeated
+/// after an interruption.
 void replace_credentials(const std::filesystem::path& credentials_directory);
 
 /// Writes a new key and a certificate for `host` (a DNS name or an IP address), signed by the

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "metadata/value_checksum.h"
 #include "transport/credential_files.h"
 
 namespace orbitwarp {
@@ -57,6 +58,10 @@ Status classify_transport_error(httplib::Error error) {
   }
 }
 
+std::optional<Bytes> decode_entry_value(const nlohmann::json& entry) {
+  return remove_value_checksum(get_bytes_field(entry, "key"), get_bytes_field(entry, "value"));
+}
+
 EtcdReply parse_reply(const httplib::Result& response) {
   if (!response) {
     return {classify_transport_error(response.error()),
@@ -64,6 +69,13 @@ EtcdReply parse_reply(const httplib::Result& response) {
   }
   nlohmann::json body = nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   if (!body.is_object()) return {Status::kUnknown, fmt::format("HTTP {}", response->status)};
+  if (body.contains("kvs")) {
+    for (const nlohmann::json& entry : body["kvs"]) {
+      if (decode_entry_value(entry)) continue;
+      return {Status::kCorrupt,
+              fmt::format("etcd's value of {} is corrupt", get_bytes_field(entry, "key"))};
+    }
+  }
   // A streaming method nests its answer in "result", and may report an error with HTTP 200.
   if (body.contains("result")) return {Status::kOk, "", std::move(body["result"])};
   // The answer to a transfer of the leadership has no header.
@@ -138,6 +150,8 @@ Bytes get_bytes_field(const nlohmann::json& object, const char* field) {
   bytes.resize(padded_size - text.ends_with("=") - text.ends_with("=="));
   return bytes;
 }
+
+Bytes get_entry_value(const nlohmann::json& entry) { return decode_entry_value(entry).value(); }
 
 std::int64_t get_integer_field(const nlohmann::json& object, const char* field) {
   return std::stoll(object.value(field, "0"));

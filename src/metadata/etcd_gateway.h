@@ -15,6 +15,9 @@ class SSLClient;
 
 namespace orbitwarp {
 
+/// About a megabyte of run records, which a member sends in a fraction of a second.
+inline constexpr int kRangePageKeys = 1000;
+
 struct EtcdReply {
   enum class Status : std::uint8_t {
     kOk,
@@ -26,6 +29,8 @@ struct EtcdReply {
     kNotFound,
     /// Every member would refuse the request in the current state.
     kRejected,
+    /// The member has returned a value with a wrong checksum.
+    kCorrupt,
   };
   Status status = Status::kUnavailable;
   std::string error_message;
@@ -59,6 +64,8 @@ class EtcdGateway {
 
 /// Keys and values are base64 in the gateway's JSON.
 Bytes get_bytes_field(const nlohmann::json& object, const char* field);
+/// The value of an element of "kvs" in a reply that is ok, without its checksum.
+Bytes get_entry_value(const nlohmann::json& entry);
 /// 64-bit integers are decimal strings.
 std::int64_t get_integer_field(const nlohmann::json& object, const char* field);
 

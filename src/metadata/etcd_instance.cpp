@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 constexpr auto kToolTimeout = 60s;
 constexpr auto kToolPollInterval = 10ms;
 constexpr std::uintmax_t kMaxLogBytes = 8 << 20;
+constexpr const char* kSoleVoterFileName = "sole-voter";
 
 /// Prefers the copy that an installed package bundles to Debian's.
 std::string find_program(const std::string& name) {
@@ -87,7 +88,17 @@ DataPosition EtcdInstance::read_position() const {
           read_last_log_position(get_incarnation_directory(incarnation) / "member/wal")};
 }
 
-void EtcdInstance::export_snapshot() {
+bool EtcdInstance::is_sole_voter() const {
+  return fs::exists(get_incarnation_directory(find_incarnation()) / kSoleVoterFileName);
+}
+
+void EtcdInstance::record_further_voter() const {
+  const fs::path directory = get_incarnation_directory(find_incarnation());
+  fs::remove(directory / kSoleVoterFileName);
+  sync_path(directory);
+}
+
+void EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
   reset_scratch_directory();
   const fs::path copy = scratch_directory_ / "copy";
   if (const std::uint64_t incarnation = find_incarnation(); incarnation != 0) {
@@ -108,7 +119,25 @@ void EtcdInstance::export_snapshot() {
       peer_url, {peer_url}));
   wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / client_socket); });
   // etcd accepts requests only after it has applied an entry of its own, and so all earlier ones.
-  run_etcdctl({"snapshot", "save", snapshot_path_, "--endpoints=" + client_url}, server.get());
+  const std::string endpoint_flag = "--endpoints=" + client_url;
+  apply_edit(edit, *server, endpoint_flag);
+  run_etcdctl({"snapshot", "save", snapshot_path_, endpoint_flag}, server.get());
+}
+
+void EtcdInstance::apply_edit(const SnapshotEdit& edit, ChildProcess& server,
+                              const std::string& endpoint_flag) const {
+  const std::string timeout_flag = fmt::format("--command-timeout={}s", kToolTimeout.count());
+  const fs::path listing_path = scratch_directory_ / "listing.json";
+  const FileDescriptor listing = open_file(listing_path, O_WRONLY | O_CREAT, 0600);
+  run_etcdctl({"get", "--prefix", "", "--write-out=json", endpoint_flag, timeout_flag}, &server,
+              {{STDOUT_FILENO, listing.get()}});
+  const fs::path input_path = scratch_directory_ / "transaction.txt";
+  const SyncSuspension sync_suspension;
+  for (const std::string& input : plan_snapshot_transactions(read_file(listing_path), edit)) {
+    write_file_durably(input_path, input, 0600);
+    run_etcdctl({"txn", endpoint_flag}, &server,
+                {{STDIN_FILENO, open_file(input_path, O_RDONLY).get()}});
+  }
 }
 
 void EtcdInstance::start_from_snapshot(const RestorePlan& plan) {
@@ -120,11 +149,12 @@ void EtcdInstance::start_from_snapshot(const RestorePlan& plan) {
       {"snapshot", "restore", snapshot_path_, "--data-dir=" + restored.string(),
        "--initial-cluster-token=" + plan.token},
       format_peer_url(options_.self), peer_urls));
+  if (plan.voters.size() == 1) write_file_durably(restored / kSoleVoterFileName, "");
   sync_tree(restored);
-  fs::remove_all(get_incarnation_directory(plan.incarnation));
-  rename_durably(restored, get_incarnation_directory(plan.incarnation));
-  delete_incarnations_except(plan.incarnation);
-  start_server(plan.incarnation, peer_urls);
+  fs::remove_all(get_incarnation_directory(plan.lineage.incarnation));
+  rename_durably(restored, get_incarnation_directory(plan.lineage.incarnation));
+  delete_incarnations_except(plan.lineage.incarnation);
+  start_server(plan.lineage.incarnation, peer_urls);
 }
 
 void EtcdInstance::start_as_learner(std::uint64_t incarnation,
@@ -176,22 +206,24 @@ void EtcdInstance::delete_incarnations_except(std::uint64_t kept_incarnation) co
   reset_scratch_directory();
 }
 
-std::unique_ptr<ChildProcess> EtcdInstance::spawn_program(
-    std::vector<std::string> arguments) const {
+std::unique_ptr<ChildProcess> EtcdInstance::spawn_program(std::vector<std::string> arguments,
+                                                          std::map<int, int> descriptors) const {
   const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND, 0600);
+  descriptors.insert({{STDOUT_FILENO, log.get()}, {STDERR_FILENO, log.get()}});
   // The environment is dropped because ETCD_* and proxy variables would change the configuration.
-  return std::make_unique<ChildProcess>(
-      ChildProcessOptions{.arguments = std::move(arguments),
-                          .descriptors = {{STDOUT_FILENO, log.get()}, {STDERR_FILENO, log.get()}},
-                          .working_directory = scratch_directory_,
-                          .inherits_environment = false});
+  return std::make_unique<ChildProcess>(ChildProcessOptions{.arguments = std::move(arguments),
+                                                            .descriptors = std::move(descriptors),
+                                                            .working_directory = scratch_directory_,
+                                                            .inherits_environment = false});
 }
 
-void EtcdInstance::run_etcdctl(std::vector<std::string> arguments, ChildProcess* server) const {
+void EtcdInstance::run_etcdctl(std::vector<std::string> arguments, ChildProcess* server,
+                               std::map<int, int> descriptors) const {
   const std::string command = fmt::format("etcdctl {} {}", arguments[0], arguments[1]);
   arguments.insert(arguments.begin(), etcdctl_program_);
   const auto has_server_exited = [&] { return server != nullptr && server->wait_for_exit(); };
-  if (wait_for_exit_or(*spawn_program(std::move(arguments)), has_server_exited) != 0) {
+  if (wait_for_exit_or(*spawn_program(std::move(arguments), std::move(descriptors)),
+                       has_server_exited) != 0) {
     throw Error("{} failed; see {}", command, log_path_.string());
   }
 }

@@ -2,6 +2,7 @@
 //
 //   etcd/<incarnation>/   etcd's own data directory
 //   members.json          the MemberSet, once it has changed
+//   term.json             the TermFence
 //   snapshot.db           the snapshot of the last restore
 //   tls/, scratch/, etcd.log
 #pragma once
@@ -10,6 +11,7 @@
 
 #include "base/child_process.h"
 #include "metadata/member_state.h"
+#include "metadata/snapshot_edit.h"
 
 namespace orbitwarp {
 
@@ -24,12 +26,17 @@ class EtcdInstance {
   const std::filesystem::path& get_snapshot_path() const { return snapshot_path_; }
   const std::filesystem::path& get_log_path() const { return log_path_; }
 
+  /// See MemberState::is_sole_voter.
+  bool is_sole_voter() const;
+  void record_further_voter() const;
+
   // These four methods require that etcd is stopped.
 
   DataPosition read_position() const;
 
-  /// Writes the snapshot file, with the effect of every log entry. The data is not modified.
-  void export_snapshot();
+  /// Writes the snapshot file, with the effect of every log entry and then of `edit`. The data is
+  /// not modified. Throws Error if it is corrupt.
+  void export_snapshot(const SnapshotEdit& edit);
 
   /// Atomically replaces the data with the snapshot file, and starts etcd as a voter of `plan`.
   void start_from_snapshot(const RestorePlan& plan);
@@ -50,9 +57,14 @@ class EtcdInstance {
   std::filesystem::path get_incarnation_directory(std::uint64_t incarnation) const;
   void reset_scratch_directory() const;
   void delete_incarnations_except(std::uint64_t kept_incarnation) const;
-  std::unique_ptr<ChildProcess> spawn_program(std::vector<std::string> arguments) const;
+  /// The output streams that `descriptors` does not redirect go to the log.
+  std::unique_ptr<ChildProcess> spawn_program(std::vector<std::string> arguments,
+                                              std::map<int, int> descriptors = {}) const;
   /// Throws Error if etcdctl fails, or if `server` is not null and exits first.
-  void run_etcdctl(std::vector<std::string> arguments, ChildProcess* server = nullptr) const;
+  void run_etcdctl(std::vector<std::string> arguments, ChildProcess* server = nullptr,
+                   std::map<int, int> descriptors = {}) const;
+  void apply_edit(const SnapshotEdit& edit, ChildProcess& server,
+                  const std::string& endpoint_flag) const;
   void start_server(std::uint64_t incarnation, const std::vector<std::string>& peer_urls);
 
   const MemberOptions& options_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/base64.h"
 #include "base/nonce.h"
 #include "metadata/etcd_membership.h"
 
@@ -46,6 +47,21 @@ void EtcdMaintenance::maintain_member(Clock::duration read_duration) {
   const std::string own_id = status.body.at("header").value("member_id", "");
   if (status.body.value("leader", "") == own_id) transfer_leadership_if_slow(own_id);
   defragment_if_sparse(status.body);
+}
+
+void EtcdMaintenance::scrub_values() {
+  if (Clock::now() < next_scrub_time_) return;
+  next_scrub_time_ = Clock::now() + kHealthyInterval;
+  const nlohmann::json request = {{"key", encode_base64(scrubbed_key_ + '\0')},
+                                  {"range_end", encode_base64(std::string(1, '\0'))},
+                                  {"limit", kRangePageKeys},
+                                  {"serializable", true}};
+  const EtcdReply reply =
+      gateway_.post_request(options_.self, "kv/range", request, kRequestTimeout);
+  if (reply.status == EtcdReply::Status::kCorrupt) throw Error("{}", reply.error_message);
+  if (!reply.is_ok()) return;
+  scrubbed_key_ =
+      reply.body.value("more", false) ? get_bytes_field(reply.body["kvs"].back(), "key") : "";
 }
 
 void EtcdMaintenance::defragment_if_sparse(const nlohmann::json& status) {

@@ -20,7 +20,7 @@ struct EtcdDiskUsage {
 /// member answers nothing meanwhile.
 bool claim_defragmentation(MetadataStore& store, const EtcdDiskUsage& usage);
 
-/// Keeps this node's running etcd member fast. Not thread-safe.
+/// Keeps this node's running etcd member fast and intact. Not thread-safe.
 class EtcdMaintenance {
  public:
   EtcdMaintenance(EtcdGateway& gateway, MetadataStore& store, const MemberOptions& options)
@@ -28,6 +28,10 @@ class EtcdMaintenance {
 
   /// Call about twice a second while the member is a voter, with the duration of a read from it.
   void maintain_member(std::chrono::steady_clock::duration read_duration);
+
+  /// Call like maintain_member. Verifies a page of the member's values every few seconds, and
+  /// throws Error if one is corrupt.
+  void scrub_values();
 
  private:
   /// Compaction frees pages but never shrinks the file, and every restore copies all of it.
@@ -41,6 +45,9 @@ class EtcdMaintenance {
   const MemberOptions& options_;
   std::chrono::steady_clock::time_point next_time_;
   std::chrono::steady_clock::time_point next_transfer_time_;
+  std::chrono::steady_clock::time_point next_scrub_time_;
+  /// The next page starts after this key.
+  std::string scrubbed_key_;
   DiskProbe disk_probe_{options_.data_directory / "scratch/probe"};
 };
 

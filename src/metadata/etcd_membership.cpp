@@ -20,7 +20,7 @@ std::optional<MemberSet> EtcdMembership::read_member_set(std::chrono::seconds ti
       gateway_.post_request(contact_, "kv/range", {{"key", encode_base64(kMemberSetKey)}}, timeout);
   if (!reply.is_ok()) return std::nullopt;
   if (!reply.body.contains("kvs")) return MemberSet{};
-  return decode_member_set(get_bytes_field(reply.body["kvs"].front(), "value"));
+  return decode_member_set(get_entry_value(reply.body["kvs"].front()));
 }
 
 std::vector<RaftMember> EtcdMembership::list_members() {

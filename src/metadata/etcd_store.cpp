@@ -1,14 +1,12 @@
 #include "metadata/etcd_store.h"
 
 #include "base/base64.h"
+#include "metadata/value_checksum.h"
 
 namespace orbitwarp {
 namespace {
 
 using nlohmann::json;
-
-/// About a megabyte of run records, which a member sends in a fraction of a second.
-constexpr int kRangePageKeys = 1000;
 
 [[noreturn]] void throw_unavailable(const EtcdReply& reply) {
   throw MetadataUnavailableError("no metadata member with a quorum answers: {}",
@@ -38,7 +36,7 @@ json encode_transaction(const Transaction& transaction) {
   for (const auto& [key, value, lease] : transaction.puts) {
     operations.push_back({{"request_put",
                            {{"key", encode_base64(key)},
-                            {"value", encode_base64(value)},
+                            {"value", encode_base64(add_value_checksum(key, value))},
                             {"lease", std::to_string(lease)}}}});
   }
   for (const std::string& key : transaction.deleted_keys) {
@@ -151,7 +149,7 @@ json EtcdStore::read_range(const json& request, std::vector<MetadataEntry>& entr
     throw Error("etcd lost writes: its revision fell from {} to {}", earlier, revision);
   }
   for (const json& entry : body["kvs"]) {
-    entries.push_back({get_bytes_field(entry, "key"), get_bytes_field(entry, "value"),
+    entries.push_back({get_bytes_field(entry, "key"), get_entry_value(entry),
                        get_integer_field(entry, "mod_revision")});
   }
   return body;

@@ -6,6 +6,7 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/files.h"
@@ -22,26 +23,52 @@ constexpr const char* kForceRecovery = "force_recovery";
 
 constexpr std::size_t kSnapshotChunkBytes = 256 << 10;
 constexpr std::chrono::seconds kForcedRecoveryDuration{60};
+constexpr std::chrono::seconds kSurveyInterval{2};
+
+/// Returns the stored set, with the addresses that its members have in `nodes`.
+MemberSet read_member_set(const std::filesystem::path& path,
+                          const std::vector<MemberAddress>& nodes) {
+  MemberSet member_set;
+  try {
+    member_set = decode_member_set(read_file(path));
+  } catch (const std::exception& error) {
+    throw Error("cannot read {}: {}. Delete it to fetch the members from the other nodes",
+                path.string(), error.what());
+  }
+  for (const MemberAddress& node : nodes) {
+    const auto has_name = [&](const MemberAddress& member) { return member.name == node.name; };
+    std::ranges::replace_if(member_set.members, has_name, node);
+    std::ranges::replace_if(member_set.previous_members, has_name, node);
+  }
+  return member_set;
+}
 
 }  // namespace
 
-MemberExchange::MemberExchange(const MemberOptions& options, std::filesystem::path snapshot_path)
+MemberExchange::MemberExchange(const MemberOptions& options, const TermFence& fence,
+                               std::filesystem::path snapshot_path)
     : options_(options),
+      fence_(fence),
       snapshot_path_(std::move(snapshot_path)),
       member_set_path_(options.data_directory / "members.json") {
   state_.member_set.members = options.initial_members;
-  if (!std::filesystem::exists(member_set_path_)) return;
-  try {
-    state_.member_set = decode_member_set(read_file(member_set_path_));
-  } catch (const std::exception& error) {
-    throw Error("cannot read {}: {}. Delete it to fetch the members from the other nodes",
-                member_set_path_.string(), error.what());
-  }
+  if (has_started_with_member_set_)
+    state_.member_set = read_member_set(member_set_path_, options.nodes);
+  survey_thread_ = std::jthread(std::bind_front(&MemberExchange::run_surveys, this));
 }
 
 MemberState MemberExchange::get_state() const {
   const std::lock_guard lock(mutex_);
-  return state_;
+  MemberState state = state_;
+  state.node_name = options_.self.name;
+  state.leader_term = fence_.get_term();
+  state.has_followed_leader = fence_.has_admitted_term();
+  state.has_joined_cluster = has_started_with_member_set_ || state.leader_term != LeaderTerm();
+  return state;
+}
+
+bool MemberExchange::is_participant() const {
+  return contains_member(list_participants(get_member_set()), options_.self.name);
 }
 
 void MemberExchange::update_state(const std::function<void(MemberState&)>& update) {
@@ -50,17 +77,72 @@ void MemberExchange::update_state(const std::function<void(MemberState&)>& updat
 }
 
 void MemberExchange::adopt_member_set(const MemberSet& member_set) {
+  if (!member_set.is_newer_than(get_member_set())) return;
   const std::lock_guard lock(adoption_mutex_);
-  if (member_set.version <= get_member_set().version) return;
+  if (!member_set.is_newer_than(get_member_set())) return;
   write_file_durably(member_set_path_, encode_member_set(member_set));
   update_state([&](MemberState& state) { state.member_set = member_set; });
 }
 
 MemberStates MemberExchange::collect_states() {
+  return exchange_states(list_participants(get_member_set()));
+}
+
+MemberStates MemberExchange::survey_nodes() {
+  std::unique_lock lock(mutex_);
+  std::vector<MemberAddress> nodes = list_participants(state_.member_set);
+  for (const auto& [name, caller] : callers_) nodes.push_back(caller);
+  nodes.insert(nodes.end(), options_.nodes.begin(), options_.nodes.end());
+  lock.unlock();
+  MemberStates states = exchange_states(nodes);
+  lock.lock();
+  surveyed_lineage_ = find_newest_lineage(states);
+  return states;
+}
+
+void MemberExchange::request_survey() {
+  const std::lock_guard lock(mutex_);
+  is_survey_requested_ = true;
+}
+
+Lineage MemberExchange::get_surveyed_lineage() const {
+  const std::lock_guard lock(mutex_);
+  return surveyed_lineage_;
+}
+
+void MemberExchange::run_surveys(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    const bool is_requested = std::exchange(is_survey_requested_, false);
+    lock.unlock();
+    try {
+      if (is_requested || is_participant()) survey_nodes();
+    } catch (const std::exception& error) {
+      spdlog::warn("metadata: {}", error.what());
+    }
+    lock.lock();
+    stop_condition_.wait_for(lock, stop_token, kSurveyInterval, [] { return false; });
+  }
+}
+
+Bytes MemberExchange::answer_state_request(const StateRequest& request) {
+  {
+    const std::lock_guard lock(mutex_);
+    callers_[request.caller.name] = request.caller;
+  }
+  adopt_member_set(request.member_set);
+  return encode_member_state(get_state());
+}
+
+MemberStates MemberExchange::exchange_states(const std::vector<MemberAddress>& nodes) {
+  const json request = {{"method", kGetState},
+                        {"request", encode_state_request({options_.self, get_member_set()})}};
   MemberStates states;
-  for (const auto& [name, answer] : broadcast_request(json{{"method", kGetState}}.dump())) {
-    states[name] = decode_member_state(answer);
-    adopt_member_set(states[name].member_set);
+  for (const auto& [name, answer] : broadcast_request(nodes, request.dump())) {
+    const MemberState state = decode_member_state(answer);
+    adopt_member_set(state.member_set);
+    // Another node may have taken over the address of a removed one.
+    if (state.node_name == name) states[name] = state;
   }
   return states;
 }
@@ -78,7 +160,9 @@ void MemberExchange::download_snapshot(const MemberAddress& source,
 }
 
 std::size_t MemberExchange::broadcast_forced_recovery() {
-  return broadcast_request(json{{"method", kForceRecovery}}.dump()).size();
+  return broadcast_request(list_participants(get_member_set()),
+                           json{{"method", kForceRecovery}}.dump())
+      .size();
 }
 
 bool MemberExchange::is_recovery_forced() const {
@@ -94,7 +178,8 @@ void MemberExchange::end_forced_recovery() {
 Bytes MemberExchange::handle_request(ByteView request) {
   const json fields = json::parse(request);
   const std::string method = fields.at("method");
-  if (method == kGetState) return encode_member_state(get_state());
+  if (method == kGetState)
+    return answer_state_request(decode_state_request(fields.at("request").get<std::string>()));
   if (method == kReadSnapshot) return read_snapshot_chunk(fields.at("token"), fields.at("offset"));
   if (method != kForceRecovery) throw Error("unknown metadata method {}", method);
   const std::lock_guard lock(mutex_);
@@ -102,9 +187,11 @@ Bytes MemberExchange::handle_request(ByteView request) {
   return {};
 }
 
-std::map<std::string, Bytes> MemberExchange::broadcast_request(const std::string& request) {
+std::map<std::string, Bytes> MemberExchange::broadcast_request(
+    const std::vector<MemberAddress>& nodes, const std::string& request) {
   std::map<std::string, std::future<Bytes>> calls;
-  for (const MemberAddress& member : list_participants(get_member_set())) {
+  for (const MemberAddress& member : nodes) {
+    if (calls.contains(member.name)) continue;
     calls[member.name] = std::async(std::launch::async, [this, member, &request] {
       return member.name == options_.self.name ? handle_request(request)
                                                : options_.call_peer(member, request);

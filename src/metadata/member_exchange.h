@@ -2,27 +2,39 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "metadata/member_state.h"
+#include "metadata/term_fence.h"
 
 namespace orbitwarp {
 
 /// Thread-safe.
 class MemberExchange {
  public:
-  MemberExchange(const MemberOptions& options, std::filesystem::path snapshot_path);
+  MemberExchange(const MemberOptions& options, const TermFence& fence,
+                 std::filesystem::path snapshot_path);
 
   MemberState get_state() const;
   MemberSet get_member_set() const { return get_state().member_set; }
+  bool is_participant() const;
   void update_state(const std::function<void(MemberState&)>& update);
 
-  /// Publishes and stores `member_set` if its version is greater than the current one.
+  /// Publishes and stores `member_set` if it is newer than the current one.
   void adopt_member_set(const MemberSet& member_set);
 
   /// Returns the states of the participants that answer, this node included if it is one, and
-  /// adopts their member sets.
+  /// exchanges member sets with them.
   MemberStates collect_states();
+  /// The same for all known nodes: the participants, those of the cluster file and the callers.
+  MemberStates survey_nodes();
+
+  /// A thread surveys the nodes periodically: on a participant always, and elsewhere after this.
+  void request_survey();
+  /// find_newest_lineage of the last survey.
+  Lineage get_surveyed_lineage() const;
 
   /// Copies the snapshot of the plan with `token` from `source` to this node's snapshot file.
   void download_snapshot(const MemberAddress& source, const std::string& token) const;
@@ -36,19 +48,31 @@ class MemberExchange {
   Bytes handle_request(ByteView request);
 
  private:
-  /// Calls the participants in parallel, and returns the answers by node name.
-  std::map<std::string, Bytes> broadcast_request(const std::string& request);
+  /// Calls `nodes` in parallel, each name at its first address, and returns the answers by name.
+  std::map<std::string, Bytes> broadcast_request(const std::vector<MemberAddress>& nodes,
+                                                 const std::string& request);
+  MemberStates exchange_states(const std::vector<MemberAddress>& nodes);
+  Bytes answer_state_request(const StateRequest& request);
+  void run_surveys(const std::stop_token& stop_token);
   Bytes read_snapshot_chunk(const std::string& token, std::uint64_t offset) const;
 
   const MemberOptions& options_;
+  const TermFence& fence_;
   const std::filesystem::path snapshot_path_;
   const std::filesystem::path member_set_path_;
+  const bool has_started_with_member_set_ = exists(member_set_path_);
 
   /// Serializes adopt_member_set, whose disk write must not block readers of the state.
   std::mutex adoption_mutex_;
   mutable std::mutex mutex_;
   MemberState state_;
   std::chrono::steady_clock::time_point forced_recovery_deadline_;
+  /// By name. They include the nodes that were added after this one read the cluster file.
+  std::map<std::string, MemberAddress> callers_;
+  Lineage surveyed_lineage_;
+  bool is_survey_requested_ = true;
+  std::condition_variable_any stop_condition_;
+  std::jthread survey_thread_;
 };
 
 }  // namespace orbitwarp

@@ -38,6 +38,8 @@ struct MemberOptions {
   std::filesystem::path data_directory;
   std::filesystem::path credentials_directory;
   PeerCaller call_peer;
+  /// All nodes of the cluster file. Any of them may know newer members than this node.
+  std::vector<MemberAddress> nodes;
 };
 
 }  // namespace orbitwarp

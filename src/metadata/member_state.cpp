@@ -10,12 +10,16 @@ namespace orbitwarp {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberAddress, name, host, rpc_port, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberSet, version, members, previous_members)
+// Node data before format version 3 has no recovery_lineage.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberSet, version, members, previous_members,
+                                                recovery_lineage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DataPosition, incarnation, log)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorePlan, token, incarnation, voters, sessions)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, member_set, phase, session, position,
-                                   has_export_failed, plan)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorePlan, token, lineage, voters, sessions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, member_set, phase, session, position, lineage_id,
+                                   is_sole_voter, has_export_failed, plan, restore_obstacle,
+                                   node_name, leader_term, has_followed_leader, has_joined_cluster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateRequest, caller, member_set)
 
 namespace {
 
@@ -55,18 +59,26 @@ bool contains_member(const std::vector<MemberAddress>& members, const std::strin
   return std::ranges::find(members, name, &MemberAddress::name) != members.end();
 }
 
+Lineage find_newest_lineage(const MemberStates& states) {
+  Lineage newest;
+  for (const auto& [name, state] : states)
+    newest = std::max({newest, state.get_lineage(), state.leader_term.lineage});
+  return newest;
+}
+
+bool has_majority(const std::vector<MemberAddress>& members, const MemberStates& available) {
+  const std::size_t available_count = std::ranges::count_if(
+      members, [&](const MemberAddress& member) { return available.contains(member.name); });
+  return 2 * available_count > members.size();
+}
+
 std::vector<std::string> find_missing_members(const MemberSet& member_set,
                                               const MemberStates& available) {
-  const auto is_available = [&](const MemberAddress& member) {
-    return available.contains(member.name);
-  };
-  const std::size_t previous_count =
-      std::ranges::count_if(member_set.previous_members, is_available);
-  const bool has_previous_majority = 2 * previous_count > member_set.previous_members.size();
+  const bool has_previous_majority = has_majority(member_set.previous_members, available);
   std::vector<std::string> missing;
   for (const MemberAddress& member :
        has_previous_majority ? member_set.members : list_participants(member_set)) {
-    if (!is_available(member)) missing.push_back(member.name);
+    if (!available.contains(member.name)) missing.push_back(member.name);
   }
   return missing;
 }
@@ -76,13 +88,12 @@ std::optional<std::string> select_restore_source(const MemberStates& stopped) {
   for (const auto& [name, state] : stopped) {
     if (!state.has_export_failed) candidates.emplace_back(state.position, name);
   }
-  if (2 * candidates.size() <= stopped.size()) return std::nullopt;
-  const auto [position, name] = std::ranges::max(candidates);
-  // An empty store never replaces data that may become readable again.
-  if (position.incarnation == 0 && candidates.size() < stopped.size()) return std::nullopt;
-  return name;
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::max(candidates).second;
 }
 
+std::string encode_state_request(const StateRequest& request) { return encode_document(request); }
+StateRequest decode_state_request(ByteView bytes) { return decode_document(bytes); }
 std::string encode_member_set(const MemberSet& member_set) { return encode_document(member_set); }
 MemberSet decode_member_set(ByteView bytes) { return decode_document(bytes); }
 std::string encode_member_state(const MemberState& state) { return encode_document(state); }

@@ -3,8 +3,10 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "metadata/etcd_wal.h"
+#include "metadata/leader_term.h"
 #include "metadata/member_options.h"
 
 namespace orbitwarp {
@@ -12,14 +14,20 @@ namespace orbitwarp {
 /// The key of the MemberSet in the store. It is absent until the members change.
 inline constexpr const char* kMemberSetKey = "metadata/members";
 
-/// The nodes that are meant to run etcd. Every node adopts the greatest version that it sees.
+/// The nodes that are meant to run etcd. Every node adopts the newest set that it sees.
 struct MemberSet {
   std::uint64_t version = 0;
   std::vector<MemberAddress> members;
   /// The members before an unfinished change. A majority of them may hold the latest writes alone.
   std::vector<MemberAddress> previous_members;
+  /// The lineage that the last forced recovery started. The members that it excluded may have
+  /// reached any version on their own.
+  Lineage recovery_lineage;
 
   bool operator==(const MemberSet&) const = default;
+  bool is_newer_than(const MemberSet& other) const {
+    return std::tie(recovery_lineage, version) > std::tie(other.recovery_lineage, other.version);
+  }
 };
 
 /// The union of the members and the previous members.
@@ -39,7 +47,7 @@ struct DataPosition {
 struct RestorePlan {
   /// etcd's cluster token. Empty if there is no plan.
   std::string token;
-  std::uint64_t incarnation = 0;
+  Lineage lineage;
   std::vector<MemberAddress> voters;
   /// MemberState::session of each voter. A member that restarts, perhaps on an old disk, has
   /// another session and so cannot execute the plan a second time.
@@ -62,23 +70,53 @@ struct MemberState {
   std::uint64_t session = 0;
   /// Unless stopped, only the incarnation is valid.
   DataPosition position;
+  /// Lineage::id of the running etcd, or 0.
+  std::uint64_t lineage_id = 0;
+  /// If stopped: the data was restored with no other voter, and none has joined.
+  bool is_sole_voter = false;
   /// The member could not make a snapshot of its data, because of corruption or a full disk.
   bool has_export_failed = false;
   /// The plan that this member made in this session.
   RestorePlan plan;
+  /// Why this member, as the source of a restore, makes no plan.
+  std::string restore_obstacle;
+
+  std::string node_name;
+  /// The newest leader that has called the node.
+  LeaderTerm leader_term;
+  /// A leader has called the node since its process started.
+  bool has_followed_leader = false;
+  /// The node knows the members from its time in the cluster, and not only from the cluster file
+  /// or from the node that asks.
+  bool has_joined_cluster = false;
+
+  Lineage get_lineage() const { return {position.incarnation, lineage_id}; }
 };
 
-/// By node name, of the participants that answered.
+/// By node name, of the nodes that answered.
 using MemberStates = std::map<std::string, MemberState>;
+
+/// The greatest lineage that one of the nodes holds, or whose leader has called it.
+Lineage find_newest_lineage(const MemberStates& states);
+
+bool has_majority(const std::vector<MemberAddress>& members, const MemberStates& available);
 
 /// Returns the participants that a restore has to wait for, given those that are available.
 std::vector<std::string> find_missing_members(const MemberSet& member_set,
                                               const MemberStates& available);
 
-/// Returns the name of the member whose data a restore uses, or nothing if a majority failed to
-/// export theirs.
+/// Returns the name of the member whose data a restore uses, or nothing if all failed to export
+/// theirs.
 std::optional<std::string> select_restore_source(const MemberStates& stopped);
 
+/// What a node tells the node whose state it asks for.
+struct StateRequest {
+  MemberAddress caller;
+  MemberSet member_set;
+};
+
+std::string encode_state_request(const StateRequest& request);
+StateRequest decode_state_request(ByteView bytes);
 std::string encode_member_set(const MemberSet& member_set);
 MemberSet decode_member_set(ByteView bytes);
 std::string encode_member_state(const MemberState& state);

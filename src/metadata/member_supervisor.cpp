@@ -31,9 +31,17 @@ bool includes_session(const RestorePlan& plan, std::uint64_t session) {
   return std::ranges::find(plan.sessions, session) != plan.sessions.end();
 }
 
+/// Ignores the addresses, which each node takes from its own cluster file.
+bool have_equal_members(const MemberSet& left, const MemberSet& right) {
+  return !left.is_newer_than(right) && !right.is_newer_than(left) &&
+         std::ranges::equal(left.members, right.members, {}, &MemberAddress::name,
+                            &MemberAddress::name);
+}
+
 MemberStates select_stopped(MemberStates states, const MemberSet& member_set) {
   std::erase_if(states, [&](const auto& entry) {
-    return entry.second.phase != MemberPhase::kStopped || entry.second.member_set != member_set;
+    return entry.second.phase != MemberPhase::kStopped ||
+           !have_equal_members(entry.second.member_set, member_set);
   });
   return states;
 }
@@ -48,10 +56,12 @@ std::size_t count_voters(const MemberStates& states) {
   });
 }
 
-std::uint64_t find_newest_incarnation(const MemberStates& states) {
-  std::uint64_t newest = 0;
-  for (const auto& [name, state] : states) newest = std::max(newest, state.position.incarnation);
-  return newest;
+/// Returns an empty string if no member has one.
+std::string find_published_obstacle(const MemberStates& states) {
+  for (const auto& [name, state] : states) {
+    if (!state.restore_obstacle.empty()) return state.restore_obstacle;
+  }
+  return {};
 }
 
 bool contains_peer_url(const std::vector<MemberAddress>& members, const std::string& peer_url) {
@@ -64,6 +74,7 @@ MemberSupervisor::MemberSupervisor(const MemberOptions& options, EtcdInstance& e
                                    MemberExchange& exchange, EtcdGateway& gateway,
                                    MetadataStore& store)
     : self_(options.self),
+      nodes_(options.nodes),
       etcd_(etcd),
       exchange_(exchange),
       gateway_(gateway),
@@ -99,38 +110,38 @@ void MemberSupervisor::run_sessions() {
 }
 
 void MemberSupervisor::run_session() {
-  while (!is_participant()) {
-    report_status("not a member");
-    refresh_member_set();
+  while (!exchange_.is_participant()) {
+    report_status(refresh_member_set());
     if (!sleep_for(kHealthPollInterval)) return;
   }
   const DataPosition position = etcd_.read_position();
+  const bool is_sole_voter = etcd_.is_sole_voter();
   exchange_.update_state([&](MemberState& state) {
     state.phase = MemberPhase::kStopped;
     state.session = generate_nonce();
     state.position = position;
+    state.is_sole_voter = is_sole_voter;
   });
   do {
     const MemberStates states = exchange_.collect_states();
-    if (!is_participant()) return;
+    if (!exchange_.is_participant()) return;
     if (follow_restore_plan(states) || join_quorum(states) || lead_restore(states)) {
       return supervise_voter();
     }
   } while (sleep_for(kRecoveryPollInterval));
 }
 
-bool MemberSupervisor::is_participant() const {
-  return contains_member(list_participants(exchange_.get_member_set()), self_.name);
-}
-
-void MemberSupervisor::refresh_member_set() {
+std::string MemberSupervisor::refresh_member_set() {
+  constexpr const char* kDescription = "not a member";
   for (const MemberAddress& member : list_participants(exchange_.get_member_set())) {
     if (const auto member_set = EtcdMembership(gateway_, member).read_member_set()) {
-      return exchange_.adopt_member_set(*member_set);
+      exchange_.adopt_member_set(*member_set);
+      return kDescription;
     }
   }
-  // Former members know their successors.
-  exchange_.collect_states();
+  exchange_.request_survey();
+  const std::string obstacle = find_published_obstacle(exchange_.collect_states());
+  return obstacle.empty() ? kDescription : obstacle;
 }
 
 bool MemberSupervisor::follow_restore_plan(const MemberStates& states) {
@@ -138,7 +149,7 @@ bool MemberSupervisor::follow_restore_plan(const MemberStates& states) {
     const RestorePlan& plan = state.plan;
     if (!includes_session(plan, exchange_.get_state().session)) continue;
     report_status("restoring the snapshot of " + name);
-    publish_phase(MemberPhase::kVoter, plan.incarnation);
+    publish_phase(MemberPhase::kVoter, plan.lineage);
     exchange_.download_snapshot(*std::ranges::find(plan.voters, name, &MemberAddress::name),
                                 plan.token);
     etcd_.start_from_snapshot(plan);
@@ -150,23 +161,22 @@ bool MemberSupervisor::follow_restore_plan(const MemberStates& states) {
 bool MemberSupervisor::join_quorum(const MemberStates& states) {
   const MemberSet member_set = exchange_.get_member_set();
   if (!contains_member(member_set.members, self_.name)) return false;
-  const std::uint64_t incarnation = find_newest_incarnation(states);
+  const Lineage lineage = find_newest_lineage(states);
   std::vector<MemberAddress> voters = list_participants(member_set);
   std::erase_if(voters, [&](const MemberAddress& member) {
     const auto entry = states.find(member.name);
     return entry == states.end() || entry->second.phase != MemberPhase::kVoter ||
-           entry->second.position.incarnation != incarnation ||
-           !EtcdMembership(gateway_, member).has_quorum();
+           entry->second.get_lineage() != lineage || !EtcdMembership(gateway_, member).has_quorum();
   });
   if (voters.empty()) return false;
-  join_as_learner(voters, incarnation);
+  join_as_learner(voters, lineage);
   return true;
 }
 
 void MemberSupervisor::join_as_learner(const std::vector<MemberAddress>& voters,
-                                       std::uint64_t incarnation) {
+                                       const Lineage& lineage) {
   report_status("joining as a learner");
-  publish_phase(MemberPhase::kLearner, incarnation);
+  publish_phase(MemberPhase::kLearner, lineage);
   const std::vector<MemberAddress> members = exchange_.get_member_set().members;
   const std::string own_url = format_peer_url(self_);
   EtcdMembership membership(gateway_, voters.front());
@@ -182,9 +192,9 @@ void MemberSupervisor::join_as_learner(const std::vector<MemberAddress>& voters,
 
   std::vector<std::string> peer_urls;
   for (const RaftMember& member : membership.list_members()) peer_urls.push_back(member.peer_url);
-  etcd_.start_as_learner(incarnation, peer_urls);
+  etcd_.start_as_learner(lineage.incarnation, peer_urls);
   wait_for_promotion(voters.front(), learner_id);
-  publish_phase(MemberPhase::kVoter, incarnation);
+  publish_phase(MemberPhase::kVoter, lineage);
 }
 
 void MemberSupervisor::wait_for_promotion(const MemberAddress& contact,
@@ -213,40 +223,87 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
   const MemberSet member_set = exchange_.get_member_set();
   const MemberStates stopped = select_stopped(states, member_set);
   const std::vector<std::string> missing = find_missing_members(member_set, stopped);
-  if (!missing.empty() && !(exchange_.is_recovery_forced() && stopped.size() == states.size())) {
+  const bool is_forced = exchange_.is_recovery_forced();
+  if (!missing.empty() && !(is_forced && stopped.size() == states.size())) {
+    publish_obstacle("");
     report_status(fmt::format("no quorum; waiting for members {}", fmt::join(missing, ", ")));
     return false;
   }
   const std::optional<std::string> source = select_restore_source(stopped);
-  if (!source && exchange_.get_state().has_export_failed) export_snapshot();
-  if (source != self_.name) return false;
+  if (source != self_.name) {
+    publish_obstacle("");
+    const std::string obstacle = find_published_obstacle(stopped);
+    if (!obstacle.empty()) report_status(obstacle);
+    if (exchange_.get_state().has_export_failed && (!source || !obstacle.empty()))
+      export_snapshot(stopped, {});
+    return false;
+  }
+  const std::optional<Lineage> lineage = confirm_restore({.member_set = member_set,
+                                                          .source_name = self_.name,
+                                                          .stopped = stopped,
+                                                          .is_forced = is_forced});
+  if (!lineage) return false;
 
   RestorePlan plan{.token = fmt::format("orbitwarp-{:016x}", generate_nonce()),
-                   .incarnation = find_newest_incarnation(states) + 1,
+                   .lineage = *lineage,
                    .voters = list_participants(member_set),
                    .sessions = list_sessions(stopped)};
   std::erase_if(plan.voters, [&](const auto& member) { return !stopped.contains(member.name); });
-  export_snapshot();
+  SnapshotEdit edit{.written_values = {{kLineageKey, nlohmann::json(*lineage).dump()}},
+                    .deletes_leased_keys = is_forced};
+  // The data may be older than the member set.
+  MemberSet restored_set = member_set;
+  if (is_forced) restored_set.recovery_lineage = *lineage;
+  if (restored_set.is_newer_than({}))
+    edit.written_values[kMemberSetKey] = encode_member_set(restored_set);
+  export_snapshot(stopped, std::move(edit));
   // Equal sessions in a second round prove that all were stopped at one instant.
   if (list_sessions(select_stopped(exchange_.collect_states(), member_set)) != plan.sessions) {
     return false;
   }
-  publish_phase(MemberPhase::kVoter, plan.incarnation);
+  publish_phase(MemberPhase::kVoter, plan.lineage);
   exchange_.update_state([&](MemberState& state) { state.plan = plan; });
   etcd_.start_from_snapshot(plan);
   return true;
 }
 
-void MemberSupervisor::export_snapshot() {
+std::optional<Lineage> MemberSupervisor::confirm_restore(RestoreProposal proposal) {
+  proposal.reachable = exchange_.survey_nodes();
+  if (exchange_.get_member_set().is_newer_than(proposal.member_set)) return std::nullopt;
+  for (const MemberAddress& node : nodes_) {
+    if (!proposal.reachable.contains(node.name)) proposal.unreachable_names.push_back(node.name);
+  }
+  const std::string obstacle = find_restore_obstacle(proposal);
+  publish_obstacle(obstacle);
+  if (!obstacle.empty()) {
+    report_status(obstacle);
+    sleep_for(kRecoveryPollInterval);
+    return std::nullopt;
+  }
+  // The members that a forced recovery excludes may have finished one restore more than this one.
+  const std::uint64_t increment = proposal.is_forced ? 2 : 1;
+  // A store that neither a second node nor the operator has confirmed loses a tie.
+  const bool is_confirmed = proposal.is_forced || proposal.reachable.size() > 1;
+  return Lineage{find_newest_lineage(proposal.reachable).incarnation + increment,
+                 is_confirmed ? generate_nonce() : 0};
+}
+
+void MemberSupervisor::export_snapshot(const MemberStates& stopped, SnapshotEdit edit) {
+  // Without another copy, the leader restores the omitted values from the markers and the history.
+  edit.deletes_corrupt_values = std::ranges::none_of(stopped, [&](const auto& member) {
+    const auto& [name, state] = member;
+    return name != self_.name && !state.has_export_failed && state.position.incarnation > 0;
+  });
   report_status("exporting a snapshot for a restore");
   const auto publish_result = [&](bool has_failed) {
     exchange_.update_state([&](MemberState& state) { state.has_export_failed = has_failed; });
   };
   try {
-    etcd_.export_snapshot();
-  } catch (...) {
+    etcd_.export_snapshot(edit);
+  } catch (const std::exception& error) {
     publish_result(true);
-    throw;
+    throw Error("{} cannot export etcd's data: {}. {}", self_.name, error.what(),
+                kFailedExportAdvice);
   }
   publish_result(false);
 }
@@ -261,12 +318,18 @@ void MemberSupervisor::supervise_voter() {
   do {
     if (etcd_.get_pid() == 0) throw Error("etcd exited; see {}", etcd_.get_log_path().string());
     etcd_.limit_log_size();
+    const MemberState own_state = exchange_.get_state();
     const auto start_time = std::chrono::steady_clock::now();
     // A probe that times out closes its connection, so the next one needs a handshake too.
     const std::optional<MemberSet> member_set =
         EtcdMembership(gateway_, self_)
             .read_member_set((failure_count > 0 ? 4 : 1) * kProbeTimeout);
     const auto read_duration = std::chrono::steady_clock::now() - start_time;
+    if (exchange_.get_surveyed_lineage() > own_state.get_lineage() ||
+        (member_set && own_state.member_set.is_newer_than(*member_set))) {
+      throw Error("stopped etcd, since another node knows a newer store");
+    }
+    if (member_set) maintenance_.scrub_values();
     has_served |= member_set.has_value();
     report_status(member_set   ? "voter"
                   : has_served ? "voter without a quorum"
@@ -276,6 +339,7 @@ void MemberSupervisor::supervise_voter() {
         failure_count = 0;
         exchange_.end_forced_recovery();
         exchange_.adopt_member_set(*member_set);
+        check_sole_voter();
         if (!member_set->previous_members.empty()) finish_member_change();
       } else if (should_stop_voter(failure_count)) {
         return;
@@ -284,14 +348,13 @@ void MemberSupervisor::supervise_voter() {
     } catch (const std::exception& error) {
       spdlog::warn("metadata: {}", error.what());
     }
-  } while (is_participant() && sleep_for(kHealthPollInterval));
+  } while (exchange_.is_participant() && sleep_for(kHealthPollInterval));
 }
 
 bool MemberSupervisor::should_stop_voter(int& failure_count) {
   const MemberStates states = exchange_.collect_states();
   const MemberState own_state = exchange_.get_state();
-  if (exchange_.is_recovery_forced() ||
-      find_newest_incarnation(states) > own_state.position.incarnation) {
+  if (exchange_.is_recovery_forced() || find_newest_lineage(states) > own_state.get_lineage()) {
     return true;
   }
   if (!find_missing_members(own_state.member_set, states).empty()) {
@@ -301,6 +364,12 @@ bool MemberSupervisor::should_stop_voter(int& failure_count) {
   // No etcd is ever restarted, so a quorum cannot return once a majority has stopped.
   return 2 * count_voters(states) <= own_state.member_set.members.size() ||
          ++failure_count >= kMaxVoterProbeFailures;
+}
+
+void MemberSupervisor::check_sole_voter() {
+  if (!etcd_.is_sole_voter() || list_participants(exchange_.get_member_set()).size() == 1) return;
+  const std::vector<RaftMember> members = EtcdMembership(gateway_, self_).list_members();
+  if (std::ranges::count(members, false, &RaftMember::is_learner) > 1) etcd_.record_further_voter();
 }
 
 void MemberSupervisor::finish_member_change() {
@@ -324,18 +393,26 @@ void MemberSupervisor::finish_member_change() {
   });
   for (const RaftMember& member : obsolete) membership.remove_member(member.id);
 
-  const MemberSet finished{.version = member_set.version + 1, .members = member_set.members};
+  const MemberSet finished{.version = member_set.version + 1,
+                           .members = member_set.members,
+                           .recovery_lineage = member_set.recovery_lineage};
   const TransactionResult result =
       store_.commit_transaction({.conditions = {{kMemberSetKey, entry.revision}},
                                  .puts = {{kMemberSetKey, encode_member_set(finished)}}});
   if (result.outcome == TransactionOutcome::kCommitted) exchange_.adopt_member_set(finished);
 }
 
-void MemberSupervisor::publish_phase(MemberPhase phase, std::uint64_t incarnation) {
+void MemberSupervisor::publish_phase(MemberPhase phase, const Lineage& lineage) {
   exchange_.update_state([&](MemberState& state) {
     state.phase = phase;
-    state.position = {incarnation};
+    state.position = {lineage.incarnation};
+    state.lineage_id = lineage.id;
+    state.restore_obstacle.clear();
   });
+}
+
+void MemberSupervisor::publish_obstacle(const std::string& obstacle) {
+  exchange_.update_state([&](MemberState& state) { state.restore_obstacle = obstacle; });
 }
 
 void MemberSupervisor::report_status(const std::string& description) {

@@ -12,6 +12,7 @@
 #include "metadata/etcd_membership.h"
 #include "metadata/member_exchange.h"
 #include "metadata/metadata_service.h"
+#include "metadata/restore_conditions.h"
 
 namespace orbitwarp {
 
@@ -27,30 +28,35 @@ class MemberSupervisor {
  private:
   void run_sessions();
   void run_session();
-  bool is_participant() const;
-  void refresh_member_set();
+  /// For a node that is no participant. Returns its status.
+  std::string refresh_member_set();
 
   /// Each of these returns true once etcd runs as a voter, and false if it does not apply.
   bool follow_restore_plan(const MemberStates& states);
   bool join_quorum(const MemberStates& states);
   bool lead_restore(const MemberStates& states);
 
-  void join_as_learner(const std::vector<MemberAddress>& voters, std::uint64_t incarnation);
+  void join_as_learner(const std::vector<MemberAddress>& voters, const Lineage& lineage);
   void wait_for_promotion(const MemberAddress& contact, const std::string& learner_id);
-  void export_snapshot();
+  /// Asks all nodes whether this one may restore etcd. Returns the new lineage if so.
+  std::optional<Lineage> confirm_restore(RestoreProposal proposal);
+  void export_snapshot(const MemberStates& stopped, SnapshotEdit edit);
 
   void supervise_voter();
   /// Whether to stop etcd after a failed probe. `failure_count` counts the consecutive failures
   /// during which a restore would have been possible.
   bool should_stop_voter(int& failure_count);
+  void check_sole_voter();
   void finish_member_change();
 
-  void publish_phase(MemberPhase phase, std::uint64_t incarnation);
+  void publish_phase(MemberPhase phase, const Lineage& lineage);
+  void publish_obstacle(const std::string& obstacle);
   void report_status(const std::string& description);
   /// Returns false if the supervisor is being destroyed.
   bool sleep_for(std::chrono::milliseconds duration);
 
   const MemberAddress& self_;
+  const std::vector<MemberAddress>& nodes_;
   EtcdInstance& etcd_;
   MemberExchange& exchange_;
   EtcdGateway& gateway_;

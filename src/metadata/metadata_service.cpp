@@ -28,7 +28,8 @@ MemberOptions normalize_options(MemberOptions options) {
 struct MetadataService::Implementation {
   const MemberOptions options;
   EtcdInstance etcd{options};
-  MemberExchange exchange{options, etcd.get_snapshot_path()};
+  TermFence fence{options.data_directory / "term.json"};
+  MemberExchange exchange{options, fence, etcd.get_snapshot_path()};
   EtcdGateway gateway{options.credentials_directory};
   EtcdStore store{gateway, [this] { return list_endpoints(); }};
   MemberSupervisor supervisor{options, etcd, exchange, gateway, store};
@@ -54,6 +55,13 @@ Bytes MetadataService::handle_peer_request(ByteView request) {
   return implementation_->exchange.handle_request(request);
 }
 
+void MetadataService::admit_leader(const LeaderTerm& term) {
+  if (implementation_->fence.admit_term(term)) return;
+  throw MetadataUnavailableError(
+      "{} follows a newer leader than that of etcd incarnation {}, revision {}",
+      implementation_->options.self.name, term.lineage.incarnation, term.revision);
+}
+
 MetadataStatus MetadataService::get_status() const {
   return implementation_->supervisor.get_status();
 }
@@ -73,7 +81,8 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members,
 
     const MemberSet next{
         current.version + 1, members,
-        current.previous_members.empty() ? current.members : current.previous_members};
+        current.previous_members.empty() ? current.members : current.previous_members,
+        current.recovery_lineage};
     // The next iteration reads the outcome back.
     std::ignore = get_store().commit_transaction(
         {.conditions = {{kMemberSetKey, entry ? entry->revision : kAbsentRevision}, fence},
@@ -82,6 +91,7 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members,
 }
 
 void MetadataService::force_recovery() {
+  implementation_->exchange.survey_nodes();
   std::vector<std::future<bool>> probes;
   for (const MemberAddress& member : implementation_->list_endpoints()) {
     probes.push_back(std::async(std::launch::async, &EtcdMembership::has_quorum,

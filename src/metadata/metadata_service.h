@@ -4,13 +4,15 @@
 // empty or rolled back. An old disk cannot be recognized, so etcd is never restarted on its data.
 // A returning member rejoins empty, as a learner, while the others have a quorum. Otherwise the
 // members wait for each other, and all restore the newest log under a new cluster token. The first
-// start is the same procedure with three empty disks.
+// start is the same procedure with three empty disks. restore_conditions.h decides when a restore
+// needs the operator, and a voter stops once any node knows a newer Lineage than its own.
 #pragma once
 
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "metadata/leader_term.h"
 #include "metadata/member_options.h"
 #include "metadata/metadata_store.h"
 
@@ -60,6 +62,10 @@ class MetadataService final : public MetadataCluster {
   /// Answers another node's PeerCaller, without blocking on the network. The daemon must serve this
   /// from its start, while the store is still unavailable.
   Bytes handle_peer_request(ByteView request);
+
+  /// Call before executing a leader's request. Throws MetadataUnavailableError if a newer leader
+  /// has called this node.
+  void admit_leader(const LeaderTerm& term);
 
   /// The operator's command for a quorum that is lost for good: restores from the newest of the
   /// members that answer, without waiting for the others. Writes that only those held are lost, and

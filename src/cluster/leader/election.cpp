@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/leader.h"
+#include "cluster/leader/leader_transport.h"
 
 namespace orbitwarp {
 namespace {
@@ -24,6 +25,14 @@ constexpr Milliseconds kStatusTimeout = 1s;
 Election::Election(LeaderHost host)
     : host_(std::move(host)),
       thread_("election", kPollInterval / 2, std::bind_front(&Election::campaign, this)) {}
+
+LeaderHost Election::create_leader_host() const {
+  LeaderHost host = host_;
+  host.create_transport = [this] {
+    return std::make_unique<LeaderTransport>(host_.create_transport(), term_);
+  };
+  return host;
+}
 
 bool Election::register_node() {
   const std::string key = kNodeKeyPrefix + host_.self.name;
@@ -127,6 +136,8 @@ std::optional<Revision> Election::commit_election(const Transaction& election) {
 void Election::serve_term(const std::stop_token& stop_token,
                           std::vector<Transaction::Condition> conditions,
                           const NodeNames& unreachable_nodes) {
+  const std::optional<MetadataEntry> lineage = store_.get_entry(kLineageKey);
+  conditions.push_back({kLineageKey, lineage ? lineage->revision : kAbsentRevision});
   const LeaseId lease = store_.grant_lease(kLeaseTime);
   const std::optional<Revision> revision =
       commit_election({.conditions = std::move(conditions),
@@ -134,6 +145,7 @@ void Election::serve_term(const std::stop_token& stop_token,
                        .deleted_keys = {kLeaderReadyKey, kLeaderChallengeKey}});
   if (revision) {
     spdlog::info("this node is the leader");
+    term_ = {lineage ? nlohmann::json::parse(lineage->value).get<Lineage>() : Lineage(), *revision};
     set_known_leader(nullptr);
     host_leader(stop_token, lease, *revision, unreachable_nodes);
     spdlog::warn("this node is no longer the leader");
@@ -147,7 +159,7 @@ void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Rev
   const std::stop_callback on_stop(stop_token, [this] { holds_term_ = false; });
   const Thread term_thread(
       [&](const std::stop_token& token) { defend_term(token, lease, revision); });
-  const auto leader = std::make_shared<Leader>(host_, revision, unreachable_nodes);
+  const auto leader = std::make_shared<Leader>(leader_host_, revision, unreachable_nodes);
   leader_ = leader;
   const Transaction announcement{.conditions = {{kLeaderKey, revision}},
                                  .puts = {{kLeaderReadyKey, own_record_, lease}}};

@@ -25,6 +25,7 @@ class Election {
  private:
   /// Records this node and its current address. Returns false if that has to be repeated.
   bool register_node();
+  LeaderHost create_leader_host() const;
   void campaign(const std::stop_token& stop_token);
   void challenge_leader(const std::stop_token& stop_token, const std::string& leader_name,
                         Revision leader_revision);
@@ -50,6 +51,10 @@ class Election {
   /// The value of kLeaderKey while this node leads.
   const Bytes own_record_ = encode_json(NodeRecord{host_.self.name, get_endpoint(host_.self)});
   const std::unique_ptr<NodeTransport> transport_ = host_.create_transport();
+  /// Of the last election that this node won.
+  LeaderTerm term_;
+  /// `host_`, with transports that send `term_`.
+  const LeaderHost leader_host_ = create_leader_host();
   bool is_registered_ = false;
   std::atomic<std::shared_ptr<Leader>> leader_;
   /// The last value of kLeaderKey. It may be outdated, since a leader confirms its term before it

@@ -9,9 +9,11 @@
 #include "base/parallel.h"
 #include "cluster/leader/election.h"
 #include "cluster/node/machine_sessions.h"
+#include "cluster/node/node_identity.h"
 #include "cluster/object_download.h"
 #include "cluster/range_requests.h"
 #include "cluster/rpc/rpc_server.h"
+#include "metadata/credentials.h"
 #include "results/run_statistics.h"
 #include "storage/object_file.h"
 #include "worker/state_comparison.h"
@@ -27,6 +29,7 @@ class NodeDaemon {
   explicit NodeDaemon(const NodeOptions& options) : options_(options) {}
 
   [[noreturn]] void serve_requests() {
+    server_.set_term_check(std::bind_front(&MetadataService::admit_leader, &metadata_));
     add_node_handlers();
     add_store_handlers();
     add_history_handlers();
@@ -58,7 +61,15 @@ class NodeDaemon {
                                 cluster_.nodes.begin() + cluster_.initial_member_count},
             .data_directory = store_.get_data_directory() / "metadata",
             .credentials_directory = cluster_.get_credentials_directory(),
-            .call_peer = call_peer};
+            .call_peer = call_peer,
+            .nodes = cluster_.nodes};
+  }
+
+  /// Throws InputError if this process must not act as the node of its name.
+  MetadataService start_metadata_service() {
+    claim_cluster_id(store_.get_data_directory(),
+                     read_cluster_id(cluster_.get_credentials_directory()));
+    return MetadataService(get_member_options());
   }
 
   NodeReport describe_node(const DescribeNodeRequest& request) const {
@@ -175,7 +186,7 @@ class NodeDaemon {
   RpcClientPool clients_{tls_context_};
   TlsNodeTransport transport_{tls_context_};
   MachineSessions machines_{cluster_, store_};
-  MetadataService metadata_{get_member_options()};
+  MetadataService metadata_ = start_metadata_service();
   Election election_{{cluster_, self_, metadata_,
                       [this] { return std::make_unique<TlsNodeTransport>(tls_context_); },
                       std::bind_front(&NodeStore::append_log, &store_)}};

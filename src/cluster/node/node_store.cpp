@@ -9,10 +9,10 @@
 
 #include "base/hash.h"
 #include "base/nonce.h"
+#include "cluster/node/node_identity.h"
 #include "cluster/node/node_lock.h"
 #include "cluster/node/record_checks.h"
 #include "storage/direct_file.h"
-#include "storage/json_file.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
@@ -20,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Version 2 adds the history, which a program for version 1 would ignore.
-constexpr int kNodeFormatVersion = 2;
 constexpr const char* kLogFileName = "run.log";
 
 /// `directory / name`, for a name that came over the network.
@@ -30,25 +28,10 @@ fs::path get_child_path(const fs::path& directory, const std::string& name) {
   return directory / name;
 }
 
-/// Returns the name in node.json, and migrates the file from version 1.
-std::string read_owner(const fs::path& identity_path) {
-  try {
-    const std::string name = read_json_file(identity_path, 1).at("name");
-    write_json_file(identity_path, kNodeFormatVersion, {{"name", name}});
-  } catch (const Error&) {
-    // It has another version, or the next read reports why it is corrupt.
-  }
-  return read_json_file(identity_path, kNodeFormatVersion).at("name");
-}
-
 FileDescriptor claim_directory(const fs::path& data_directory, const std::string& node_name) {
   create_directories_durably(data_directory / "runs");
   FileDescriptor lock = lock_node_directory(data_directory);
-  const fs::path identity_path = data_directory / "node.json";
-  if (!exists(identity_path))
-    write_json_file(identity_path, kNodeFormatVersion, {{"name", node_name}});
-  if (const std::string owner = read_owner(identity_path); owner != node_name)
-    throw InputError("{} belongs to node {}, not {}", data_directory.string(), owner, node_name);
+  claim_node_name(data_directory, node_name);
   return lock;
 }
 

@@ -33,6 +33,7 @@ void send_request(TlsConnection& connection, const RequestEnvelope& request) {
                                        {"method", request.method},
                                        {"body", request.body},
                                        {"is_forwarded", request.is_forwarded},
+                                       {"leader_term", request.leader_term},
                                        {"has_attachment", !request.attachment.empty()}}));
   if (!request.attachment.empty()) connection.send_message(request.attachment);
 }
@@ -48,7 +49,7 @@ RequestEnvelope receive_request(TlsConnection& connection) {
         kModelVersion, kProtocolVersion, model_version, protocol_version);
   }
   return {json.at("method"), std::move(json.at("body")), attachment,
-          json.value("is_forwarded", false)};
+          json.value("is_forwarded", false), json["leader_term"].get<std::optional<LeaderTerm>>()};
 }
 
 void send_response(TlsConnection& connection, const nlohmann::json& body) {

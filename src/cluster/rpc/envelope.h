@@ -5,6 +5,7 @@
 #pragma once
 
 #include "cluster/rpc/tls_connection.h"
+#include "metadata/leader_term.h"
 #include "storage/json_fields.h"
 
 namespace orbitwarp {
@@ -23,6 +24,8 @@ struct RequestEnvelope {
   ByteView attachment;
   /// A request is forwarded at most once.
   bool is_forwarded = false;
+  /// Of the leader that sends the request. A node refuses it after one of a newer leader.
+  std::optional<LeaderTerm> leader_term;
 };
 
 template <typename Request>

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <shared_mutex>
@@ -73,9 +74,12 @@ class TestCluster : public testing::Test {
       auto service = std::make_unique<MetadataService>(MemberOptions{
           get_address(index), get_address(index).host, get_addresses(initial_members_),
           get_data_directory(index), get_credentials_directory(),
-          [this](const MemberAddress& peer, ByteView request) {
+          [this, index](const MemberAddress& peer, ByteView request) {
+            if (isolated_index_ == index || isolated_index_ == peer.rpc_port)
+              throw Error("{} is unreachable", peer.name);
             return call_peer(peer, request);
-          }});
+          },
+          get_addresses(listed_nodes_)});
       const std::lock_guard lock(mutex_);
       services_[index] = std::move(service);
     }
@@ -125,6 +129,10 @@ class TestCluster : public testing::Test {
   }
 
   Indices initial_members_ = {0, 1, 2};
+  /// The nodes of the cluster file.
+  Indices listed_nodes_;
+  /// The peer requests from and to this node fail.
+  std::atomic<int> isolated_index_ = -1;
 
  private:
   Bytes call_peer(const MemberAddress& peer, ByteView request) {

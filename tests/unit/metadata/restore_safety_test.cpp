@@ -1,0 +1,169 @@
+// No restore starts a second store, an outdated one or a corrupt one.
+#include "metadata/restore_conditions.h"
+#include "metadata/value_checksum.h"
+#include "unit/metadata/test_cluster.h"
+
+namespace orbitwarp {
+namespace {
+
+namespace fs = std::filesystem;
+
+class RestoreSafetyTest : public TestCluster {
+ protected:
+  /// Waits until the node votes, or names the command that it waits for.
+  std::string wait_for_decision(int index) {
+    std::string description;
+    wait_until("the node decides on a restore", [&] {
+      description = get_service(index).get_status().description;
+      return description == "voter" || description.find("cluster recover") != std::string::npos;
+    });
+    return description;
+  }
+
+  void change_members(int index, const Indices& members) {
+    get_service(index).set_members(get_addresses(members), {"fence", kAbsentRevision});
+    wait_until("the change ends",
+               [&] { return get_service(index).get_status().previous_members.empty(); });
+  }
+
+  /// Changes one bit of each occurrence of `text` in the database of the first incarnation.
+  void flip_bit(int index, const std::string& text) {
+    const fs::path path = get_data_directory(index) / "etcd/1/member/snap/db";
+    wait_until("etcd writes the value", [&] { return read_file(path).find(text) != Bytes::npos; });
+    const Bytes content = read_file(path);
+    std::fstream file(path);
+    for (auto offset = content.find(text); offset != Bytes::npos;
+         offset = content.find(text, offset + 1))
+      file.seekp(offset).put(text.front() ^ 1);
+  }
+};
+
+TEST_F(RestoreSafetyTest, EmptyFirstNodeOfAGrownClusterJoinsTheExistingStore) {
+  initial_members_ = {0};
+  listed_nodes_ = {0, 1, 2};
+  start_nodes({0, 1, 2});
+  write_value(0, "key", "value");
+  change_members(0, {0, 1, 2});
+  stop_nodes({0});
+  fs::remove_all(get_data_directory(0));
+  isolated_index_ = 0;
+  start_nodes({0});
+  ASSERT_THAT(wait_for_decision(0), testing::HasSubstr("waiting for node1, node2"));
+  isolated_index_ = -1;
+  wait_for_description({0}, "voter");
+  EXPECT_EQ(read_value(0, "key"), "value");
+}
+
+TEST_F(RestoreSafetyTest, NodeFindsTheMembersThroughTheClusterFile) {
+  initial_members_ = {0};
+  start_nodes({0, 1});
+  write_value(0, "key", "value");
+  change_members(1, {1});
+  stop_nodes({0});
+  listed_nodes_ = {0, 1, 2};
+  start_nodes({2});
+  write_value(2, "other", "value");
+  EXPECT_EQ(read_value(2, "key"), "value");
+}
+
+TEST_F(RestoreSafetyTest, QuorumStopsForTheLineageOfAForcedRecovery) {
+  start_voters({0, 1, 2});
+  stop_nodes({0});
+  signal_etcd({1, 2}, SIGSTOP);
+  isolated_index_ = 0;
+  start_nodes({0});
+  get_service(0).force_recovery();
+  wait_for_description({0}, "voter");
+  write_value(0, "key", "recovered");
+  signal_etcd({1, 2}, SIGCONT);
+  wait_for_description({1, 2}, "voter");
+  const std::array old_pids = {get_service(1).get_status().etcd_pid,
+                               get_service(2).get_status().etcd_pid};
+  isolated_index_ = -1;
+  for (const int index : {1, 2}) {
+    wait_until("the member joins again", [&] {
+      const MetadataStatus status = get_service(index).get_status();
+      return status.description == "voter" && status.etcd_pid != old_pids[index - 1];
+    });
+  }
+  EXPECT_EQ(read_value(1, "key"), "recovered");
+}
+
+TEST_F(RestoreSafetyTest, TwoEmptyDisksNeedAForcedRecovery) {
+  start_voters({0, 1, 2});
+  write_value(2, "key", "value");
+  stop_nodes({0, 1, 2});
+  for (const int index : {0, 1}) fs::remove_all(get_data_directory(index));
+  start_nodes({0, 1, 2, 3});
+  for (const int index : {0, 2, 3})
+    ASSERT_THAT(wait_for_decision(index), testing::HasSubstr("data of node0, node1 is empty"));
+  get_service(2).force_recovery();
+  wait_for_description({0, 1, 2}, "voter");
+  EXPECT_EQ(read_value(0, "key"), "value");
+}
+
+TEST_F(RestoreSafetyTest, RestoreSkipsAMemberWithAFlippedBit) {
+  start_voters({0, 1, 2});
+  write_value(2, "key", "intact value");
+  flip_bit(2, "intact value");
+  stop_nodes({0, 1, 2});
+  start_voters({0, 1, 2});
+  EXPECT_EQ(read_value(2, "key"), "intact value");
+}
+
+TEST_F(RestoreSafetyTest, RunningMemberWithAFlippedBitIsReplaced) {
+  start_voters({0, 1, 2});
+  write_value(2, "key", "intact value");
+  const int old_pid = get_service(2).get_status().etcd_pid;
+  flip_bit(2, "intact value");
+  ASSERT_EQ(read_value(2, "key"), "intact value");
+  wait_until("etcd stops", [&] { return get_service(2).get_status().etcd_pid != old_pid; });
+  wait_for_description({2}, "voter");
+}
+
+TEST_F(RestoreSafetyTest, OnlyMemberKeepsItsIntactValues) {
+  initial_members_ = {0};
+  start_voters({0});
+  write_value(0, "first", "intact value");
+  write_value(0, "second", "corrupt value");
+  flip_bit(0, "corrupt value");
+  stop_nodes({0});
+  start_voters({0});
+  EXPECT_EQ(read_value(0, "first"), "intact value");
+  EXPECT_EQ(read_value(0, "second"), "absent");
+}
+
+TEST_F(RestoreSafetyTest, NodeRefusesOlderLeadersAfterARestart) {
+  start_nodes({3});
+  get_service(3).admit_leader({{2, 5}, 10});
+  stop_nodes({3});
+  start_nodes({3});
+  for (const LeaderTerm& term : {LeaderTerm{{2, 5}, 9}, {{2, 4}, 99}, {{1, 9}, 99}})
+    EXPECT_THROW(get_service(3).admit_leader(term), MetadataUnavailableError);
+  EXPECT_NO_THROW(get_service(3).admit_leader({{2, 5}, 10}));
+  EXPECT_NO_THROW(get_service(3).admit_leader({{3, 1}, 1}));
+}
+
+TEST(RestoreConditionsTest, EmptyAndCorruptMembersAreNoMajority) {
+  RestoreProposal proposal{.member_set = {.members = {{"a"}, {"b"}, {"c"}}}, .source_name = "c"};
+  proposal.stopped = {
+      {"a", {}}, {"b", {.position = {1, {2, 90}}}}, {"c", {.position = {1, {2, 9}}}}};
+  proposal.reachable = proposal.stopped;
+  EXPECT_EQ(find_restore_obstacle(proposal), "");
+  proposal.stopped["b"].has_export_failed = true;
+  EXPECT_THAT(find_restore_obstacle(proposal), testing::HasSubstr("cluster recover c"));
+}
+
+TEST(ValueChecksumTest, DetectsEachFlippedBit) {
+  const Bytes stored_value = add_value_checksum("key", R"({"number":1})");
+  EXPECT_FALSE(remove_value_checksum("kez", stored_value));
+  for (std::size_t bit = 0; bit < 8 * stored_value.size(); ++bit) {
+    Bytes corrupt_value = stored_value;
+    corrupt_value[bit / 8] ^= 1 << bit % 8;
+    EXPECT_FALSE(remove_value_checksum("key", corrupt_value));
+    EXPECT_FALSE(is_value_without_checksum(corrupt_value));
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp
