@@ -57,7 +57,7 @@ TEST_F(EtcdStoreTest, ReadsAndDeletesByPrefix) {
 
   const Transaction deletion{.deleted_keys = {"run"}, .deleted_prefixes = {"run/", "z"}};
   ASSERT_EQ(store.commit_transaction(deletion).outcome, kCommitted);
-  EXPECT_THAT(store.get_range(""), ElementsAre(has_key("run0")));
+  EXPECT_THAT(store.get_range(""), ElementsAre(has_key(kLineageKey), has_key("run0")));
 }
 
 TEST_F(EtcdStoreTest, ReadsARangeOfSeveralPages) {

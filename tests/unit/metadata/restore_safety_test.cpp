@@ -116,6 +116,8 @@ TEST_F(RestoreSafetyTest, RunningMemberWithAFlippedBitIsReplaced) {
   write_value(2, "key", "intact value");
   const int old_pid = get_service(2).get_status().etcd_pid;
   flip_bit(2, "intact value");
+  // etcd answers from a buffer of its latest writes until the next one.
+  write_value(0, "other", "value");
   ASSERT_EQ(read_value(2, "key"), "intact value");
   wait_until("etcd stops", [&] { return get_service(2).get_status().etcd_pid != old_pid; });
   wait_for_description({2}, "voter");
