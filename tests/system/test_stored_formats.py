@@ -144,6 +144,24 @@ def test_etcd_files_alone_hold_every_run(tmp_path):
     assert (len(run_ids), summary["digest"]) == (6, UDP_DIGEST)
 
 
+def test_lost_output_of_an_earlier_model_version_is_recomputed(tmp_path):
+    with extract_cluster(tmp_path, has_markers=True) as cluster:
+        run_id = get_run_ids_by_name(cluster)["finished"]
+        cluster.stop_nodes()
+        for trace in cluster.list_copies(run_id, "*.trace"):
+            trace.unlink()
+        cluster.start_nodes()
+
+        def is_recomputed():
+            status = cluster.get_run_status(run_id)
+            assert not status["is_output_lost"], status["reason"]
+            return status["restarts"] > 0 and status["state"] == "finished"
+
+        wait_until(is_recomputed)
+        summary = fetch_verified_summary(cluster, run_id, tmp_path / "run")
+    assert summary["digest"] == UDP_DIGEST
+
+
 def test_node_data_opens_and_unaffected_runs_continue(tmp_path):
     with extract_cluster(tmp_path, has_markers=True) as cluster:
         run_ids = get_run_ids_by_name(cluster)
