@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/errors.h"
+#include "base/file_access.h"
 #include "base/files.h"
 #include "metadata/credentials.h"
 
@@ -124,7 +125,9 @@ void update_cluster_file(const std::filesystem::path& path,
   const FileDescriptor lock = lock_cluster_file(path);
   ClusterFile cluster = read_cluster_file(path);
   update(cluster);
+  const FileAccess access(path);
   write_cluster_file(cluster);
+  access.apply_to_file(path);
 }
 
 void create_cluster(ClusterFile cluster, const std::string& cluster_id) {

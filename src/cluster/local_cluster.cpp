@@ -88,17 +88,16 @@ fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count
   fs::path path = absolute(directory) / kClusterFileName;
   PortRange ports;
   if (const FileDescriptor lock = lock_cluster_file(path); !exists(path)) {
-    std::string cluster_id;
+    std::vector<fs::path> data_directories;
     ClusterFile cluster{.path = path, .listen_address = kLoopbackAddress};
     ports = reserve_ports(kPortsPerNode * node_count);
     for (std::uint32_t index = 0; index < node_count; ++index) {
       cluster.add_node(fmt::format("local-{}", index), kLoopbackAddress,
                        ports.first_port + kPortsPerNode * index);
-      // Node data that was copied without its cluster file remains one cluster.
-      if (cluster_id.empty())
-        cluster_id = find_stored_cluster_id(directory / cluster.nodes.back().name);
+      data_directories.push_back(directory / cluster.nodes.back().name);
     }
-    create_cluster(cluster, cluster_id);
+    // Node data that was copied without its cluster file remains one cluster.
+    create_cluster(cluster, choose_cluster_id(data_directories));
   }
   LeaderConnection connection(path);
   const ClusterFile& cluster = connection.get_cluster();

@@ -6,6 +6,7 @@
 #include <array>
 #include <memory>
 
+#include "base/file_access.h"
 #include "base/files.h"
 #include "base/nonce.h"
 #include "transport/credential_files.h"
@@ -15,6 +16,8 @@ namespace orbitwarp {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kNewClusterIdPrefix = "OrbitWarp cluster id ";
 
 template <typename Object, typename Deleter>
 std::unique_ptr<Object, Deleter> take_ownership(Object* object, Deleter deleter,
@@ -92,14 +95,22 @@ bool is_ip_address(const std::string& host) {
 
 }  // namespace
 
+std::string generate_cluster_id(bool is_new_cluster) {
+  return fmt::format("{}{:016x}", is_new_cluster ? kNewClusterIdPrefix : "OrbitWarp cluster ",
+                     generate_nonce());
+}
+
+bool is_new_cluster_id(const std::string& cluster_id) {
+  return cluster_id.starts_with(kNewClusterIdPrefix);
+}
+
 void generate_credentials(const fs::path& credentials_directory, const std::string& cluster_id) {
   if (fs::exists(credentials_directory / kPrivateKeyFileName)) {
     throw InputError("{} already holds credentials", credentials_directory.string());
   }
   const auto key = generate_key();
-  const auto certificate = create_certificate(
-      cluster_id.empty() ? fmt::format("OrbitWarp cluster {:016x}", generate_nonce()) : cluster_id,
-      key.get());
+  const auto certificate =
+      create_certificate(cluster_id.empty() ? generate_cluster_id(true) : cluster_id, key.get());
   add_extension(certificate.get(), NID_basic_constraints, "critical,CA:TRUE");
   add_extension(certificate.get(), NID_key_usage, "critical,digitalSignature,keyCertSign");
   sign_certificate(certificate.get(), certificate.get(), key.get());
@@ -114,7 +125,7 @@ std::string read_cluster_id(const fs::path& credentials_directory) {
   }
   const auto certificate = read_pem_file(path, PEM_read_bio_X509, X509_free);
   std::array<char, ub_common_name + 1> name{};
-  check_openssl(X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName,
+  check_openssl(X509_NAME_get_text_by_NID(X509_get_issuer_name(certificate.get()), NID_commonName,
                                           name.data(), name.size()) > 0,
                 "read the cluster id in " + path.string());
   return name.data();
@@ -122,8 +133,18 @@ std::string read_cluster_id(const fs::path& credentials_directory) {
 
 void replace_credentials(const fs::path& credentials_directory) {
   const std::string cluster_id = read_cluster_id(credentials_directory);
-  fs::remove(credentials_directory / kPrivateKeyFileName);
-  generate_credentials(credentials_directory, cluster_id);
+  const fs::path staging_directory = credentials_directory / ".replacement";
+  const std::array names = {kPrivateKeyFileName, kCertificateFileName};
+  // An interrupted replacement leaves these.
+  fs::remove_all(staging_directory);
+  generate_credentials(staging_directory, cluster_id);
+  for (const char* name : names) {
+    const fs::path path = credentials_directory / name;
+    if (exists(path)) FileAccess(path).apply_to_file(staging_directory / name);
+  }
+  for (const char* name : names)
+    rename_durably(staging_directory / name, credentials_directory / name);
+  fs::remove(staging_directory);
 }
 
 void issue_host_certificate(const fs::path& credentials_directory, const std::string& host,

@@ -69,6 +69,16 @@ std::string format_peer_url(const MemberAddress& member) {
   return format_url(member.host, member.etcd_peer_port);
 }
 
+std::string find_member_cluster_id(const fs::path& data_directory, const std::string& node_name) {
+  const fs::path member_set_path = data_directory / kMemberSetFileName;
+  const fs::path tls_directory = data_directory / kHostCredentialsDirectoryName;
+  if (!exists(tls_directory / kCertificateFileName) ||
+      (exists(member_set_path) &&
+       !contains_member(read_member_set_file(member_set_path).members, node_name)))
+    return {};
+  return read_cluster_id(tls_directory);
+}
+
 EtcdInstance::EtcdInstance(const MemberOptions& options)
     : options_(options),
       etcd_program_(find_program("etcd")),
@@ -231,7 +241,7 @@ void EtcdInstance::run_etcdctl(std::vector<std::string> arguments, ChildProcess*
 void EtcdInstance::start_server(std::uint64_t incarnation,
                                 const std::vector<std::string>& peer_urls) {
   const MemberAddress& self = options_.self;
-  const fs::path tls_directory = options_.data_directory / "tls";
+  const fs::path tls_directory = options_.data_directory / kHostCredentialsDirectoryName;
   issue_host_certificate(options_.credentials_directory, self.host, tls_directory);
   std::vector<std::string> arguments = {
       etcd_program_,

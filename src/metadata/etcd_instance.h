@@ -15,7 +15,14 @@
 
 namespace orbitwarp {
 
+inline constexpr const char* kHostCredentialsDirectoryName = "tls";
+
 std::string format_peer_url(const MemberAddress& member);
+
+/// Returns the cluster id with which etcd last started in `data_directory`. It is empty unless the
+/// node is a member, since the credentials may have been replaced after it ceased to be one.
+std::string find_member_cluster_id(const std::filesystem::path& data_directory,
+                                   const std::string& node_name);
 
 /// Not thread-safe. etcd dies with the thread that started it.
 class EtcdInstance {

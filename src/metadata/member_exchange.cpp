@@ -28,13 +28,7 @@ constexpr std::chrono::seconds kSurveyInterval{2};
 /// Returns the stored set, with the addresses that its members have in `nodes`.
 MemberSet read_member_set(const std::filesystem::path& path,
                           const std::vector<MemberAddress>& nodes) {
-  MemberSet member_set;
-  try {
-    member_set = decode_member_set(read_file(path));
-  } catch (const std::exception& error) {
-    throw Error("cannot read {}: {}. Delete it to fetch the members from the other nodes",
-                path.string(), error.what());
-  }
+  MemberSet member_set = read_member_set_file(path);
   for (const MemberAddress& node : nodes) {
     const auto has_name = [&](const MemberAddress& member) { return member.name == node.name; };
     std::ranges::replace_if(member_set.members, has_name, node);
@@ -50,7 +44,7 @@ MemberExchange::MemberExchange(const MemberOptions& options, const TermFence& fe
     : options_(options),
       fence_(fence),
       snapshot_path_(std::move(snapshot_path)),
-      member_set_path_(options.data_directory / "members.json") {
+      member_set_path_(options.data_directory / kMemberSetFileName) {
   state_.member_set.members = options.initial_members;
   if (has_started_with_member_set_)
     state_.member_set = read_member_set(member_set_path_, options.nodes);
@@ -62,7 +56,9 @@ MemberState MemberExchange::get_state() const {
   MemberState state = state_;
   state.node_name = options_.self.name;
   state.leader_term = fence_.get_term();
-  state.has_followed_leader = fence_.has_admitted_term();
+  state.leader_silence_ms = fence_.get_leader_silence().count();
+  state.uptime_ms = (Clock::now() - start_time_) / std::chrono::milliseconds(1);
+  state.process_nonce = process_nonce_;
   state.has_joined_cluster = has_started_with_member_set_ || state.leader_term != LeaderTerm();
   return state;
 }
@@ -134,11 +130,42 @@ Bytes MemberExchange::answer_state_request(const StateRequest& request) {
   return encode_member_state(get_state());
 }
 
+std::string MemberExchange::create_state_request() const {
+  return json{{"method", kGetState},
+              {"request", encode_state_request({options_.self, get_member_set()})}}
+      .dump();
+}
+
+std::string MemberExchange::find_address_conflict() {
+  const MemberAddress& self = options_.self;
+  std::vector<MemberAddress> addresses = {self};
+  // The other nodes may know this name under another address.
+  for (const auto& [name, state] : collect_states()) {
+    for (const MemberAddress& member : state.member_set.members) {
+      if (member.name == self.name && std::ranges::count(addresses, member) == 0)
+        addresses.push_back(member);
+    }
+  }
+  for (const MemberAddress& address : addresses) {
+    try {
+      const MemberState state =
+          decode_member_state(options_.call_peer(address, create_state_request()));
+      if (state.process_nonce == process_nonce_) continue;
+      if (address != self && state.node_name != self.name) continue;
+      return fmt::format("another process is node {} at {}:{}; check --name", state.node_name,
+                         address.host, address.rpc_port);
+    } catch (const std::exception& error) {
+      if (address != self) continue;
+      return fmt::format("cannot reach this node at its address {}:{}: {}", self.host,
+                         self.rpc_port, error.what());
+    }
+  }
+  return {};
+}
+
 MemberStates MemberExchange::exchange_states(const std::vector<MemberAddress>& nodes) {
-  const json request = {{"method", kGetState},
-                        {"request", encode_state_request({options_.self, get_member_set()})}};
   MemberStates states;
-  for (const auto& [name, answer] : broadcast_request(nodes, request.dump())) {
+  for (const auto& [name, answer] : broadcast_request(nodes, create_state_request())) {
     const MemberState state = decode_member_state(answer);
     adopt_member_set(state.member_set);
     // Another node may have taken over the address of a removed one.

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/nonce.h"
 #include "metadata/member_state.h"
 #include "metadata/term_fence.h"
 
@@ -31,6 +32,10 @@ class MemberExchange {
   /// The same for all known nodes: the participants, those of the cluster file and the callers.
   MemberStates survey_nodes();
 
+  /// Returns an empty string if this process answers at the node's address, and no other one has
+  /// the name of this member. Otherwise it describes the conflict.
+  std::string find_address_conflict();
+
   /// A thread surveys the nodes periodically: on a participant always, and elsewhere after this.
   void request_survey();
   /// find_newest_lineage of the last survey.
@@ -51,6 +56,7 @@ class MemberExchange {
   /// Calls `nodes` in parallel, each name at its first address, and returns the answers by name.
   std::map<std::string, Bytes> broadcast_request(const std::vector<MemberAddress>& nodes,
                                                  const std::string& request);
+  std::string create_state_request() const;
   MemberStates exchange_states(const std::vector<MemberAddress>& nodes);
   Bytes answer_state_request(const StateRequest& request);
   void run_surveys(const std::stop_token& stop_token);
@@ -61,6 +67,8 @@ class MemberExchange {
   const std::filesystem::path snapshot_path_;
   const std::filesystem::path member_set_path_;
   const bool has_started_with_member_set_ = exists(member_set_path_);
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  const std::uint64_t process_nonce_ = generate_nonce();
 
   /// Serializes adopt_member_set, whose disk write must not block readers of the state.
   std::mutex adoption_mutex_;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/files.h"
 #include "base/hash.h"
 
 namespace orbitwarp {
@@ -18,7 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DataPosition, incarnation, log)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorePlan, token, lineage, voters, sessions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, member_set, phase, session, position, lineage_id,
                                    is_sole_voter, has_export_failed, plan, restore_obstacle,
-                                   node_name, leader_term, has_followed_leader, has_joined_cluster)
+                                   node_name, leader_term, leader_silence_ms, uptime_ms,
+                                   process_nonce, has_joined_cluster)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateRequest, caller, member_set)
 
 namespace {
@@ -98,5 +100,16 @@ std::string encode_member_set(const MemberSet& member_set) { return encode_docum
 MemberSet decode_member_set(ByteView bytes) { return decode_document(bytes); }
 std::string encode_member_state(const MemberState& state) { return encode_document(state); }
 MemberState decode_member_state(ByteView bytes) { return decode_document(bytes); }
+std::string encode_leader_term(const LeaderTerm& term) { return encode_document(term); }
+LeaderTerm decode_leader_term(ByteView bytes) { return decode_document(bytes); }
+
+MemberSet read_member_set_file(const std::filesystem::path& path) {
+  try {
+    return decode_member_set(read_file(path));
+  } catch (const std::exception& error) {
+    throw Error("cannot read {}: {}. Delete it to fetch the members from the other nodes",
+                path.string(), error.what());
+  }
+}
 
 }  // namespace orbitwarp

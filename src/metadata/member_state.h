@@ -13,6 +13,8 @@ namespace orbitwarp {
 
 /// The key of the MemberSet in the store. It is absent until the members change.
 inline constexpr const char* kMemberSetKey = "metadata/members";
+/// In a node's data directory.
+inline constexpr const char* kMemberSetFileName = "members.json";
 
 /// The nodes that are meant to run etcd. Every node adopts the newest set that it sees.
 struct MemberSet {
@@ -84,8 +86,12 @@ struct MemberState {
   std::string node_name;
   /// The newest leader that has called the node.
   LeaderTerm leader_term;
-  /// A leader has called the node since its process started.
-  bool has_followed_leader = false;
+  /// See TermFence::get_leader_silence.
+  std::int64_t leader_silence_ms = 0;
+  /// Of the node's process.
+  std::int64_t uptime_ms = 0;
+  /// Random. It tells two processes apart that were started with one name.
+  std::uint64_t process_nonce = 0;
   /// The node knows the members from its time in the cluster, and not only from the cluster file
   /// or from the node that asks.
   bool has_joined_cluster = false;
@@ -119,6 +125,10 @@ std::string encode_state_request(const StateRequest& request);
 StateRequest decode_state_request(ByteView bytes);
 std::string encode_member_set(const MemberSet& member_set);
 MemberSet decode_member_set(ByteView bytes);
+/// Throws Error, which says what the operator can do.
+MemberSet read_member_set_file(const std::filesystem::path& path);
+std::string encode_leader_term(const LeaderTerm& term);
+LeaderTerm decode_leader_term(ByteView bytes);
 std::string encode_member_state(const MemberState& state);
 MemberState decode_member_state(ByteView bytes);
 

@@ -88,8 +88,12 @@ MemberSupervisor::MemberSupervisor(const MemberOptions& options, EtcdInstance& e
 MetadataStatus MemberSupervisor::get_status() const {
   const MemberState state = exchange_.get_state();
   const std::lock_guard lock(mutex_);
-  return {state.member_set.members, state.member_set.previous_members, etcd_pid_,
-          state.phase == MemberPhase::kVoter, description_};
+  return {state.member_set.members,
+          state.member_set.previous_members,
+          etcd_pid_,
+          state.phase == MemberPhase::kVoter,
+          description_,
+          !is_address_confirmed_};
 }
 
 void MemberSupervisor::run_sessions() {
@@ -110,6 +114,13 @@ void MemberSupervisor::run_sessions() {
 }
 
 void MemberSupervisor::run_session() {
+  while (!is_address_confirmed_) {
+    const std::string conflict = exchange_.find_address_conflict();
+    is_address_confirmed_ = conflict.empty();
+    if (is_address_confirmed_) break;
+    report_status(conflict);
+    if (!sleep_for(kHealthPollInterval)) return;
+  }
   while (!exchange_.is_participant()) {
     report_status(refresh_member_set());
     if (!sleep_for(kHealthPollInterval)) return;
@@ -226,7 +237,10 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
   const bool is_forced = exchange_.is_recovery_forced();
   if (!missing.empty() && !(is_forced && stopped.size() == states.size())) {
     publish_obstacle("");
-    report_status(fmt::format("no quorum; waiting for members {}", fmt::join(missing, ", ")));
+    report_status(
+        fmt::format("no quorum; waiting for members {}. Start them, or accept the loss of their "
+                    "latest writes with `orbitwarp cluster recover {}`",
+                    fmt::join(missing, ", "), self_.name));
     return false;
   }
   const std::optional<std::string> source = select_restore_source(stopped);

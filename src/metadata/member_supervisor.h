@@ -4,6 +4,7 @@
 // and then supervises etcd until that exits or has to be stopped.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <thread>
 
@@ -63,6 +64,7 @@ class MemberSupervisor {
   MetadataStore& store_;
   EtcdMaintenance maintenance_;
 
+  std::atomic<bool> is_address_confirmed_ = false;
   mutable std::mutex mutex_;
   std::string description_ = "starting";
   int etcd_pid_ = 0;

@@ -62,6 +62,8 @@ void MetadataService::admit_leader(const LeaderTerm& term) {
       implementation_->options.self.name, term.lineage.incarnation, term.revision);
 }
 
+void MetadataService::store_leader_term() { implementation_->fence.store_term(); }
+
 MetadataStatus MetadataService::get_status() const {
   return implementation_->supervisor.get_status();
 }

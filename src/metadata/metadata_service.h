@@ -28,6 +28,8 @@ struct MetadataStatus {
   bool is_voter = false;
   /// For an operator, such as "waiting for members node1, node2".
   std::string description;
+  /// Until this process has reached itself at the node's address, another one may be that node.
+  bool has_unconfirmed_address = false;
 };
 
 /// What the leader needs of the service.
@@ -66,6 +68,8 @@ class MetadataService final : public MetadataCluster {
   /// Call before executing a leader's request. Throws MetadataUnavailableError if a newer leader
   /// has called this node.
   void admit_leader(const LeaderTerm& term);
+  /// Call after admit_leader if the request changes the disk. See TermFence::store_term.
+  void store_leader_term();
 
   /// The operator's command for a quorum that is lost for good: restores from the newest of the
   /// members that answer, without waiting for the others. Writes that only those held are lost, and

@@ -8,9 +8,9 @@
 namespace orbitwarp {
 namespace {
 
-/// If this many nodes besides the members have run without interruption since a leader called
-/// them, their commit markers replace the lost writes.
-constexpr std::ptrdiff_t kMinSurvivingNodeCount = 3;
+constexpr std::size_t kMinSurvivingNodeCount = 3;
+/// A leader that is cut off from the nodes that are no members can commit without their markers.
+constexpr std::int64_t kMaxUnobservedTimeMs = 10'000;
 
 /// The newest incarnation that may have acknowledged a write.
 std::uint64_t find_served_incarnation(const MemberStates& states) {
@@ -35,6 +35,22 @@ std::string find_missing_confirmation(const RestoreProposal& proposal) {
       fmt::join(proposal.unreachable_names, ", "), proposal.source_name);
 }
 
+/// True if every node is up, and those that are no members received the leader's commit markers
+/// until one of `lost_names` restarted. A write that only those hold precedes that restart.
+bool do_markers_replace_lost_writes(const RestoreProposal& proposal,
+                                    const std::vector<std::string>& lost_names) {
+  std::int64_t uptime_ms = 0;
+  for (const std::string& name : lost_names)
+    uptime_ms = std::max(uptime_ms, proposal.stopped.at(name).uptime_ms);
+  std::size_t surviving_count = 0;
+  for (const auto& [name, state] : proposal.reachable) {
+    if (proposal.stopped.contains(name)) continue;
+    if (state.leader_silence_ms > uptime_ms + kMaxUnobservedTimeMs) return false;
+    ++surviving_count;
+  }
+  return proposal.unreachable_names.empty() && surviving_count >= kMinSurvivingNodeCount;
+}
+
 /// Each acknowledged write is on a majority, so only a majority of intact members has them all.
 std::string find_lost_majority(const RestoreProposal& proposal, bool has_failed_export) {
   const std::uint64_t incarnation = find_served_incarnation(proposal.reachable);
@@ -51,10 +67,7 @@ std::string find_lost_majority(const RestoreProposal& proposal, bool has_failed_
       has_majority(proposal.member_set.previous_members, intact) ||
       std::ranges::any_of(intact | std::views::values, &MemberState::is_sole_voter))
     return {};
-  const auto surviving_count = std::ranges::count_if(proposal.reachable, [&](const auto& node) {
-    return !proposal.stopped.contains(node.first) && node.second.has_followed_leader;
-  });
-  if (!has_failed_export && surviving_count >= kMinSurvivingNodeCount) return {};
+  if (!has_failed_export && do_markers_replace_lost_writes(proposal, lost_names)) return {};
   return fmt::format(
       "no quorum; the etcd data of {} is empty, outdated or unreadable, so runs and commits may be "
       "lost. Start them with their current disks, or accept the loss with `orbitwarp cluster "

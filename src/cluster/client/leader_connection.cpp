@@ -1,6 +1,7 @@
 #include "cluster/client/leader_connection.h"
 
 #include <future>
+#include <set>
 #include <thread>
 
 namespace orbitwarp {
@@ -98,6 +99,7 @@ nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
   WakeupEvent end_event;
   std::map<std::size_t, NodeCall> calls;
   FailureHistory failures;
+  std::set<std::size_t> refusing_indices;
   for (std::size_t attempt = 0;; ++attempt) {
     const std::size_t index = (first_index + attempt) % nodes.size();
     const Milliseconds probe_timeout = kFirstProbeTimeout * (1 + attempt / nodes.size());
@@ -116,10 +118,17 @@ nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
         failures.record_failure(
             fmt::format("the cluster is unavailable: {}: {}", nodes[call_index].name, error.what()),
             call.is_reachable());
-        if (call.is_reachable() || attempt % nodes.size() == nodes.size() - 1)
-          std::this_thread::sleep_for(kRetryInterval);
-        calls.erase(std::prev(entry));
+      } catch (const Error& error) {
+        if (call.is_reachable()) throw;
+        // The node has refused the probe, as after a disk error. The others may be healthy.
+        const std::string message = fmt::format("{}: {}", nodes[call_index].name, error.what());
+        refusing_indices.insert(call_index);
+        if (refusing_indices.size() == nodes.size()) throw Error("{}", message);
+        failures.record_failure("the cluster is unavailable: " + message);
       }
+      if (call.is_reachable() || attempt % nodes.size() == nodes.size() - 1)
+        std::this_thread::sleep_for(kRetryInterval);
+      calls.erase(std::prev(entry));
     }
   }
 }

@@ -34,10 +34,22 @@ LeaderHost Election::create_leader_host() const {
   return host;
 }
 
+void Election::check_previous_endpoint(const Endpoint& endpoint) {
+  const DescribeNodeRequest request{host_.self.name};
+  if (!transport_->is_node_reachable(request.name, endpoint)) return;
+  // Both endpoints may belong to this process.
+  if (transport_->call_method(endpoint, request, kHeartbeatTimeout).store_version ==
+      transport_->call_method(get_endpoint(host_.self), request, kHeartbeatTimeout).store_version)
+    return;
+  throw Error("another process is node {} at {}:{}; check --name", request.name, endpoint.host,
+              endpoint.port);
+}
+
 bool Election::register_node() {
   const std::string key = kNodeKeyPrefix + host_.self.name;
   const MetadataEntry entry = store_.get_entry(key).value_or(MetadataEntry{key, own_record_});
   NodeRecord record = nlohmann::json::parse(entry.value);
+  if (record.endpoint != get_endpoint(host_.self)) check_previous_endpoint(record.endpoint);
   record.endpoint = get_endpoint(host_.self);
   if (record.membership == Membership::kRemoved) {
     spdlog::warn("this node was removed; `orbitwarp cluster undrain {}` admits it again",
@@ -49,6 +61,7 @@ bool Election::register_node() {
 }
 
 void Election::campaign(const std::stop_token& stop_token) {
+  if (host_.metadata.get_status().has_unconfirmed_address) return;
   is_registered_ = is_registered_ || register_node();
   const bool is_voter = host_.metadata.get_status().is_voter;
   // The probe is first, so that it overlaps etcd's own election if that node also led etcd.

@@ -25,6 +25,8 @@ class Election {
  private:
   /// Records this node and its current address. Returns false if that has to be repeated.
   bool register_node();
+  /// Throws Error if another process with this node's name answers at `endpoint`.
+  void check_previous_endpoint(const Endpoint& endpoint);
   LeaderHost create_leader_host() const;
   void campaign(const std::stop_token& stop_token);
   void challenge_leader(const std::stop_token& stop_token, const std::string& leader_name,

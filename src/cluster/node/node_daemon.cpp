@@ -24,12 +24,20 @@ namespace {
 /// Their round trips and syncs overlap.
 constexpr unsigned kParallelDownloads = 4;
 
+/// These change no stored data, so a node serves them even while it cannot store the leader's term.
+constexpr std::array<std::string_view, 13> kVolatileMethods = {
+    DescribeNodeRequest::kMethod,     ProbeNodeRequest::kMethod,   ProbeDiskRequest::kMethod,
+    ListObjectsRequest::kMethod,      ListMarkersRequest::kMethod, ReadLogRequest::kMethod,
+    GetHistoryNumberRequest::kMethod, ReadHistoryRequest::kMethod, QueryHistoryRequest::kMethod,
+    PollMachineRequest::kMethod,      StopMachineRequest::kMethod, ClaimMachinesRequest::kMethod,
+    AcknowledgeCommitRequest::kMethod};
+
 class NodeDaemon {
  public:
   explicit NodeDaemon(const NodeOptions& options) : options_(options) {}
 
   [[noreturn]] void serve_requests() {
-    server_.set_term_check(std::bind_front(&MetadataService::admit_leader, &metadata_));
+    server_.set_term_check(std::bind_front(&NodeDaemon::check_leader_term, this));
     add_node_handlers();
     add_store_handlers();
     add_history_handlers();
@@ -59,17 +67,15 @@ class NodeDaemon {
             .listen_address = cluster_.listen_address,
             .initial_members = {cluster_.nodes.begin(),
                                 cluster_.nodes.begin() + cluster_.initial_member_count},
-            .data_directory = store_.get_data_directory() / "metadata",
+            .data_directory = store_.get_data_directory() / kMetadataDirectoryName,
             .credentials_directory = cluster_.get_credentials_directory(),
             .call_peer = call_peer,
             .nodes = cluster_.nodes};
   }
 
-  /// Throws InputError if this process must not act as the node of its name.
-  MetadataService start_metadata_service() {
-    claim_cluster_id(store_.get_data_directory(),
-                     read_cluster_id(cluster_.get_credentials_directory()));
-    return MetadataService(get_member_options());
+  void check_leader_term(const RequestEnvelope& request) {
+    metadata_.admit_leader(*request.leader_term);
+    if (std::ranges::count(kVolatileMethods, request.method) == 0) metadata_.store_leader_term();
   }
 
   NodeReport describe_node(const DescribeNodeRequest& request) const {
@@ -179,14 +185,15 @@ class NodeDaemon {
   const std::uint64_t memory_bytes_ = get_available_memory_bytes();
   const ClusterFile cluster_ = read_cluster_file(options_.cluster_file);
   const MemberAddress self_ = cluster_.find_node(options_.name);
-  NodeStore store_{options_.data_directory, self_.name};
+  NodeStore store_{options_.data_directory, self_.name,
+                   read_cluster_id(cluster_.get_credentials_directory())};
   DiskProbe disk_probe_{store_.get_data_directory() / "probe"};
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcServer server_{tls_context_, {cluster_.listen_address, self_.rpc_port}};
   RpcClientPool clients_{tls_context_};
   TlsNodeTransport transport_{tls_context_};
   MachineSessions machines_{cluster_, store_};
-  MetadataService metadata_ = start_metadata_service();
+  MetadataService metadata_{get_member_options()};
   Election election_{{cluster_, self_, metadata_,
                       [this] { return std::make_unique<TlsNodeTransport>(tls_context_); },
                       std::bind_front(&NodeStore::append_log, &store_)}};

@@ -3,6 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/files.h"
+#include "metadata/credentials.h"
+#include "metadata/etcd_instance.h"
 #include "storage/json_file.h"
 
 namespace orbitwarp {
@@ -13,49 +16,74 @@ namespace fs = std::filesystem;
 /// Version 2 adds the history, and version 3 the cluster id and the checksums of etcd's values.
 constexpr int kNodeFormatVersion = 3;
 constexpr const char* kIdentityFileName = "node.json";
-constexpr const char* kClusterIdKey = "cluster_id";
 
-nlohmann::json read_identity(const fs::path& data_directory) {
-  const fs::path path = data_directory / kIdentityFileName;
-  if (!exists(path)) return nlohmann::json::object();
-  for (int version = 1; version < kNodeFormatVersion; ++version) {
-    try {
-      return read_json_file(path, version);
-    } catch (const Error&) {
-      // It has another version, or the last read reports why it is corrupt.
-    }
+struct NodeIdentity {
+  /// 0 without the file.
+  int format_version = 0;
+  std::string name;
+  /// Empty if it is unknown.
+  std::string cluster_id;
+
+  bool predates_cluster_ids() const { return format_version == 1 || format_version == 2; }
+};
+
+NodeIdentity read_identity_file(const fs::path& path) {
+  try {
+    const int version = nlohmann::json::parse(read_file(path)).at("format_version");
+    const nlohmann::json content = read_json_file(path, version);
+    return {version, content.at("name"), content.value("cluster_id", "")};
+  } catch (const std::exception& error) {
+    throw Error(
+        "cannot read {}: {}. Check that --name, --data and --cluster belong together, and delete "
+        "that file",
+        path.string(), error.what());
   }
-  return read_json_file(path, kNodeFormatVersion);
 }
 
-/// Returns the stored value of `key`. Unless that differs from `value`, it migrates the file.
-std::string claim_value(const fs::path& data_directory, const char* key, const std::string& value) {
-  nlohmann::json identity = read_identity(data_directory);
-  const bool is_new = identity.emplace(key, value).second;
-  if (identity[key] == value && (is_new || identity["format_version"] != kNodeFormatVersion)) {
-    identity.erase("checksum");
-    write_json_file(data_directory / kIdentityFileName, kNodeFormatVersion, identity);
+NodeIdentity read_identity(const fs::path& data_directory) {
+  const fs::path path = data_directory / kIdentityFileName;
+  NodeIdentity identity = exists(path) ? read_identity_file(path) : NodeIdentity();
+  if (identity.format_version > kNodeFormatVersion) {
+    throw Error("{} has format version {}, but this program reads version {}", path.string(),
+                identity.format_version, kNodeFormatVersion);
   }
-  return identity[key];
+  if (identity.cluster_id.empty())
+    identity.cluster_id =
+        find_member_cluster_id(data_directory / kMetadataDirectoryName, identity.name);
+  return identity;
 }
 
 }  // namespace
 
-void claim_node_name(const fs::path& data_directory, const std::string& node_name) {
-  if (const std::string owner = claim_value(data_directory, "name", node_name); owner != node_name)
-    throw InputError("{} belongs to node {}, not {}", data_directory.string(), owner, node_name);
+void claim_node_identity(const fs::path& data_directory, const std::string& node_name,
+                         const std::string& cluster_id) {
+  const NodeIdentity identity = read_identity(data_directory);
+  if (identity.format_version != 0 && identity.name != node_name) {
+    throw InputError("{} belongs to node {}, not {}", data_directory.string(), identity.name,
+                     node_name);
+  }
+  const bool is_known = !identity.cluster_id.empty();
+  if (is_known ? identity.cluster_id != cluster_id
+               : identity.predates_cluster_ids() && is_new_cluster_id(cluster_id)) {
+    throw InputError(
+        "{} belongs to {}, but the credentials are those of {}; check --data and --cluster. If "
+        "this is one cluster with new credentials, delete {} and {}/{} in that directory",
+        data_directory.string(), is_known ? identity.cluster_id : "an older cluster", cluster_id,
+        kIdentityFileName, kMetadataDirectoryName, kHostCredentialsDirectoryName);
+  }
+  if (identity.format_version == kNodeFormatVersion) return;
+  write_json_file(data_directory / kIdentityFileName, kNodeFormatVersion,
+                  {{"name", node_name}, {"cluster_id", cluster_id}});
 }
 
-void claim_cluster_id(const fs::path& data_directory, const std::string& cluster_id) {
-  const std::string owner = claim_value(data_directory, kClusterIdKey, cluster_id);
-  if (owner == cluster_id) return;
-  throw InputError(
-      "{} belongs to \"{}\", but the credentials are those of \"{}\"; check --data and --cluster",
-      data_directory.string(), owner, cluster_id);
-}
-
-std::string find_stored_cluster_id(const fs::path& data_directory) {
-  return read_identity(data_directory).value(kClusterIdKey, "");
+std::string choose_cluster_id(const std::vector<fs::path>& data_directories) {
+  bool is_new_cluster = true;
+  for (const fs::path& data_directory : data_directories) {
+    const NodeIdentity identity = read_identity(data_directory);
+    if (!identity.cluster_id.empty()) return identity.cluster_id;
+    is_new_cluster &= !identity.predates_cluster_ids();
+  }
+  return generate_cluster_id(is_new_cluster);
 }
 
 }  // namespace orbitwarp

@@ -3,15 +3,20 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace orbitwarp {
 
-// Each of these two records its value if the directory has none, and throws InputError if it has
-// another. The caller holds the directory's lock.
-void claim_node_name(const std::filesystem::path& data_directory, const std::string& node_name);
-void claim_cluster_id(const std::filesystem::path& data_directory, const std::string& cluster_id);
+/// The data directory of the MetadataService, within that of the node.
+inline constexpr const char* kMetadataDirectoryName = "metadata";
 
-/// Returns an empty string if the directory has none.
-std::string find_stored_cluster_id(const std::filesystem::path& data_directory);
+/// Records the owner of `data_directory`, whose lock the caller holds. Throws InputError, and
+/// changes nothing, if it belongs to another node or cluster.
+void claim_node_identity(const std::filesystem::path& data_directory, const std::string& node_name,
+                         const std::string& cluster_id);
+
+/// Returns the id of the cluster that the existing ones of `data_directories` belong to, or else a
+/// new id that they accept.
+std::string choose_cluster_id(const std::vector<std::filesystem::path>& data_directories);
 
 }  // namespace orbitwarp

@@ -28,18 +28,20 @@ fs::path get_child_path(const fs::path& directory, const std::string& name) {
   return directory / name;
 }
 
-FileDescriptor claim_directory(const fs::path& data_directory, const std::string& node_name) {
+FileDescriptor claim_directory(const fs::path& data_directory, const std::string& node_name,
+                               const std::string& cluster_id) {
   create_directories_durably(data_directory / "runs");
   FileDescriptor lock = lock_node_directory(data_directory);
-  claim_node_name(data_directory, node_name);
+  claim_node_identity(data_directory, node_name, cluster_id);
   return lock;
 }
 
 }  // namespace
 
-NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_name)
+NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_name,
+                     const std::string& cluster_id)
     : data_directory_(absolute(data_directory)),
-      lock_(claim_directory(data_directory_, node_name)),
+      lock_(claim_directory(data_directory_, node_name, cluster_id)),
       version_(generate_nonce()),
       history_(data_directory_ / "history.db"),
       markers_(data_directory_ / "markers", history_) {}

@@ -9,8 +9,10 @@ namespace orbitwarp {
 /// The data directory of a node, as docs/cluster.md describes it. Thread-safe.
 class NodeStore {
  public:
-  /// Creates and locks `data_directory`. Throws InputError if it belongs to another node.
-  NodeStore(const std::filesystem::path& data_directory, const std::string& node_name);
+  /// Creates and locks `data_directory`. Throws InputError if it belongs to another node or
+  /// cluster.
+  NodeStore(const std::filesystem::path& data_directory, const std::string& node_name,
+            const std::string& cluster_id = "");
 
   const std::filesystem::path& get_data_directory() const { return data_directory_; }
   /// See NodeReport::store_version.

@@ -40,7 +40,7 @@ void RpcServer::serve_connection(FileDescriptor socket) const {
       const RequestEnvelope request = receive_request(connection);
       const auto handler = handlers_.find(request.method);
       if (handler == handlers_.end()) throw Error("unknown method \"{}\"", request.method);
-      if (request.leader_term) check_term_(*request.leader_term);
+      if (request.leader_term) check_term_(request);
       send_response(connection, handler->second(request, connection));
     }
   } catch (const std::exception& error) {

@@ -35,7 +35,7 @@ class RpcServer {
   }
 
   /// `check` precedes the handler of each request with a `leader_term`, and throws to refuse it.
-  void set_term_check(std::function<void(const LeaderTerm&)> check) {
+  void set_term_check(std::function<void(const RequestEnvelope&)> check) {
     check_term_ = std::move(check);
   }
 
@@ -48,7 +48,7 @@ class RpcServer {
   const TlsContext context_;
   const FileDescriptor listener_;
   std::map<std::string, Handler> handlers_;
-  std::function<void(const LeaderTerm&)> check_term_;
+  std::function<void(const RequestEnvelope&)> check_term_;
   std::atomic<unsigned> connection_count_ = 0;
 };
 

@@ -10,38 +10,60 @@
 namespace orbitwarp {
 namespace {
 
-/// Answers the probe of the next client, and reads the request that follows it.
-TlsConnection accept_request(const TlsContext& context, const FileDescriptor& listener) {
-  // Shorter than the client's timeout for one request.
-  if (!wait_until_readable(listener.get(), kRequestTimeout)) throw Error("no client connected");
-  TlsConnection connection(context, FileDescriptor(accept(listener.get(), nullptr, nullptr)),
-                           kRequestTimeout);
-  receive_request(connection);
-  send_response(connection, NodeReport());
-  receive_request(connection);
-  return connection;
+/// Two nodes, whose connections the test serves.
+class LeaderConnectionTest : public testing::Test {
+ protected:
+  LeaderConnectionTest() {
+    for (const char* name : {"first", "second"}) {
+      listeners_.push_back(create_listener({kLoopbackAddress}));
+      cluster_.add_node(name, kLoopbackAddress, get_listener_port(listeners_.back()));
+    }
+    create_cluster(cluster_);
+    context_ = create_tls_context(cluster_.get_credentials_directory());
+  }
+
+  auto start_query() {
+    return std::async(std::launch::async,
+                      [this] { return LeaderConnection(cluster_.path).query_statuses({"run"}); });
+  }
+
+  /// Answers the probe of the next client with `probe_error`, if given. Otherwise it also reads the
+  /// request that follows.
+  TlsConnection accept_request(std::size_t index, const char* probe_error = nullptr) {
+    TlsConnection connection;
+    retry_while_unavailable([&] {
+      const int listener = listeners_[index].get();
+      // Shorter than the client's timeout for one request.
+      if (!wait_until_readable(listener, kRequestTimeout)) throw Error("no client connected");
+      connection = TlsConnection(context_, FileDescriptor(accept(listener, nullptr, nullptr)),
+                                 kRequestTimeout);
+      receive_request(connection);
+      if (probe_error != nullptr) return send_error(connection, Error("{}", probe_error));
+      send_response(connection, NodeReport());
+      receive_request(connection);
+    });
+    return connection;
+  }
+
+ private:
+  const TemporaryDirectory directory_;
+  ClusterFile cluster_{.path = directory_.get_path() / kClusterFileName};
+  std::vector<FileDescriptor> listeners_;
+  TlsContext context_;
+};
+
+TEST_F(LeaderConnectionTest, NodeThatRefusesTheProbeIsSkipped) {
+  auto statuses = start_query();
+  accept_request(0, "cannot get free space");
+  TlsConnection healthy = accept_request(1);
+  send_response(healthy, std::vector{RunStatus{.state = RunState::kHalted}});
+  EXPECT_EQ(statuses.get().at(0).state, RunState::kHalted);
 }
 
-TEST(LeaderConnectionTest, StatusQueryDoesNotWaitForANodeThatIsCutOff) {
-  const TemporaryDirectory directory;
-  ClusterFile cluster{.path = directory.get_path() / kClusterFileName};
-  std::vector<FileDescriptor> listeners;
-  for (const char* name : {"cut-off", "healthy"}) {
-    listeners.push_back(create_listener({kLoopbackAddress}));
-    cluster.add_node(name, kLoopbackAddress, get_listener_port(listeners.back()));
-  }
-  create_cluster(cluster);
-  const TlsContext context = create_tls_context(cluster.get_credentials_directory());
-  const auto serve_node = [&](std::size_t index) {
-    TlsConnection connection;
-    retry_while_unavailable([&] { connection = accept_request(context, listeners[index]); });
-    return connection;
-  };
-
-  auto cut_off = std::async(std::launch::async, serve_node, 0);
-  auto statuses = std::async(
-      std::launch::async, [&] { return LeaderConnection(cluster.path).query_statuses({"run"}); });
-  TlsConnection healthy = serve_node(1);
+TEST_F(LeaderConnectionTest, StatusQueryDoesNotWaitForANodeThatIsCutOff) {
+  auto cut_off = std::async(std::launch::async, [this] { return accept_request(0); });
+  auto statuses = start_query();
+  TlsConnection healthy = accept_request(1);
   cut_off.wait();
   send_response(healthy, std::vector{RunStatus{.state = RunState::kHalted}});
   ASSERT_EQ(statuses.wait_for(kRequestTimeout), std::future_status::ready);

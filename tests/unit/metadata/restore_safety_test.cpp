@@ -1,5 +1,6 @@
 // No restore starts a second store, an outdated one or a corrupt one.
 #include "metadata/restore_conditions.h"
+#include "metadata/term_fence.h"
 #include "metadata/value_checksum.h"
 #include "unit/metadata/test_cluster.h"
 
@@ -15,7 +16,8 @@ class RestoreSafetyTest : public TestCluster {
     std::string description;
     wait_until("the node decides on a restore", [&] {
       description = get_service(index).get_status().description;
-      return description == "voter" || description.find("cluster recover") != std::string::npos;
+      return description == "voter" || (description.find("cluster recover") != std::string::npos &&
+                                        !description.starts_with("no quorum; waiting for members"));
     });
     return description;
   }
@@ -144,6 +146,42 @@ TEST_F(RestoreSafetyTest, NodeRefusesOlderLeadersAfterARestart) {
     EXPECT_THROW(get_service(3).admit_leader(term), MetadataUnavailableError);
   EXPECT_NO_THROW(get_service(3).admit_leader({{2, 5}, 10}));
   EXPECT_NO_THROW(get_service(3).admit_leader({{3, 1}, 1}));
+}
+
+TEST(TermFenceTest, StoredTermSurvivesACrashAndNeedsNoNewFile) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "term.json";
+  TermFence fence(path);
+  fence.store_term();
+  fs::create_hard_link(path, directory.get_path() / "link");
+  const LeaderTerm term{{UINT64_MAX, UINT64_MAX}, INT64_MAX};
+  ASSERT_TRUE(fence.admit_term(term));
+  fence.store_term();
+  EXPECT_EQ(TermFence(directory.get_path() / "link").get_term(), term);
+}
+
+TEST(TermFenceTest, FailedWriteIsAnErrorOnlyForStoring) {
+  const TemporaryDirectory directory;
+  TermFence fence(directory.get_path() / "missing/term.json");
+  EXPECT_TRUE(fence.admit_term({{1, 1}, 2}));
+  EXPECT_THROW(fence.store_term(), std::system_error);
+  EXPECT_FALSE(fence.admit_term({{1, 1}, 1}));
+}
+
+TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesFollowedTheLeader) {
+  RestoreProposal proposal{.member_set = {.members = {{"a"}, {"b"}, {"c"}}}, .source_name = "c"};
+  proposal.stopped = {{"a", {.uptime_ms = 60'000}}, {"b", {}}, {"c", {.position = {1, {2, 9}}}}};
+  proposal.reachable = proposal.stopped;
+  for (const char* name : {"d", "e", "f"}) {
+    EXPECT_NE(find_restore_obstacle(proposal), "");
+    proposal.reachable[name].leader_silence_ms = 61'000;
+  }
+  EXPECT_EQ(find_restore_obstacle(proposal), "");
+  proposal.unreachable_names = {"g"};
+  EXPECT_NE(find_restore_obstacle(proposal), "");
+  proposal.unreachable_names.clear();
+  proposal.reachable["d"].leader_silence_ms = 80'000;
+  EXPECT_NE(find_restore_obstacle(proposal), "");
 }
 
 TEST(RestoreConditionsTest, EmptyAndCorruptMembersAreNoMajority) {

@@ -75,7 +75,7 @@ class TestCluster : public testing::Test {
           get_address(index), get_address(index).host, get_addresses(initial_members_),
           get_data_directory(index), get_credentials_directory(),
           [this, index](const MemberAddress& peer, ByteView request) {
-            if (isolated_index_ == index || isolated_index_ == peer.rpc_port)
+            if ((isolated_index_ == index) != (isolated_index_ == peer.rpc_port))
               throw Error("{} is unreachable", peer.name);
             return call_peer(peer, request);
           },
@@ -100,10 +100,16 @@ class TestCluster : public testing::Test {
     }
   }
 
+  /// Without the advice to the operator.
+  std::string get_description(int index) {
+    const std::string description = get_service(index).get_status().description;
+    return description.substr(0, description.find(". "));
+  }
+
   void wait_for_description(const Indices& indices, const std::string& description) {
     for (const int index : indices) {
       wait_until(fmt::format("node{} reports '{}'", index, description),
-                 [&] { return get_service(index).get_status().description == description; });
+                 [&] { return get_description(index) == description; });
     }
   }
 

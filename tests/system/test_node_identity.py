@@ -1,0 +1,111 @@
+"""A node refuses another cluster's data, and a second process cannot take a node's name."""
+
+import shutil
+import subprocess
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from inspection import read_files
+from loopback_cluster import SHORT_RUN, LoopbackCluster
+from program import PROGRAM, REPOSITORY, run_orbitwarp, wait_until
+
+
+def create_stopped_cluster(directory):
+    with LoopbackCluster(directory, 1) as cluster:
+        return cluster
+
+
+def get_refusal(cluster, data_directory, expected_status=2):
+    """Starts local-0, which must exit without a change of `data_directory`."""
+    (data_directory / "node.lock").touch()
+    files = read_files(data_directory)
+    arguments = ["node", "--name=local-0", "--data", data_directory]
+    result = cluster.run_command(*arguments, expected_status=expected_status, timeout_s=30)
+    assert read_files(data_directory) == files
+    return result.stderr
+
+
+def test_data_of_another_cluster_is_refused(tmp_path):
+    cluster, other = (create_stopped_cluster(tmp_path / name) for name in ("own", "other"))
+    assert "check --data and --cluster" in get_refusal(cluster, other.directory / "local-0")
+
+
+def test_data_without_a_cluster_id_is_refused_by_a_new_cluster(tmp_path):
+    cluster = create_stopped_cluster(tmp_path / "own")
+    shutil.copytree(REPOSITORY / "tests/samples/nodes-v1/local-0", tmp_path / "old")
+    assert "belongs to an older cluster" in get_refusal(cluster, tmp_path / "old")
+
+
+def test_member_without_a_cluster_id_is_recognized_by_its_certificate(tmp_path):
+    sample = REPOSITORY / "tests/samples/nodes-v1"
+    for name in ("own", "other"):
+        with LoopbackCluster(shutil.copytree(sample, tmp_path / name), 2):
+            pass
+        shutil.copy(sample / "local-0/node.json", tmp_path / name / "local-0")
+    cluster = LoopbackCluster(tmp_path / "own", 2)
+    assert "belongs to OrbitWarp cluster" in get_refusal(cluster, tmp_path / "other/local-0")
+    with cluster:
+        cluster.submit_run(*SHORT_RUN, "--wait")
+
+
+@pytest.mark.parametrize("name", ["node.json", "metadata/members.json"])
+def test_corrupt_file_is_named_with_a_remedy_that_works(tmp_path, name):
+    cluster = create_stopped_cluster(tmp_path)
+    path = tmp_path / "local-0" / name
+    path.write_text('{"format_version": 1')
+    arguments = ["node", "--name=local-0", "--data", tmp_path / "local-0"]
+    message = cluster.run_command(*arguments, expected_status=1, timeout_s=30).stderr
+    assert str(path) in message and "delete" in message.lower()
+    path.unlink()
+    with cluster:
+        pass
+
+
+@pytest.mark.parametrize("has_own_address", [False, True])
+def test_second_process_with_the_name_of_the_leader_has_no_effect(tmp_path, has_own_address):
+    with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
+
+        def get_processes():
+            status = cluster.get_cluster_status()
+            nodes = [(node["host"], node["pid"], node["etcd_pid"]) for node in status["nodes"]]
+            return all(node[2] for node in nodes) and (status["leader"], nodes)
+
+        leader, nodes = wait_until(get_processes)
+        text = cluster.file.read_text()
+        text = text.replace("listen_address = '127.0.0.1'", "listen_address = '127.0.0.2'")
+        if has_own_address:
+            text = text.replace(f".1'\nname = '{leader}'", f".2'\nname = '{leader}'")
+        assert text.count("127.0.0.2") == 1 + has_own_address
+        file = cluster.file.with_name("duplicate.toml")
+        file.write_text(text)
+        log_path = tmp_path / "duplicate.log"
+        command = [PROGRAM, "node", "--cluster", file, "--name", leader, "--data", tmp_path / "data"]
+        with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+            try:
+                wait_until(lambda: f"another process is node {leader}" in log_path.read_text(), 60)
+                cluster.submit_run(*SHORT_RUN, "--wait")
+                assert get_processes()[1] == nodes
+                assert "this node is the leader" not in log_path.read_text()
+            finally:
+                process.kill()
+
+
+def test_stored_members_follow_new_addresses_in_the_cluster_file(tmp_path):
+    with LoopbackCluster(tmp_path, 4) as cluster:
+        run_id = cluster.submit_run(*SHORT_RUN, "--wait")
+        cluster.remove_node("local-2")
+        cluster.stop_nodes()
+        cluster.file.write_text(cluster.file.read_text().replace("127.0.0.1", "127.0.0.2"))
+        cluster.start_nodes()
+        assert cluster.get_run_status(run_id)["state"] == "finished"
+
+
+def test_concurrent_additions_are_all_in_the_cluster_file(tmp_path):
+    run_orbitwarp("cluster", "init", "--hosts=first", "--output", tmp_path)
+    file = tmp_path / "cluster.toml"
+    names = [f"node-{index}" for index in range(16)]
+    with ThreadPoolExecutor(len(names)) as pool:
+        list(pool.map(lambda name: run_orbitwarp("cluster", "add", name, "--cluster", file), names))
+    nodes = tomllib.loads(file.read_text())["nodes"]
+    assert {node["name"] for node in nodes} == {"first", *names}
