@@ -19,7 +19,7 @@ def restarted_run(tmp_path):
             arguments = ["--cluster", cluster.file, "--name", name]
             command = [PROGRAM, "node", *arguments, "--data", cluster.directory / name]
             with log_path.open("a") as log:
-                processes.append(subprocess.Popen(command, stderr=log))
+                processes.append(subprocess.Popen(command, stdout=log))
         decisions = ("waiting for members local-2.", "metadata: voter")
         wait_until(lambda: sum(map(log_path.read_text().count, decisions)) >= 2)
         yield run

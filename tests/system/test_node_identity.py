@@ -81,7 +81,7 @@ def test_second_process_with_the_name_of_the_leader_has_no_effect(tmp_path, has_
         file.write_text(text)
         log_path = tmp_path / "duplicate.log"
         command = [PROGRAM, "node", "--cluster", file, "--name", leader, "--data", tmp_path / "new"]
-        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+        with log_path.open("w") as log, subprocess.Popen(command, stdout=log) as process:
             try:
                 wait_until(lambda: f"another process is node {leader}" in log_path.read_text(), 60)
                 cluster.submit_run(*SHORT_RUN, "--wait")
