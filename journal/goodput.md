@@ -1,5 +1,7 @@
 # Goodput that cannot exceed the link
 
+The rule of this entry was replaced: see [the bug](bugs/022-goodput.md).
+
 **Problem.** Bytes that arrived after `stop_s` counted, and their time did not: 80 and 16 Mbit/s over a link of 10.
 
 | option | outcome |

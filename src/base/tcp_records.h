@@ -7,6 +7,9 @@
 
 namespace orbitwarp {
 
+/// The IP and TCP headers on the wire, and the size of a packet without payload.
+inline constexpr std::uint16_t kTcpHeaderBytes = 40;
+
 struct TcpSampleRecord {
   FlowId flow = 0;
   TimeNs time_ns = 0;

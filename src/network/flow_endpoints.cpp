@@ -155,6 +155,10 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
     const std::uint64_t* const jitter_bits = take_tcp_call(packet.time_ns, endpoint_id);
     Responder& responder = responders_[tcp_indices_[endpoint_id]];
     responder.endpoint->receive_packet(packet.time_ns, segment, tcp_output_, jitter_bits);
+    if (records_output_) {
+      recorder_.record_tcp_goodput(responder.traffic_table, packet.time_ns,
+                                   tcp_output_.goodput_bytes);
+    }
     consume_tcp_output(responder);
   } else if (id % 2 == 0) {
     Responder& responder =
@@ -222,8 +226,12 @@ inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeN
     if (tcp_output_.retransmission_count > 0)
       recorder_.record_retransmissions(responder.packets.get_flow(),
                                        tcp_output_.retransmission_count);
+    if (tcp_output_.buffered_bytes + tcp_output_.released_bytes > 0)
+      recorder_.record_reassembly(responder.packets.get_flow(), tcp_output_.buffered_bytes,
+                                  tcp_output_.released_bytes);
   }
   responder.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
+  tcp_output_.buffered_bytes = tcp_output_.released_bytes = 0;
   tcp_output_.rtt_ns = 0;
   tcp_output_.retransmission_count = 0;
   tcp_output_.has_started_transfer = false;

@@ -24,7 +24,7 @@ struct FlowResults {
       packets_delivered.push_back(flow.count_deliveries());
       packets_dropped.push_back(flow.packets_dropped);
       goodput_bytes.push_back(
-          flow.get_goodput_bytes(scenario.traffic[scenario.flows[id].table].protocol));
+          flow.count_arrived_goodput_bytes(scenario.traffic[scenario.flows[id].table].protocol));
       mean_delay_ns.push_back(
           compute_mean(flow.delay.sum_ns, flow.count_measured_deliveries()).value_or(0));
     }

@@ -147,8 +147,8 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
     } else {
       summary.merge({delay_ns, delay_ns, delay_ns});
       delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
-      if (packet.ended_ns >= table.stop_ns) [[unlikely]] {
-        statistics_.add_late_delivery(packet.get_flow(), packet.ended_ns);
+      if (packet.ended_ns >= table.stop_ns && table.protocol != Protocol::kTcp) [[unlikely]] {
+        table.statistics.add_late_goodput(table.stop_ns, packet.ended_ns, packet.size_bytes);
       }
     }
   }
@@ -195,6 +195,13 @@ void EpochRecorder::record_transfer_start(std::uint16_t table) {
 
 void EpochRecorder::record_retransmissions(FlowId flow, std::uint32_t count) {
   losses_by_flow_[flow].retransmissions += count;
+}
+
+void EpochRecorder::record_reassembly(FlowId flow, std::uint64_t buffered_bytes,
+                                      std::uint64_t released_bytes) {
+  FlowLosses& losses = losses_by_flow_[flow];
+  losses.buffered_bytes += buffered_bytes;
+  losses.released_bytes += released_bytes;
 }
 
 void EpochRecorder::record_tcp_sample(const TcpSampleRecord& sample) {
@@ -260,7 +267,6 @@ void EpochRecorder::record_deliveries(FlowId flow, std::uint16_t table, unsigned
   }
 }
 
-// The histograms cannot overflow, so this also detects the overflow of a FlowReceiver.
 void EpochRecorder::check_deliveries() const {
   std::uint64_t packet_count = balance_.unmeasured_count;
   __uint128_t delay_sum_ns = balance_.unmeasured_delay_sum_ns;
@@ -273,8 +279,7 @@ void EpochRecorder::check_deliveries() const {
     return;
   throw Error(
       "in epoch {}, {} packets were delivered with a total delay of {} ns, but their flows counted "
-      "{} packets and {} ns; if a flow exceeds 2^32 packets or 2^64 ns in one epoch, reduce "
-      "epoch_s",
+      "{} packets and {} ns",
       epoch_, packet_count, delay_sum_ns, totals_.packets_delivered,
       balance_.receiver_delay_sum_ns);
 }
@@ -297,9 +302,14 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   totals_.packets_in_flight = packets_in_flight;
   statistics_.add_epoch(epoch_, totals_);
   for (const auto& [flow, losses] : std::exchange(losses_by_flow_, {})) {
+    // Modulo 2^64. The sum over the warm-up is the content of the buffer at its end.
+    const std::uint64_t buffer_growth_bytes = losses.buffered_bytes - losses.released_bytes;
     statistics_.add_flow(flow, {.packets_dropped = losses.drops,
                                 .retransmissions = losses.retransmissions,
-                                .unmeasured_drops = losses.unmeasured_drops});
+                                .unmeasured_drops = losses.unmeasured_drops,
+                                .unmeasured_goodput_bytes = is_warmup_ ? buffer_growth_bytes : 0,
+                                .tcp_buffered_bytes = losses.buffered_bytes,
+                                .tcp_released_bytes = losses.released_bytes});
   }
   for (std::size_t table = 0; table < tables_.size(); ++table) {
     statistics_.add_table(table, std::exchange(tables_[table].statistics, {}));

@@ -73,6 +73,15 @@ class EpochRecorder {
   void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
   void record_transfer_start(std::uint16_t table);
   void record_retransmissions(FlowId flow, std::uint32_t count);
+  /// Takes the payload that a TCP receiver passes to its application at `time_ns`.
+  void record_tcp_goodput(std::uint16_t table_index, TimeNs time_ns, std::uint64_t bytes) {
+    Table& table = tables_[table_index];
+    if (time_ns >= table.stop_ns && bytes > 0 && !is_warmup_) [[unlikely]] {
+      table.statistics.add_late_goodput(table.stop_ns, time_ns, bytes);
+    }
+  }
+  /// Takes the payload that enters and leaves a TCP receiver's reassembly buffer.
+  void record_reassembly(FlowId flow, std::uint64_t buffered_bytes, std::uint64_t released_bytes);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
   // In these two, `direction` is 0 for packets from the flow's source.
@@ -129,6 +138,8 @@ class EpochRecorder {
     std::uint64_t drops = 0;
     std::uint64_t unmeasured_drops = 0;
     std::uint64_t retransmissions = 0;
+    std::uint64_t buffered_bytes = 0;
+    std::uint64_t released_bytes = 0;
   };
 
   /// What check_deliveries needs besides the histograms and the epoch's totals.

@@ -8,7 +8,7 @@
 
 namespace orbitwarp {
 
-/// The deliveries at one endpoint of a flow. One cache line.
+/// The deliveries at one endpoint of a flow.
 struct FlowReceiver {
   /// The part that outlasts an epoch and migrates with the endpoint.
   struct History {
@@ -25,9 +25,9 @@ struct FlowReceiver {
   /// Packets that arrived after one with a higher id.
   std::uint32_t packets_reordered = 0;
   std::uint64_t bytes_delivered = 0;
-  std::uint64_t delay_sum_ns = 0;
+  __uint128_t delay_sum_ns = 0;
   /// The sum of the absolute differences between consecutive delays.
-  std::uint64_t delay_variation_sum_ns = 0;
+  __uint128_t delay_variation_sum_ns = 0;
   TimeNs min_delay_ns = kInfiniteTime;
   TimeNs max_delay_ns = 0;
 
@@ -35,14 +35,13 @@ struct FlowReceiver {
     ++packets_delivered;
     packets_reordered += packet < history.highest_packet ? 1 : 0;
     bytes_delivered += size_bytes;
-    delay_sum_ns += delay_ns;
-    delay_variation_sum_ns +=
-        history.last_delay_ns < 0 ? 0 : std::abs(delay_ns - history.last_delay_ns);
+    delay_sum_ns += static_cast<std::uint64_t>(delay_ns);
+    delay_variation_sum_ns += static_cast<std::uint64_t>(
+        history.last_delay_ns < 0 ? 0 : std::abs(delay_ns - history.last_delay_ns));
     min_delay_ns = std::min(min_delay_ns, delay_ns);
     max_delay_ns = std::max(max_delay_ns, delay_ns);
     history = {delay_ns, std::max(history.highest_packet, packet)};
   }
 };
-static_assert(sizeof(FlowReceiver) == 64);
 
 }  // namespace orbitwarp

@@ -1,39 +1,102 @@
 #include "results/goodput.h"
 
+#include <ranges>
+
 #include "results/run_reader.h"
 
 namespace orbitwarp {
 namespace {
 
-/// The least nominal rate of the links that the packets of `flow` can cross.
-std::int64_t find_least_rate_bps(const Scenario& catalog, const Flow& flow) {
-  std::int64_t rate_bps = std::min(
-      {catalog.lasers.rate_bps, catalog.gateways.uplink_bps, catalog.gateways.downlink_bps});
-  for (const ShellLaserRate& shell : catalog.lasers.shell_rates)
-    rate_bps = std::min(rate_bps, shell.rate_bps);
-  for (const TerrestrialTable& table : catalog.terrestrial_tables)
-    rate_bps = std::min(rate_bps, table.rate_bps);
-  if (flow.source >= catalog.get_router_count())
-    rate_bps = std::min(rate_bps, catalog.terminals.uplink_bps);
-  if (flow.destination >= catalog.get_router_count())
-    rate_bps = std::min(rate_bps, catalog.terminals.downlink_bps);
-  return std::max<std::int64_t>(rate_bps, 1);
+/// What the goodput depends on, for one or more traffic tables.
+struct Arrivals {
+  void add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index,
+                 TimeNs end_ns);
+
+  std::uint64_t flow_count = 0;
+  std::uint64_t measured_bytes = 0;
+  /// With the warm-up, of the flows that have measured bytes.
+  std::uint64_t all_bytes = 0;
+  /// The first start and the last stop of the flows.
+  TimeNs start_ns = kInfiniteTime;
+  TimeNs stop_ns = 0;
+  /// The same, each plus the least delay of its table.
+  TimeNs shifted_start_ns = kInfiniteTime;
+  TimeNs shifted_stop_ns = 0;
+  TimeNs max_delay_ns = 0;
+  std::vector<GoodputBucket> late_buckets;
+  /// Which links of terminals all measured bytes may have crossed.
+  bool may_share_uplink = true;
+  bool may_share_downlink = true;
+  NodeId first_source = kNoNode;
+};
+
+void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index,
+                         TimeNs end_ns) {
+  const TrafficTable& table = catalog.traffic[index];
+  if (table.flow_count == 0) return;
+  flow_count += table.flow_count;
+  const bool is_ping = table.protocol == Protocol::kPing;
+  TimeNs table_start_ns = kInfiniteTime;
+  for (FlowId id = table.first_flow; id < table.first_flow + table.flow_count; ++id) {
+    const Flow& flow = catalog.flows[id];
+    table_start_ns = std::min(table_start_ns, flow.start_ns);
+    const std::uint64_t bytes = statistics.flows[id].count_measured_goodput_bytes(table.protocol);
+    if (bytes == 0) continue;
+    measured_bytes += bytes;
+    all_bytes += statistics.flows[id].get_goodput_bytes(table.protocol);
+    // The measured bytes of a ping flow can have either direction.
+    if (is_ping) continue;
+    if (first_source == kNoNode) first_source = flow.source;
+    may_share_uplink &= flow.source == first_source && flow.source >= catalog.get_router_count();
+    may_share_downlink &= flow.destination >= catalog.get_router_count();
+  }
+
+  const TableStatistics& totals = statistics.tables[index];
+  const DurationSummary& delays = totals.histograms[TableStatistics::kDelay].summary;
+  const TimeNs min_delay_ns = std::min(delays.min_ns, delays.max_ns);
+  const TimeNs shift_ns = is_ping ? 2 * min_delay_ns : min_delay_ns;
+  const TimeNs table_stop_ns = find_table_stop_ns(catalog, table);
+  start_ns = std::min(start_ns, table_start_ns);
+  stop_ns = std::max(stop_ns, table_stop_ns);
+  shifted_start_ns = std::min(shifted_start_ns, table_start_ns + shift_ns);
+  shifted_stop_ns = std::max(shifted_stop_ns, table_stop_ns + shift_ns);
+  max_delay_ns = std::max<TimeNs>(max_delay_ns, delays.max_ns);
+  for (GoodputBucket bucket : std::views::values(totals.late_goodput)) {
+    // As for its transfer time, a transfer lasts from its SYN to its last ACK.
+    if (table.protocol == Protocol::kTcp && bucket.last_ns > table_stop_ns + shift_ns)
+      bucket.last_ns = std::min(bucket.last_ns + 2 * min_delay_ns, end_ns);
+    late_buckets.push_back(bucket);
+  }
 }
 
-/// Not positive if `last_ns`, the time of the flow's last late delivery, is 0.
-TimeNs compute_arrival_interval_ns(const Scenario& catalog, const Flow& flow, TimeNs min_delay_ns,
-                                   TimeNs last_ns) {
-  const Protocol protocol = catalog.traffic[flow.table].protocol;
-  const TimeNs round_trip_ns = 2 * min_delay_ns;
-  const TimeNs shift_ns = protocol == Protocol::kPing ? round_trip_ns : min_delay_ns;
-  const TimeNs interval_ns = last_ns - std::max(flow.start_ns + shift_ns, catalog.output.warmup_ns);
-  const TimeNs backlog_ns = last_ns - shift_ns - flow.stop_ns;
-  if (backlog_ns < 0) return interval_ns;
-  // As for its transfer time, a transfer lasts from its SYN to its last ACK.
-  if (protocol == Protocol::kTcp && backlog_ns > round_trip_ns) return interval_ns + round_trip_ns;
-  // A delay ends with a packet's last bit, whereas the interval starts with the first bit.
-  const TimeNs packet_ns = 8 * kSecond * flow.packet_bytes / find_least_rate_bps(catalog, flow);
-  return interval_ns + std::min(packet_ns, min_delay_ns);
+/// The least nominal rate from `min_rate_bps` on, of the links that all measured bytes may have
+/// crossed.
+std::optional<std::int64_t> find_link_rate_bps(const Scenario& catalog, const Arrivals& arrivals,
+                                               double min_rate_bps) {
+  std::vector rates_bps = {catalog.lasers.rate_bps};
+  for (const ShellLaserRate& shell : catalog.lasers.shell_rates)
+    rates_bps.push_back(shell.rate_bps);
+  for (const TerrestrialTable& table : catalog.terrestrial_tables)
+    rates_bps.push_back(table.rate_bps);
+  if (!catalog.gateways.sites.empty())
+    rates_bps.insert(rates_bps.end(), {catalog.gateways.uplink_bps, catalog.gateways.downlink_bps});
+  if (!catalog.terminals.sites.empty()) {
+    if (arrivals.may_share_uplink) rates_bps.push_back(catalog.terminals.uplink_bps);
+    if (arrivals.may_share_downlink) rates_bps.push_back(catalog.terminals.downlink_bps);
+  }
+  std::erase_if(rates_bps, [&](std::int64_t rate_bps) { return rate_bps < min_rate_bps; });
+  if (rates_bps.empty()) return std::nullopt;
+  return std::ranges::min(rates_bps);
+}
+
+double compute_rate_bps(std::uint64_t bytes, TimeNs interval_ns) {
+  return 8 * static_cast<double>(bytes) / (static_cast<double>(interval_ns) / kSecond);
+}
+
+/// `value * numerator / denominator`, rounded up, and at most kInfiniteTime.
+TimeNs scale_time_ns(TimeNs value, std::uint64_t numerator, std::uint64_t denominator) {
+  return std::min<__uint128_t>((__uint128_t{numerator} * value + denominator - 1) / denominator,
+                               kInfiniteTime);
 }
 
 }  // namespace
@@ -47,35 +110,92 @@ TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table) {
   return stop_ns;
 }
 
-TimeNs find_longest_arrival_interval_ns(const Scenario& catalog, const Statistics& statistics,
-                                        const TrafficTable& table) {
-  if (statistics.late_deliveries_ns.empty()) return 0;
-  TimeNs longest_ns = 0;
-  for (FlowId id = table.first_flow; id < table.first_flow + table.flow_count; ++id) {
-    if (statistics.flows[id].count_measured_deliveries() == 0) continue;
-    longest_ns =
-        std::max(longest_ns, compute_arrival_interval_ns(catalog, catalog.flows[id],
-                                                         statistics.flows[id].delay.min_ns,
-                                                         statistics.late_deliveries_ns[id]));
+Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
+                        std::size_t first_table, std::size_t end_table, TimeNs end_ns) {
+  Arrivals arrivals;
+  for (std::size_t table = first_table; table < end_table; ++table)
+    arrivals.add_table(catalog, statistics, table, end_ns);
+  const TimeNs warmup_ns = catalog.output.warmup_ns;
+  const TimeNs measured_start_ns = std::max(arrivals.start_ns, warmup_ns);
+  const TimeNs sending_ns =
+      std::max<TimeNs>(std::min(arrivals.stop_ns, end_ns) - measured_start_ns, 0);
+  const std::uint64_t bytes = arrivals.measured_bytes;
+  if (bytes == 0) return {0, sending_ns, sending_ns > 0 ? std::optional(0.0) : std::nullopt};
+
+  TimeNs active_ns = kInfiniteTime;
+  // No link that all measured bytes crossed is slower. Unlike `active_ns`, it assumes nothing about
+  // where on their paths the packets were delayed.
+  double min_link_rate_bps = 0;
+  const TimeNs earliest_creation_ns =
+      std::max(arrivals.start_ns, warmup_ns - arrivals.max_delay_ns);
+  // Some flows may be late, but a small share of the bytes says little about the others.
+  const std::uint64_t max_later_bytes = arrivals.flow_count == 1 ? 0 : bytes / 2;
+  const auto add_interval = [&](TimeNs interval_end_ns, std::uint64_t later_bytes) {
+    if (later_bytes > max_later_bytes) return;
+    const TimeNs interval_ns = std::max(
+        {sending_ns, interval_end_ns - std::max(arrivals.shifted_start_ns, warmup_ns), TimeNs{1}});
+    active_ns = std::min(active_ns, scale_time_ns(interval_ns, bytes, bytes - later_bytes));
+    min_link_rate_bps = std::max(
+        {min_link_rate_bps,
+         compute_rate_bps(bytes - later_bytes, interval_end_ns - earliest_creation_ns),
+         compute_rate_bps(arrivals.all_bytes - later_bytes, interval_end_ns - arrivals.start_ns)});
+  };
+  const TimeNs first_end_ns = std::min(std::max(arrivals.shifted_stop_ns, warmup_ns), end_ns);
+  std::ranges::sort(arrivals.late_buckets, std::greater(), &GoodputBucket::last_ns);
+  std::uint64_t later_bytes = 0;
+  for (const GoodputBucket& bucket : arrivals.late_buckets) {
+    if (bucket.last_ns <= first_end_ns) break;
+    add_interval(bucket.last_ns, later_bytes);
+    later_bytes += bucket.bytes;
   }
-  return longest_ns;
+  add_interval(first_end_ns, later_bytes);
+
+  double rate_bps = compute_rate_bps(bytes, active_ns);
+  // A rounding error must not exclude a link that was busy all the time.
+  const auto link_rate_bps = find_link_rate_bps(catalog, arrivals, min_link_rate_bps * (1 - 1e-12));
+  if (link_rate_bps && rate_bps > *link_rate_bps) {
+    rate_bps = *link_rate_bps;
+    active_ns =
+        std::min(scale_time_ns(8 * kSecond, bytes, *link_rate_bps), end_ns - measured_start_ns);
+  }
+  return {bytes, active_ns, rate_bps};
 }
 
-void add_late_deliveries_from_trace(const RunReader& reader, Statistics& statistics) {
+void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statistics) {
   const Scenario& catalog = reader.get_catalog();
-  for (const TrafficTable& table : catalog.traffic) {
+  for (std::size_t index = 0; index < catalog.traffic.size(); ++index) {
+    const TrafficTable& table = catalog.traffic[index];
     const TimeNs stop_ns = find_table_stop_ns(catalog, table);
     if (stop_ns >= catalog.get_boundary_ns(reader.get_epoch_count())) continue;
-    const EpochRange epochs{static_cast<Epoch>(stop_ns / catalog.epoch_ns),
-                            reader.get_epoch_count()};
-    auto packets = reader.read_rows<PacketRecord>(
-        epochs, {table.first_flow, table.first_flow + table.flow_count});
+    // A resumed run has counted its later epochs.
+    TableStatistics& totals = statistics.tables[index];
+    TimeNs last_ns = 0;
+    for (const auto& [key, bucket] : std::exchange(totals.late_goodput, {}))
+      last_ns = std::max(last_ns, bucket.last_ns);
+
+    const FlowRange flows{table.first_flow, table.first_flow + table.flow_count};
+    const Epoch first_epoch =
+        std::max<Epoch>(stop_ns / catalog.epoch_ns, catalog.get_warmup_epoch_count());
+    const std::uint16_t header_bytes = table.protocol == Protocol::kTcp ? kTcpHeaderBytes : 0;
+    auto packets = reader.read_rows<PacketRecord>({first_epoch, reader.get_epoch_count()}, flows);
     for (; packets.has_row(); packets.advance()) {
       const PacketRecord& packet = packets.get_row();
-      if (packet.outcome == Outcome::kDelivered && !is_ack(table.protocol, packet.packet % 2) &&
-          packet.ended_ns >= stop_ns)
-        statistics.add_late_delivery(packet.flow, packet.ended_ns);
+      if (packet.outcome != Outcome::kDelivered || packet.size_bytes <= header_bytes ||
+          packet.ended_ns < stop_ns)
+        continue;
+      totals.add_late_goodput(stop_ns, packet.ended_ns, packet.size_bytes - header_bytes);
+      last_ns = std::max(last_ns, packet.ended_ns);
     }
+    if (catalog.output.packet_sample == 1) continue;
+
+    std::uint64_t bytes = 0;
+    for (FlowId flow = flows.first; flow < flows.end; ++flow) {
+      bytes += statistics.flows[flow].count_measured_goodput_bytes(table.protocol);
+      if (!statistics.late_deliveries_ns.empty())
+        last_ns = std::max(last_ns, statistics.late_deliveries_ns[flow]);
+    }
+    totals.late_goodput.clear();
+    if (last_ns >= stop_ns) totals.add_late_goodput(stop_ns, last_ns, bytes);
   }
 }
 

@@ -1,5 +1,7 @@
-// The time by which `goodput_bps` divides. docs/outputs.md defines it.
+// The goodput of traffic tables. docs/outputs.md defines it.
 #pragma once
+
+#include <optional>
 
 #include "results/statistics.h"
 #include "scenario/scenario.h"
@@ -8,14 +10,22 @@ namespace orbitwarp {
 
 class RunReader;
 
+struct Goodput {
+  std::uint64_t measured_bytes = 0;
+  TimeNs active_ns = 0;
+  /// Empty unless `active_ns` is positive.
+  std::optional<double> rate_bps;
+};
+
 /// The latest `stop_ns` of the flows of `table`. A delivery from then on is *late*.
 TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table);
 
-/// The longest time during which the measured bytes of a flow with late deliveries arrived, or 0.
-TimeNs find_longest_arrival_interval_ns(const Scenario& catalog, const Statistics& statistics,
-                                        const TrafficTable& table);
+/// Of the traffic tables in [first_table, end_table) together. `end_ns` is the committed time.
+Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
+                        std::size_t first_table, std::size_t end_table, TimeNs end_ns);
 
-/// Model versions 1 and 2 did not count late deliveries, so this takes them from the trace.
-void add_late_deliveries_from_trace(const RunReader& reader, Statistics& statistics);
+/// Model versions 1 to 3 did not count the late goodput, so this takes it from the trace. If that
+/// omits packets, all bytes of a table count as arriving with its last known late delivery.
+void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statistics);
 
 }  // namespace orbitwarp

@@ -120,7 +120,7 @@ std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {
 Statistics RunReader::read_statistics() const {
   Statistics statistics = read_statistics_objects(
       directory_ / kObjectDirectoryName, get_statistics_shape(catalog_), manifest_.statistics);
-  if (manifest_.model_version <= 2) add_late_deliveries_from_trace(*this, statistics);
+  if (manifest_.model_version <= 3) derive_late_goodput_from_trace(*this, statistics);
   return statistics;
 }
 

@@ -33,6 +33,8 @@ void FlowStatistics::merge(const FlowStatistics& other) {
   add_elements(unmeasured_deliveries, other.unmeasured_deliveries);
   unmeasured_drops += other.unmeasured_drops;
   unmeasured_goodput_bytes += other.unmeasured_goodput_bytes;
+  tcp_buffered_bytes += other.tcp_buffered_bytes;
+  tcp_released_bytes += other.tcp_released_bytes;
 }
 
 void TableCounts::merge(const TableCounts& other) {
@@ -46,11 +48,16 @@ void TableCounts::merge(const TableCounts& other) {
   sized_transfers_finished += other.sized_transfers_finished;
 }
 
+void TableStatistics::add_late_goodput(TimeNs stop_ns, TimeNs time_ns, std::uint64_t bytes) {
+  late_goodput[Histogram::get_bucket(time_ns - stop_ns)].merge({bytes, time_ns});
+}
+
 void TableStatistics::merge(const TableStatistics& other) {
   counts.merge(other.counts);
   for (std::size_t index = 0; index < histograms.size(); ++index) {
     histograms[index].merge(other.histograms[index]);
   }
+  for (const auto& [index, bucket] : other.late_goodput) late_goodput[index].merge(bucket);
 }
 
 void EpochStatistics::merge(const EpochStatistics& other) {

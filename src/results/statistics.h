@@ -9,6 +9,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/large_vector.h"
@@ -32,7 +33,11 @@ struct FlowStatistics {
   std::uint64_t retransmissions = 0;
   std::array<std::uint64_t, 2> unmeasured_deliveries{};
   std::uint64_t unmeasured_drops = 0;
+  /// For TCP, this includes what the reassembly buffer holds at the end of the warm-up.
   std::uint64_t unmeasured_goodput_bytes = 0;
+  /// The payload that entered the reassembly buffer, and that left it.
+  std::uint64_t tcp_buffered_bytes = 0;
+  std::uint64_t tcp_released_bytes = 0;
 
   std::uint64_t count_deliveries() const { return packets_delivered[0] + packets_delivered[1]; }
   std::uint64_t count_measured_deliveries() const {
@@ -41,6 +46,14 @@ struct FlowStatistics {
   std::uint64_t count_measured_drops() const { return packets_dropped - unmeasured_drops; }
   std::uint64_t get_goodput_bytes(Protocol protocol) const {
     return protocol == Protocol::kTcp ? tcp_goodput_bytes : bytes_delivered;
+  }
+  std::uint64_t count_measured_goodput_bytes(Protocol protocol) const {
+    const std::uint64_t bytes = get_goodput_bytes(protocol);
+    return bytes - std::min(bytes, unmeasured_goodput_bytes);
+  }
+  /// The goodput by the time of its arrival, even if TCP had to buffer it.
+  std::uint64_t count_arrived_goodput_bytes(Protocol protocol) const {
+    return get_goodput_bytes(protocol) + tcp_buffered_bytes - tcp_released_bytes;
   }
   /// The number of terms in `delay_variation_sum_ns`.
   std::uint64_t count_delay_variations() const;
@@ -72,12 +85,27 @@ struct TableCounts {
   void merge(const TableCounts& other);
 };
 
+/// The goodput of a short interval.
+struct GoodputBucket {
+  std::uint64_t bytes = 0;
+  /// The time of the last delivery.
+  TimeNs last_ns = 0;
+
+  void merge(const GoodputBucket& other) {
+    bytes += other.bytes;
+    last_ns = std::max(last_ns, other.last_ns);
+  }
+};
+
 struct TableStatistics {
   enum { kDelay, kRtt, kTransferTime, kHistogramCount };
 
   TableCounts counts;
   std::array<Histogram, kHistogramCount> histograms;
+  /// The measured goodput from the table's stop on, by the Histogram bucket of the time since then.
+  std::map<std::size_t, GoodputBucket> late_goodput;
 
+  void add_late_goodput(TimeNs stop_ns, TimeNs time_ns, std::uint64_t bytes);
   void merge(const TableStatistics& other);
 };
 
@@ -154,8 +182,8 @@ struct Statistics {
   std::vector<TableStatistics> tables;
   /// By `2 * flow + direction`. Empty until the first is appended.
   LargeVector<DelayEnds> delay_ends;
-  /// By flow: the time of its last measured delivery if its traffic table had stopped by then, and
-  /// otherwise 0. Empty until the first is added.
+  /// What model version 3 stored instead of `late_goodput`. By flow: the time of its last measured
+  /// delivery if its traffic table had stopped by then, and otherwise 0. Empty until one is added.
   std::vector<TimeNs> late_deliveries_ns;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.

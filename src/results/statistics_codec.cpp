@@ -13,7 +13,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x5453574f;  // "OWST"
-constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kFormatVersion = 4;
 
 enum {
   kEpochs,
@@ -23,7 +23,8 @@ enum {
   kHistogramSummaries,
   kHistogramBuckets,
   kDelayEnds,
-  kLateDeliveries
+  kLateDeliveries,
+  kLateGoodput
 };
 enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
 
@@ -36,10 +37,10 @@ using Words = std::array<std::uint64_t, sizeof(Row) / 8>;
 template <typename Row>
 constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
 
-constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<EpochProfile>,
-                                    kWordCount<FlowStatistics>,  kWordCount<TableCounts>,
-                                    kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
-                                    kWordCount<DelayEnds>,       kWordCount<TimeNs>};
+constexpr std::array kWordCounts = {
+    kWordCount<EpochStatistics>, kWordCount<EpochProfile>,    kWordCount<FlowStatistics>,
+    kWordCount<TableCounts>,     kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
+    kWordCount<DelayEnds>,       kWordCount<TimeNs>,          kWordCount<GoodputBucket>};
 
 /// Decodes the sections of an object in their stored order.
 class SectionReader {
@@ -62,8 +63,8 @@ class SectionReader {
   }
 
   bool has_section() const {
-    constexpr std::array<std::size_t, kFormatVersion> kSectionCounts = {kDelayEnds, kLateDeliveries,
-                                                                        kWordCounts.size()};
+    constexpr std::array<std::size_t, kFormatVersion> kSectionCounts = {
+        kDelayEnds, kLateDeliveries, kLateGoodput, kWordCounts.size()};
     return section_ < kSectionCounts[version_ - 1];
   }
 
@@ -200,6 +201,8 @@ void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& stat
     }
     ++index;
   }
+  for (const auto& [bucket, goodput] : statistics.late_goodput)
+    append_row(sections_[kLateGoodput], table * Histogram::kMaxBucketCount + bucket, goodput);
 }
 
 void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends) {
@@ -207,13 +210,10 @@ void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends)
 }
 
 void StatisticsEncoder::add_late_delivery(FlowId flow, TimeNs time_ns) {
-  TimeNs& latest_ns = late_deliveries_ns_[flow];
-  latest_ns = std::max(latest_ns, time_ns);
+  append_row(sections_[kLateDeliveries], flow, time_ns);
 }
 
 Bytes StatisticsEncoder::finish_object() {
-  for (const auto& [flow, time_ns] : std::exchange(late_deliveries_ns_, {}))
-    append_row(sections_[kLateDeliveries], flow, time_ns);
   Bytes encoded;
   append_value(encoded, kMagic);
   append_value(encoded, kFormatVersion);
@@ -253,6 +253,12 @@ static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, std::
   read_section<TimeNs>(reader, statistics.flows.size(), [&](std::size_t flow, TimeNs time_ns) {
     statistics.add_late_delivery(flow, time_ns);
   });
+  if (!reader.has_section()) return rows;
+  constexpr std::size_t kPerTable = Histogram::kMaxBucketCount;
+  read_section<GoodputBucket>(
+      reader, statistics.tables.size() * kPerTable, [&](std::size_t index, const auto& goodput) {
+        statistics.tables[index / kPerTable].late_goodput[index % kPerTable].merge(goodput);
+      });
   return rows;
 }
 

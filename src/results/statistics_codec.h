@@ -1,7 +1,6 @@
 // The format of statistics objects, and of a worker's statistics for one epoch.
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
 #include "results/column_codec.h"
@@ -27,7 +26,6 @@ class StatisticsEncoder {
 
  private:
   std::vector<ColumnEncoder> sections_;
-  std::unordered_map<FlowId, TimeNs> late_deliveries_ns_;
 };
 
 /// `encoded` is one or more results of finish_object, in the order of time. Throws Error if it is

@@ -14,7 +14,7 @@ namespace orbitwarp {
 
 inline constexpr const char* kStatisticsDirectoryName = "stats";
 /// The version of all files of stats/.
-inline constexpr int kSummaryFormatVersion = 3;
+inline constexpr int kSummaryFormatVersion = 4;
 inline constexpr int kRunJsonFormatVersion = 1;
 
 /// What the link blocks of one epoch add to its statistics.

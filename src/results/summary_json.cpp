@@ -21,10 +21,7 @@ struct TrafficTotals {
   std::uint64_t flow_count = 0;
   std::uint64_t delay_variation_count = 0;
   std::uint64_t goodput_bytes = 0;
-  /// From the start of the first flow to the stop of the last.
-  TimeNs start_ns = kInfiniteTime;
-  TimeNs stop_ns = 0;
-  TimeNs longest_arrival_interval_ns = 0;
+  Goodput goodput;
   bool includes_acks = false;
 
   void add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index) {
@@ -37,14 +34,6 @@ struct TrafficTotals {
       delay_variation_count += flow.count_delay_variations();
       goodput_bytes += flow.get_goodput_bytes(traffic.protocol);
     }
-    for (const Flow& flow :
-         std::span(catalog.flows).subspan(traffic.first_flow, traffic.flow_count)) {
-      start_ns = std::min(start_ns, flow.start_ns);
-      stop_ns = std::max(stop_ns, flow.stop_ns);
-    }
-    longest_arrival_interval_ns =
-        std::max(longest_arrival_interval_ns,
-                 find_longest_arrival_interval_ns(catalog, statistics, traffic));
     includes_acks |= traffic.protocol == Protocol::kTcp && !statistics.has_tcp_counts;
   }
 };
@@ -86,27 +75,25 @@ Json describe_packet_counts(const TrafficTotals& totals) {
           {"packets_in_flight", count_packets_in_flight(flows)}};
 }
 
-/// The counts without the warm-up and without ACKs. `end_ns` is the committed time.
-Json describe_measured_counts(const Scenario& catalog, const TrafficTotals& totals, TimeNs end_ns) {
+/// The counts without the warm-up and without ACKs.
+Json describe_measured_counts(const TrafficTotals& totals) {
   const FlowStatistics& flows = totals.flows;
   const TableCounts& counts = totals.table.counts;
-  const TimeNs active_ns =
-      std::min(totals.stop_ns, end_ns) - std::max(totals.start_ns, catalog.output.warmup_ns);
-  return {{"active_ns", std::max(active_ns, totals.longest_arrival_interval_ns)},
+  return {{"active_ns", totals.goodput.active_ns},
           {"packets_delivered", flows.count_measured_deliveries()},
           {"packets_dropped", describe_drops(counts.packets_dropped, counts.unmeasured_drops)},
           {"packets_in_flight",
            count_packets_in_flight(flows) - (counts.acks_created - counts.acks_ended)},
           {"packets_reordered", flows.packets_reordered - counts.unmeasured_reordered},
-          {"goodput_bytes", totals.goodput_bytes - flows.unmeasured_goodput_bytes},
+          {"goodput_bytes", totals.goodput.measured_bytes},
           {"transfers", totals.table.histograms[TableStatistics::kTransferTime].count_durations()}};
 }
 
-Json describe_traffic(const Scenario& catalog, const TrafficTotals& totals, TimeNs end_ns) {
+Json describe_traffic(const TrafficTotals& totals) {
   const FlowStatistics& flows = totals.flows;
   const TableCounts& counts = totals.table.counts;
   const auto& histograms = totals.table.histograms;
-  const Json measured = describe_measured_counts(catalog, totals, end_ns);
+  const Json measured = describe_measured_counts(totals);
   const double ended_count = flows.count_measured_deliveries() + flows.count_measured_drops();
   const double in_flight_count = measured["packets_in_flight"];
   Json json = {{"flows", totals.flow_count}};
@@ -117,8 +104,7 @@ Json describe_traffic(const Scenario& catalog, const TrafficTotals& totals, Time
       {"packets_reordered", flows.packets_reordered},
       {"bytes_delivered", flows.bytes_delivered},
       {"goodput_bytes", totals.goodput_bytes},
-      {"goodput_bps", describe_ratio(8 * measured["goodput_bytes"].get<double>(),
-                                     measured["active_ns"].get<double>() / kSecond)},
+      {"goodput_bps", totals.goodput.rate_bps ? Json(*totals.goodput.rate_bps) : Json()},
       {"delay_ns", describe_histogram(histograms[TableStatistics::kDelay])},
       {"jitter_ns", describe_mean(flows.delay_variation_sum_ns, totals.delay_variation_count)},
       {"transfers", measured["transfers"].get<std::uint64_t>() + counts.unmeasured_transfers},
@@ -188,11 +174,14 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
     const TrafficTable& table = catalog.traffic[index];
     TrafficTotals totals;
     totals.add_table(catalog, statistics, index);
+    totals.goodput = compute_goodput(catalog, statistics, index, index + 1, simulated_ns);
     all_traffic.add_table(catalog, statistics, index);
     tables.push_back({{"name", table.name},
                       {"protocol", kProtocolNames[static_cast<std::size_t>(table.protocol)]}});
-    tables.back().update(describe_traffic(catalog, totals, simulated_ns));
+    tables.back().update(describe_traffic(totals));
   }
+  all_traffic.goodput =
+      compute_goodput(catalog, statistics, 0, catalog.traffic.size(), simulated_ns);
 
   Json json = {{"format_version", kSummaryFormatVersion},
                {"simulated_ns", simulated_ns},
@@ -211,7 +200,7 @@ Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
   json.update(describe_links(catalog, links));
   json.update(describe_control_packets(catalog, statistics, links.size()));
   json["traffic"] = std::move(tables);
-  json["total"] = describe_traffic(catalog, all_traffic, simulated_ns);
+  json["total"] = describe_traffic(all_traffic);
   return json.dump(2) + '\n';
 }
 

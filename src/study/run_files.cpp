@@ -23,14 +23,14 @@ Bytes derive_statistics_file(const std::filesystem::path& path) {
   return format_statistics_files(reader, reader.read_statistics()).at(path.filename());
 }
 
-/// Format version 3 changed only the goodput of traffic that is not active until the run's end.
+/// Format versions 3 and 4 changed only the goodput of traffic that is not measured for the whole
+/// run.
 bool has_redefined_metrics(const nlohmann::json& summary) {
   const int version = summary.at("format_version");
   if (version == kSummaryFormatVersion || !summary.contains("digest")) return false;
   return version == 1 ||
          std::ranges::any_of(summary.at("traffic"), [&](const nlohmann::json& table) {
-           return table.at("measured").at("active_ns") !=
-                  summary.at("simulated_ns").get<TimeNs>() - summary.at("warmup_ns").get<TimeNs>();
+           return table.at("measured").at("active_ns") != summary.at("simulated_ns");
          });
 }
 

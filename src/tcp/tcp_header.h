@@ -6,6 +6,7 @@
 #include <cstring>
 #include <type_traits>
 
+#include "base/tcp_records.h"
 #include "orbitwarp/types.h"
 
 namespace orbitwarp {
@@ -32,8 +33,6 @@ enum class TcpPacketKind : std::uint64_t {
   kDsack,
 };
 
-/// The IP and TCP headers on the wire, and the size of a packet without payload.
-inline constexpr std::uint16_t kTcpHeaderBytes = 40;
 inline constexpr unsigned kMaxSackBlocks = 3;
 inline constexpr unsigned kSackOffsetBits = 20;
 /// The largest number of unacknowledged segments, which is also the largest SACK offset.

@@ -79,10 +79,14 @@ void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_n
     send_ack(settings, output);
   if (!buffer_->insert_segment(segment)) return send_ack(settings, output, segment);
 
+  const std::int64_t end_bytes = get_offset_bytes(settings, segment + 1);
   if (segment == next_expected_) {
     next_expected_ = buffer_->get_next_expected();
+    output.released_bytes += get_received_bytes(settings) - end_bytes;
     ack_policy_.update_timeout(now_ns);
     ack_policy_.reset_duplicate_count();
+  } else {
+    output.buffered_bytes += end_bytes - get_offset_bytes(settings, segment);
   }
   if (!settings.delayed_ack || !settings.sack || !has_gap() ||
       ack_policy_.record_segment_with_gap(now_ns)) {

@@ -32,9 +32,12 @@ class TcpReceiver {
 
  private:
   bool has_gap() const { return buffer_ && !buffer_->is_empty(); }
+  /// The payload of the segments below `segment`.
+  std::int64_t get_offset_bytes(const TcpSettings& settings, SegmentNumber segment) const {
+    return std::min(segment * segment_bytes_, settings.transfer_bytes.value_or(kUnlimitedBytes));
+  }
   std::int64_t get_received_bytes(const TcpSettings& settings) const {
-    return std::min(next_expected_ * segment_bytes_,
-                    settings.transfer_bytes.value_or(kUnlimitedBytes));
+    return get_offset_bytes(settings, next_expected_);
   }
 
   void receive_segment(const TcpSettings& settings, TimeNs now_ns, const TcpHeader& header,

@@ -140,13 +140,18 @@ def test_goodput_is_per_second_of_the_measured_interval(runs, warmup_s):
     packets = packets[(packets.outcome == "delivered") & (packets.ended_ns >= warmup_s * SECOND)]
     for name, table in get_tables(runs[warmup_s]).items():
         start_s, stop_s = INTERVALS_S.get(name, (0, DURATION_S))
-        flows = packets[packets.traffic == name].groupby("flow")
-        first_s = (start_s + flows.delay_ns.min() / SECOND).clip(lower=warmup_s)
-        arrival_s = (flows.ended_ns.max() / SECOND - first_s).max()
-        expected_s = max(stop_s - max(start_s, warmup_s), arrival_s)
+        delivered = packets[packets.traffic == name]
         active_s = table["measured"]["active_ns"] / SECOND
-        packet_s = 0.0096 if arrival_s == expected_s else 0
-        assert expected_s - 1e-9 <= active_s <= expected_s + packet_s + 1e-9
+        if name == "burst":
+            shift_s = delivered.delay_ns.min() / SECOND
+            ends_s = (delivered.ended_ns / SECOND).clip(lower=stop_s + shift_s)
+            shares = numpy.arange(1, len(delivered) + 1) / len(delivered)
+            durations_s = (ends_s - max(start_s + shift_s, warmup_s)) / shares
+            assert active_s == pytest.approx(durations_s[shares >= 0.5].min(), rel=1e-4)
+        elif name == "bulk":
+            assert stop_s - start_s <= active_s < stop_s - start_s + table["rtt_ns"]["max"] / SECOND
+        else:
+            assert active_s == DURATION_S - warmup_s
         expected_bps = 8 * table["measured"]["goodput_bytes"] / active_s
         assert table["goodput_bps"] == pytest.approx(expected_bps)
 
@@ -155,8 +160,14 @@ def test_measured_counts_leave_out_a_run_as_long_as_the_warmup(runs, tmp_path):
     prefix = run_scenario(tmp_path, {"duration_s": 4})
     for name in ("burst", "probe", "web"):
         table, prefix_table = get_tables(runs[4])[name], get_tables(prefix)[name]
-        for key in ("goodput_bytes", "transfers"):
-            assert table["measured"][key] == table[key] - prefix_table[key]
+        assert table["measured"]["transfers"] == table["transfers"] - prefix_table["transfers"]
+        unmeasured_bytes = table["goodput_bytes"] - table["measured"]["goodput_bytes"]
+        if name not in TCP_TABLES:
+            assert unmeasured_bytes == prefix_table["goodput_bytes"]
+            continue
+        # The segments that wait behind a gap are unmeasured too, and duplicates count once.
+        segments = read_data_packets(prefix).query("traffic == 'web' & outcome == 'delivered'")
+        assert prefix_table["goodput_bytes"] < unmeasured_bytes <= (segments.size_bytes - 40).sum()
 
 
 @pytest.mark.parametrize("warmup_s", [0, 4])

@@ -19,5 +19,17 @@ TEST(EpochRecorder, DeliveriesKeepThePacketCountOfATcpSender) {
   EXPECT_EQ(packet_counts[0], 7U);
 }
 
+TEST(FlowReceiver, SumsOfDelaysAndTheirDifferencesExceed64Bits) {
+  constexpr TimeNs kLongDelayNs = 1'000'000 * kSecond;
+  constexpr PacketId kPairCount = 20'000;
+  FlowReceiver receiver;
+  for (PacketId pair = 0; pair < kPairCount; ++pair) {
+    receiver.add_delivery(4 * pair, kLongDelayNs, 40);
+    receiver.add_delivery(4 * pair + 2, 0, 40);
+  }
+  EXPECT_TRUE(receiver.delay_sum_ns == __uint128_t{kPairCount} * kLongDelayNs);
+  EXPECT_TRUE(receiver.delay_variation_sum_ns == __uint128_t{2 * kPairCount - 1} * kLongDelayNs);
+}
+
 }  // namespace
 }  // namespace orbitwarp

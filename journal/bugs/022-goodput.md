@@ -1,0 +1,35 @@
+# Goodput exceeded the link rate, and one delayed flow decided it
+
+**Found by** an independent model-run test of the network model.
+
+**Symptom.** 16 Mbit/s over a link of 10 if flows started at different times, 10.58 if their delays differed, and 1.13 times the link
+rate for TCP after a warm-up. One delayed flow of 200 lowered its table by 64%. `active_ns` could exceed the run.
+
+**Cause.** The bytes of all flows were divided by the longest interval of one flow. Segments that crossed the link in the warm-up and waited
+behind a gap counted when the gap closed.
+
+**Fix.** Each table stores its goodput after `stop_s` in logarithmic time buckets. The result is the greatest rate over the intervals from the
+start that end at `stop_s` or later and hold half of the bytes. That maximum moves by about the share of the bytes that are delayed, and rises whenever
+bytes arrive earlier. The receiver reports what enters and leaves its reassembly buffer, so the buffer's content at the end of the warm-up is unmeasured,
+and `Environment` counts a segment in the step in which it arrives.
+
+End-to-end data cannot show where a packet was delayed: a flow with 300 ms before a link and one with 300 ms after it use the link for 300 ms longer than
+their arrivals suggest. The same holds for the packets in flight at the end of the warm-up. So a second rate is computed that takes off no delay, and that no common link
+can be below. If a link rate of the scenario lies between the two, it is the result.
+
+**Options that were rejected**, by reasoning:
+
+| option | why not |
+|---|---|
+| end at the last delivery | one late flow decides |
+| end when 99% of the bytes have arrived | three late flows of 200 decide, and a long tail moves the quantile |
+| take off no delay | a flow of 1 s over a geostationary satellite loses 19% without any queue |
+| the maximum for a single flow too | tried: it ignores a stall at the end, so a transfer no longer had its size over its time |
+
+**Limits.** The bound uses nominal rates, not those of `rate_by_elevation` or of a cell. A step of `Environment` has no such bound: its value is what arrived in
+the epoch, which can exceed the link by the change of the bytes in flight.
+
+**Cost.** Statistics objects and `stats/` have version 4. A flow's statistics grow from 144 to 160 bytes. A delivery after `stop_s` and a segment behind a gap
+each cost a map lookup. Earlier runs get the new value from their traces.
+
+**Tests.** `test_goodput_properties.py`. Two tests of `test_statistics.py` stated the old definition, and now state the new one.

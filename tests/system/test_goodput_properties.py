@@ -1,0 +1,165 @@
+"""The properties that define goodput, on seeded random scenarios."""
+
+import random
+
+import pytest
+from random_scenarios import format_assignments
+
+import orbitwarp
+
+SHELL = {"altitude_km": 2000, "inclination_deg": 55, "planes": 10, "satellites_per_plane": 12}
+SITE_COUNT = 6
+FIRST_GATEWAY = 120
+TCP_PAYLOAD_SHARE = 1160 / 1200
+
+
+def write_scenario(directory, settings):
+    directory.mkdir()
+    scenario = directory / "scenario.toml"
+    scenario.write_text("\n".join(format_assignments(settings)))
+    return scenario
+
+
+def run_scenario(directory, settings):
+    scenario = write_scenario(directory, settings)
+    return orbitwarp.run(scenario, directory / "run", processes=1, quiet=True).read_summary()
+
+
+def make_terrestrial_network(links, gateway_count):
+    """`links` has tuples of two gateway indices and the link's settings."""
+    return {
+        "shells": [SHELL],
+        "outages": [{"satellite_fraction": 1}],
+        "gateways": {"count": gateway_count},
+        "terrestrial_links": [
+            {"pairs": [[f"gateway-{a}", f"gateway-{b}"]], **link} for a, b, link in links
+        ],
+    }
+
+
+def draw_bottleneck(generator, rate_mbps):
+    """Returns a network, and pairs of sites whose packets all cross one link of `rate_mbps`."""
+    link = {"queue_bytes": generator.choice([10_000, 150_000, 5_000_000])}
+    kind = generator.choice(["uplink", "downlink", "middle", "middle"])
+    if kind != "middle":
+        network = {
+            "shells": [SHELL],
+            "gateways": {"count": SITE_COUNT, "min_elevation_deg": 10},
+            "terminals": {"count": 1, f"{kind}_mbps": rate_mbps, "min_elevation_deg": 10, **link},
+        }
+        pairs = [["terminal-0", f"gateway-{index}"] for index in range(SITE_COUNT)]
+        return network, pairs if kind == "uplink" else [pair[::-1] for pair in pairs]
+    # Even gateways lie on one side of the link from gateway 0 to gateway 1.
+    links = [(0, 1, {"rate_mbps": rate_mbps, "delay_ms": 5, **link})]
+    for index in range(2, SITE_COUNT):
+        access_link = {"rate_mbps": generator.choice([0.6 * rate_mbps, 100]), **link}
+        links.append((index % 2, index, {"delay_ms": generator.choice([1, 300]), **access_link}))
+    pairs = [[f"gateway-{a}", f"gateway-{b}"] for a in (2, 4) for b in (3, 5)]
+    return make_terrestrial_network(links, SITE_COUNT), pairs
+
+
+def draw_table(generator, name, pairs):
+    start_s = generator.choice([0, generator.randrange(60) / 10])
+    table = {
+        "name": name,
+        "pattern": "pairs",
+        "pairs": generator.sample(pairs, generator.randint(1, 4)),
+        "start_s": start_s,
+        "stop_s": generator.choice([None, start_s + 0.05, start_s + 1, 7, 7]),
+    }
+    if generator.random() < 0.5:
+        arrivals = generator.choice(["periodic", "poisson"])
+        return table | {"arrivals": arrivals, "rate_pps": generator.choice([100, 300, 2000])}
+    return table | {
+        "protocol": "tcp",
+        "congestion_control": generator.choice(["newreno", "cubic", "bbr"]),
+        "transfer_bytes": generator.choice([None, 300_000]),
+    }
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_goodput_never_exceeds_a_link_that_all_bytes_cross(tmp_path, seed):
+    generator = random.Random(seed)
+    rate_mbps = generator.choice([0.5, 2, 5])
+    network, pairs = draw_bottleneck(generator, rate_mbps)
+    tables = [draw_table(generator, f"t{index}", pairs) for index in range(generator.randint(1, 3))]
+    duration_s, warmup_s = generator.choice([8, 10, 30]), generator.choice([0, 0, 2, 6])
+    times = {"epoch_s": 2, "duration_s": duration_s, "output": {"warmup_s": warmup_s}}
+    summary = run_scenario(tmp_path / "run", network | times | {"seed": seed, "traffic": tables})
+    assert summary["packets_delivered"] > 0
+    for table in [*summary["traffic"], summary["total"]]:
+        assert (table["goodput_bps"] or 0) <= rate_mbps * 1e6
+        assert 0 <= table["measured"]["active_ns"] <= (duration_s - warmup_s) * 1e9
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_one_delayed_flow_of_200_has_little_effect(tmp_path, seed):
+    generator = random.Random(seed)
+    stop_s = generator.choice([1, 10])
+    load = [
+        {"protocol": "tcp", "transfer_bytes": 100_000},
+        {"protocol": "tcp", "transfer_bytes": 20_000, "think_s": 0.5},
+        {"rate_pps": 20},
+    ][seed % 3]
+    pairs = [["gateway-0", "gateway-1"]] * 199 + [["gateway-0", "gateway-2"]]
+    table = {"name": "load", "pattern": "pairs", "pairs": pairs, "stop_s": stop_s, **load}
+    link = {"rate_mbps": generator.choice([20, 100]), "delay_ms": 20, "queue_bytes": 50_000_000}
+    goodputs_bps = []
+    for index, delay_ms in enumerate([20, generator.randint(3000, 10_000)]):
+        links = [(0, 1, link), (0, 2, link | {"delay_ms": delay_ms})]
+        settings = make_terrestrial_network(links, 3) | {"duration_s": 120, "traffic": [table]}
+        goodputs_bps.append(run_scenario(tmp_path / str(index), settings)["total"]["goodput_bps"])
+    assert goodputs_bps[1] == pytest.approx(goodputs_bps[0], rel=0.05)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_faster_bottleneck_gives_a_greater_goodput(tmp_path, seed):
+    generator = random.Random(seed)
+    load = {"protocol": "tcp", "transfer_bytes": 2_000_000} if seed % 2 else {"rate_pps": 500}
+    tables = [
+        {"name": name, "pattern": "pairs", "pairs": [["gateway-0", "gateway-1"]], **load}
+        | {"start_s": start_s, "stop_s": 6}
+        for name, start_s in [("first", 0), ("second", generator.uniform(3, 5.5))]
+    ]
+    link = {"delay_ms": generator.randint(1, 50), "queue_bytes": 10_000_000}
+    for rate_mbps in (2, 2.4):
+        network = make_terrestrial_network([(0, 1, link | {"rate_mbps": rate_mbps})], 2)
+        settings = network | {"duration_s": 60, "traffic": tables}
+        total = run_scenario(tmp_path / str(rate_mbps), settings)["total"]
+        assert 0.9 * rate_mbps < total["goodput_bps"] / 1e6 <= rate_mbps
+
+
+def make_tcp_uploads(uplink_mbps, epoch_s, algorithm):
+    uploads = {"name": "uploads", "protocol": "tcp", "pattern": "to_gateway", "flows": 4}
+    return {
+        "epoch_s": epoch_s,
+        "duration_s": 2 * epoch_s,
+        "shells": [SHELL],
+        "gateways": {"count": SITE_COUNT, "min_elevation_deg": 10},
+        "terminals": {"count": 1, "uplink_mbps": uplink_mbps, "min_elevation_deg": 10},
+        "traffic": [uploads | {"congestion_control": algorithm}],
+    }
+
+
+TCP_UPLOADS = [(0.5, 15, "cubic"), (0.5, 5, "newreno"), (2, 2, "newreno")]
+
+
+@pytest.mark.parametrize("uplink_mbps, epoch_s, algorithm", TCP_UPLOADS)
+def test_segments_behind_a_gap_belong_to_the_warmup(tmp_path, uplink_mbps, epoch_s, algorithm):
+    settings = make_tcp_uploads(uplink_mbps, epoch_s, algorithm) | {"output": {"warmup_s": epoch_s}}
+    measured = run_scenario(tmp_path / "run", settings)["total"]["measured"]
+    assert 0 < measured["goodput_bytes"] <= 1160 * measured["packets_delivered"]
+
+
+@pytest.mark.parametrize("uplink_mbps, epoch_s, algorithm", TCP_UPLOADS)
+def test_step_counts_the_segments_that_arrive_in_it(tmp_path, uplink_mbps, epoch_s, algorithm):
+    scenario = write_scenario(tmp_path / "run", make_tcp_uploads(uplink_mbps, epoch_s, algorithm))
+    environment = orbitwarp.Environment(scenario, "routing")
+    try:
+        observation, _ = environment.reset()
+        for _ in range(2):
+            observation, _, _, _, info = environment.step(observation["delay_ms"])
+            share = info["goodput_bps"] / (uplink_mbps * 1e6 * TCP_PAYLOAD_SHARE)
+            assert 0.8 < share <= 1.01
+    finally:
+        environment.close()
