@@ -13,8 +13,13 @@ using std::chrono::milliseconds;
 using Clock = std::chrono::steady_clock;
 using Status = EtcdReply::Status;
 
-constexpr milliseconds kCallTimeout = 5s;
-constexpr milliseconds kAttemptTimeout = 1600ms;
+// Between these limits, the timeouts and the hedge delay are a multiple of the recent answer times.
+constexpr int kAnswerTimeFactor = 4;
+constexpr milliseconds kMinCallTimeout = 5s;
+constexpr milliseconds kMaxCallTimeout = 15s;
+/// Of the only attempt of a request that is not idempotent.
+constexpr milliseconds kMinAttemptTimeout = 1600ms;
+constexpr milliseconds kMaxHedgeDelay = 1600ms;
 /// etcd does not repeat a proposal that it has forwarded to a leader that is then replaced.
 constexpr milliseconds kMinHedgeDelay = 150ms;
 /// After each round over members that have all refused.
@@ -28,11 +33,12 @@ struct EndedAttempt {
 };
 
 EndedAttempt run_attempt(EtcdGateway& gateway, const MemberAddress& member,
-                         const std::string& method, const nlohmann::json& request) {
+                         const std::string& method, const nlohmann::json& request,
+                         milliseconds timeout) {
   const Clock::time_point start_time = Clock::now();
   EndedAttempt attempt;
   try {
-    attempt.reply = gateway.post_request(member, method, request, kAttemptTimeout);
+    attempt.reply = gateway.post_request(member, method, request, timeout);
   } catch (...) {
     attempt.exception = std::current_exception();
   }
@@ -71,10 +77,14 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
   const auto queue = std::make_shared<AttemptQueue>();
   const std::size_t first_index = preferred_index_;
   const Clock::time_point start_time = Clock::now();
-  const Clock::time_point deadline = start_time + kCallTimeout;
+  const milliseconds slow_time = kAnswerTimeFactor * answer_time_.load();
+  const milliseconds call_timeout = std::clamp(slow_time, kMinCallTimeout, kMaxCallTimeout);
+  const Clock::time_point deadline = start_time + call_timeout;
+  // A hedged attempt keeps running, since a slow member would be as slow to answer a new one.
+  const milliseconds attempt_timeout =
+      is_idempotent ? call_timeout : std::clamp(slow_time, kMinAttemptTimeout, kMaxCallTimeout);
   const milliseconds hedge_delay =
-      is_idempotent ? std::clamp(4 * answer_time_.load(), kMinHedgeDelay, kAttemptTimeout)
-                    : kCallTimeout;
+      is_idempotent ? std::clamp(slow_time, kMinHedgeDelay, kMaxHedgeDelay) : call_timeout;
   Result result{.reply = {.error_message = "timeout"}};
   std::size_t attempt_count = 0;
   std::size_t pending_count = 0;
@@ -83,11 +93,12 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
     if (!ended) {
       if (Clock::now() >= deadline) break;
       const std::size_t index = (first_index + attempt_count++) % members.size();
-      start_attempt([this, queue, index, member = members[index], method, request] {
-        EndedAttempt attempt = run_attempt(gateway_, member, method, request);
-        attempt.member_index = index;
-        queue->push_attempt(std::move(attempt));
-      });
+      start_attempt(
+          [this, queue, index, member = members[index], method, request, attempt_timeout] {
+            EndedAttempt attempt = run_attempt(gateway_, member, method, request, attempt_timeout);
+            attempt.member_index = index;
+            queue->push_attempt(std::move(attempt));
+          });
       ++pending_count;
       next_time =
           Clock::now() + std::max<Clock::duration>(hedge_delay, (Clock::now() - start_time) / 4);

@@ -32,7 +32,8 @@ class EtcdFailover {
   EtcdGateway& gateway_;
   /// The index of the member that answered last.
   std::atomic<std::size_t> preferred_index_ = 0;
-  /// A moving average, which delays hedging under load, since a further attempt adds to that load.
+  /// A moving average, which extends the timeouts under load. It also delays hedging, since a
+  /// further attempt adds to that load.
   std::atomic<std::chrono::milliseconds> answer_time_{};
   std::mutex mutex_;
   std::list<std::future<void>> attempts_;
