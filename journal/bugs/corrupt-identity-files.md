@@ -1,13 +1,13 @@
-# A corrupt `node.json` or `members.json` stopped a node without a remedy
+# A corrupt `node.json` stopped a node without a remedy
 
 **Found by** a model's reading of the code, and reproduced by the test below.
 
-**Symptom.** The node exited. For `members.json` the error did not name the file, and for neither did it say what to do.
+**Symptom.** The node exited with an error that named the file, but not what to do.
 
-**Cause.** The parser's error was passed on as it was.
+**Cause.** The reader's error was passed on as it was.
 
-**Fix.** The error names the file and says to delete it. The node then takes its identity from its options, and the members from the other nodes.
-It does not do so by itself, since the corrupt file may be what shows that the directory is another node's.
+**Fix.** The error says to check the options and delete the file, as that of `members.json` already did. The node then takes its identity from its
+options. It does not do so by itself, since the corrupt file may be what shows that the directory is another node's.
 
 **Cost.** None.
 
