@@ -45,7 +45,7 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
 }
 
 nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
-  const auto& [method, body, attachment, is_forwarded] = request;
+  const auto& [method, body, attachment, is_forwarded, leader_term] = request;
   if (method == machine_.failing_method) throw Error("{} has a defect", method);
   if (handlers_.contains(method)) return handlers_.at(method)(request);
   if (method == GetHistoryNumberRequest::kMethod) return history_.get_batch_number();
