@@ -10,9 +10,11 @@
 #include "cluster/leader/election.h"
 #include "cluster/leader/periodic_thread.h"
 #include "cluster/node/machine_sessions.h"
+#include "cluster/node/node_identity.h"
 #include "cluster/object_download.h"
 #include "cluster/range_requests.h"
 #include "cluster/rpc/rpc_server.h"
+#include "metadata/credentials.h"
 #include "results/run_statistics.h"
 #include "storage/object_file.h"
 #include "worker/state_comparison.h"
@@ -23,11 +25,20 @@ namespace {
 /// Their round trips and syncs overlap.
 constexpr unsigned kParallelDownloads = 4;
 
+/// These change no stored data, so a node serves them even while it cannot store the leader's term.
+constexpr std::array<std::string_view, 14> kVolatileMethods = {
+    DescribeNodeRequest::kMethod,      ProbeNodeRequest::kMethod,     ProbeDiskRequest::kMethod,
+    ListObjectsRequest::kMethod,       ListMarkersRequest::kMethod,   ReadLogRequest::kMethod,
+    GetHistoryStatusRequest::kMethod,  ReadHistoryRequest::kMethod,   QueryHistoryRequest::kMethod,
+    PollMachineRequest::kMethod,       StopMachineRequest::kMethod,   ClaimMachinesRequest::kMethod,
+    AcknowledgeCommitRequest::kMethod, SalvageHistoryRequest::kMethod};
+
 class NodeDaemon {
  public:
   explicit NodeDaemon(const NodeOptions& options) : options_(options) {}
 
   [[noreturn]] void serve_requests() {
+    server_.set_term_check(std::bind_front(&NodeDaemon::check_leader_term, this));
     add_node_handlers();
     add_store_handlers();
     add_history_handlers();
@@ -57,9 +68,15 @@ class NodeDaemon {
             .listen_address = cluster_.listen_address,
             .initial_members = {cluster_.nodes.begin(),
                                 cluster_.nodes.begin() + cluster_.initial_member_count},
-            .data_directory = store_.get_data_directory() / "metadata",
+            .data_directory = store_.get_data_directory() / kMetadataDirectoryName,
             .credentials_directory = cluster_.get_credentials_directory(),
-            .call_peer = call_peer};
+            .call_peer = call_peer,
+            .nodes = cluster_.nodes};
+  }
+
+  void check_leader_term(const RequestEnvelope& request) {
+    metadata_.admit_leader(*request.leader_term);
+    if (std::ranges::count(kVolatileMethods, request.method) == 0) metadata_.store_leader_term();
   }
 
   NodeReport describe_node(const DescribeNodeRequest& request) {
@@ -173,7 +190,8 @@ class NodeDaemon {
   const std::uint64_t memory_bytes_ = get_available_memory_bytes();
   const ClusterFile cluster_ = read_cluster_file(options_.cluster_file);
   const MemberAddress self_ = cluster_.find_node(options_.name);
-  NodeStore store_{options_.data_directory, self_.name};
+  NodeStore store_{options_.data_directory, self_.name,
+                   read_cluster_id(cluster_.get_credentials_directory())};
   PeriodicThread history_scrub_thread_{"scrub of the history", 1s,
                                        [this](const auto&) { store_.get_history().scrub_pages(); }};
   DiskProbe disk_probe_{store_.get_data_directory() / "probe"};

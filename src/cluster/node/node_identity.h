@@ -1,0 +1,22 @@
+// node.json, which names the node and the cluster that a data directory belongs to.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace orbitwarp {
+
+/// The data directory of the MetadataService, within that of the node.
+inline constexpr const char* kMetadataDirectoryName = "metadata";
+
+/// Records the owner of `data_directory`, whose lock the caller holds. Throws InputError, and
+/// changes nothing, if it belongs to another node or cluster.
+void claim_node_identity(const std::filesystem::path& data_directory, const std::string& node_name,
+                         const std::string& cluster_id);
+
+/// Returns the id of the cluster that the existing ones of `data_directories` belong to, or else a
+/// new id that they accept.
+std::string choose_cluster_id(const std::vector<std::filesystem::path>& data_directories);
+
+}  // namespace orbitwarp
