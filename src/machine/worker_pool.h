@@ -34,7 +34,7 @@ class WorkerPool {
     /// Exit status 0 does not prove it, since a plugin can call `exit`.
     bool is_complete;
     MachineFailed::Kind kind;
-    std::array<char, 1023> message;
+    std::array<char, 1022> message;
   };
 
   [[noreturn]] void run_child(PartitionIndex worker, int parent_pid) const;

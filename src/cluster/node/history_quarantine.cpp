@@ -105,7 +105,8 @@ void HistoryQuarantine::add_database() const {
 std::vector<std::string> HistoryQuarantine::list_files() const {
   std::vector<std::string> names;
   if (!exists(database_path_.parent_path())) return names;
-  for (const fs::path path : fs::directory_iterator(database_path_.parent_path())) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(database_path_.parent_path())) {
+    const fs::path& path = entry.path();
     if (path.extension() == kQuarantineExtension && path.stem().stem() == database_path_.filename())
       names.push_back(path.filename());
   }

@@ -52,7 +52,7 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
   std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
     const double load =
         static_cast<double>(node.second.requested_cores) / capacities.at(node.first).cores;
-    return std::tuple(!capacities.at(node.first).is_suspect, -load, node.second.cores,
+    return std::tuple(-load, !capacities.at(node.first).is_suspect, node.second.cores,
                       node.second.slots, !capacities.at(node.first).runs_etcd,
                       node.second.disk_bytes >> 30);
   });

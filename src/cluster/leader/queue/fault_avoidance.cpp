@@ -14,6 +14,8 @@ constexpr unsigned kFullSizeConnectionFailures = 3;
 /// Enough to reach one machine. A run that needs several fails after this many and its crashes.
 constexpr unsigned kMaxConnectionFailures = 12;
 constexpr unsigned kMaxLoadingAttempts = 4;
+/// Other runs wait this long for another node to show whether the run or the node is at fault.
+constexpr Milliseconds kLoadingPause = 5s;
 
 bool fits_idle_cluster(const RunDemand& demand, const NodeResources& capacities) {
   return !choose_layout(demand, capacities, capacities).layout.empty();
@@ -35,6 +37,8 @@ bool FaultAvoidance::record_failure(RunFailures& run, const MachineFailed& failu
     if (origin == FailureOrigin::kNode || origin == FailureOrigin::kLoading)
       node.count = std::max(node.count, kAvoidanceFailureCount);
     if (origin == FailureOrigin::kNode) suspect_node(name, failure.message);
+    if (origin == FailureOrigin::kLoading)
+      suspects_[name].pause_end_time = SteadyClock::now() + kLoadingPause;
     run.nodes_.push_back(std::move(node));
   }
   if (origin == FailureOrigin::kLoading) return ++run.loading_failure_count_ >= kMaxLoadingAttempts;
@@ -85,7 +89,7 @@ RunDemand FaultAvoidance::restrict_demand(RunDemand demand, const RunFailures& r
     adopt_if_fitting(shrink(candidate));
   }
   for (const auto& [name, suspect] : suspects_) {
-    if (SteadyClock::now() >= suspect.retry_time) continue;
+    if (SteadyClock::now() >= std::max(suspect.retry_time, suspect.pause_end_time)) continue;
     RunDemand candidate = demand;
     candidate.avoided_nodes.insert(name);
     adopt_if_fitting(candidate);

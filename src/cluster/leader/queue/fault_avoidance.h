@@ -60,6 +60,8 @@ class FaultAvoidance {
     std::string cause;
     Milliseconds avoidance_duration{};
     SteadyClock::time_point retry_time;
+    /// Runs also avoid the node until then, although it may have no `cause` yet.
+    SteadyClock::time_point pause_end_time;
   };
 
   void suspect_node(const std::string& name, const std::string& cause);

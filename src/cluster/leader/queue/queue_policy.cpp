@@ -105,9 +105,12 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
       // Other nodes may have become idle since it chose its victims.
       NodeResources unclaimed = free;
       for (const std::size_t other : indices) {
-        if (other != index && queue[other].layout.empty() && decisions[other].layout.empty() &&
-            queue[other].priority >= run.priority)
-          acquire_layout(unclaimed, targets[other].layout);
+        if (other == index || !queue[other].layout.empty() || !decisions[other].layout.empty() ||
+            queue[other].priority < run.priority)
+          continue;
+        // A blocked run has no target, but may have reserved any of them.
+        if (targets[other].layout.empty()) unclaimed.clear();
+        acquire_layout(unclaimed, targets[other].layout);
       }
       decision.layout = relocate_layout(target, run.demand, unclaimed);
     }
