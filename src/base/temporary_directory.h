@@ -19,12 +19,17 @@ class TemporaryDirectory {
   }
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+  ~TemporaryDirectory() {
+    if (!is_kept_) std::filesystem::remove_all(path_);
+  }
 
   const std::filesystem::path& get_path() const { return path_; }
+  /// Cancels the deletion.
+  void keep_directory() { is_kept_ = true; }
 
  private:
   std::filesystem::path path_;
+  bool is_kept_ = false;
 };
 
 }  // namespace orbitwarp

@@ -1,5 +1,6 @@
 #include "machine/machine_protocol.h"
 
+#include <array>
 #include <cerrno>
 #include <new>
 #include <system_error>
@@ -9,6 +10,13 @@
 #include "transport/peer_mesh.h"
 
 namespace orbitwarp {
+namespace {
+
+/// Encoded as arrays of bytes, since a path need not be UTF-8.
+constexpr std::array kJobPathKeys = {"input_directory", "object_directory", "credentials_directory",
+                                     "action_file"};
+
+}  // namespace
 
 ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpoint_interval_s)
 ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count)
@@ -36,9 +44,23 @@ MachineFailed::Kind classify_exception(const std::exception& error) {
   return code == ENOSPC || code == EDQUOT ? Kind::kDiskFull : Kind::kCrash;
 }
 
-std::string encode_machine_job(const MachineJob& job) { return nlohmann::json(job).dump(); }
+std::string encode_machine_job(const MachineJob& job) {
+  nlohmann::json json = job;
+  for (const char* key : kJobPathKeys) {
+    const std::string path = json.at(key);
+    json[key] = std::vector<std::uint8_t>(path.begin(), path.end());
+  }
+  return json.dump();
+}
 
-MachineJob decode_machine_job(std::string_view line) { return nlohmann::json::parse(line); }
+MachineJob decode_machine_job(std::string_view line) {
+  nlohmann::json json = nlohmann::json::parse(line);
+  for (const char* key : kJobPathKeys) {
+    const std::vector<std::uint8_t> bytes = json.at(key);
+    json[key] = std::string(bytes.begin(), bytes.end());
+  }
+  return json;
+}
 
 std::string encode_machine_report(const MachineReport& report) {
   nlohmann::json json = std::visit([](const auto& value) { return nlohmann::json(value); }, report);

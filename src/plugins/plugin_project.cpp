@@ -74,7 +74,8 @@ void create_plugin_project(SchemeKind kind, const std::string& name,
       {output_directory / (name + ".cpp"), kind_name + ".cpp.in"},
       {output_directory / (name + ".toml"), "scenario.toml.in"}};
   for (const auto& [path, template_name] : templates_by_path) {
-    if (fs::exists(path)) throw InputError("{} exists; choose another --output", path.string());
+    if (exists(fs::symlink_status(path)))
+      throw InputError("{} exists; choose another --output", path.string());
   }
 
   const bool is_topology = kind == SchemeKind::kTopology;

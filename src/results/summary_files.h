@@ -1,6 +1,7 @@
 // The text of the files that write_run_summary writes. docs/outputs.md describes them.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -13,6 +14,8 @@
 namespace orbitwarp {
 
 inline constexpr const char* kStatisticsDirectoryName = "stats";
+inline constexpr std::array kStatisticsFileNames = {"delay_histogram.csv", "epochs.csv",
+                                                    "flows.csv", "summary.json"};
 /// The version of all files of stats/.
 inline constexpr int kSummaryFormatVersion = 3;
 inline constexpr int kRunJsonFormatVersion = 1;

@@ -1,5 +1,8 @@
 #include "run/episode.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <optional>
 
 #include "base/errors.h"
@@ -14,6 +17,7 @@
 #include "scenario/document.h"
 #include "scenario/input_files.h"
 #include "scenario/limits.h"
+#include "storage/json_fields.h"
 
 namespace orbitwarp {
 namespace {
@@ -76,6 +80,16 @@ void replace_inputs(const std::filesystem::path& run_directory, const LoadedScen
   write_manifest(run_directory, manifest);
 }
 
+/// A finished episode is renamed to `output_directory`, which rename(2) refuses for a mount point.
+void check_not_mount_point(const std::filesystem::path& output_directory) {
+  struct statx status;
+  if (statx(AT_FDCWD, output_directory.c_str(), AT_SYMLINK_NOFOLLOW, 0, &status) != 0 ||
+      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0)
+    return;
+  throw InputError("output {} is a mount point; choose a new directory inside it, such as {}",
+                   output_directory.string(), (output_directory / "episode").string());
+}
+
 /// Renames `run_directory` to the first free one of OUTPUT, OUTPUT-2 and so on, and returns that
 /// suffix. A rename never replaces a run, so concurrent episodes may share `output_directory`.
 std::string publish_run(const std::filesystem::path& run_directory,
@@ -106,24 +120,24 @@ std::string describe_episode(const EpisodeRequest& request) {
   if (is_handover && terminal_count == 0)
     throw InputError("{} has no terminals to hand over", request.scenario_file.string());
   if (!request.output_directory.empty()) {
+    check_not_mount_point(request.output_directory);
     check_action_file_size(
         loaded, is_handover ? sizeof(NodeId) * terminal_count * scenario.terminals.antennas
                             : sizeof(Weight) * count_max_directed_links(scenario));
   }
-  return nlohmann::json{{"seed", scenario.seed},
-                        {"input_hash", hash_input_files(loaded.bundle)},
-                        {"epoch_count", scenario.get_epoch_count()},
-                        {"satellite_count", scenario.get_satellite_count()},
-                        {"first_terminal", scenario.get_router_count()},
-                        {"terminal_count", terminal_count},
-                        {"antenna_count", scenario.terminals.antennas},
-                        {"has_beams", scenario.beams.has_value()},
-                        {"max_terminals_per_satellite",
-                         scenario.handover.max_terminals_per_satellite.value_or(terminal_count)},
-                        {"max_candidates", estimate_max_candidate_count(scenario)},
-                        {"max_links", count_max_directed_links(scenario)},
-                        {"warnings", loaded.warnings}}
-      .dump();
+  return encode_json({{"seed", scenario.seed},
+                      {"input_hash", hash_input_files(loaded.bundle)},
+                      {"epoch_count", scenario.get_epoch_count()},
+                      {"satellite_count", scenario.get_satellite_count()},
+                      {"first_terminal", scenario.get_router_count()},
+                      {"terminal_count", terminal_count},
+                      {"antenna_count", scenario.terminals.antennas},
+                      {"has_beams", scenario.beams.has_value()},
+                      {"max_terminals_per_satellite",
+                       scenario.handover.max_terminals_per_satellite.value_or(terminal_count)},
+                      {"max_candidates", estimate_max_candidate_count(scenario)},
+                      {"max_links", count_max_directed_links(scenario)},
+                      {"warnings", loaded.warnings}});
 }
 
 void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_stopped) {
@@ -134,11 +148,12 @@ void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_
     throw InputError("{} or a file that it names has changed since the environment was created",
                      request.scenario_file.string());
   }
+  if (is_saved) check_not_mount_point(output_directory);
   // The inputs are complete only at the end, so the run gets its name then.
   const std::filesystem::path parent =
       is_saved ? absolute(output_directory).parent_path() : std::filesystem::temp_directory_path();
   if (!exists(parent)) create_directories_durably(parent);
-  const TemporaryDirectory staging(parent);
+  TemporaryDirectory staging(parent);
   std::optional<SyncSuspension> sync_suspension(std::in_place);
   const LocalRunRequest run{
       .output_directory = staging.get_path() / "run",
@@ -178,7 +193,15 @@ void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_
   }
   sync_suspension.reset();
   PolicyMessage message;
-  message.set_values({{"suffix", publish_run(run.output_directory, absolute(output_directory))}});
+  try {
+    message.set_values({{"suffix", publish_run(run.output_directory, absolute(output_directory))}});
+  } catch (const std::system_error& error) {
+    // The rename may have succeeded before the sync failed.
+    if (!exists(run.output_directory)) throw;
+    staging.keep_directory();
+    throw Error("cannot save the episode as {}: {}; it is kept in {}", output_directory.string(),
+                error.code().message(), run.output_directory.string());
+  }
   message.send_message();
 }
 

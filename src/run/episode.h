@@ -28,7 +28,8 @@ struct EpisodeRequest {
 /// Validates `request`, and returns the sizes of its observations and its warnings, as JSON.
 std::string describe_episode(const EpisodeRequest& request);
 
-/// Throws Error, and leaves no file, if the run fails, `is_stopped()` or the policy disconnects.
+/// Throws Error, and leaves no file, if the run fails, `is_stopped()` or the policy disconnects. A
+/// finished run that cannot be renamed to its output directory is kept, and the error names it.
 void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_stopped);
 
 }  // namespace orbitwarp

@@ -6,7 +6,6 @@
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "base/parallel.h"
-#include "results/run_statistics.h"
 #include "run/local_generation.h"
 #include "run/run_directory.h"
 #include "run/time_ranges/local_range_host.h"
@@ -99,8 +98,9 @@ class LocalRun {
       manifest_ = *saved;
       if (!manifest_.is_finished()) ++manifest_.execution.restarts;
     } else {
+      directory_.check_unused();
       manifest_.execution = {.processes = layout_.machine.process_count, .machines = 1};
-      write_manifest(directory_.get_path(), manifest_);
+      directory_.commit_manifest(manifest_);
       crash_at_failpoint("run_after_first_manifest");
     }
     previous_wall_s_ = manifest_.execution.wall_s;
@@ -118,14 +118,14 @@ class LocalRun {
         throw Error("{}; free disk space, then continue with --resume", failure->message);
       }
       if (const auto reason = restart_policy.record_failure(*failure, manifest_.get_end_epoch())) {
-        write_run_summary(directory_.get_path(), manifest_.execution);
+        directory_.write_summary(manifest_.execution);
         throw Error("the run failed: {}", *reason);
       }
       ++manifest_.execution.restarts;
       is_stopped_ = !observer_(get_status(RunState::kRecovering, failure->message));
     }
     crash_at_failpoint("run_before_summary");
-    write_run_summary(directory_.get_path(), manifest_.execution);
+    directory_.write_summary(manifest_.execution);
     return get_status(manifest_.is_finished() ? RunState::kFinished : RunState::kCancelled);
   }
 
@@ -169,7 +169,7 @@ class LocalRun {
     manifest_.execution.processes = layout_.machine.process_count;
     manifest_.execution.wall_s = previous_wall_s_ + get_elapsed_s(start_time_);
     crash_at_failpoint("run_before_commit");
-    write_manifest(directory_.get_path(), manifest_);
+    directory_.commit_manifest(manifest_);
     crash_at_failpoint("run_after_commit");
     for (const ObjectInfo& object : superseded_objects) {
       std::filesystem::remove(directory_.get_object_directory() / object.name);

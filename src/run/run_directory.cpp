@@ -1,41 +1,59 @@
 #include "run/run_directory.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
+#include <regex>
 #include <set>
-#include <thread>
 
 #include "base/errors.h"
 #include "base/version.h"
-#include "run/timing.h"
+#include "results/summary_files.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {
 
-/// Long enough for a process that was just killed to release the lock.
-constexpr Milliseconds kLockTimeout = 300ms;
+constexpr const char* kRunJsonFileName = "run.json";
 
-FileDescriptor lock_directory(const std::filesystem::path& path) {
-  FileDescriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
-  const SteadyClock::time_point start_time = SteadyClock::now();
-  while (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) throw_system_error("cannot lock " + path.string());
-    if (has_elapsed(start_time, kLockTimeout)) {
-      throw InputError("another orbitwarp process is writing to {}", path.string());
-    }
-    std::this_thread::sleep_for(10ms);
+using FileNames = std::set<std::string>;
+
+std::filesystem::path create_output_directory(const std::filesystem::path& path) {
+  try {
+    std::filesystem::path absolute_path = std::filesystem::absolute(path);
+    create_directories_durably(absolute_path);
+    return absolute_path;
+  } catch (const std::system_error& error) {
+    throw InputError("cannot create the output directory {}: {}", path.string(),
+                     error.code().message());
   }
-  return directory;
 }
 
-void remove_other_files(const std::filesystem::path& directory,
-                        const std::vector<ObjectInfo>& objects) {
-  std::set<std::string> names;
+FileNames list_names(const std::vector<ObjectInfo>& objects) {
+  FileNames names;
   for (const ObjectInfo& object : objects) names.insert(object.name);
+  return names;
+}
+
+/// NAME if `file_name` is NAME.THREAD_ID.tmp, and otherwise empty.
+std::string get_final_name(const std::string& file_name) {
+  static const std::regex pattern(R"((.+)\.\d+\.tmp)");
+  std::smatch match;
+  return std::regex_match(file_name, match, pattern) ? match.str(1) : "";
+}
+
+/// EPOCH-GENERATION, then the numbers of the range or machine, then the kind.
+bool is_object_name(const std::string& file_name) {
+  static const std::regex pattern(
+      R"(\d{8,}-g\d+-[0-9a-f]{16}(-r?\d+)+\.(trace|statistics|checkpoint))");
+  return std::regex_match(file_name, pattern);
+}
+
+/// Appends the regular files of `directory` whose names satisfy `predicate` to `paths`.
+void collect_files(const std::filesystem::path& directory,
+                   const std::function<bool(const std::string&)>& predicate,
+                   std::vector<std::filesystem::path>& paths) {
+  if (!is_directory(directory)) return;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (!names.contains(entry.path().filename())) std::filesystem::remove(entry);
+    if (predicate(entry.path().filename()) && is_regular_file(entry.symlink_status()))
+      paths.push_back(entry);
   }
 }
 
@@ -56,20 +74,16 @@ Manifest create_initial_manifest(const LoadedScenario& loaded) {
   return manifest;
 }
 
-RunDirectory::RunDirectory(const std::filesystem::path& path) {
-  try {
-    path_ = std::filesystem::absolute(path);
-    create_directories_durably(path_);
-  } catch (const std::system_error& error) {
-    throw InputError("cannot create the output directory {}: {}", path.string(),
-                     error.code().message());
-  }
-  lock_ = lock_directory(path_);
+RunDirectory::RunDirectory(const std::filesystem::path& path)
+    : path_(create_output_directory(path)), lock_(path_) {}
+
+void RunDirectory::check_unused() const {
   if (exists(path_ / kManifestFileName)) return;
-  for (const char* name : {kInputDirectoryName, kObjectDirectoryName, "stats", "run.json"}) {
+  for (const char* name : {kInputDirectoryName, kObjectDirectoryName, kStatisticsDirectoryName,
+                           kRunJsonFileName, kManifestFileName}) {
     if (exists(symlink_status(path_ / name))) {
       throw InputError("{} already exists and would be overwritten; choose another --output",
-                       (path / name).string());
+                       (path_ / name).string());
     }
   }
 }
@@ -79,20 +93,47 @@ std::optional<Manifest> RunDirectory::find_manifest() const {
   return read_manifest(path_);
 }
 
+void RunDirectory::commit_manifest(const Manifest& manifest, const std::string& source_run) const {
+  lock_.replace_file(kManifestFileName, [&](const std::filesystem::path& directory) {
+    write_manifest(directory, manifest, source_run);
+  });
+}
+
+void RunDirectory::write_summary(const RunInfo& info) const {
+  lock_.check_ownership();
+  write_run_summary(path_, info);
+}
+
 void RunDirectory::write_inputs(const InputBundle& bundle) const {
+  lock_.check_ownership();
   create_directories_durably(get_input_directory());
   create_directories_durably(get_object_directory());
   write_input_files(get_input_directory(), bundle);
 }
 
 void RunDirectory::remove_unreferenced_files(const Manifest& manifest) const {
-  remove_other_files(get_input_directory(), manifest.inputs);
-  remove_other_files(get_object_directory(), manifest.list_objects());
-  for (const auto& entry : std::filesystem::directory_iterator(path_)) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(kManifestFileName) && name.ends_with(".tmp"))
-      std::filesystem::remove(entry);
-  }
+  std::vector<std::filesystem::path> paths;
+  const auto collect_temporary_files = [&](const std::filesystem::path& directory,
+                                           const FileNames& names) {
+    collect_files(
+        directory, [&](const std::string& name) { return names.contains(get_final_name(name)); },
+        paths);
+  };
+  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName});
+  collect_temporary_files(get_input_directory(), list_names(manifest.inputs));
+  collect_temporary_files(path_ / kStatisticsDirectoryName,
+                          FileNames(kStatisticsFileNames.begin(), kStatisticsFileNames.end()));
+  const FileNames object_names = list_names(manifest.list_objects());
+  collect_files(
+      get_object_directory(),
+      [&](const std::string& name) {
+        return !object_names.contains(name) &&
+               (is_object_name(name) || is_object_name(get_final_name(name)));
+      },
+      paths);
+  // After the listing, so that `paths` has no file of a later writer.
+  lock_.check_ownership();
+  for (const std::filesystem::path& path : paths) std::filesystem::remove(path);
 }
 
 }  // namespace orbitwarp

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/files.h"
+#include "run/directory_lock.h"
 #include "scenario/loader.h"
 #include "storage/manifest.h"
 
@@ -20,8 +20,7 @@ Manifest create_initial_manifest(const LoadedScenario& loaded);
 /// is the first file written, so that a directory identifies its run after a crash at any moment.
 class RunDirectory {
  public:
-  /// Creates and locks `path`. Throws InputError if another process has locked it, or if it has no
-  /// manifest but other files that a run would overwrite.
+  /// Creates and locks `path`. Throws InputError if another process has locked it.
   explicit RunDirectory(const std::filesystem::path& path);
 
   const std::filesystem::path& get_path() const { return path_; }
@@ -30,15 +29,26 @@ class RunDirectory {
 
   std::optional<Manifest> find_manifest() const;
 
+  /// Throws InputError if the directory has no manifest, but files that a run would overwrite.
+  void check_unused() const;
+
+  /// See write_manifest. This and the next three throw Error if another process has taken over the
+  /// directory.
+  void commit_manifest(const Manifest& manifest, const std::string& source_run = "") const;
+
+  /// See write_run_summary.
+  void write_summary(const RunInfo& info) const;
+
   /// Creates input/ and objects/, and writes the files of `bundle` that are missing or different.
   void write_inputs(const InputBundle& bundle) const;
 
   /// Removes the objects that `manifest` does not name, and temporary files that a crash left.
+  /// Files with names that the program does not generate stay.
   void remove_unreferenced_files(const Manifest& manifest) const;
 
  private:
-  std::filesystem::path path_;
-  FileDescriptor lock_;
+  const std::filesystem::path path_;
+  const DirectoryLock lock_;
 };
 
 }  // namespace orbitwarp

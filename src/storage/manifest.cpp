@@ -12,6 +12,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr int kManifestFormatVersion = 1;
+constexpr const char* kSourceRunKey = "source_run";
 constexpr std::array<std::string_view, 3> kModeNames = {"partitioned", "replicated", "time_ranges"};
 
 }  // namespace
@@ -80,8 +81,16 @@ Manifest read_manifest(const std::filesystem::path& run_directory) {
   }
 }
 
-void write_manifest(const std::filesystem::path& run_directory, const Manifest& manifest) {
-  write_json_file(run_directory / kManifestFileName, kManifestFormatVersion, manifest);
+void write_manifest(const std::filesystem::path& run_directory, const Manifest& manifest,
+                    const std::string& source_run) {
+  nlohmann::json json = manifest;
+  if (!source_run.empty()) json[kSourceRunKey] = source_run;
+  write_json_file(run_directory / kManifestFileName, kManifestFormatVersion, std::move(json));
+}
+
+std::string read_source_run(const std::filesystem::path& run_directory) {
+  return read_json_file(run_directory / kManifestFileName, kManifestFormatVersion)
+      .value(kSourceRunKey, "");
 }
 
 }  // namespace orbitwarp

@@ -102,6 +102,10 @@ void from_json(const nlohmann::json& json, Manifest& manifest);
 
 /// Throws InputError without a manifest, and Error if it is corrupt or has another format version.
 Manifest read_manifest(const std::filesystem::path& run_directory);
-void write_manifest(const std::filesystem::path& run_directory, const Manifest& manifest);
+/// `source_run` identifies the run on a cluster that the directory was fetched from, if any.
+void write_manifest(const std::filesystem::path& run_directory, const Manifest& manifest,
+                    const std::string& source_run = "");
+/// The `source_run` of the directory's manifest.
+std::string read_source_run(const std::filesystem::path& run_directory);
 
 }  // namespace orbitwarp

@@ -24,7 +24,7 @@ bool is_comparison_file(const std::filesystem::path& path) {
 }  // namespace
 
 void check_comparison_path(const std::filesystem::path& path) {
-  if (is_directory(path) ||
+  if (is_directory(path) || (is_symlink(path) && !exists(path)) ||
       (is_regular_file(path) && file_size(path) > 0 && !is_comparison_file(path))) {
     throw InputError("{} exists and is not an earlier report; move it, or choose another --output",
                      path.string());

@@ -3,31 +3,18 @@
 #include <sstream>
 
 #include "base/nonce.h"
-#include "base/parallel.h"
 #include "cluster/client/leader_connection.h"
+#include "cluster/client/run_fetch.h"
 #include "cluster/input_bundle_codec.h"
-#include "cluster/object_download.h"
 #include "plan/route_profile.h"
-#include "results/run_statistics.h"
 #include "run/run_directory.h"
 
 namespace orbitwarp {
 namespace {
 
-constexpr unsigned kParallelDownloads = 8;
 constexpr std::uint32_t kRunsPerPage = 1000;
 /// The tags are in the run's record, which every commit rewrites.
 constexpr std::size_t kMaxSettingBytes = 200;
-
-void check_fetch_target(const RunDirectory& directory, const Manifest& fetched) {
-  const std::optional<Manifest> existing = directory.find_manifest();
-  if (existing &&
-      (existing->inputs != fetched.inputs || existing->model_version != fetched.model_version ||
-       existing->committed_ns > fetched.committed_ns || !existing->checkpoints.empty())) {
-    throw InputError("{} holds another run; choose another --output",
-                     directory.get_path().string());
-  }
-}
 
 RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
   const RunEstimate estimate = estimate_run_without_plugins(scenario);
@@ -125,31 +112,9 @@ RunStatus ClusterClient::wait_for_run(const std::string& run_id, const StatusObs
 }
 
 TimeNs ClusterClient::fetch_run(const std::string& run_id,
-                                const std::filesystem::path& output_directory) {
+                                const std::filesystem::path& output_directory, FetchMode mode) {
   get_run_status(run_id);  // An unknown run must not create the directory.
-  const RunDirectory directory(output_directory);
-  RpcClientPool& clients = leader_->get_clients();
-  Manifest manifest;
-  retry_while_unavailable([&] {
-    const SavedOutput output = leader_->call_leader(LocateOutputRequest{run_id});
-    manifest = output.manifest;
-    check_fetch_target(directory, manifest);
-    if (!directory.find_manifest()) {
-      write_manifest(directory.get_path(), {.model_version = manifest.model_version,
-                                            .duration_ns = manifest.duration_ns,
-                                            .inputs = manifest.inputs});
-    }
-    directory.write_inputs(
-        decode_input_bundle(download_bytes(clients, run_id, output.input_bundle)));
-    run_in_parallel(output.objects.size(), kParallelDownloads, [&](std::size_t index, unsigned) {
-      download_file(clients, run_id, output.objects[index], directory.get_object_directory(),
-                    /*max_stripe_count=*/1);
-    });
-  });
-  write_manifest(directory.get_path(), manifest);
-  directory.remove_unreferenced_files(manifest);
-  write_run_summary(directory.get_path(), manifest.execution);
-  return manifest.committed_ns;
+  return download_run(*leader_, run_id, output_directory, mode);
 }
 
 bool ClusterClient::cancel_run(const std::string& run_id, const RunFilter& filter) {

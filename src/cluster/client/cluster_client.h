@@ -20,6 +20,14 @@ struct SubmittedRun {
   RunDemand demand;
 };
 
+/// Which saved output a fetch may replace.
+enum class FetchMode : std::uint8_t {
+  /// Only that of an earlier fetch of the same run.
+  kKeepOtherRuns,
+  /// That of any run with the same inputs that has not saved more. For a sweep's own directories.
+  kReplaceEqualInputs,
+};
+
 /// Submits and manages the runs of a cluster. Each call retries through a change of the leader, and
 /// throws Error if the cluster stays unavailable. An unknown run id is an InputError. Thread-safe.
 class ClusterClient {
@@ -52,7 +60,8 @@ class ClusterClient {
 
   /// Writes all that is saved so far to `output_directory`, and returns its simulated time. A
   /// repeated fetch into one directory transfers only what is missing.
-  TimeNs fetch_run(const std::string& run_id, const std::filesystem::path& output_directory);
+  TimeNs fetch_run(const std::string& run_id, const std::filesystem::path& output_directory,
+                   FetchMode mode = FetchMode::kKeepOtherRuns);
 
   // These two return false, and change nothing, if the run does not match `filter`.
 

@@ -100,7 +100,8 @@ class ClusterExecutor {
       return;
     }
     try {
-      client_.fetch_run(status.id, request_.output_directory / run.name);
+      client_.fetch_run(status.id, request_.output_directory / run.name,
+                        FetchMode::kReplaceEqualInputs);
       progress_.record_success(run);
     } catch (const std::exception& error) {
       progress_.record_failure(run,

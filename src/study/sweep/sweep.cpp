@@ -33,7 +33,7 @@ void check_directory_unused(const std::filesystem::path& directory,
   std::vector<std::string> names = {kManifestFileName, kReportFileName};
   for (const SweepRun& run : runs) names.push_back(run.name);
   for (const std::string& name : names) {
-    if (!exists(directory / name)) continue;
+    if (!exists(symlink_status(directory / name))) continue;
     throw InputError("{} holds no sweep, but already has {}; choose another --output",
                      directory.string(), name);
   }
@@ -72,9 +72,11 @@ void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan)
 void run_sweep(const SweepRequest& request) {
   const std::filesystem::path& directory = request.output_directory;
   std::vector<SweepRun> runs = expand_sweep(request, read_sweep_plan(directory).model_version);
+  // Before the lock, which writes to the directory.
+  if (read_sweep_plan(directory).runs.empty()) check_directory_unused(directory, runs);
   const RunDirectory locked_directory(directory);
+  locked_directory.check_unused();
   const SweepPlan saved_plan = read_sweep_plan(directory);
-  if (saved_plan.runs.empty()) check_directory_unused(directory, runs);
   check_model_unchanged(directory, saved_plan, runs);
   const SweepPlan plan = save_sweep_plan(directory, std::move(runs));
 

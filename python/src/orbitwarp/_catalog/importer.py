@@ -1,6 +1,7 @@
 """The import-catalog command."""
 
 import collections
+import os
 import re
 import statistics
 import sys
@@ -47,11 +48,12 @@ def _write_files(output_directory: Path, files: Mapping[str, str]) -> None:
     if output_directory.exists() and not output_directory.is_dir():
         raise InputError(f"--output {output_directory} is not a directory")
     for name in reversed(list(files)):
-        if (output_directory / name).exists():
+        if os.path.lexists(output_directory / name):
             raise InputError(f"{output_directory / name} already exists; choose another --output")
     output_directory.mkdir(parents=True, exist_ok=True)
     for name, text in files.items():
-        (output_directory / name).write_text(text, encoding="utf-8")
+        with open(output_directory / name, "x", encoding="utf-8") as file:
+            file.write(text)
 
 
 def _print_summary(
