@@ -17,7 +17,7 @@ inline constexpr const char* kStatisticsDirectoryName = "stats";
 inline constexpr std::array kStatisticsFileNames = {"delay_histogram.csv", "epochs.csv",
                                                     "flows.csv", "summary.json"};
 /// The version of all files of stats/.
-inline constexpr int kSummaryFormatVersion = 3;
+inline constexpr int kSummaryFormatVersion = 4;
 inline constexpr int kRunJsonFormatVersion = 1;
 
 /// What the link blocks of one epoch add to its statistics.
