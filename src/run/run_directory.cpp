@@ -79,6 +79,8 @@ RunDirectory::RunDirectory(const std::filesystem::path& path)
 
 void RunDirectory::check_unused() const {
   if (exists(path_ / kManifestFileName)) return;
+  if (exists(path_ / kSweepPlanFileName))
+    throw InputError("{} holds a sweep; choose another --output", path_.string());
   for (const char* name : {kInputDirectoryName, kObjectDirectoryName, kStatisticsDirectoryName,
                            kRunJsonFileName, kManifestFileName}) {
     if (exists(symlink_status(path_ / name))) {

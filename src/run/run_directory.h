@@ -10,6 +10,9 @@
 
 namespace orbitwarp {
 
+/// Marks the output directory of a sweep.
+inline constexpr const char* kSweepPlanFileName = "sweep.json";
+
 /// Writes the files of `bundle` that are missing or different.
 void write_input_files(const std::filesystem::path& directory, const InputBundle& bundle);
 
@@ -29,7 +32,8 @@ class RunDirectory {
 
   std::optional<Manifest> find_manifest() const;
 
-  /// Throws InputError if the directory has no manifest, but files that a run would overwrite.
+  /// Throws InputError if the directory has no manifest, but a sweep or files that a run would
+  /// overwrite.
   void check_unused() const;
 
   /// See write_manifest. This and the next three throw Error if another process has taken over the

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -20,7 +22,7 @@ class TerrestrialLinkReader {
   void read_table(const TableReader& table) {
     table.allow_keys({"name", "pairs", "max_distance_km", "delay_ms", "path_stretch", "rate_mbps",
                       "queue_bytes", "loss_probability"});
-    table.read_name(fmt::format("terrestrial-{}", scenario_.terrestrial_tables.size()));
+    names_.push_back(table.read_name(fmt::format("terrestrial-{}", names_.size())));
     const std::int64_t rate_bps = read_rate_bps(table, "rate_mbps", 10'000'000'000);
     scenario_.terrestrial_tables.push_back({rate_bps, read_queue_bytes(table, {rate_bps}),
                                             table.read_number("loss_probability", {0, 1}, 0)});
@@ -32,6 +34,8 @@ class TerrestrialLinkReader {
       link_gateways_to_servers(table, delay);
     }
   }
+
+  const std::vector<std::string>& get_table_names() const { return names_; }
 
   std::vector<TerrestrialLink> list_links() const {
     std::vector<TerrestrialLink> links;
@@ -114,6 +118,7 @@ class TerrestrialLinkReader {
 
   Scenario& scenario_;
   SiteIndex sites_;
+  std::vector<std::string> names_;
   std::map<Ends, TerrestrialLink> links_;
   /// Over all tables without `pairs`.
   std::int64_t pair_count_ = 0;
@@ -132,6 +137,11 @@ void read_terrestrial_links(const TableReader& root, Scenario& scenario) {
   }
   TerrestrialLinkReader reader(scenario);
   for (const TableReader& table : tables) reader.read_table(table);
+  // The keys of a named table do not show its index.
+  if (tables.size() > 1) {
+    root.record_default("terrestrial_links.order",
+                        fmt::format("[{}]", fmt::join(reader.get_table_names(), ", ")));
+  }
   scenario.terrestrial_links = reader.list_links();
 }
 

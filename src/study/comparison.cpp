@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "study/comparison_warnings.h"
+#include "study/variant_settings.h"
 
 namespace orbitwarp {
 namespace {
@@ -167,6 +168,7 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   std::erase_if(runs, [](const RunMetrics& run) { return run.simulated_ns == 0; });
   if (runs.empty()) throw InputError("no run has statistics yet");
   check_model_versions(runs, comparison.warnings);
+  normalize_paths(runs);
   comparison.varied_keys = find_varied_keys(runs);
   for (RunMetrics& run : runs) {
     Variant& variant = find_or_add_variant(comparison, run);

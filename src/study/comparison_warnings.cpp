@@ -47,6 +47,24 @@ void check_packets_in_flight(const Variant& variant, std::vector<std::string>& w
       describe_variant(variant), fmt::join(shares, ", ")));
 }
 
+/// The random draws of a traffic table depend on its index.
+void check_table_indices(const std::vector<Variant>& variants, std::vector<std::string>& warnings) {
+  std::map<std::string, std::size_t> first_indices;
+  std::set<std::string> moved_names;
+  for (const Variant& variant : variants) {
+    const std::vector<TrafficMetrics>& tables = variant.runs.front().traffic;
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      if (first_indices.try_emplace(tables[index].name, index).first->second != index)
+        moved_names.insert(tables[index].name);
+    }
+  }
+  if (moved_names.empty()) return;
+  warnings.push_back(
+      fmt::format("the variants list {} at different indices of [[traffic]], so one seed gives "
+                  "them different flows; list common tables first, in one order",
+                  fmt::join(moved_names, ", ")));
+}
+
 }  // namespace
 
 std::vector<std::string> list_variant_warnings(const std::vector<Variant>& variants) {
@@ -63,6 +81,7 @@ std::vector<std::string> list_variant_warnings(const std::vector<Variant>& varia
     if (const auto warning = describe_missing_warmup(run.traits)) warmup_warnings.insert(*warning);
     measured_times_ns.insert(run.duration_ns - run.traits.warmup_ns);
   }
+  check_table_indices(variants, warnings);
   warnings.insert(warnings.end(), warmup_warnings.begin(), warmup_warnings.end());
   if (measured_times_ns.size() > 1) {
     warnings.emplace_back(

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "results/summary_files.h"
 #include "scenario/csv_tokenizer.h"
+#include "study/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {
@@ -18,9 +19,15 @@ bool parse_field(const std::string& field, double& value) {
   return std::from_chars(field.data(), end, value).ptr == end;
 }
 
-Bytes derive_statistics_file(const std::filesystem::path& path) {
-  const RunReader reader(path.parent_path().parent_path());
-  return format_statistics_files(reader, reader.read_statistics()).at(path.filename());
+/// A run writes its summary only when its process ends, and after its other files.
+bool has_summary_of_time(const std::filesystem::path& run_directory, TimeNs time_ns) {
+  bool is_match = false;
+  if (const std::filesystem::path path = run_directory / kSummaryPath; exists(path)) {
+    visit_json_file(path, kSummaryFormatVersion, [&](const nlohmann::json& summary) {
+      is_match = summary.at("simulated_ns").get<TimeNs>() == time_ns;
+    });
+  }
+  return is_match;
 }
 
 /// Format versions 3 and 4 changed only the goodput of traffic that is not measured for the whole
@@ -51,20 +58,53 @@ void visit_json_file(const std::filesystem::path& path, int max_format_version,
   }
 }
 
-void visit_summary(const std::filesystem::path& run_directory,
-                   const std::function<void(const nlohmann::json&)>& visit_content) {
-  const std::filesystem::path path = run_directory / kSummaryPath;
-  visit_json_file(path, kSummaryFormatVersion, [&](const nlohmann::json& stored) {
-    visit_content(has_redefined_metrics(stored)
-                      ? nlohmann::json::parse(derive_statistics_file(path))
-                      : stored);
-  });
+RunFiles::RunFiles(std::filesystem::path run_directory) : directory_(std::move(run_directory)) {
+  const Manifest manifest = read_manifest(directory_);
+  // A copy without its objects cannot be resumed.
+  const bool can_change = !manifest.is_finished() && exists(directory_ / kObjectDirectoryName);
+  if (can_change || !has_summary_of_time(directory_, manifest.committed_ns))
+    snapshot_ = read_run_snapshot(directory_);
 }
 
-void visit_csv_rows(const std::filesystem::path& path, const std::vector<std::string>& columns,
-                    const std::function<void(std::span<const double>)>& visit_row) {
-  const Bytes text = read_statistics_format_version(path.parent_path()) == 1
-                         ? derive_statistics_file(path)
+std::shared_ptr<const RunSnapshot> RunFiles::open_snapshot() const {
+  return snapshot_ ? snapshot_ : read_run_snapshot(directory_);
+}
+
+Bytes RunFiles::derive_statistics_file(const std::string& name) const {
+  const std::shared_ptr<const RunSnapshot> snapshot = open_snapshot();
+  return format_statistics_files(snapshot->reader, snapshot->statistics).at(name);
+}
+
+void RunFiles::visit_summary(const JsonVisitor& visit_content) const {
+  const auto visit_derived = [&] {
+    visit_content(nlohmann::json::parse(derive_statistics_file("summary.json")));
+  };
+  if (snapshot_) return visit_derived();
+  visit_json_file(directory_ / kSummaryPath, kSummaryFormatVersion,
+                  [&](const nlohmann::json& stored) {
+                    if (has_redefined_metrics(stored)) return visit_derived();
+                    visit_content(stored);
+                  });
+}
+
+void RunFiles::visit_run_json(const JsonVisitor& visit_content) const {
+  if (!snapshot_)
+    return visit_json_file(directory_ / "run.json", kRunJsonFormatVersion, visit_content);
+  const auto& [reader, statistics] = *snapshot_;
+  Bytes text;
+  write_run_json(reader.get_manifest().execution,
+                 std::span(statistics.profiles).first(reader.get_epoch_count()),
+                 statistics.sum_epochs(0, reader.get_epoch_count()).packet_events,
+                 [&](ByteView part) { text.append(part); });
+  visit_content(nlohmann::json::parse(text));
+}
+
+void RunFiles::visit_epoch_rows(
+    const std::vector<std::string>& columns,
+    const std::function<void(std::span<const double>)>& visit_row) const {
+  const std::filesystem::path path = directory_ / kStatisticsDirectoryName / "epochs.csv";
+  const Bytes text = snapshot_ || read_statistics_format_version(path.parent_path()) == 1
+                         ? derive_statistics_file(path.filename())
                          : read_file(path);
   CsvTokenizer tokenizer(text, ',', 0);
   std::vector<std::string> fields;

@@ -3,10 +3,13 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
 #include <vector>
+
+#include "base/bytes.h"
 
 namespace orbitwarp {
 
@@ -17,16 +20,36 @@ inline constexpr const char* kSummaryPath = "stats/summary.json";
 void visit_json_file(const std::filesystem::path& path, int max_format_version,
                      const std::function<void(const nlohmann::json&)>& visit_content);
 
-// The functions below read a file of stats/ in the current format. For a run with an earlier
-// format, they derive it from the run's objects, so that all runs have the same definitions.
+struct RunSnapshot;
 
-/// Like visit_json_file, for kSummaryPath.
-void visit_summary(const std::filesystem::path& run_directory,
-                   const std::function<void(const nlohmann::json&)>& visit_content);
+/// The derived files of one run, all for the same committed time and in the current format. They
+/// come from the run's objects if the stored files are older than the manifest, have other
+/// definitions, or may change because the run is unfinished.
+class RunFiles {
+ public:
+  using JsonVisitor = std::function<void(const nlohmann::json&)>;
 
-/// Calls `visit_row` with the values of the numeric `columns` in each row of a CSV file. An empty
-/// field reads as 0. Throws InputError, naming `path`, if a field is missing or not a number.
-void visit_csv_rows(const std::filesystem::path& path, const std::vector<std::string>& columns,
-                    const std::function<void(std::span<const double>)>& visit_row);
+  /// The run must have committed an epoch.
+  explicit RunFiles(std::filesystem::path run_directory);
+
+  /// The run at the time of the files.
+  std::shared_ptr<const RunSnapshot> open_snapshot() const;
+
+  // Like visit_json_file, for kSummaryPath and run.json.
+  void visit_summary(const JsonVisitor& visit_content) const;
+  void visit_run_json(const JsonVisitor& visit_content) const;
+
+  /// Calls `visit_row` with the values of the numeric `columns` in each row of stats/epochs.csv. An
+  /// empty field reads as 0. Throws InputError if a field is missing or not a number.
+  void visit_epoch_rows(const std::vector<std::string>& columns,
+                        const std::function<void(std::span<const double>)>& visit_row) const;
+
+ private:
+  Bytes derive_statistics_file(const std::string& name) const;
+
+  std::filesystem::path directory_;
+  /// Null if the stored files are final.
+  std::shared_ptr<const RunSnapshot> snapshot_;
+};
 
 }  // namespace orbitwarp

@@ -4,7 +4,7 @@
 
 #include "scenario/model_changes.h"
 #include "storage/manifest.h"
-#include "study/run_files.h"
+#include "study/variant_settings.h"
 
 namespace orbitwarp {
 namespace {
@@ -34,37 +34,27 @@ void read_summary(const nlohmann::json& summary, RunMetrics& run) {
   }
 }
 
-/// The actions of one policy differ between seeds, so its name identifies the variant instead.
-void name_replay_by_policy(Settings& settings, const std::string& kind) {
-  const auto policy = settings.extract(kind + ".replay.policy");
-  if (!policy || policy.mapped().empty()) return;
-  std::string& scheme = settings.at(kind + ".scheme");
-  if (scheme == "replay") scheme = "policy " + policy.mapped();
-  settings.erase(kind + ".replay.actions");
-}
-
 }  // namespace
 
 RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
-  const int model_version = read_manifest(run_directory).model_version;
-  LoadedScenario loaded = load_stored_inputs(run_directory / kInputDirectoryName, model_version);
+  const Manifest manifest = read_manifest(run_directory);
+  const int model_version = manifest.model_version;
+  const LoadedScenario loaded =
+      load_stored_inputs(run_directory / kInputDirectoryName, model_version);
   RunMetrics run{.directory = run_directory,
                  .scenario_name = loaded.scenario.name,
                  .seed = loaded.scenario.seed,
-                 .settings = std::move(loaded.settings),
+                 .settings = list_variant_settings(loaded),
                  .traits = get_scenario_traits(loaded.scenario),
                  .model_version = model_version,
                  .model_changes = describe_model_changes(loaded.scenario, model_version),
                  .duration_ns = loaded.scenario.duration_ns,
                  .traced_flows = loaded.scenario.output.trace_flows,
-                 .gateways_relay = loaded.scenario.gateways.relay};
-  run.settings.erase("name");
-  run.settings.erase("seed");
-  for (const std::string kind : {"handover", "routing"}) name_replay_by_policy(run.settings, kind);
-
-  if (exists(run_directory / kSummaryPath)) {
-    visit_summary(run_directory,
-                  [&](const nlohmann::json& summary) { read_summary(summary, run); });
+                 .relay_count = loaded.scenario.get_relay_count()};
+  if (manifest.committed_ns > 0) {
+    run.files.emplace(run_directory).visit_summary([&](const nlohmann::json& summary) {
+      read_summary(summary, run);
+    });
   }
   return run;
 }

@@ -3,11 +3,13 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "orbitwarp/types.h"
 #include "study/metrics.h"
+#include "study/run_files.h"
 #include "study/scenario_traits.h"
 
 namespace orbitwarp {
@@ -33,7 +35,7 @@ struct RunMetrics {
   int model_version = 0;
   /// The result of describe_model_changes: empty if this program gives the same run.
   std::string model_changes;
-  /// 0 for a run that has not written any statistics.
+  /// 0 for a run that has not committed an epoch.
   TimeNs simulated_ns = 0;
   TimeNs duration_ns = 0;
   std::string digest;
@@ -41,12 +43,15 @@ struct RunMetrics {
   std::vector<TrafficMetrics> traffic;
   // What the report needs of the scenario, beyond the catalog.
   std::vector<FlowId> traced_flows;
-  bool gateways_relay = true;
+  /// Scenario::get_relay_count().
+  NodeId relay_count = 0;
+  /// Absent if `simulated_ns` is 0.
+  std::optional<RunFiles> files;
 
   bool is_finished() const { return simulated_ns > 0 && simulated_ns == duration_ns; }
 };
 
-/// Reads the inputs and stats/. It needs the objects only if stats/ has an earlier format.
+/// Reads the inputs, and the summary that RunFiles gives.
 RunMetrics read_run_metrics(const std::filesystem::path& run_directory);
 
 }  // namespace orbitwarp

@@ -76,6 +76,11 @@ def compare_as_json(*arguments):
     return json.loads(run_orbitwarp("compare", *arguments, "--format", "json").stdout)
 
 
+def read_report_data(report_file):
+    text = report_file.read_text().partition('id="report-data">')[2]
+    return json.loads(text.partition("</script>")[0])
+
+
 def run_alone(directory, *settings):
     """Returns the summary that `orbitwarp run` gives for SCENARIO."""
     overrides = [f"--set={setting}" for setting in settings]

@@ -268,6 +268,73 @@ def test_delay_axis_is_limited_or_logarithmic(page):
     assert page.browser.execute_script(script) == "logarithmic"
 
 
+def test_hidden_curve_stays_hidden_when_the_axis_changes(page):
+    page.click_chart("#delay", "chart.legend.legendHitBoxes.at(-1)", (3, 3))
+    page.select_option("#delay", "Axis", "Logarithmic")
+    script = """const chart = Chart.getChart(document.querySelector("#delay canvas"));
+        return chart.legend.legendItems.map((item) => item.hidden)"""
+    assert page.browser.execute_script(script) == [False, False, False, True]
+    page.click_chart("#delay", "chart.legend.legendHitBoxes.at(-1)", (3, 3))
+    assert page.browser.execute_script(script) == [False] * 4
+
+
+def test_logarithmic_labels_do_not_touch(page):
+    page.select_option("#delay", "Axis", "Logarithmic")
+    gaps = page.browser.execute_script(
+        """const chart = Chart.getChart(document.querySelector("#delay canvas"));
+        return [20, 10, 5, 2, 1, 0.1].flatMap((min) => {
+          Object.assign(chart.options.scales.x, { min, max: 3000 });
+          chart.update();
+          const { x } = chart.scales;
+          chart.ctx.font = Chart.helpers.toFont(Chart.defaults.font).string;
+          const getRadius = (tick) => chart.ctx.measureText(tick.label).width / 2;
+          const getCenter = (tick) => x.getPixelForValue(tick.value);
+          return d3.pairs(x.ticks.filter((tick) => tick.label), (a, b) =>
+            getCenter(b) - getCenter(a) - getRadius(a) - getRadius(b));
+        })"""
+    )
+    assert len(gaps) > 30 and min(gaps) > 4
+
+
+def test_effects_tooltip_names_the_row_of_the_pointer(page):
+    pairs = page.browser.execute_script(
+        """const chart = Chart.getChart(document.querySelector("#effects canvas"));
+        const { chartArea, scales, options: { interaction } } = chart;
+        const rows = d3.range(-0.4, scales.y.max, 0.2);
+        const columns = d3.range(chartArea.left + 1, chartArea.right, 20);
+        return d3.cross(columns, rows).flatMap(([x, row]) =>
+          chart.getElementsAtEventForMode(
+            { native: null, x, y: scales.y.getPixelForValue(row) }, interaction.mode, interaction
+          ).slice(0, 1).map(({ datasetIndex, index }) => [
+            scales.yLabels.getLabels()[Math.abs(Math.round(row))],
+            chart.data.datasets[datasetIndex].data[index].result.traffic]))"""
+    )
+    assert len(pairs) > 100 and all(expected == actual for expected, actual in pairs)
+
+
+@pytest.mark.parametrize("width", [390, 600])
+def test_sticky_column_cuts_no_number(page, width):
+    page.browser.set_window_size(500, 900)
+    page.browser.execute_script(f"document.body.style.width = '{width}px'")
+    page.wait_for_frames()
+    page.wait_for_frames()
+    whole_counts = []
+    for offset in [*range(0, 400, 25), 10_000]:
+        page.browser.execute_script(f"document.querySelector('.scrolling').scrollLeft = {offset}")
+        page.wait_for_frames()
+        cut_count, whole_count = page.browser.execute_script(
+            """const edge = document.querySelector("#table tbody th").getBoundingClientRect().right;
+            const boxes = [...document.querySelectorAll("#table td :is(strong, span)")]
+              .filter((text) => getComputedStyle(text).visibility === "visible")
+              .map((text) => text.getBoundingClientRect());
+            return [d3.sum(boxes, (box) => box.left < edge && box.right > edge),
+                    d3.sum(boxes, (box) => box.left >= edge)]"""
+        )
+        assert cut_count == 0
+        whole_counts.append(whole_count)
+    assert whole_counts[-1] >= len(page.find_elements("#table tr:has(td)")) * 3
+
+
 def test_time_series_follow_the_traffic(page, finished_sweep):
     run = finished_sweep / RANDOM_RUN
     losses = [
@@ -438,7 +505,9 @@ def test_unpaired_runs_have_a_warning_and_no_verdict(open_report, finished_sweep
     assert "seed" in page.get_text("#warnings")
     assert "no common seed" in page.get_text("#summary")
     assert "no seed has a value in both" in page.get_text("#effects")
-    assert page.find_elements(".better, .worse") == []
+    assert page.find_elements(".better, .worse, .best") == []
+    assert "different seeds: 2 in A, 1 in B" in page.get_text("#series")
+    assert "minus baseline" not in page.get_text("#map")
 
 
 def test_qualified_verdicts_are_in_the_summary(open_report, tmp_path):

@@ -6,6 +6,9 @@ import { formatNumber } from "format";
 
 const PICTURE_WIDTH = 640;
 
+/** Whether the reader has hidden a dataset, by its figure's title and its label. Outlasts redraws. */
+const hiddenStates = new Map();
+
 Object.assign(Chart.defaults, { animation: false, maintainAspectRatio: false, color: "#5d6978" });
 Object.assign(Chart.defaults.plugins.legend.labels, {
   boxWidth: 10,
@@ -69,20 +72,30 @@ function createPicture(createConfiguration, height) {
  * `description` is that of createFigure, with a `csvHeader` for the `rows` of each dataset.
  * Downloads omit the datasets that the reader has hidden. `plugins` apply only on the page.
  */
-export function createChartFigure(description, { datasets, options, plugins }, heightPixels) {
-  let chart;
-  const listVisibleDatasets = () =>
-    datasets.filter((_, index) => chart?.isDatasetVisible(index) ?? true);
-  const createConfiguration = () => ({
+export function createChartFigure(description, { datasets, options, plugins = [] }, heightPixels) {
+  const getKey = ({ label }) => JSON.stringify([description.title, label]);
+  const isHidden = (dataset) => hiddenStates.get(getKey(dataset)) ?? false;
+  const listVisibleDatasets = () => datasets.filter((dataset) => !isHidden(dataset));
+  const visibilityPlugin = {
+    id: "visibility",
+    afterUpdate(chart) {
+      for (const [index, dataset] of datasets.entries())
+        hiddenStates.set(getKey(dataset), !chart.isDatasetVisible(index));
+    },
+  };
+  const createConfiguration = (lines = listVisibleDatasets()) => ({
     type: "line",
-    data: { datasets: listVisibleDatasets().map((line) => ({ ...line, data: [...line.data] })) },
+    data: {
+      datasets: lines.map((line) => ({ ...line, data: [...line.data], hidden: isHidden(line) })),
+    },
     options: { interaction: { mode: "nearest", intersect: false }, ...options },
   });
   const canvas = createElement("canvas");
   const container = createElement("div", { className: "chart" }, canvas);
   container.style.height = `${heightPixels}px`;
   // Chart.js measures the container, so it starts after the caller has attached the element.
-  queueMicrotask(() => (chart = new Chart(canvas, { ...createConfiguration(), plugins })));
+  const allPlugins = [...plugins, visibilityPlugin];
+  queueMicrotask(() => new Chart(canvas, { ...createConfiguration(datasets), plugins: allPlugins }));
   const picture = createPicture(createConfiguration, heightPixels);
   const getCsvRows = () => [
     description.csvHeader,

@@ -30,6 +30,14 @@ export const variants = report.variants.map((variant, index) => ({
 /** The variants that have distributions, time series and a map. */
 export const detailedVariants = variants.filter((variant) => variant.details);
 
+/** Names the seed that the time series of `shownVariants` show, or each one if they differ. */
+export function describeSeed(...shownVariants) {
+  const getSeed = ({ details }) => details.seeds[0];
+  if (new Set(shownVariants.map(getSeed)).size === 1) return `seed ${getSeed(shownVariants[0])}`;
+  const parts = shownVariants.map((variant) => `${getSeed(variant)} in ${variant.id}`);
+  return `different seeds: ${parts.join(", ")}`;
+}
+
 export const trafficNames = [...new Set(report.results.map((result) => result.traffic))];
 /** Stands for all traffic together. */
 export const [ALL_TRAFFIC] = trafficNames;
@@ -53,11 +61,9 @@ class ResultIndex {
     return this.#results.get(getResultKey(traffic, metricKey, variant.id));
   }
 
-  /** True if no variant has a better mean than `variant`, and at least one has a worse mean. */
+  /** True if `variant` has the best mean over the seeds that all variants have. */
   isBest(traffic, metric, variant) {
-    const getMean = (candidate) => this.findResult(traffic, metric.key, candidate)?.mean;
-    const [min, max] = d3.extent(variants, getMean);
-    return min < max && getMean(variant) === (metric.is_higher_better ? max : min);
+    return this.findResult(traffic, metric.key, variant)?.is_best ?? false;
   }
 
   /** The metrics for which any variant has a value. */

@@ -18,19 +18,40 @@ const AXES = [
   { label: "Up to p95", type: "linear", minPercentAbove: 5 },
 ];
 
+/** In the order of their priority for a label. */
+const X_MANTISSAS = [1, 3, 2, 5, 7];
+const LABEL_GAP_PIXELS = 8;
+
 const axisChoice = new Choice({
   label: "Axis",
   listItems: () => AXES,
   getText: (axis) => axis.label,
 });
 
+const getMantissa = (value) => Number(value.toExponential(3).split("e")[0]);
+
 /** Labels only the ticks of a logarithmic axis whose mantissa is one of `mantissas`. */
 function createLogarithmicTicks(mantissas) {
-  const hasLabel = (value) => mantissas.includes(Number(value.toExponential(3).split("e")[0]));
+  const hasLabel = (value) => mantissas.includes(getMantissa(value));
   return {
     maxRotation: 0,
     callback: (value) => (hasLabel(value) ? Number(value.toPrecision(1)) : null),
   };
+}
+
+/** Clears each label of a logarithmic x axis that would touch one with an earlier mantissa. */
+function clearTouchingLabels({ ctx: context, options, ticks, min, max, width }) {
+  context.font = Chart.helpers.toFont(options.ticks.font).string;
+  const keptLabels = [];
+  for (const tick of d3.sort(ticks, ({ value }) => X_MANTISSAS.indexOf(getMantissa(value)))) {
+    const center = (width * Math.log(tick.value / min)) / Math.log(max / min);
+    const radius = (context.measureText(tick.label).width + LABEL_GAP_PIXELS) / 2;
+    if (keptLabels.some((kept) => Math.abs(kept.center - center) < kept.radius + radius)) {
+      tick.label = "";
+    } else {
+      keptLabels.push({ center, radius });
+    }
+  }
 }
 
 function listCurves(quantity) {
@@ -59,7 +80,10 @@ function createDistributionFigures(quantity) {
   const axis = axisChoice.getItem();
   const limit = findTimeLimit(curves, axis.minPercentAbove);
   const x = createAxis(quantity.axis, { type: axis.type });
-  if (axis.type === "logarithmic") x.ticks = createLogarithmicTicks([1, 2, 3, 5, 7]);
+  if (axis.type === "logarithmic") {
+    x.ticks = { ...createLogarithmicTicks(X_MANTISSAS), autoSkip: false };
+    x.afterFit = clearTouchingLabels;
+  }
   const scope = [describeSelectedTraffic(), "mean over seeds"];
   if (axis !== AXES[0]) scope.push(axis.label.toLowerCase());
 

@@ -30,6 +30,15 @@ const metricChoice = new Choice({
   getKey: (metric) => metric.key,
 });
 
+/** The nearest line in the pointer's row. The nearest point can belong to another row. */
+Chart.Interaction.modes.nearestInRow = (chart, event, _, useFinalPosition) => {
+  const { y } = Chart.helpers.getRelativePosition(event, chart);
+  const rowIndex = Math.round(chart.scales.y.getValueForPixel(y));
+  return Chart.Interaction.modes
+    .nearest(chart, event, { axis: "y" }, useFinalPosition)
+    .filter(({ element }) => Math.round(chart.scales.y.getValueForPixel(element.y)) === rowIndex);
+};
+
 /** Each result becomes a line from its lower to its upper bound, a point at its mean, and a gap. */
 function createIntervalDataset(variant, results, trafficNames, rowOffset) {
   const data = results.flatMap((result) => {
@@ -97,6 +106,7 @@ function createEffectFigure(metric, results) {
     },
   };
   const options = {
+    interaction: { mode: "nearestInRow" },
     scales: createScales(metric, results.baseline, trafficNames),
     plugins: { tooltip: { callbacks, filter: (_, index) => index === 0 } },
   };

@@ -1,7 +1,7 @@
 // The lookahead, load balance and time breakdown of one run.
 
 import { createAxis, createSeriesFigures, createStepLine } from "charts";
-import { detailedVariants } from "data";
+import { describeSeed, detailedVariants } from "data";
 import { createElement, createNote, getControls, setContent } from "dom";
 import { formatCount, formatNumber, formatPercent } from "format";
 import { Choice, observeState } from "state";
@@ -60,12 +60,13 @@ function describeConclusion({ phase_percents: percents, series }) {
   );
 }
 
-function createFigures({ title: variantTitle, details: { execution } }) {
+function createFigures(variant) {
+  const { execution } = variant.details;
   const createChart = (title, y, columns) => {
     const lines = columns.map(({ key, label, color }) =>
       createStepLine(label, color, execution.series, key),
     );
-    const scope = [variantTitle, "first seed"];
+    const scope = [variant.title, describeSeed(variant)];
     return createSeriesFigures({ title, scope }, { lines, scales: { y } });
   };
   const phases = PHASES.map((phase) => ({

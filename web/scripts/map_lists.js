@@ -1,5 +1,6 @@
 // The lists of the worst regions and transmitters below the map.
 
+import { describeSeed } from "data";
 import { createElement, createNote, createTable } from "dom";
 import { createFigure } from "figure";
 import { formatNumber } from "format";
@@ -53,7 +54,7 @@ export function createTransmitterList(variant) {
         "by queue_full and link_loss drops, then by queue",
         variant.title,
         "all traffic",
-        "first seed",
+        describeSeed(variant),
       ],
     },
     ["Transmitter", "Drops", "Longest queue (ms)", "Peak use (%)", "Peak at (s)"],

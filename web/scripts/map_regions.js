@@ -38,10 +38,21 @@ function listCells(variant, column) {
     .filter(({ value }) => value !== null);
 }
 
+/** True if the regions of both variants sum the same seeds. */
+export function hasEqualSeeds(variant, other) {
+  return variant.details.seeds.join() === other.details.seeds.join();
+}
+
+export function describeRegionSeeds({ details: { seeds } }) {
+  if (seeds.length === 1) return `seed ${seeds[0]}`;
+  return `sum of ${seeds.length} seeds from ${seeds[0]} to ${seeds.at(-1)}`;
+}
+
 /** The cells that have a value for the selected traffic. */
 export function listRegionCells(layer, variant, baseline) {
   const cells = listCells(variant, layer.column);
   if (!layer.isDifference) return cells;
+  if (!hasEqualSeeds(variant, baseline)) return [];
   const baselineCells = d3.index(listCells(baseline, layer.column), ({ key }) => key);
   return cells
     .filter(({ key }) => baselineCells.has(key))

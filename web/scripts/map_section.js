@@ -1,31 +1,40 @@
 // The controls of the world map, and the layers that they select.
 
-import { detailedVariants, report } from "data";
+import { describeSeed, detailedVariants, report } from "data";
 import { getControls, setContent } from "dom";
 import { createMapFigure } from "map_figure";
 import { createRegionList, createTransmitterList } from "map_lists";
-import { REGION_LAYERS, createRegionScale, listRegionCells } from "map_regions";
+import {
+  REGION_LAYERS,
+  createRegionScale,
+  describeRegionSeeds,
+  hasEqualSeeds,
+  listRegionCells,
+} from "map_regions";
 import { createTimeControls, describeEpoch, findEpoch } from "map_time";
 import { baselineChoice, describeSelectedTraffic, findSelectedFlow, flowChoice } from "selection";
 import { Choice, appendCheckbox, observeState } from "state";
 
 const getBaseline = () => baselineChoice.getItem().baseline;
 
+const canSubtractBaseline = (variant) =>
+  variant !== getBaseline() && hasEqualSeeds(variant, getBaseline());
+
 const layerChoice = new Choice({
   label: "Regions",
   listItems() {
-    const canSubtract = detailedVariants.length > 1 && getBaseline().details;
+    const canSubtract = getBaseline().details && detailedVariants.some(canSubtractBaseline);
     return [...REGION_LAYERS.filter((layer) => !layer.isDifference || canSubtract), null];
   },
   getText: (layer) => layer?.title ?? "None",
 });
 
-/** A difference from the baseline is offered only for the other variants. */
+/** A difference from the baseline is offered only for the other variants with its seeds. */
 const variantChoice = new Choice({
   label: "Variant",
   listItems: () =>
     detailedVariants.filter(
-      (variant) => !layerChoice.getItem()?.isDifference || variant !== getBaseline(),
+      (variant) => !layerChoice.getItem()?.isDifference || canSubtractBaseline(variant),
     ),
   getText: (variant) => variant.title,
   getKey: (variant) => variant.id,
@@ -79,18 +88,18 @@ function drawMap(checkboxes) {
   const { regionLayer, cells } = layers;
   const time = describeTime(variant, layers);
   if (!regionLayer) {
-    const figure = createMapFigure([variant.title, "first seed", time], layers);
+    const figure = createMapFigure([variant.title, describeSeed(variant), time], layers);
     return setContent("map", figure, createTransmitterList(variant));
   }
   const scope = [
     regionLayer.title,
     regionLayer.isDifference ? `${variant.title} minus ${getBaseline().title}` : variant.title,
     describeSelectedTraffic(),
-    "sum of all seeds",
+    describeRegionSeeds(variant),
   ];
   setContent(
     "map",
-    createMapFigure([...scope, `network of the first seed at ${time}`], layers),
+    createMapFigure([...scope, `network of ${describeSeed(variant)} at ${time}`], layers),
     createRegionList(scope, regionLayer, cells),
     createTransmitterList(variant),
   );

@@ -1,7 +1,7 @@
 // Time series of the selected traffic, and of one flow with its handovers.
 
 import { createAxis, createLine, createSeriesFigures, createStepLine } from "charts";
-import { detailedVariants } from "data";
+import { describeSeed, detailedVariants } from "data";
 import { createNote, getControls, hideSection, listCharts, setContent } from "dom";
 import { formatCount, formatNumber } from "format";
 import {
@@ -25,6 +25,8 @@ const CHARTS = [
   { column: "handovers", title: "Handovers", axis: "Handovers per epoch" },
 ];
 
+const describeEntrySeeds = (entries) => describeSeed(...entries.map(({ variant }) => variant));
+
 function drawTrafficSeries() {
   const entries = detailedVariants
     .map((variant) => ({ variant, ...findSelectedTraffic(variant) }))
@@ -40,7 +42,7 @@ function drawTrafficSeries() {
       (entry) =>
         `only the first ${formatNumber(entry.series_flow_count)} of ${formatCount(entry.flow_count, "flow")}`,
     );
-  const scope = [describeSelectedTraffic(), ...new Set(coverages), "first seed"];
+  const scope = [describeSelectedTraffic(), ...new Set(coverages), describeEntrySeeds(entries)];
   const figures = CHARTS.flatMap(({ column, title, axis }) => {
     const lines = entries.map(({ variant, series }) =>
       createStepLine(variant.title, variant.color, series, column),
@@ -112,7 +114,7 @@ function createFlowFigures({ column, title, axis }, entries) {
   const routes = new Set(entries.map(({ source, destination }) => `${source} to ${destination}`));
   const route = routes.size === 1 ? [...routes][0] : "its sites differ between the variants";
   return createSeriesFigures(
-    { title: `${title} of one flow`, scope: [entries[0].label, route, "first seed"] },
+    { title: `${title} of one flow`, scope: [entries[0].label, route, describeEntrySeeds(entries)] },
     { lines, scales, plugins: [TIME_CURSOR_PLUGIN] },
   );
 }

@@ -23,7 +23,8 @@ function createVariantCell(variant, bestMetrics) {
 
 function createChange({ metric, result, baselineResult }) {
   const suffix = formatVerdict(result.verdict).match(/, but .*/)?.[0] ?? "";
-  const text = `${metric.label} ${formatChange(metric, result, baselineResult.mean)}${suffix}`;
+  const baselineMean = result.paired_baseline_mean ?? baselineResult.mean;
+  const text = `${metric.label} ${formatChange(metric, result, baselineMean)}${suffix}`;
   return createElement("span", { className: `change ${result.verdict}` }, text);
 }
 

@@ -71,7 +71,9 @@ class Environment(_BaseClass):  # type: ignore[misc]
         if self._output is not None and _is_occupied(self._output):
             raise InputError(f"{output} already exists; choose another output")
         self._compute_reward = reward
-        policy_name = name or (self._output.name if self._output else None)
+        policy_name = name or None
+        if not name and self._output is not None:
+            policy_name = os.fsencode(self._output).decode(errors="backslashreplace")
         self._arguments: list[PathLike] = [
             "episode",
             Path(scenario).absolute(),

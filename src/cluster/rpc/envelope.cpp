@@ -1,6 +1,7 @@
 #include "cluster/rpc/envelope.h"
 
 #include "base/version.h"
+#include "cluster/rpc/queue_full_error.h"
 #include "machine/machine_protocol.h"
 #include "metadata/metadata_store.h"
 
@@ -11,6 +12,7 @@ constexpr int kProtocolVersion = 4;
 
 std::string_view get_error_type(const std::exception& error) {
   if (dynamic_cast<const InputError*>(&error) != nullptr) return "input";
+  if (dynamic_cast<const QueueFullError*>(&error) != nullptr) return "queue_full";
   if (is_disk_full_error(error)) return "disk_full";
   return is_transient_error(error) ? "unavailable" : "failure";
 }
@@ -66,6 +68,7 @@ nlohmann::json receive_response(TlsConnection& connection) {
   const std::string message = json.at("error");
   if (json.at("type") == "input") throw InputError("{}", message);
   if (json.at("type") == "unavailable") throw UnavailableError("{}", message);
+  if (json.at("type") == "queue_full") throw QueueFullError("{}", message);
   if (json.at("type") == "disk_full") throw DiskFullError("{}", message);
   throw Error("{}", message);
 }

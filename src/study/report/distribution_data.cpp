@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "results/run_reader.h"
+#include "study/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {
@@ -70,7 +70,7 @@ struct TrafficQuantiles {
 ReportJson encode_distributions(const Variant& variant, std::size_t traffic_count) {
   std::vector<TrafficQuantiles> quantiles(traffic_count);
   for (const RunMetrics& run : variant.runs) {
-    const std::vector<TableStatistics> tables = RunReader(run.directory).read_statistics().tables;
+    const std::vector<TableStatistics> tables = run.files->open_snapshot()->statistics.tables;
     TableStatistics all_traffic;
     for (const TableStatistics& table : tables) all_traffic.merge(table);
     for (std::size_t i = 0; i < traffic_count; ++i) {

@@ -52,7 +52,7 @@ ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog) {
       json["phase_percents"][phase] = read_phase_percent(execution, phase).encode();
     }
   };
-  visit_json_file(run.directory / "run.json", kRunJsonFormatVersion, add_execution);
+  run.files->visit_run_json(add_execution);
   return json;
 }
 

@@ -5,6 +5,8 @@
 #include <queue>
 #include <tuple>
 
+#include "orbit/earth.h"
+
 namespace orbitwarp {
 
 std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, FlowId flow_id) {
@@ -27,42 +29,49 @@ std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, Flow
 }
 
 LinkGraph::LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch epoch,
-                     bool gateways_relay)
+                     NodeId relay_count)
     : catalog_(reader.get_catalog()),
       ephemeris_(ephemeris),
       midpoint_ns_(epoch * catalog_.epoch_ns + catalog_.epoch_ns / 2),
-      gateways_relay_(gateways_relay),
+      relay_count_(relay_count),
       neighbors_(catalog_.get_node_count()) {
   for (const LinkRecord& link : reader.read_links_without_counters(epoch)) {
     neighbors_[link.node_a].push_back(link.node_b);
     neighbors_[link.node_b].push_back(link.node_a);
   }
+  for (const TerrestrialLink& link : catalog_.terrestrial_links) {
+    const double light_time_ns = compute_light_time_ns(link.node_a, link.node_b);
+    if (link.delay_ns < min_stretch_ * light_time_ns) min_stretch_ = link.delay_ns / light_time_ns;
+  }
 }
 
-bool LinkGraph::can_relay(NodeId node) const {
-  const NodeKind kind = catalog_.get_node_kind(node);
-  return kind == NodeKind::kSatellite || (kind == NodeKind::kGateway && gateways_relay_);
+double LinkGraph::compute_light_time_ns(NodeId node, NodeId other_node) const {
+  return kLightNsPerKm * get_distance(ephemeris_.get_position(node, midpoint_ns_),
+                                      ephemeris_.get_position(other_node, midpoint_ns_));
 }
 
-// A* search. The straight line to the destination is its lower bound.
+double LinkGraph::compute_delay_ns(NodeId node, NodeId neighbor) const {
+  const TerrestrialLink* link = catalog_.find_terrestrial_link(node, neighbor);
+  return link == nullptr ? compute_light_time_ns(node, neighbor) : link->delay_ns;
+}
+
+// A* search. Its lower bound is the light time to the destination, times `min_stretch_`.
 std::vector<NodeId> LinkGraph::find_shortest_path(NodeId source, NodeId destination) const {
-  // The bound on the whole path, the length so far, the node and its predecessor.
+  // The bound on the whole path, the delay so far, the node and its predecessor.
   using Candidate = std::tuple<double, double, NodeId, NodeId>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
   std::map<NodeId, NodeId> predecessors;
-  const Vector3 end_position = ephemeris_.get_position(destination, midpoint_ns_);
   candidates.emplace(0, 0, source, kNoNode);
   while (!predecessors.contains(destination)) {
     if (candidates.empty()) return {};
-    const auto [bound_km, length_km, node, predecessor] = candidates.top();
+    const auto [bound_ns, delay_ns, node, predecessor] = candidates.top();
     candidates.pop();
     if (!predecessors.emplace(node, predecessor).second) continue;
-    const Vector3 position = ephemeris_.get_position(node, midpoint_ns_);
     for (const NodeId next : neighbors_[node]) {
-      if ((next != destination && !can_relay(next)) || predecessors.contains(next)) continue;
-      const Vector3 next_position = ephemeris_.get_position(next, midpoint_ns_);
-      const double next_km = length_km + get_distance(position, next_position);
-      candidates.emplace(next_km + get_distance(next_position, end_position), next_km, next, node);
+      if ((next != destination && next >= relay_count_) || predecessors.contains(next)) continue;
+      const double next_ns = delay_ns + compute_delay_ns(node, next);
+      candidates.emplace(next_ns + min_stretch_ * compute_light_time_ns(next, destination), next_ns,
+                         next, node);
     }
   }
   std::vector<NodeId> path;

@@ -12,22 +12,26 @@ namespace orbitwarp {
 /// destination in `epoch`. Empty if there is none.
 std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, FlowId flow_id);
 
-/// The saved links of one epoch, with their lengths at its midpoint.
+/// The saved links of one epoch, with their delays at its midpoint.
 class LinkGraph {
  public:
-  /// `reader` and `ephemeris` must outlive the graph.
-  LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch epoch, bool gateways_relay);
+  /// `reader` and `ephemeris` must outlive the graph. The nodes below `relay_count` forward
+  /// packets.
+  LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch epoch, NodeId relay_count);
 
   /// Empty if there is no path.
   std::vector<NodeId> find_shortest_path(NodeId source, NodeId destination) const;
 
  private:
-  bool can_relay(NodeId node) const;
+  double compute_light_time_ns(NodeId node, NodeId other_node) const;
+  double compute_delay_ns(NodeId node, NodeId neighbor) const;
 
   const Scenario& catalog_;
   const Ephemeris& ephemeris_;
   TimeNs midpoint_ns_;
-  bool gateways_relay_;
+  NodeId relay_count_;
+  /// The least ratio of a link's delay to the light time between its ends.
+  double min_stretch_ = 1;
   std::vector<std::vector<NodeId>> neighbors_;
 };
 

@@ -104,7 +104,7 @@ std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_f
 }
 
 std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const FlowId> flows,
-                                     bool gateways_relay) {
+                                     NodeId relay_count) {
   const Scenario& catalog = reader.get_catalog();
   const Ephemeris ephemeris(catalog);
   const Epoch stride = compute_epoch_stride(reader, kMaxPathCount);
@@ -115,7 +115,7 @@ std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const Fl
       std::vector<NodeId> nodes = find_sampled_path(reader, epoch, flows[i]);
       const bool is_sampled = !nodes.empty();
       if (!is_sampled) {
-        if (!graph) graph.emplace(reader, ephemeris, epoch, gateways_relay);
+        if (!graph) graph.emplace(reader, ephemeris, epoch, relay_count);
         const Flow& flow = catalog.flows[flows[i]];
         nodes = graph->find_shortest_path(flow.source, flow.destination);
       }

@@ -32,7 +32,7 @@ std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_f
 /// For each of `flows`, its path in every epoch, or in evenly spaced epochs of a very long run. The
 /// path is that of a sampled packet if there is one, and otherwise the shortest.
 std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const FlowId> flows,
-                                     bool gateways_relay);
+                                     NodeId relay_count);
 
 /// The first transmitters of rank_transmitters.
 ReportJson encode_worst_transmitters(const RunReader& reader);

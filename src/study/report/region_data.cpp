@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "results/run_reader.h"
 #include "scenario/cities.h"
+#include "study/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {
@@ -57,14 +57,14 @@ ReportJson encode_regions(const RegionTotals& regions) {
 
 }  // namespace
 
-RegionData read_regions(const Variant& variant, std::size_t table_count) {
+RegionData read_regions(std::span<const RunMetrics* const> runs, std::size_t table_count) {
   std::map<Region, std::string> names;
   for (const City& city : get_cities()) names.try_emplace(find_region(city.coordinates), city.name);
   std::vector<RegionTotals> totals(1 + table_count);
-  for (const RunMetrics& run : variant.runs) {
-    const RunReader reader(run.directory);
-    const Scenario& catalog = reader.get_catalog();
-    const Statistics statistics = reader.read_statistics();
+  for (const RunMetrics* run : runs) {
+    const std::shared_ptr<const RunSnapshot> snapshot = run->files->open_snapshot();
+    const Scenario& catalog = snapshot->reader.get_catalog();
+    const Statistics& statistics = snapshot->statistics;
     add_flows(catalog, statistics, {0, static_cast<FlowId>(catalog.flows.size())}, totals[0]);
     for (std::size_t index = 0; index < table_count; ++index) {
       const TrafficTable& table = catalog.traffic.at(index);

@@ -1,8 +1,10 @@
 // The regions of the report's map: the cells of a latitude-longitude grid.
 #pragma once
 
-#include "study/comparison.h"
+#include <span>
+
 #include "study/report/time_series.h"
+#include "study/run_metrics.h"
 
 namespace orbitwarp {
 
@@ -17,8 +19,8 @@ struct RegionData {
   std::map<std::string, std::string> names;
 };
 
-/// Sums all runs of `variant`, for its first `table_count` tables. A flow counts in the region of
+/// Sums `runs`, for their first `table_count` tables. A flow counts in the region of
 /// each of its terminals, or of each of its sites if it has no terminal.
-RegionData read_regions(const Variant& variant, std::size_t table_count);
+RegionData read_regions(std::span<const RunMetrics* const> runs, std::size_t table_count);
 
 }  // namespace orbitwarp

@@ -125,10 +125,10 @@ ReportJson encode_network_series(const RunMetrics& run, const Scenario& catalog)
     add_traffic(series, row[kStart], packets, row[kBytes], row[kEnd] - row[kStart]);
     series.add_sample("handovers", row[kStart], {row[kHandovers], 1});
   };
-  visit_csv_rows(run.directory / "stats/epochs.csv",
-                 {"start_ns", "end_ns", "packets_delivered", "packets_dropped", "mean_delay_ns",
-                  "bytes_delivered", "handovers", "acks_delivered", "acks_dropped"},
-                 add_epoch);
+  run.files->visit_epoch_rows(
+      {"start_ns", "end_ns", "packets_delivered", "packets_dropped", "mean_delay_ns",
+       "bytes_delivered", "handovers", "acks_delivered", "acks_dropped"},
+      add_epoch);
   return series.encode();
 }
 

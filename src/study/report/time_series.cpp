@@ -11,6 +11,10 @@ TimeNs divide_rounding_up(TimeNs dividend, TimeNs divisor) {
 
 }  // namespace
 
+std::string format_json(const ReportJson& json) {
+  return json.dump(-1, ' ', false, ReportJson::error_handler_t::replace);
+}
+
 double round_number(double value, int digit_count) {
   return std::stod(fmt::format("{:.{}g}", value, digit_count));
 }

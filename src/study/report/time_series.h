@@ -12,6 +12,9 @@ namespace orbitwarp {
 
 using ReportJson = nlohmann::ordered_json;
 
+/// Without whitespace.
+std::string format_json(const ReportJson& json);
+
 /// `value` with `digit_count` significant digits.
 double round_number(double value, int digit_count = 5);
 

@@ -3,6 +3,8 @@
 
 #include "base/errors.h"
 #include "cluster/client/cluster_client.h"
+#include "cluster/rpc/queue_full_error.h"
+#include "cluster/rpc/tls_connection.h"
 #include "study/sweep/executors.h"
 #include "study/sweep/expansion.h"
 
@@ -12,6 +14,8 @@ namespace {
 /// Fills a large cluster, and leaves room in its queue for other users.
 constexpr std::uint32_t kDefaultJobCount = 500;
 constexpr Milliseconds kPollInterval = 250ms;
+/// Each attempt uploads the run's inputs.
+constexpr Milliseconds kSubmissionRetryInterval = 2s;
 
 bool has_failed(const RunStatus& status) {
   return status.has_ended() && status.state != RunState::kFinished;
@@ -31,8 +35,8 @@ class ClusterExecutor {
 
   void execute_runs(std::span<const SweepRun> runs) {
     while (!request_.is_interrupted() && !(runs.empty() && active_runs_.empty())) {
-      if (!runs.empty() && active_runs_.size() < request_.job_count.value_or(kDefaultJobCount)) {
-        submit_run(runs.front());
+      if (!runs.empty() && active_runs_.size() < request_.job_count.value_or(kDefaultJobCount) &&
+          SteadyClock::now() >= next_submission_time_ && try_submit_run(runs.front())) {
         runs = runs.subspan(1);
       } else {
         save_run_ids();
@@ -48,22 +52,46 @@ class ClusterExecutor {
     if (std::exchange(has_unsaved_ids_, false)) write_sweep_plan(request_.output_directory, plan_);
   }
 
-  void submit_run(const SweepRun& run) {
+  /// Returns false if the submission must be repeated later.
+  bool try_submit_run(const SweepRun& run) {
     try {
-      const LoadedScenario loaded = load_sweep_run(request_, run);
-      RunTags tags = request_.tags;
-      tags.settings = run.settings;
-      std::string id;
-      for (int attempt = 0; id.empty() || previously_failed_ids_.contains(id); ++attempt) {
-        const std::string idempotency_key = fmt::format("{}-{}-{}", plan_.id, run.name, attempt);
-        id = client_.submit_run(loaded, request_.run_options, tags, idempotency_key).id;
-      }
+      const std::string id = find_or_submit_run(run);
       active_runs_[id] = &run;
       plan_.run_ids[run.name] = id;
       has_unsaved_ids_ = true;
-    } catch (const InputError& error) {
+      return true;
+    } catch (const QueueFullError& error) {
+      postpone_submissions(error);
+    } catch (const UnavailableError& error) {
+      postpone_submissions(error);
+    } catch (const Error& error) {
       progress_.record_failure(run, error.what());
+      return true;
     }
+    return false;
+  }
+
+  /// The key of an attempt contains the id of the previous one, so a repeated sweep also finds a
+  /// submission whose id it did not save, whichever earlier attempts were deleted.
+  std::string find_or_submit_run(const SweepRun& run) {
+    const auto saved = plan_.run_ids.find(run.name);
+    std::string id = saved == plan_.run_ids.end() ? "" : saved->second;
+    if (!id.empty() && !previously_failed_ids_.contains(id) && !client_.find_runs({id}).empty())
+      return id;
+    const LoadedScenario loaded = load_sweep_run(request_, run);
+    RunTags tags = request_.tags;
+    tags.settings = run.settings;
+    do {
+      const std::string idempotency_key = fmt::format("{}-{}-{}", plan_.id, run.fingerprint, id);
+      id = client_.submit_run(loaded, request_.run_options, tags, idempotency_key).id;
+    } while (previously_failed_ids_.contains(id));
+    return id;
+  }
+
+  void postpone_submissions(const Error& error) {
+    next_submission_time_ = SteadyClock::now() + kSubmissionRetryInterval;
+    if (std::exchange(last_wait_reason_, error.what()) != error.what())
+      fmt::print(stderr, "waiting for the cluster: {}\n", error.what());
   }
 
   void collect_ended_runs() {
@@ -114,6 +142,8 @@ class ClusterExecutor {
   bool has_unsaved_ids_ = false;
   SweepProgress& progress_;
   ClusterClient client_;
+  SteadyClock::time_point next_submission_time_;
+  std::string last_wait_reason_;
   std::set<std::string> previously_failed_ids_;
   /// The submitted runs that are not yet collected, by run id.
   std::map<std::string, const SweepRun*> active_runs_;

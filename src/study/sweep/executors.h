@@ -14,7 +14,7 @@ void execute_runs_locally(const SweepRequest& request, std::span<const SweepRun>
                           SweepProgress& progress);
 
 /// Reuses the submissions of earlier invocations with the same `plan.id`, unless they failed.
-/// Records the run ids in sweep.json.
+/// Records the run ids in sweep.json. Waits while the queue is full or the cluster is unavailable.
 void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,
                              std::span<const SweepRun> runs, SweepProgress& progress);
 

@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "plan/route_profile.h"
 #include "run/local_run.h"
+#include "run/run_directory.h"
 #include "study/sweep/core_pool.h"
 #include "study/sweep/executors.h"
 #include "study/sweep/expansion.h"
@@ -30,6 +31,18 @@ unsigned choose_job_count(const SweepRequest& request, std::span<const SweepRun>
   return std::max<unsigned>(job_count, 1);
 }
 
+/// A fetch of an unfinished run has no checkpoint, so the run starts again.
+void discard_partial_fetch(const std::filesystem::path& run_directory,
+                           const LoadedScenario& loaded) {
+  if (!find_valid_manifest(run_directory)) return;
+  const RunDirectory directory(run_directory);
+  const Manifest saved = read_manifest(run_directory);
+  Manifest initial = create_initial_manifest(loaded);
+  if (saved.is_finished() || !saved.checkpoints.empty() || saved.inputs != initial.inputs) return;
+  initial.execution = {.processes = 1, .machines = 1, .restarts = saved.execution.restarts};
+  directory.commit_manifest(initial);
+}
+
 void execute_run(const SweepRequest& request, const SweepRun& run, SweepProgress& progress) {
   const auto observe_status = [&](const RunStatus& status) {
     progress.record_status(run, status);
@@ -39,7 +52,9 @@ void execute_run(const SweepRequest& request, const SweepRun& run, SweepProgress
     const LocalRunRequest run_request{.output_directory = request.output_directory / run.name,
                                       .options = request.run_options,
                                       .resume = true};
-    const RunStatus status = run_locally(load_sweep_run(request, run), run_request, observe_status);
+    const LoadedScenario loaded = load_sweep_run(request, run);
+    discard_partial_fetch(run_request.output_directory, loaded);
+    const RunStatus status = run_locally(loaded, run_request, observe_status);
     if (status.state == RunState::kFinished) progress.record_success(run);
   } catch (const std::exception& error) {
     progress.record_failure(run, error.what());

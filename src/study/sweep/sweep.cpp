@@ -19,12 +19,30 @@ constexpr const char* kReportFileName = "report.html";
 
 /// A run writes its summary after all of its other files.
 bool is_run_finished(const std::filesystem::path& run_directory) {
+  const std::filesystem::path path = run_directory / kSummaryPath;
+  if (!exists(path) || !find_valid_manifest(run_directory)) return false;
   bool is_finished = false;
-  if (const std::filesystem::path path = run_directory / kSummaryPath; exists(path)) {
+  try {
     visit_json_file(path, kSummaryFormatVersion,
                     [&](const nlohmann::json& summary) { is_finished = summary.at("finished"); });
+  } catch (const InputError&) {
+    // Resuming or fetching the run rewrites a corrupt summary.
   }
   return is_finished;
+}
+
+/// Throws InputError if a `--vary` of a table would discard an earlier one of a key in that table.
+void check_variation_order(const std::vector<std::string>& variations) {
+  std::vector<std::string> earlier_keys;
+  for (const std::string& argument : variations) {
+    const std::string key = parse_variation(argument).key;
+    for (const std::string& earlier_key : earlier_keys) {
+      if (!earlier_key.starts_with(key + '.')) continue;
+      throw InputError("--vary {0} replaces the table of --vary {1}; give --vary {0} first", key,
+                       earlier_key);
+    }
+    earlier_keys.push_back(key);
+  }
 }
 
 /// Throws InputError if a new sweep would overwrite a file, or take another run for its own.
@@ -71,11 +89,11 @@ void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan)
 
 void run_sweep(const SweepRequest& request) {
   const std::filesystem::path& directory = request.output_directory;
+  check_variation_order(request.variations);
   std::vector<SweepRun> runs = expand_sweep(request, read_sweep_plan(directory).model_version);
   // Before the lock, which writes to the directory.
   if (read_sweep_plan(directory).runs.empty()) check_directory_unused(directory, runs);
   const RunDirectory locked_directory(directory);
-  locked_directory.check_unused();
   const SweepPlan saved_plan = read_sweep_plan(directory);
   check_model_unchanged(directory, saved_plan, runs);
   const SweepPlan plan = save_sweep_plan(directory, std::move(runs));

@@ -6,6 +6,8 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "run/run_directory.h"
+#include "storage/object_file.h"
 #include "study/run_files.h"
 
 namespace orbitwarp {
@@ -14,7 +16,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepRun, name, settings, seed, overrides, fi
 
 namespace {
 
-constexpr const char* kPlanFileName = "sweep.json";
 /// Version 1 has no model_version.
 constexpr int kPlanFormatVersion = 2;
 
@@ -33,10 +34,36 @@ void check_extends_sweep(const std::filesystem::path& directory,
   }
 }
 
+void check_no_other_runs(const std::filesystem::path& directory, std::span<const SweepRun> runs) {
+  for (const SweepRun& run : runs) {
+    const std::optional<Manifest> manifest = find_valid_manifest(directory / run.name);
+    if (!manifest || compute_fingerprint(*manifest) == run.fingerprint) continue;
+    throw InputError(
+        "{} holds a run with other input files or settings than the sweep's; move it, or choose "
+        "another --output",
+        (directory / run.name).string());
+  }
+}
+
 }  // namespace
 
+std::string compute_fingerprint(const Manifest& manifest) {
+  // The prefix is part of the stored format.
+  std::string checksums = "1";
+  for (const ObjectInfo& input : manifest.inputs) checksums += input.name + input.checksum;
+  return compute_checksum(checksums);
+}
+
+std::optional<Manifest> find_valid_manifest(const std::filesystem::path& run_directory) {
+  try {
+    return read_manifest(run_directory);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 SweepPlan read_sweep_plan(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kPlanFileName;
+  const std::filesystem::path path = directory / kSweepPlanFileName;
   SweepPlan plan;
   if (!exists(path)) return plan;
   visit_json_file(path, kPlanFormatVersion, [&](const nlohmann::json& json) {
@@ -67,12 +94,13 @@ void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& p
     const auto entry = plan.run_ids.find(run.at("name"));
     run["run_id"] = entry == plan.run_ids.end() ? nlohmann::json() : nlohmann::json(entry->second);
   }
-  write_file_durably(directory / kPlanFileName, json.dump(2) + "\n");
+  write_file_durably(directory / kSweepPlanFileName, json.dump(2) + "\n");
 }
 
 SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<SweepRun> runs) {
   SweepPlan plan = read_sweep_plan(directory);
   check_extends_sweep(directory, plan.runs, runs);
+  check_no_other_runs(directory, runs);
   if (plan.id.empty()) {
     std::random_device random_device;
     plan.id = fmt::format("{:08x}{:08x}", random_device(), random_device());

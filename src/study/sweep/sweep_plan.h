@@ -3,11 +3,13 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/version.h"
+#include "storage/manifest.h"
 #include "study/run_metrics.h"
 
 namespace orbitwarp {
@@ -36,6 +38,12 @@ struct SweepPlan {
   std::map<std::string, std::string> run_ids;
 };
 
+/// The SweepRun::fingerprint of the manifest's inputs.
+std::string compute_fingerprint(const Manifest& manifest);
+
+/// Absent if the manifest is missing or corrupt. Executing the run then repairs or reports that.
+std::optional<Manifest> find_valid_manifest(const std::filesystem::path& run_directory);
+
 /// Returns an empty plan if `directory` holds no sweep.
 SweepPlan read_sweep_plan(const std::filesystem::path& directory);
 
@@ -45,7 +53,7 @@ const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const S
 void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& plan);
 
 /// Records `runs` as the sweep of `directory`. Throws InputError if the directory already holds a
-/// sweep with a run that is not among them.
+/// sweep with a run that is not among them, or another run in the directory of one.
 SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<SweepRun> runs);
 
 }  // namespace orbitwarp

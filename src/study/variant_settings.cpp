@@ -1,0 +1,151 @@
+#include "study/variant_settings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <set>
+
+#include "scenario/link_classes.h"
+#include "scenario/loader.h"
+#include "scenario/plugin_loader.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::string_view kPolicyPrefix = "policy ";
+
+/// The actions of one policy differ between seeds, so its name identifies the variant instead.
+void name_replay_by_policy(Settings& settings, const std::string& kind) {
+  const auto policy = settings.extract(kind + ".replay.policy");
+  if (!policy || policy.mapped().empty()) return;
+  std::string& scheme = settings.at(kind + ".scheme");
+  if (scheme == "replay") scheme = std::string(kPolicyPrefix) + policy.mapped();
+  settings.erase(kind + ".replay.actions");
+}
+
+std::string_view get_table_name(SchemeKind kind) {
+  if (kind == SchemeKind::kTopology) return "lasers";
+  return kind == SchemeKind::kRouting ? "routing" : "handover";
+}
+
+std::string format_default_value(const OptionValue& option) {
+  return std::visit(
+      []<typename Value>(const Value& value) {
+        if constexpr (std::is_same_v<Value, OptionFile>) {
+          return std::string();
+        } else {
+          return fmt::format("{}", value);
+        }
+      },
+      option);
+}
+
+void add_default_options(Settings& settings) {
+  for (const SchemeRegistration& registration : get_built_in_registrations()) {
+    const SchemeDescription scheme = registration.describe_scheme();
+    for (const OptionDescription& option : scheme.options) {
+      settings.emplace(
+          fmt::format("{}.{}.{}", get_table_name(registration.kind), scheme.name, option.name),
+          format_default_value(option.default_value));
+    }
+  }
+}
+
+/// The keys of a named table do not show its index, which decides its random draws or node ids.
+void add_table_order(Settings& settings, const std::string& key, const auto& tables) {
+  if (tables.size() < 2) return;
+  std::vector<std::string> names;
+  names.reserve(tables.size());
+  for (const auto& table : tables) names.push_back(table.name);
+  settings[key + ".order"] = fmt::format("[{}]", fmt::join(names, ", "));
+}
+
+/// True if the default queue of a cell's downlink can have another size than the recorded one.
+bool has_queues_by_cell_rate(const Scenario& scenario) {
+  if (!scenario.beams || scenario.terminals.queue_bytes) return false;
+  return get_queue_bytes({}, scenario.terminals.downlink_bps) != get_queue_bytes({}, 1);
+}
+
+/// True if `text` has the form `PATH (HASH)`, possibly followed by more.
+bool has_file_hash(std::string_view text) {
+  constexpr std::size_t kHashLength = 16;
+  const std::size_t start = text.rfind(" (");
+  if (start == std::string_view::npos) return false;
+  const std::string_view rest = text.substr(start + 2);
+  return rest.find_first_not_of("0123456789abcdef") == kHashLength && rest[kHashLength] == ')';
+}
+
+/// `value` describes a file, or a list of files.
+std::string remove_directories(const std::string& value) {
+  std::vector<std::string> items;
+  boost::split(items, value, boost::is_any_of("[,"));
+  std::string result;
+  for (const std::string& item : items) {
+    const std::size_t separator = has_file_hash(item) ? item.rfind('/') : std::string::npos;
+    result += item.substr(separator == std::string::npos ? item.starts_with(' ') : separator + 1);
+    result += ',';
+  }
+  return result;
+}
+
+void unify_file_paths(std::span<RunMetrics> runs) {
+  std::map<std::pair<std::string, std::string>, std::string> first_values;
+  for (RunMetrics& run : runs) {
+    for (auto& [key, value] : run.settings) {
+      if (!has_file_hash(value)) continue;
+      value = first_values.try_emplace({key, remove_directories(value)}, value).first->second;
+    }
+  }
+}
+
+/// The fewest last components of the absolute path `name` that end none of the other `names`.
+std::string find_unique_suffix(const std::string& name, const std::set<std::string>& names) {
+  for (std::size_t start = name.rfind('/'); start > 0; start = name.rfind('/', start - 1)) {
+    const std::string suffix = name.substr(start);
+    const auto has_suffix = [&](const std::string& other) {
+      return ('/' + other).ends_with(suffix);
+    };
+    if (std::ranges::count_if(names, has_suffix) == 1) return suffix.substr(1);
+  }
+  return name;
+}
+
+void shorten_policy_paths(std::span<RunMetrics> runs) {
+  std::map<std::string, std::vector<std::string*>> values_by_name;
+  std::set<std::string> names;
+  for (RunMetrics& run : runs) {
+    for (auto& [key, value] : run.settings) {
+      if (!key.ends_with(".scheme") || !value.starts_with(kPolicyPrefix)) continue;
+      values_by_name[*names.insert(value.substr(kPolicyPrefix.size())).first].push_back(&value);
+    }
+  }
+  for (const auto& [name, values] : values_by_name) {
+    if (!name.starts_with('/')) continue;
+    const std::string short_value = std::string(kPolicyPrefix) + find_unique_suffix(name, names);
+    for (std::string* value : values) *value = short_value;
+  }
+}
+
+}  // namespace
+
+Settings list_variant_settings(const LoadedScenario& loaded) {
+  Settings settings = loaded.settings;
+  settings.erase("name");
+  settings.erase("seed");
+  for (const std::string kind : {"handover", "routing"}) name_replay_by_policy(settings, kind);
+  add_default_options(settings);
+  add_table_order(settings, "shells", loaded.scenario.shells);
+  add_table_order(settings, "traffic", loaded.scenario.traffic);
+  if (has_queues_by_cell_rate(loaded.scenario))
+    settings.at("terminals.queue_bytes") += ", scaled by cell rate";
+  return settings;
+}
+
+void normalize_paths(std::span<RunMetrics> runs) {
+  unify_file_paths(runs);
+  shorten_policy_paths(runs);
+}
+
+}  // namespace orbitwarp
