@@ -113,7 +113,8 @@ enum class Membership : std::uint8_t {
 };
 
 /// The response is false while the node still has runs or needed copies. kRemoved drains it first,
-/// and also waits until its etcd member has been replaced.
+/// and also waits until its etcd member has been replaced. For a node that is down, it does not
+/// wait for objects that only nodes that are down can supply.
 struct SetMembershipRequest {
   static constexpr const char* kMethod = "set_membership";
   using Response = bool;
@@ -122,9 +123,19 @@ struct SetMembershipRequest {
   ORBITWARP_JSON_MEMBERS(SetMembershipRequest, name, membership)
 };
 
-inline constexpr std::array<std::string_view, 9> kLeaderMethods = {
+/// The response is the address with which the node last ran, even if it is removed. It is absent if
+/// the leader knows no such node.
+struct FindNodeRequest {
+  static constexpr const char* kMethod = "find_node";
+  using Response = std::optional<Endpoint>;
+  std::string name;
+  ORBITWARP_JSON_MEMBERS(FindNodeRequest, name)
+};
+
+inline constexpr std::array<std::string_view, 10> kLeaderMethods = {
     SubmitRunRequest::kMethod,     RunStatusRequest::kMethod,   LocateOutputRequest::kMethod,
     CancelRunRequest::kMethod,     CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
-    SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod, CountDeletedRunsRequest::kMethod};
+    SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod, CountDeletedRunsRequest::kMethod,
+    FindNodeRequest::kMethod};
 
 }  // namespace orbitwarp

@@ -25,6 +25,12 @@ struct PortRange {
   FileDescriptor lock;
 };
 
+/// Throws std::system_error if one of them is in use.
+void check_ports(std::uint16_t first_port, std::uint32_t count) {
+  for (std::uint32_t offset = 0; offset < count; ++offset)
+    create_listener({kLoopbackAddress, static_cast<std::uint16_t>(first_port + offset)});
+}
+
 /// `count` free ports. They avoid the ephemeral range unless it leaves no room, because an outgoing
 /// connection could take one while its node is down.
 PortRange reserve_ports(std::uint32_t count) {
@@ -42,8 +48,7 @@ PortRange reserve_ports(std::uint32_t count) {
     try {
       PortRange range{first_port, create_listener({kLoopbackAddress,
                                                    static_cast<std::uint16_t>(first_port - 1)})};
-      for (std::uint32_t offset = 0; offset < count; ++offset)
-        create_listener({kLoopbackAddress, static_cast<std::uint16_t>(first_port + offset)});
+      check_ports(first_port, count);
       return range;
     } catch (const std::system_error&) {
       if (attempt == 200) throw;
@@ -82,6 +87,15 @@ void check_nodes_are_up(const ClusterFile& cluster, const nlohmann::json& status
 }
 
 }  // namespace
+
+bool are_local_ports_free(std::uint16_t first_port, std::uint32_t count) {
+  try {
+    check_ports(first_port, count);
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
 
 fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count,
                              std::uint32_t slot_count) {

@@ -6,6 +6,8 @@
 
 namespace orbitwarp {
 
+bool are_local_ports_free(std::uint16_t first_port, std::uint32_t count);
+
 /// Creates the cluster in `directory` unless it exists, starts the nodes that are not running, and
 /// returns the cluster file once all accept runs.
 std::filesystem::path start_local_cluster(const std::filesystem::path& directory,

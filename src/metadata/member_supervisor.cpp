@@ -263,8 +263,7 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
                    .voters = list_participants(member_set),
                    .sessions = list_sessions(stopped)};
   std::erase_if(plan.voters, [&](const auto& member) { return !stopped.contains(member.name); });
-  SnapshotEdit edit{.written_values = {{kLineageKey, nlohmann::json(*lineage).dump()}},
-                    .deletes_leased_keys = is_forced};
+  SnapshotEdit edit{.written_values = {{kLineageKey, nlohmann::json(*lineage).dump()}}};
   // The data may be older than the member set.
   MemberSet restored_set = member_set;
   if (is_forced) restored_set.recovery_lineage = *lineage;

@@ -16,15 +16,15 @@ using Changes = std::map<std::string, std::optional<Bytes>>;
 
 Changes list_changes(ByteView listing, const SnapshotEdit& edit) {
   Changes changes;
-  std::vector<std::string> leased_keys;
   nlohmann::json body = nlohmann::json::parse(listing);
   for (const nlohmann::json& entry : body["kvs"]) {
     const std::string key = get_bytes_field(entry, "key");
     const Bytes value = get_bytes_field(entry, "value");
-    const bool is_leased = entry.contains("lease");
-    if (is_leased) leased_keys.push_back(key);
-    if (remove_value_checksum(key, value)) continue;
-    if (is_leased || is_value_without_checksum(value)) {
+    if (entry.contains("lease")) {
+      changes[key] = std::nullopt;
+    } else if (remove_value_checksum(key, value)) {
+      continue;
+    } else if (is_value_without_checksum(value)) {
       changes[key] = value;
     } else if (edit.deletes_corrupt_values) {
       spdlog::error("metadata: omitting the corrupt value of {}, which no other member has", key);
@@ -32,9 +32,6 @@ Changes list_changes(ByteView listing, const SnapshotEdit& edit) {
     } else {
       throw Error("etcd's value of {} is corrupt", key);
     }
-  }
-  if (edit.deletes_leased_keys || !changes.empty()) {
-    for (const std::string& key : leased_keys) changes[key] = std::nullopt;
   }
   for (const auto& [key, value] : edit.written_values) changes[key] = value;
   return changes;

@@ -12,15 +12,13 @@ namespace orbitwarp {
 struct SnapshotEdit {
   /// By key.
   std::map<std::string, Bytes> written_values;
-  /// Deletes the keys that have a lease, which ends the leader's term. Any migrated or deleted
-  /// value has the same effect.
-  bool deletes_leased_keys = false;
   /// Otherwise a corrupt value is an error.
   bool deletes_corrupt_values = false;
 };
 
 /// Given the output of `etcdctl get --write-out=json` for all keys, returns the inputs of the
-/// `etcdctl txn` commands that apply `edit` and give each value a checksum.
+/// `etcdctl txn` commands that apply `edit` and give each value a checksum. They also delete the
+/// keys that have a lease, since the leader that wrote those has not checked the restored records.
 std::vector<std::string> plan_snapshot_transactions(ByteView listing, const SnapshotEdit& edit);
 
 }  // namespace orbitwarp

@@ -1,7 +1,11 @@
 """Adding, draining and removing nodes, and recovery from the loss of two etcd members."""
 
+import socket
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+from inspection import read_json
 from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
 from program import run_orbitwarp, wait_until
 
@@ -89,3 +93,63 @@ def test_drained_node_takes_copies_only_after_undrain(tmp_path):
         cluster.run_command("cluster", "undrain", "local-2")
         cluster.run_command("cluster", "drain", "local-1")
         assert list_holders_of_new_run() == {"local-0", "local-2"}
+
+
+@pytest.mark.xfail(reason="`undrain` does not return a node to the cluster file", strict=True)
+def test_cluster_restarts_after_a_removed_node_is_undrained(tmp_path):
+    with LoopbackCluster(tmp_path, 3) as cluster:
+        cluster.run_command("cluster", "remove", "local-1")
+        cluster.run_command("cluster", "undrain", "local-1")
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+        cluster.stop_nodes()
+        cluster.start_nodes()
+
+
+@pytest.mark.xfail(reason="`add` reuses the ports of a removed node that still runs", strict=True)
+def test_node_is_added_beside_a_removed_one_and_can_be_removed_before_its_start(tmp_path):
+    with LoopbackCluster(tmp_path, 3) as cluster:
+        removed_port = cluster.get_node_port(2)
+        cluster.remove_node("local-2")
+        expected_text = cluster.file.read_text()
+        cluster.run_command("cluster", "add", "local-3")
+        assert cluster.get_node_port(2) != removed_port
+        cluster.run_command("cluster", "remove", "local-3")
+        assert cluster.file.read_text() == expected_text
+        cluster.run_command("cluster", "remove", "local-3", expected_status=2)
+
+
+def test_member_that_returns_with_a_new_address_replaces_its_old_one(tmp_path):
+    with LoopbackCluster(tmp_path, 3) as cluster:
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+        cluster.kill_nodes("local-2")
+        text = cluster.file.read_text().replace(".1'\nname = 'local-2'", ".2'\nname = 'local-2'")
+        address = "listen_address = '127.0.0."
+        cluster.file.write_text(text.replace(address + "1", address + "2"))
+        cluster.start_nodes()
+
+        def list_stored_members():
+            path = tmp_path / "local-0/metadata/members.json"
+            content = read_json(path)["content"] if path.exists() else {}
+            return content.get("previous_members") == [] and content["members"]
+
+        assert "127.0.0.2" in [member["host"] for member in wait_until(list_stored_members, 60)]
+        cluster.kill_nodes("local-0")
+        wait_until(lambda: {"local-1", "local-2"} <= set(list_voters(cluster)))
+
+
+def test_draining_node_stays_a_member_when_another_is_removed(tmp_path):
+    with LoopbackCluster(tmp_path, 4) as cluster:
+        cluster.run_command("cluster", "drain", "local-1")
+        cluster.remove_node("local-0")
+        wait_until(lambda: list_voters(cluster) == ["local-1", "local-2", "local-3"], 60)
+
+
+def test_removal_replaces_a_successor_that_fails_before_it_votes(tmp_path):
+    with LoopbackCluster(tmp_path, 5) as cluster, ThreadPoolExecutor() as pool:
+        # Its etcd cannot listen for peers.
+        with socket.create_server(("127.0.0.1", cluster.get_node_port(3) + 2)):
+            removal = pool.submit(cluster.remove_node, "local-0")
+            wait_until(lambda: "as a learner" in (tmp_path / "local-3.log").read_text())
+            cluster.kill_nodes("local-3")
+            removal.result()
+        wait_until(lambda: list_voters(cluster) == ["local-1", "local-2", "local-4"])

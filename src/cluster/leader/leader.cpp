@@ -16,6 +16,10 @@ std::string derive_run_id(const std::string& idempotency_key, std::uint64_t dele
   return fmt::format("run-{:016x}", hash_bytes(idempotency_key, deleted_run_count));
 }
 
+MemberAddress get_member_address(const NodeRecord& node) {
+  return make_member_address(node.name, node.endpoint.host, node.endpoint.port);
+}
+
 }  // namespace
 
 Leader::Leader(const LeaderHost& host, Revision revision, const NodeNames& unreachable_nodes)
@@ -71,6 +75,7 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   if (method == CancelRunRequest::kMethod) return cancel_run(request.body);
   if (method == CollectLogsRequest::kMethod) return collect_logs(request.body);
   if (method == SetMembershipRequest::kMethod) return set_membership(request.body);
+  if (method == FindNodeRequest::kMethod) return find_node(request.body);
   if (method == CheckLayoutRequest::kMethod)
     return scheduler_.check_layout(request.body.get<CheckLayoutRequest>().demand);
   return describe_cluster();
@@ -253,14 +258,34 @@ nlohmann::json Leader::describe_cluster() const {
           {"is_checking_copies", replication.is_checking}};
 }
 
+std::optional<Endpoint> Leader::find_node(const FindNodeRequest& request) {
+  refresh_nodes();
+  try {
+    return nodes_.get_node(request.name).endpoint;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+bool Leader::are_losses_recorded() const {
+  // A run is lost only once every node has answered.
+  if (!std::ranges::all_of(nodes_.list_nodes(), &NodeState::is_up)) return true;
+  const ReplicationStatus replication = replicator_.get_status();
+  return !replication.is_checking && !replication.has_unrecorded_loss;
+}
+
 bool Leader::set_membership(const SetMembershipRequest& request) {
   refresh_nodes();
   const NodeState node = nodes_.get_node(request.name);
+  if (request.membership != Membership::kRemoved) {
+    const std::scoped_lock lock(members_mutex_);
+    leaving_names_.erase(node.name);
+  }
   if (request.membership == Membership::kActive) {
     node_table_.store_membership(node.name, Membership::kActive);
     return true;
   }
-  if (node.membership == Membership::kRemoved) return true;
+  if (node.membership == Membership::kRemoved) return node.is_up() || are_losses_recorded();
   if (node.membership == Membership::kActive) {
     const std::size_t active_count =
         std::ranges::count(nodes_.list_nodes(), Membership::kActive, &NodeState::membership);
@@ -268,41 +293,60 @@ bool Leader::set_membership(const SetMembershipRequest& request) {
       throw InputError("without {}, fewer than two nodes would remain", node.name);
     node_table_.store_membership(node.name, Membership::kDraining);
   }
-  if (scheduler_.count_used_slots(node.name) > 0 ||
-      replicator_.get_status().under_replicated_count > 0) {
+  const bool is_abandoned = request.membership == Membership::kRemoved && !node.is_up();
+  if (scheduler_.count_used_slots(node.name) > 0) return false;
+  const ReplicationStatus replication = replicator_.get_status();
+  if (replication.is_checking ||
+      replication.under_replicated_count > (is_abandoned ? replication.unrecoverable_count : 0)) {
     return false;
   }
   if (request.membership == Membership::kDraining) return true;
 
-  const MetadataStatus metadata = host_.metadata.get_status();
-  if (contains_member(metadata.members, node.name)) {
-    host_.metadata.set_members(select_metadata_members(), store_.get_fence());
-    return false;
-  }
-  if (contains_member(metadata.previous_members, node.name)) return false;
+  if (!remove_metadata_member(node.name)) return false;
   node_table_.store_membership(node.name, Membership::kRemoved);
-  return true;
+  return !is_abandoned;
 }
 
-std::vector<MemberAddress> Leader::select_metadata_members() const {
-  std::vector<MemberAddress> selected;
-  for (const NodeState& node : nodes_.list_nodes()) {
-    if (node.accepts_work())
-      selected.push_back(make_member_address(node.name, node.endpoint.host, node.endpoint.port));
-  }
-  const std::vector<MemberAddress> members = host_.metadata.get_status().members;
-  std::ranges::stable_partition(
-      selected, [&](const MemberAddress& node) { return contains_member(members, node.name); });
-  selected.resize(std::min(selected.size(), count_metadata_members(selected.size())));
+bool Leader::remove_metadata_member(const std::string& name) {
+  const std::scoped_lock lock(members_mutex_);
+  leaving_names_.insert(name);
+  const MetadataStatus metadata = host_.metadata.get_status();
+  if (!contains_member(metadata.members, name) && !contains_member(metadata.previous_members, name))
+    return true;
+  // This also replaces a successor that fails before it has joined.
+  host_.metadata.set_members(select_metadata_members(metadata), store_.get_fence());
+  return false;
+}
+
+std::vector<MemberAddress> Leader::select_metadata_members(const MetadataStatus& metadata) const {
+  std::vector<NodeState> nodes = nodes_.list_nodes();
+  std::erase_if(nodes, [&](const NodeState& node) {
+    return !node.is_up() || leaving_names_.contains(node.name);
+  });
+  std::ranges::stable_sort(nodes, std::greater(), [&](const NodeState& node) {
+    return std::pair(contains_member(metadata.members, node.name), node.accepts_work());
+  });
+  nodes.resize(std::min(nodes.size(), count_metadata_members(nodes.size())));
+  std::vector<MemberAddress> selected(nodes.size());
+  std::ranges::transform(nodes, selected.begin(), get_member_address);
   return selected;
 }
 
 void Leader::add_metadata_members() {
+  const std::scoped_lock lock(members_mutex_);
   const MetadataStatus metadata = host_.metadata.get_status();
-  const std::vector<MemberAddress> selected = select_metadata_members();
-  if (metadata.previous_members.empty() && selected.size() > metadata.members.size()) {
-    host_.metadata.set_members(selected, store_.get_fence());
+  std::vector<MemberAddress> members = select_metadata_members(metadata);
+  // A member that is down is replaced only during a change, which it would block.
+  const bool is_changing = !metadata.previous_members.empty();
+  if (members.size() < metadata.members.size() + (is_changing ? 0 : 1)) {
+    members = metadata.members;
+    for (const NodeState& node : nodes_.list_nodes()) {
+      const auto member = std::ranges::find(members, node.name, &MemberAddress::name);
+      if (member != members.end() && node.is_up()) *member = get_member_address(node);
+    }
   }
+  if (!std::ranges::is_permutation(members, metadata.members))
+    host_.metadata.set_members(members, store_.get_fence());
 }
 
 }  // namespace orbitwarp

@@ -20,7 +20,8 @@ class Leader {
   /// Also true once this node has been removed.
   bool has_lost_leadership() const;
   void refresh_nodes() { node_table_.refresh_nodes(); }
-  /// Gives etcd three members once three nodes accept work.
+  /// Gives etcd three members once three nodes are up, records the new address of a member, and
+  /// replaces a new member that is down.
   void add_metadata_members();
 
   /// Answers a request of leader_requests.h.
@@ -44,9 +45,15 @@ class Leader {
   bool cancel_run(const CancelRunRequest& request);
   CollectLogsRequest::Response collect_logs(const CollectLogsRequest& request);
   nlohmann::json describe_cluster() const;
+  std::optional<Endpoint> find_node(const FindNodeRequest& request);
+  /// Whether the status of every run shows what the removal of a node has cost it.
+  bool are_losses_recorded() const;
   bool set_membership(const SetMembershipRequest& request);
-  /// One or three of the nodes that accept work, the current members first.
-  std::vector<MemberAddress> select_metadata_members() const;
+  /// Returns false until the node is no longer a member of etcd.
+  bool remove_metadata_member(const std::string& name);
+  /// One or three of the nodes that are up and not leaving: the current members first, and then
+  /// those that accept work. The caller holds `members_mutex_`.
+  std::vector<MemberAddress> select_metadata_members(const MetadataStatus& metadata) const;
 
   const LeaderHost& host_;
   NodeDirectory nodes_;
@@ -60,6 +67,9 @@ class Leader {
   std::mutex submission_mutex_;
   /// The results of reserve_queue_slot.
   std::vector<std::weak_ptr<const std::string>> pending_run_ids_;
+  std::mutex members_mutex_;
+  /// The draining nodes whose removal has been requested.
+  NodeNames leaving_names_;
   Scheduler scheduler_;
   Replicator replicator_;
   PeriodicThread history_thread_;

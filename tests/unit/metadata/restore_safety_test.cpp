@@ -137,6 +137,17 @@ TEST_F(RestoreSafetyTest, OnlyMemberKeepsItsIntactValues) {
   EXPECT_EQ(read_value(0, "second"), "absent");
 }
 
+TEST_F(RestoreSafetyTest, RestoreDeletesTheKeysOfTheLeader) {
+  initial_members_ = {0};
+  start_voters({0});
+  const LeaseId lease = get_store(0).grant_lease(std::chrono::seconds(3600));
+  ASSERT_EQ(get_store(0).commit_transaction({.puts = {{"leased", "value", lease}}}).outcome,
+            TransactionOutcome::kCommitted);
+  stop_nodes({0});
+  start_voters({0});
+  EXPECT_EQ(read_value(0, "leased"), "absent");
+}
+
 TEST_F(RestoreSafetyTest, NodeRefusesOlderLeadersAfterARestart) {
   start_nodes({3});
   get_service(3).admit_leader({{2, 5}, 10});

@@ -35,10 +35,16 @@ Replicator::Replicator(const LeaderContext& leader)
                              std::bind_front(&Replicator::repair_archived_runs, this)),
       scrub_thread_("scrub", 2s, std::bind_front(&Replicator::scrub_runs, this)) {}
 
-void Replicator::Check::record_copies(const RunCopies& copies) {
-  under_replicated_count = copies.count_under_replicated_objects();
+void Replicator::record_copies(const RunRecord& record, const RunCopies& copies,
+                               Check& check) const {
+  check.under_replicated_count = copies.count_under_replicated_objects();
+  if (!record.is_lost() && !is_recoverable(record, copies)) {
+    check.unrecoverable_count =
+        std::min(copies.count_missing_objects(), check.under_replicated_count);
+    check.has_unrecorded_loss = copies.find_missing_object().has_value();
+  }
   for (const ObjectKind kind : {ObjectKind::kInput, ObjectKind::kOutput}) {
-    if (copies.needs_repair(kind)) damaged_kinds.insert(kind);
+    if (copies.needs_repair(kind)) check.damaged_kinds.insert(kind);
   }
 }
 
@@ -50,21 +56,28 @@ ReplicationStatus Replicator::get_status() const {
                                               &NodeState::membership) > 0;
   const std::vector<RunRecord> records = leader_.runs.list_resident_records();
   const std::scoped_lock lock(mutex_);
-  bool is_checking = !are_reports_confirmed || archive_change_count_ != change_count;
-  std::uint64_t object_count = leader_.history.is_replicated() ? 0 : 1;
+  ReplicationStatus status{
+      .under_replicated_count = leader_.history.is_replicated() ? 0U : 1U,
+      .is_checking = !are_reports_confirmed || archive_change_count_ != change_count};
+  const auto add_check = [&](const Check& check) {
+    status.under_replicated_count += check.under_replicated_count;
+    status.unrecoverable_count += check.unrecoverable_count;
+    status.has_unrecorded_loss |= check.has_unrecorded_loss;
+  };
   for (const auto& [id, check] : archived_checks_) {
-    if (!checks_.contains(id)) object_count += check.under_replicated_count;
+    if (!checks_.contains(id)) add_check(check);
   }
   for (const auto& [id, check] : checks_) {
-    object_count += check.under_replicated_count;
-    is_checking |= check.change_count != change_count;
+    add_check(check);
+    status.is_checking |= check.change_count != change_count;
   }
   for (const RunRecord& record : records) {
     const auto check = checks_.find(record.id);
-    is_checking |= check == checks_.end() || check->second.has_unchecked_commit(record) ||
-                   (is_draining && check->second.generation != record.generation);
+    status.is_checking |= check == checks_.end() || check->second.has_unchecked_commit(record) ||
+                          (is_draining && check->second.generation != record.generation);
   }
-  return {std::max<std::uint64_t>(object_count, is_checking), is_checking};
+  if (status.is_checking && status.under_replicated_count == 0) status.under_replicated_count = 1;
+  return status;
 }
 
 void Replicator::request_check(const std::string& run_id) {
@@ -135,7 +148,7 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
     return;
   }
   RunCopies copies(leader_.nodes, *record);
-  check.record_copies(copies);
+  record_copies(*record, copies, check);
   if (update_loss(*record, copies)) return;
   if (!copies.has_markers()) leader_.runs.store_markers(*record);
   copies.post_markers();
@@ -150,6 +163,10 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   } else if (!record->needs_recomputation && has_elapsed(*check.loss_time, kLossTimeout)) {
     set_recomputation(*record, true);
   }
+}
+
+bool Replicator::is_recoverable(const RunRecord& record, const RunCopies& copies) const {
+  return can_recompute(record, copies) || (record.needs_recomputation && copies.has_inputs());
 }
 
 bool Replicator::can_recompute(const RunRecord& record, const RunCopies& copies) const {
@@ -182,10 +199,9 @@ void Replicator::set_recomputation(const RunRecord& record, bool needs_recomputa
 
 bool Replicator::update_loss(const RunRecord& record, const RunCopies& copies) {
   const std::optional<std::string> missing_name = copies.find_missing_object();
-  const bool is_recoverable =
-      can_recompute(record, copies) || (record.needs_recomputation && copies.has_inputs());
   const bool is_lost =
-      missing_name && (record.is_lost() || (!is_recoverable && copies.have_all_nodes_answered()));
+      missing_name &&
+      (record.is_lost() || (!is_recoverable(record, copies) && copies.have_all_nodes_answered()));
   if (is_lost == record.is_lost()) return false;
   const std::string blocking_condition =
       !copies.has_inputs()                 ? "without the inputs"
@@ -265,7 +281,7 @@ void Replicator::check_archived_run(const RunRecord& record, ObjectKind kind) {
       copies->repair_objects(kind);
       copies.emplace(leader_.nodes, record);
     }
-    check.record_copies(*copies);
+    record_copies(record, *copies, check);
     needs_recomputation = !copies->is_complete() && can_recompute(record, *copies);
     if ((kind == ObjectKind::kOutput || record.is_lost()) && update_loss(record, *copies))
       sleep_unless_stopped({}, kArchivedLossInterval);

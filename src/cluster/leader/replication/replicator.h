@@ -12,6 +12,10 @@ struct ReplicationStatus {
   std::uint64_t under_replicated_count = 0;
   /// Some run, or the history, is still to be checked after a change of the nodes.
   bool is_checking = false;
+  /// Those of the counted objects that have no copy on a node that is up, and cannot be recomputed.
+  std::uint64_t unrecoverable_count = 0;
+  /// A run needs such an object, but its record does not say that it is lost.
+  bool has_unrecorded_loss = false;
 };
 
 /// Keeps two intact copies of all saved data, and removes the rest. Thread-safe.
@@ -39,13 +43,14 @@ class Replicator {
     /// have stored a copy on a node that no longer counts.
     bool covers_next_commit = false;
     std::uint64_t under_replicated_count = 0;
+    std::uint64_t unrecoverable_count = 0;
+    bool has_unrecorded_loss = false;
     /// The kinds of its objects that need a repair.
     std::set<ObjectKind> damaged_kinds;
     SteadyClock::time_point time;
     /// Since when an object that can be recomputed has had no copy on any node that is up.
     std::optional<SteadyClock::time_point> loss_time;
 
-    void record_copies(const RunCopies& copies);
     bool has_defect() const {
       return under_replicated_count > 0 || !damaged_kinds.empty() || loss_time;
     }
@@ -57,6 +62,9 @@ class Replicator {
   void check_due_runs(const std::stop_token& stop_token);
   std::vector<std::string> take_due_runs();
   void check_run(const std::string& run_id, Check& check);
+  void record_copies(const RunRecord& record, const RunCopies& copies, Check& check) const;
+  /// Whether missing output is being recomputed, or can be.
+  bool is_recoverable(const RunRecord& record, const RunCopies& copies) const;
   bool can_recompute(const RunRecord& record, const RunCopies& copies) const;
   void set_recomputation(const RunRecord& record, bool needs_recomputation);
   /// Records that the run is lost, or no longer is. Returns false if the record was right.

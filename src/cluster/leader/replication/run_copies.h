@@ -18,6 +18,10 @@ class RunCopies {
   const std::vector<ObjectInfo>& get_objects() const { return objects_; }
   /// Whether each object has a copy on a node that is up.
   bool is_complete() const { return locations_.has_objects(objects_); }
+  std::uint64_t count_missing_objects() const {
+    return std::ranges::count_if(
+        objects_, [&](const ObjectInfo& object) { return !locations_.has_objects({object}); });
+  }
   bool has_inputs() const;
   bool has_markers() const;
   /// The name of an object without a copy that a fetch or the next generation needs.
