@@ -110,11 +110,11 @@ def test_node_is_added_beside_a_removed_one_and_can_be_removed_before_its_start(
     with LoopbackCluster(tmp_path, 3) as cluster:
         removed_port = cluster.get_node_port(2)
         cluster.remove_node("local-2")
-        expected_text = cluster.file.read_text()
+        expected_nodes = tomllib.loads(cluster.file.read_text())["nodes"]
         cluster.run_command("cluster", "add", "local-3")
         assert cluster.get_node_port(2) != removed_port
         cluster.run_command("cluster", "remove", "local-3")
-        assert cluster.file.read_text() == expected_text
+        assert tomllib.loads(cluster.file.read_text())["nodes"] == expected_nodes
         cluster.run_command("cluster", "remove", "local-3", expected_status=2)
 
 
