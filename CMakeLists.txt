@@ -31,7 +31,7 @@ include(cmake/Modules.cmake)
 
 # A module depends only on modules before it in this list.
 set(ORBITWARP_MODULES
-    base scenario orbit plan schemes storage results policy engine tcp network placement transport
+    base storage scenario orbit plan schemes results policy engine tcp network placement transport
     sync worker machine run plugins metadata cluster analysis study)
 foreach(module IN LISTS ORBITWARP_MODULES)
   add_subdirectory(src/${module})

@@ -1,4 +1,4 @@
-orbitwarp_add_module(scenario orbitwarp_base)
+orbitwarp_add_module(scenario orbitwarp_base orbitwarp_storage)
 target_link_libraries(orbitwarp_scenario PRIVATE tomlplusplus::tomlplusplus csv)
 orbitwarp_embed_files(orbitwarp_scenario data ${PROJECT_SOURCE_DIR}/data cities.csv
                       preset_traffic.toml)

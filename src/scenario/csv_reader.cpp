@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cctype>
 
 #include "scenario/limits.h"
 
@@ -19,11 +21,25 @@ bool can_be_thousands_separator(std::string_view text, std::size_t separator_ind
          fraction.find_first_not_of(kDigits) == std::string_view::npos;
 }
 
+/// Ignores letter case, punctuation, a plural and a remark in parentheses.
+bool is_summary_label(std::string_view label) {
+  constexpr std::array<std::string_view, 10> kLabels = {
+      "total", "grandtotal", "subtotal", "sum",     "average",
+      "avg",   "mean",       "median",   "minimum", "maximum"};
+  std::string word;
+  for (const unsigned char character : label.substr(0, label.find('(', 1))) {
+    if (std::ispunct(character) == 0 && character != ' ') word += std::tolower(character);
+  }
+  if (word.ends_with('s')) word.pop_back();
+  return std::ranges::count(kLabels, word) > 0;
+}
+
 }  // namespace
 
 CsvReader::CsvReader(const CsvFile& file)
     : file_name_(file.path.string()),
       layout_(file.layout),
+      is_stored_(file.is_stored),
       tokenizer_(file.content, layout_.delimiter, layout_.header_line_count, layout_.has_comments) {
 }
 
@@ -82,6 +98,14 @@ double CsvReader::parse_number(std::string_view column, ValueRange<double> range
   }
   record_separator(column, text);
   return *value;
+}
+
+void CsvReader::reject_summary_row() const {
+  std::string_view label = get_text("name");
+  if (label.empty() && layout_.columns.front().empty()) label = fields_.front();
+  if (is_stored_ || !is_summary_label(label)) return;
+  throw InputError("{}: \"{:.80}\" looks like a summary row; delete the row or rename it",
+                   locate_field("name"), label);
 }
 
 std::string CsvReader::locate_field(std::string_view column) const {

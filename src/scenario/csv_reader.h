@@ -29,6 +29,10 @@ class CsvReader {
   double parse_number(std::string_view column, ValueRange<double> range,
                       std::optional<double> default_value = {});
 
+  /// Throws InputError if the row is labeled like the sums and means that a spreadsheet appends,
+  /// which can be valid values. The label is the name, or else an unused first field.
+  void reject_summary_row() const;
+
   std::size_t get_line() const { return tokenizer_.get_line(); }
   /// "FILE:LINE: COLUMN".
   std::string locate_field(std::string_view column) const;
@@ -47,6 +51,7 @@ class CsvReader {
 
   std::string file_name_;
   CsvLayout layout_;
+  bool is_stored_;
   CsvTokenizer tokenizer_;
   std::vector<std::string> fields_;
   SeparatorUsage point_usage_;

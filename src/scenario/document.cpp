@@ -51,9 +51,10 @@ DocumentNode convert_node(const toml::node& source, std::string_view key,
   return node;
 }
 
-void mark_as_override(DocumentNode& node) {
+void mark_as_override(DocumentNode& node, std::size_t override_number) {
   node.line = 0;
-  for (DocumentNode& child : node.children) mark_as_override(child);
+  node.override_number = override_number;
+  for (DocumentNode& child : node.children) mark_as_override(child, override_number);
 }
 
 DocumentNode parse_override_value(std::string_view text) {
@@ -67,7 +68,6 @@ DocumentNode parse_override_value(std::string_view text) {
   } catch (const InputError&) {
     // An unquoted string.
   }
-  mark_as_override(value);
   value.override_text = text;
   return value;
 }
@@ -151,6 +151,7 @@ void apply_override(DocumentNode& root, std::string_view assignment) {
                                       : &select_or_add_child(*node, path);
   }
   DocumentNode value = parse_override_value(trim_whitespace(assignment.substr(separator + 1)));
+  mark_as_override(value, ++root.override_number);
   value.key = node->key;
   *node = std::move(value);
 }

@@ -27,6 +27,9 @@ struct DocumentNode {
   std::vector<DocumentNode> children;
   /// The value of `--set` as typed, which stands in for the node where a string is expected.
   std::optional<std::string> override_text;
+  /// The position of the override that set this value, from 1. Otherwise 0. In the root: the number
+  /// of overrides.
+  std::size_t override_number = 0;
 };
 
 /// Throws InputError for invalid TOML.

@@ -119,6 +119,10 @@ class FlowGenerator {
 
   void append_matrix_rows() {
     const Protocol protocol = scenario_.traffic[source_.prototype.table].protocol;
+    // Without a rate, only its names distinguish a flow from a title.
+    reject_rows_above_header(source_.file, get_matrix_schema(protocol), [&](std::string_view name) {
+      return sites_.find_by_name(name) != kNoNode;
+    });
     CsvReader reader(source_.file);
     const auto locate_field = [&](std::string_view column) { return reader.locate_field(column); };
     while (read_flow_row(reader)) {

@@ -38,11 +38,20 @@ InputFiles::InputFiles(std::filesystem::path directory, Layout layout, InputBund
   for (const auto& entry : bundle_) free_bytes_ -= std::min(free_bytes_, entry.second.size());
 }
 
-InputFile InputFiles::add_file(const Located<std::string>& path, const std::string& role) {
+InputFile InputFiles::add_file(const Located<std::string>& path, const std::string& role,
+                               Layout layout) {
   const std::string name = make_bundle_name(path.value, role);
-  const std::filesystem::path source = get_source_path(path.value, role);
+  const std::filesystem::path source = get_source_path(path.value, role, layout);
   try {
-    if (!bundle_.contains(name)) bundle_[name] = read_input_file(source, free_bytes_);
+    if (const auto [entry, is_new] = source_paths_.emplace(name, source); is_new) {
+      bundle_[name] = read_input_file(source, free_bytes_);
+    } else if (entry->second != source &&
+               read_input_file(source, kMaxInputBytes) != bundle_.at(name)) {
+      throw InputError(
+          "{} differs from its stored copy, which another key uses; override both keys, or rename "
+          "the file",
+          path.value);
+    }
     validate_file_size(source, bundle_.at(name).size(), free_bytes_);
   } catch (const InputError& error) {
     throw InputError("{}: {}", path.location, error.what());
@@ -53,21 +62,19 @@ InputFile InputFiles::add_file(const Located<std::string>& path, const std::stri
 
 void InputFiles::add_generated_file(const std::string& path, const std::string& role,
                                     ByteView content) {
-  const std::filesystem::path source = get_source_path(path, role);
-  if (is_bundled() && read_input_file(source, kMaxInputBytes) != content) {
-    throw InputError("{} was written by another version of the program", source.string());
-  }
-  bundle_[make_bundle_name(path, role)] = content;
+  Bytes& stored_content = bundle_[make_bundle_name(path, role)];
+  if (stored_content < content) stored_content = content;
 }
 
-bool InputFiles::has_file(const std::string& path, const std::string& role) const {
+bool InputFiles::has_file(const std::string& path, const std::string& role, Layout layout) const {
   std::error_code error;
-  return std::filesystem::is_regular_file(get_source_path(path, role), error);
+  return std::filesystem::is_regular_file(get_source_path(path, role, layout), error);
 }
 
-std::filesystem::path InputFiles::get_source_path(const std::string& path,
-                                                  const std::string& role) const {
-  return directory_ / (is_bundled() ? make_bundle_name(path, role) : path);
+std::filesystem::path InputFiles::get_source_path(const std::string& path, const std::string& role,
+                                                  Layout layout) const {
+  if (layout == Layout::kBundled) return directory_ / make_bundle_name(path, role);
+  return is_bundled() ? std::filesystem::path(path) : directory_ / path;
 }
 
 Bytes read_input_file(const std::filesystem::path& path, std::size_t max_bytes) {

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "scenario/limits.h"
 #include "scenario/link_classes.h"
 #include "scenario/sections.h"
 #include "scenario/text.h"
+#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {
@@ -20,6 +22,8 @@ struct LoadArguments {
   /// Starts error messages, and its stem is the default name of the scenario.
   std::filesystem::path scenario_file;
   std::vector<std::string> overrides;
+  /// This many of `overrides` name files of a bundle.
+  std::size_t stored_override_count = 0;
 };
 
 Bytes encode_arguments(const LoadArguments& arguments) {
@@ -135,6 +139,7 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   generate_flows(flows, scenario);
   read_traced_flows(root.read_table("output"), scenario);
   warn_about_empty_matrices(root, flows, scenario);
+  warn_about_unused_keys(root, flows, scenario);
   return scenario;
 }
 
@@ -148,10 +153,38 @@ LoadedScenario load_inputs(const std::filesystem::path& path, InputFiles::Layout
   loaded.bundle[kBundledArgumentsName] = encode_arguments(arguments);
 
   ReaderContext context{arguments.scenario_file,
-                        InputFiles(path.parent_path(), layout, loaded.bundle), loaded};
+                        InputFiles(path.parent_path(), layout, loaded.bundle), loaded,
+                        arguments.stored_override_count};
   loaded.scenario =
       read_scenario(TableReader(document, "", context), arguments.scenario_file.stem());
+  if (!context.derived_overrides.empty()) {
+    LoadArguments stored_arguments = arguments;
+    std::ranges::copy(context.derived_overrides, std::back_inserter(stored_arguments.overrides));
+    loaded.bundle[kBundledArgumentsName] = encode_arguments(stored_arguments);
+  }
   return loaded;
+}
+
+/// Throws Error if `input_directory` is that of a run directory, and differs from its manifest.
+void check_input_files(const std::filesystem::path& input_directory) {
+  const std::filesystem::path run_directory = input_directory.parent_path();
+  if (input_directory.filename() != kInputDirectoryName ||
+      !exists(run_directory / kManifestFileName))
+    return;
+  for (const ObjectInfo& input : read_manifest(run_directory).inputs)
+    check_object(input_directory, input);
+}
+
+LoadedScenario load_bundle(const std::filesystem::path& input_directory,
+                           const std::vector<std::string>& bundled_overrides,
+                           const std::vector<std::string>& new_overrides) {
+  check_input_files(input_directory);
+  LoadArguments arguments = read_arguments(input_directory / kBundledArgumentsName);
+  std::ranges::copy(bundled_overrides, std::back_inserter(arguments.overrides));
+  arguments.stored_override_count = arguments.overrides.size();
+  std::ranges::copy(new_overrides, std::back_inserter(arguments.overrides));
+  return load_inputs(input_directory / kBundledScenarioName, InputFiles::Layout::kBundled,
+                     arguments);
 }
 
 }  // namespace
@@ -159,18 +192,15 @@ LoadedScenario load_inputs(const std::filesystem::path& path, InputFiles::Layout
 LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
                              const std::vector<std::string>& overrides) {
   std::error_code error;
-  if (const auto input_directory = scenario_file / "input";
+  if (const auto input_directory = scenario_file / kInputDirectoryName;
       exists(input_directory / kBundledArgumentsName, error))
-    return load_input_directory(input_directory, overrides);
+    return load_bundle(input_directory, {}, overrides);
   return load_inputs(scenario_file, InputFiles::Layout::kOriginal, {scenario_file, overrides});
 }
 
 LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
                                     const std::vector<std::string>& overrides) {
-  LoadArguments arguments = read_arguments(input_directory / kBundledArgumentsName);
-  arguments.overrides.insert(arguments.overrides.end(), overrides.begin(), overrides.end());
-  return load_inputs(input_directory / kBundledScenarioName, InputFiles::Layout::kBundled,
-                     arguments);
+  return load_bundle(input_directory, overrides, {});
 }
 
 }  // namespace orbitwarp

@@ -15,6 +15,9 @@ namespace orbitwarp {
 /// overrides, and each other file that it names. Equal bundles give equal results.
 using InputBundle = std::map<std::string, Bytes>;
 
+/// Part of each warning about a key without an effect.
+inline constexpr const char* kNoEffectText = ": has no effect ";
+
 struct LoadedScenario {
   Scenario scenario;
   InputBundle bundle;
@@ -26,12 +29,13 @@ struct LoadedScenario {
 };
 
 /// `overrides` are the `KEY=VALUE` arguments of `--set`. `scenario_file` may also be a run
-/// directory, which stands for its stored inputs.
+/// directory, which stands for its stored inputs; a path in `overrides` is then relative to the
+/// working directory. Throws Error if those inputs differ from the manifest.
 LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
                              const std::vector<std::string>& overrides = {});
 
-/// Loads a directory that holds the files of an InputBundle. Reads nothing outside it.
-/// `overrides` apply after those of the bundle.
+/// Loads a directory that holds the files of an InputBundle. Reads nothing outside it, except to
+/// check the input/ of a run against its manifest. `overrides` apply after those of the bundle.
 LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
                                     const std::vector<std::string>& overrides = {});
 

@@ -121,7 +121,9 @@ void read_handover(const TableReader& table, Scenario& scenario) {
 }
 
 void read_rate_steps(const TableReader& table, SiteTable& sites) {
+  if (!table.read_presence("rate_by_elevation")) return;
   const std::vector<TableReader> rows = table.read_tables("rate_by_elevation");
+  if (rows.empty()) table.record_default("rate_by_elevation", "none");
   if (rows.size() > kMaxRateSteps) {
     table.reject_key("rate_by_elevation", "{} rows exceed the limit of {}", rows.size(),
                      kMaxRateSteps);

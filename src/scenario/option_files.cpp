@@ -6,18 +6,20 @@
 namespace orbitwarp {
 namespace {
 
-bool is_declared_as_file(const Scenario& scenario, SchemeKind kind, const std::string& scheme_name,
-                         const std::string& option_name) {
-  const auto declares_file = [&](const SchemeRegistration& registration) {
+/// True if the option is declared with one of the types `Values`.
+template <typename... Values>
+bool is_declared_as(const Scenario& scenario, SchemeKind kind, const std::string& scheme_name,
+                    const std::string& option_name) {
+  const auto declares_option = [&](const SchemeRegistration& registration) {
     const SchemeDescription scheme = registration.describe_scheme();
     const auto option = std::ranges::find(scheme.options, option_name, &OptionDescription::name);
     return registration.kind == kind && scheme.name == scheme_name &&
            option != scheme.options.end() &&
-           std::holds_alternative<OptionFile>(option->default_value);
+           (std::holds_alternative<Values>(option->default_value) || ...);
   };
-  return std::ranges::any_of(get_built_in_registrations(), declares_file) ||
+  return std::ranges::any_of(get_built_in_registrations(), declares_option) ||
          std::ranges::any_of(scenario.plugins, [&](const auto& plugin) {
-           return std::ranges::any_of(load_plugin(plugin), declares_file);
+           return std::ranges::any_of(load_plugin(plugin), declares_option);
          });
 }
 
@@ -27,9 +29,16 @@ void read_files_of_kind(const TableReader& section, SchemeKind kind, const Scena
     const TableReader table = section.read_table(scheme.first);
     for (auto& option : scheme.second.value) {
       OptionValue& value = option.second.value;
-      if (!std::holds_alternative<std::string>(value)) continue;
+      if (!std::holds_alternative<std::string>(value)) {
+        const std::optional<std::string> text = table.quote_override(option.first, [&] {
+          return is_declared_as<std::string, OptionFile>(scenario, kind, scheme.first,
+                                                         option.first);
+        });
+        if (!text) continue;
+        value = *text;
+      }
       const std::optional<OptionFile> file = table.read_option_file(option.first, [&] {
-        return is_declared_as_file(scenario, kind, scheme.first, option.first);
+        return is_declared_as<OptionFile>(scenario, kind, scheme.first, option.first);
       });
       if (file) value = *file;
     }

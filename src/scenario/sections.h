@@ -41,6 +41,10 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
 void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSource> sources,
                                const Scenario& scenario);
 
+/// Warns about keys that other keys leave without an effect. Needs the whole scenario.
+void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource> sources,
+                            const Scenario& scenario);
+
 /// The `satellite_fraction` of each table, or 0 for one that lists its nodes.
 struct SatelliteFractions {
   std::vector<double> outages;

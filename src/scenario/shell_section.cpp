@@ -75,6 +75,7 @@ void append_file_satellites(const TableReader& table, Shell& shell, Scenario& sc
       table.reject_key("elements_file", "{} exceeds the limit of {} satellites", file.path.string(),
                        kMaxSatellites);
     }
+    reader.reject_summary_row();
     scenario.satellites.push_back(parse_elements(reader));
     append_satellite_name(reader, scenario);
   }

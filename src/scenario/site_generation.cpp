@@ -1,7 +1,5 @@
 #include "scenario/site_generation.h"
 
-#include <strings.h>
-
 #include <algorithm>
 #include <cmath>
 #include <unordered_map>
@@ -99,13 +97,6 @@ std::vector<sphere::Coordinates> generate_positions(const SiteSource& source, st
   return draw_by_area(source, seed);
 }
 
-/// The sums and means that a spreadsheet appends can be valid coordinates.
-bool is_summary_label(const std::string& name) {
-  return std::ranges::any_of(
-      std::array{"total", "grand total", "subtotal", "sum", "average"},
-      [&](const char* label) { return strcasecmp(name.c_str(), label) == 0; });
-}
-
 std::string format_default_name(NodeKind kind, std::size_t index) {
   return fmt::format("{}-{}", get_kind_name(kind), index);
 }
@@ -114,10 +105,7 @@ Site parse_site(CsvReader& reader, NodeKind kind, std::string name) {
   if (const auto error = find_name_error(name)) {
     throw InputError("{}: {}", reader.locate_field("name"), *error);
   }
-  if (is_summary_label(name)) {
-    throw InputError("{}: \"{}\" looks like a summary row; delete the row or rename the site",
-                     reader.locate_field("name"), name);
-  }
+  reader.reject_summary_row();
   const sphere::Coordinates coordinates = parse_coordinates(reader);
   const double altitude_m = reader.parse_number("altitude_m", {-11'000, 60'000}, 0);
   const double heading_deg = reader.parse_number("heading_deg", {-360, 360}, 0);

@@ -27,6 +27,17 @@ std::string describe_file(std::string_view path, const InputFile& file) {
   return fmt::format("{} ({:016x})", path, hash_bytes(file.content));
 }
 
+constexpr const char* kCsvVersionRole = "CSV version";
+
+std::optional<CsvVersion> read_stored_version(const InputFiles& files, const std::string& path) {
+  if (!files.has_file(path, kCsvVersionRole, InputFiles::Layout::kBundled)) return std::nullopt;
+  const std::filesystem::path source = files.get_source_path(path, kCsvVersionRole);
+  const Bytes content = read_input_file(source, kMaxInputBytes);
+  if (content == "2\n") return CsvVersion::k2;
+  if (content == "3\n") return CsvVersion::k3;
+  throw InputError("{} was written by another version of the program", source.string());
+}
+
 }  // namespace
 
 template <typename Value>
@@ -67,6 +78,10 @@ SchemeOptionTables TableReader::read_scheme_options(const std::vector<std::strin
 
 bool TableReader::is_absent() const { return table_ == &kAbsentNode; }
 
+bool TableReader::is_stored(std::string_view key) const {
+  return context_->files.is_bundled() && !is_new_override(table_->find_child(key));
+}
+
 std::string_view TableReader::select_key(std::string_view first_key,
                                          std::string_view second_key) const {
   const DocumentNode* first = table_->find_child(first_key);
@@ -76,10 +91,11 @@ std::string_view TableReader::select_key(std::string_view first_key,
   }
   if (first == nullptr) return second_key;
   if (second == nullptr) return first_key;
-  if (first->is_override() == second->is_override()) {
+  if (first->override_number == second->override_number ||
+      (is_new_override(first) && is_new_override(second))) {
     reject_key(second_key, "cannot be combined with {}{}", prefix_, first_key);
   }
-  return first->is_override() ? first_key : second_key;
+  return first->override_number > second->override_number ? first_key : second_key;
 }
 
 std::string_view TableReader::select_key(Keys keys) const {
@@ -97,7 +113,7 @@ void TableReader::warn_unused(Keys keys, std::string_view condition) const {
   for (const std::string_view key : keys) {
     if (!has_key(key)) continue;
     context_->loaded.warnings.push_back(
-        fmt::format("{}: has no effect {}", locate_key(key), condition));
+        fmt::format("{}{}{}", locate_key(key), kNoEffectText, condition));
   }
 }
 
@@ -168,58 +184,98 @@ std::vector<std::string> TableReader::read_strings(std::string_view key) const {
 
 CsvFile TableReader::read_csv_file(std::string_view key, const CsvSchema& schema) const {
   const Located<std::string> path = read_string(key);
-  const InputFile file = context_->files.add_file(path);
+  const InputFiles::Layout location = locate_file(*find_value(key, false), path);
+  CsvFile file{context_->files.add_file(path, "", location)};
   if (const std::int64_t line_count = count_lines(file.content); line_count > kMaxCsvLines) {
     reject_key(key, "{} has {} lines; the limit is {}", file.path.string(), line_count,
                kMaxCsvLines);
   }
   validate_utf8(file.content, file.path.string());
   const std::string description = record_setting(key, describe_file(path.value, file));
-  if (has_key("columns")) return {file, read_csv_layout(file, schema)};
+  file.is_stored =
+      location == InputFiles::Layout::kBundled && is_stored("columns") && is_stored("header_lines");
+  file.has_stated_columns = has_key("columns") && read_presence("columns");
 
-  // A bundle states the CSV version of a file only if version 1 would read it differently. So a
-  // stored run keeps the sites and flows that it simulated, and other bundles are the same in both
-  // versions.
+  // A bundle states the CSV version of a file only if an earlier one would read it differently. So
+  // a stored run keeps the sites and flows that it simulated, and other bundles are the same in all
+  // versions. The key `columns` came with version 2.
+  const CsvVersion default_version = has_key("columns") ? CsvVersion::k2 : CsvVersion::k1;
   const std::string version_path = path.value + ".version";
-  const std::string role = "CSV version";
-  const CsvLayout version_1_layout = detect_version_1_layout(file, schema);
-  if (context_->files.is_bundled() && !context_->files.has_file(version_path, role)) {
-    return {file, version_1_layout};
-  }
-  const CsvLayout layout = read_csv_layout(file, schema);
-  if (layout != version_1_layout) {
-    context_->files.add_generated_file(version_path, role, "2\n");
-    record_setting(key, description + " v2");
-  }
-  return {file, layout};
-}
-
-CsvLayout TableReader::read_csv_layout(const InputFile& file, const CsvSchema& schema) const {
+  const CsvVersion version =
+      file.is_stored ? read_stored_version(context_->files, version_path).value_or(default_version)
+                     : kCurrentCsvVersion;
   std::vector<std::string> warnings;
-  CsvLayout layout;
-  if (has_key("columns") && read_presence("columns")) {
-    const Located<std::vector<std::string>> titles{read_strings("columns"), locate_key("columns")};
-    record_setting("columns", format_node(*find_value("columns", false)));
-    layout = make_csv_layout(file, schema, titles,
-                             read_integer("header_lines", {0, kMaxCsvLines}, 0), warnings);
-  } else {
-    warn_unused({"header_lines"}, "without columns");
-    layout = detect_csv_layout(file, schema, warnings);
-  }
+  file.layout = read_csv_layout(file, schema, version, warnings);
+  if (!file.has_stated_columns) warn_unused({"header_lines"}, "without columns");
   // Several tables may name one file.
   for (const std::string& warning : warnings) {
     std::vector<std::string>& all_warnings = context_->loaded.warnings;
     if (std::ranges::count(all_warnings, warning) == 0) all_warnings.push_back(warning);
   }
-  return layout;
+  reject_rows_above_header(file, schema);
+
+  const CsvVersion required_version = find_required_version(file, schema, default_version, version);
+  if (required_version != default_version) {
+    const int number = static_cast<int>(required_version);
+    context_->files.add_generated_file(version_path, kCsvVersionRole, fmt::format("{}\n", number));
+    record_setting(key, fmt::format("{} v{}", description, number));
+  }
+  return file;
+}
+
+CsvVersion TableReader::find_required_version(const CsvFile& file, const CsvSchema& schema,
+                                              CsvVersion first_version, CsvVersion version) const {
+  try {
+    for (std::vector<std::string> warnings; version > first_version;) {
+      const auto earlier_version = static_cast<CsvVersion>(static_cast<int>(version) - 1);
+      if (read_csv_layout(file, schema, earlier_version, warnings) != file.layout) break;
+      version = earlier_version;
+    }
+  } catch (const InputError&) {
+    // The earlier version refuses the file.
+  }
+  return version;
+}
+
+CsvLayout TableReader::read_csv_layout(const InputFile& file, const CsvSchema& schema,
+                                       CsvVersion version,
+                                       std::vector<std::string>& warnings) const {
+  if (version == CsvVersion::k1) return detect_version_1_layout(file, schema);
+  if (has_key("columns") && read_presence("columns")) {
+    const Located<std::vector<std::string>> titles{read_strings("columns"), locate_key("columns")};
+    record_setting("columns", format_node(*find_value("columns", false)));
+    return make_csv_layout(file, schema, titles, read_integer("header_lines", {0, kMaxCsvLines}, 0),
+                           warnings, version);
+  }
+  return detect_csv_layout(file, schema, warnings, version);
+}
+
+bool TableReader::is_new_override(const DocumentNode* node) const {
+  return node != nullptr && node->override_number > context_->stored_override_count;
+}
+
+InputFiles::Layout TableReader::locate_file(const DocumentNode& node,
+                                            const Located<std::string>& path,
+                                            const std::string& role) const {
+  using enum InputFiles::Layout;
+  const InputFiles& files = context_->files;
+  if (!files.is_bundled()) return kOriginal;
+  if (!is_new_override(&node)) return kBundled;
+  if (files.has_file(path.value, role, kOriginal) || !files.has_file(path.value, role, kBundled))
+    return kOriginal;
+  context_->loaded.warnings.push_back(fmt::format(
+      "{}: there is no file {}, so the run directory's copy is used", path.location, path.value));
+  return kBundled;
 }
 
 std::vector<InputFile> TableReader::read_files(std::string_view key) const {
   std::vector<InputFile> files;
   std::vector<std::string> descriptions;
-  for (const std::string& path : read_strings(key)) {
-    files.push_back(context_->files.add_file({path, locate_key(key)}));
-    descriptions.push_back(describe_file(path, files.back()));
+  for (const std::string& value : read_strings(key)) {
+    const Located<std::string> path{value, locate_key(key)};
+    const DocumentNode& element = find_value(key, false)->children[files.size()];
+    files.push_back(context_->files.add_file(path, "", locate_file(element, path)));
+    descriptions.push_back(describe_file(value, files.back()));
   }
   record_setting(key, fmt::format("[{}]", fmt::join(descriptions, ", ")));
   return files;
@@ -231,9 +287,10 @@ std::optional<OptionFile> TableReader::read_option_file(
   const Located<std::string> path = read_string(key);
   const std::string role = prefix_ + std::string(key);
   if (path.value.empty()) return std::nullopt;
-  const bool has_file = files.has_file(path.value, role);
-  if (files.is_bundled() ? has_file : is_declared_as_file()) {
-    const InputFile file = files.add_file(path, role);
+  const InputFiles::Layout location = locate_file(*find_value(key, false), path, role);
+  const bool has_file = files.has_file(path.value, role, location);
+  if (location == InputFiles::Layout::kBundled ? has_file : is_declared_as_file()) {
+    const InputFile file = files.add_file(path, role, location);
     record_setting(key, describe_file(path.value, file));
     return OptionFile{path.value, std::make_shared<const std::string>(file.content)};
   }
@@ -244,6 +301,15 @@ std::optional<OptionFile> TableReader::read_option_file(
                     path.location));
   }
   return std::nullopt;
+}
+
+std::optional<std::string> TableReader::quote_override(
+    std::string_view key, const std::function<bool()>& is_declared_as_text) const {
+  const DocumentNode* node = table_->find_child(key);
+  if (!is_new_override(node) || !node->override_text || !is_declared_as_text()) return std::nullopt;
+  context_->derived_overrides.push_back(
+      fmt::format("{}{}={}", prefix_, key, quote_string(*node->override_text)));
+  return read_string(key).value;
 }
 
 std::vector<std::int64_t> TableReader::read_integers(std::string_view key,

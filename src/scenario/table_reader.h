@@ -29,6 +29,10 @@ struct ReaderContext {
   InputFiles files;
   /// Receives the settings and the warnings.
   LoadedScenario& loaded;
+  /// This many overrides belong to a stored run. The others are *new*.
+  std::size_t stored_override_count = files.is_bundled() ? SIZE_MAX : 0;
+  /// Receives the overrides that the bundle needs in addition. See TableReader::quote_override().
+  std::vector<std::string> derived_overrides{};
 };
 
 /// Each `read_` function validates a value, throws InputError with the file, line and key, and
@@ -48,7 +52,10 @@ class TableReader {
 
   bool has_key(std::string_view key) const { return table_->find_child(key) != nullptr; }
   bool is_absent() const;
-  /// Exactly one of the two keys must be given. An override takes precedence over the file.
+  /// True if the value of `key` comes from a run directory.
+  bool is_stored(std::string_view key) const;
+  /// Exactly one of the two keys must be given. An override takes precedence over the file, and
+  /// over an earlier override of a stored run.
   std::string_view select_key(std::string_view first_key, std::string_view second_key) const;
   /// The same for more keys.
   std::string_view select_key(Keys keys) const;
@@ -76,6 +83,10 @@ class TableReader {
   /// itself, so reading a stored run does not call `is_declared_as_file`, which loads plugins.
   std::optional<OptionFile> read_option_file(
       std::string_view key, const std::function<bool()>& is_declared_as_file) const;
+  /// For a scheme's option that a new override sets to a number or a boolean: its text, if
+  /// `is_declared_as_text`. The bundle then stores it in quotes, so reading it loads no plugin.
+  std::optional<std::string> quote_override(std::string_view key,
+                                            const std::function<bool()>& is_declared_as_text) const;
   std::vector<std::int64_t> read_integers(std::string_view key,
                                           ValueRange<std::int64_t> range) const;
   std::vector<Located<std::array<std::int64_t, 2>>> read_integer_pairs(
@@ -107,7 +118,16 @@ class TableReader {
   }
 
  private:
-  CsvLayout read_csv_layout(const InputFile& file, const CsvSchema& schema) const;
+  /// False for null, and for a node of the file or of a stored run.
+  bool is_new_override(const DocumentNode* node) const;
+  /// Where to read the file at `path`, which is the value of `node`.
+  InputFiles::Layout locate_file(const DocumentNode& node, const Located<std::string>& path,
+                                 const std::string& role = "") const;
+  CsvLayout read_csv_layout(const InputFile& file, const CsvSchema& schema, CsvVersion version,
+                            std::vector<std::string>& warnings) const;
+  /// The least version from `first_version` on that gives `file` its layout, as all later ones do.
+  CsvVersion find_required_version(const CsvFile& file, const CsvSchema& schema,
+                                   CsvVersion first_version, CsvVersion version) const;
   std::string locate_node(const DocumentNode& node, std::string_view key) const;
   [[noreturn]] void reject_value(const DocumentNode& node, std::string_view key,
                                  std::string_view expected) const;

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from inspection import read_files, read_json
-from loopback_cluster import SHORT_RUN, LoopbackCluster
+from loopback_cluster import LONG_RUN, SHORT_RUN, LoopbackCluster
 from program import run_orbitwarp
 
 
@@ -71,3 +71,28 @@ def test_sweep_replaces_its_own_run_that_has_no_summary(cluster, tmp_path):
     summary_path.unlink()
     cluster.run_command(*arguments)
     assert read_json(summary_path) == expected_summary
+
+
+def test_one_key_on_two_clusters_names_two_runs(cluster, tmp_path):
+    arguments = [*SHORT_RUN, "--key=benchmark", "--wait"]
+    run_id = cluster.submit_run(*arguments)
+    cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
+    with LoopbackCluster(tmp_path / "other", 2) as other:
+        assert other.submit_run(*arguments) == run_id
+        other.run_command("fetch", run_id, "--output", tmp_path / "run", expected_status=2)
+
+
+def test_fetch_of_a_running_run_outlasts_its_commits(cluster, tmp_path):
+    # Its download takes longer than several commits.
+    path = tmp_path / "sites.csv"
+    path.write_text("name,lat,lon\nA,1,2\nB,30,40\n" + ("#" * 4000 + "\n") * 10_000)
+    arguments = [f"--set=gateways.file={path}", "--set=epoch_s=0.1", "--set=duration_s=10000"]
+    run_id = cluster.submit_run(*LONG_RUN[:-1], *arguments, "--checkpoint-interval-s=0")
+    try:
+        cluster.wait_for_commit(run_id)
+        cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
+        manifest = read_json(tmp_path / "run/manifest.json")
+        assert manifest["committed_ns"] > 0
+        run_orbitwarp("verify", tmp_path / "run")
+    finally:
+        cluster.run_command("delete", run_id)

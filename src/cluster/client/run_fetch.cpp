@@ -4,8 +4,10 @@
 
 #include "base/parallel.h"
 #include "cluster/client/leader_connection.h"
+#include "cluster/client/source_selector.h"
 #include "cluster/input_bundle_codec.h"
 #include "cluster/object_download.h"
+#include "metadata/credentials.h"
 #include "run/run_directory.h"
 #include "storage/object_file.h"
 
@@ -13,38 +15,6 @@ namespace orbitwarp {
 namespace {
 
 constexpr unsigned kParallelDownloads = 8;
-
-/// Orders the sources of an object by the time that their last failure took. So an unreachable
-/// node delays only the first downloads. Thread-safe.
-class SourceSelector {
- public:
-  /// Calls `download` with one source after another, while it throws UnavailableError.
-  void try_sources(const LocatedObject& located,
-                   const std::function<void(const LocatedObject&)>& download) {
-    if (located.sources.empty()) return download(located);
-    std::vector<Endpoint> sources = located.sources;
-    {
-      const std::scoped_lock lock(mutex_);
-      std::ranges::stable_sort(sources, {}, [&](const Endpoint& source) {
-        return failure_durations_[{source.host, source.port}];
-      });
-    }
-    for (const Endpoint& source : sources) {
-      const SteadyClock::time_point start_time = SteadyClock::now();
-      try {
-        return download({located.object, {source}});
-      } catch (const UnavailableError&) {
-        const std::scoped_lock lock(mutex_);
-        failure_durations_[{source.host, source.port}] = SteadyClock::now() - start_time;
-        if (&source == &sources.back()) throw;
-      }
-    }
-  }
-
- private:
-  std::mutex mutex_;
-  std::map<std::pair<std::string, std::uint16_t>, SteadyClock::duration> failure_durations_;
-};
 
 class RunFetch {
  public:
@@ -65,15 +35,13 @@ class RunFetch {
         }
       });
     }
-    directory_.commit_manifest(output_.manifest, get_source_run());
+    directory_.commit_manifest(output_.manifest, source_run_);
     directory_.remove_unreferenced_files(output_.manifest);
     directory_.write_summary(output_.manifest.execution);
     return output_.manifest.committed_ns;
   }
 
  private:
-  std::string get_source_run() const { return run_id_; }
-
   void download_output() {
     output_ = leader_.call_leader(LocateOutputRequest{run_id_});
     if (!is_directory_prepared_) prepare_directory();
@@ -116,7 +84,7 @@ class RunFetch {
     if (mode_ == FetchMode::kReplaceEqualInputs || existing.committed_ns == 0) return true;
     if (!existing.checkpoints.empty()) return false;
     // A recomputation renames the traces, and releases up to 0.3.0 recorded no source.
-    return read_source_run(directory_.get_path()) == get_source_run() || has_fetched_trace();
+    return read_source_run(directory_.get_path()) == source_run_ || has_fetched_trace();
   }
 
   /// The name of a trace has a nonce, so no other run has it.
@@ -141,17 +109,14 @@ class RunFetch {
 
   void download_traces(std::span<const LocatedObject> traces) {
     std::vector<std::uint8_t> is_downloaded(traces.size());
-    const auto record_progress = [&] {
-      leading_trace_count_ = std::max<std::size_t>(
-          leading_trace_count_, std::ranges::find(is_downloaded, 0) - is_downloaded.begin());
-    };
     try {
       run_in_parallel(traces.size(), kParallelDownloads, [&](std::size_t index, unsigned) {
         download_object(traces[index]);
         is_downloaded[index] = 1;
       });
     } catch (const UnavailableError&) {
-      record_progress();
+      leading_trace_count_ = std::max<std::size_t>(
+          leading_trace_count_, std::ranges::find(is_downloaded, 0) - is_downloaded.begin());
       throw;
     }
   }
@@ -168,6 +133,9 @@ class RunFetch {
 
   LeaderConnection& leader_;
   const std::string run_id_;
+  /// Runs with one idempotency key have the same id on all clusters.
+  const std::string source_run_ = fmt::format(
+      "{}/{}", read_cluster_id(leader_.get_cluster().get_credentials_directory()), run_id_);
   const FetchMode mode_;
   const RunDirectory directory_;
   SourceSelector sources_;

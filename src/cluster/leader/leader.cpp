@@ -194,6 +194,7 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
   try {
     ObjectLocations locations(nodes_, record.id);
     Manifest manifest = locations.download_manifest(record.manifest);
+    context_.fetch_leases.add_leases(manifest.statistics);
     manifest.checkpoints.clear();
     locations.require_objects({record.input_bundle});
     locations.require_objects(manifest.list_objects());

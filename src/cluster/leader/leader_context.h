@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/leader/fetch_leases.h"
 #include "cluster/leader/link_monitor.h"
 #include "cluster/leader/records/run_table.h"
 
@@ -17,6 +18,7 @@ struct LeaderContext {
   LinkMonitor& links;
   RunHistory& history;
   RunTable& runs;
+  mutable FetchLeases fetch_leases{};
 };
 
 }  // namespace orbitwarp

@@ -125,6 +125,19 @@ SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
   return run;
 }
 
+/// A key that has no effect in only some variants is there for the others.
+void print_warnings(const std::vector<SweepVariant>& variants) {
+  std::map<std::string, std::size_t> variant_counts;
+  for (const SweepVariant& variant : variants) {
+    for (const std::string& warning : std::set(variant.warnings.begin(), variant.warnings.end()))
+      ++variant_counts[warning];
+  }
+  for (const auto& [warning, variant_count] : variant_counts) {
+    if (variant_count == variants.size() || warning.find(kNoEffectText) == std::string::npos)
+      fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
 }  // namespace
 
 Variation parse_variation(std::string_view argument) {
@@ -169,10 +182,7 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_versio
     std::ranges::copy(variant.handover_choices, std::back_inserter(handover_choices));
   // A sweep of model version 1 may lack setup_ms, and adding it would make it another sweep.
   if (model_version > 1) check_handover_cost_stated(handover_choices);
-  std::set<std::string> warnings;
-  for (const SweepVariant& variant : variants)
-    warnings.insert(variant.warnings.begin(), variant.warnings.end());
-  for (const std::string& warning : warnings) fmt::print(stderr, "warning: {}\n", warning);
+  print_warnings(variants);
 
   // Each seed is validated too: a traffic region may be empty for one seed only.
   std::vector<SweepRun> runs(variants.size() * request.seed_count);

@@ -139,7 +139,11 @@ bool SegmentCommitter::has_lost_objects(const Manifest& manifest) const {
 void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects) {
   std::vector<std::string> names;
   for (const ObjectInfo& object : std::exchange(superseded_objects_, std::move(objects))) {
-    if (object != record_.initial_manifest) names.push_back(object.name);
+    if (leader_.fetch_leases.is_leased(object)) {
+      superseded_objects_.push_back(object);
+    } else if (object != record_.initial_manifest) {
+      names.push_back(object.name);
+    }
   }
   if (names.empty()) return;
   leader_.nodes.start_background_task(

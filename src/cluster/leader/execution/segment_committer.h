@@ -65,7 +65,7 @@ class SegmentCommitter {
   const std::optional<std::uint64_t> verified_change_count_;
   const double earlier_wall_s_ = manifest_.execution.wall_s;
   const SteadyClock::time_point start_time_ = SteadyClock::now();
-  /// The objects that the last commit superseded, which a fetch may still be reading.
+  /// The objects that the last commit superseded, and earlier ones that a fetch has leased.
   std::vector<ObjectInfo> superseded_objects_;
 };
 
