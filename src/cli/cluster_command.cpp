@@ -8,6 +8,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/node/node_daemon.h"
 #include "metadata/credentials.h"
+#include "metadata/member_state.h"
 
 namespace orbitwarp {
 namespace {
@@ -68,12 +69,36 @@ void add_node(const ClusterArguments& arguments) {
     const bool is_local = file.listen_address == kLoopbackAddress;
     const std::string host =
         arguments.host.value_or(is_local ? kLoopbackAddress : arguments.node_name);
-    file.add_node(arguments.node_name, host, arguments.port.value_or(file.choose_port(host)));
+    std::uint16_t port = arguments.port.value_or(file.choose_port(host));
+    // A removed node may still be running.
+    while (is_local && !arguments.port && port < kMaxNodePort &&
+           !are_local_ports_free(port, kPortsPerNode))
+      port += kPortsPerNode;
+    file.add_node(arguments.node_name, host, port);
   });
 }
 
+void undrain_node(const ClusterArguments& arguments) {
+  LeaderConnection connection(arguments.cluster_file);
+  const std::string& name = arguments.node_name;
+  const std::optional<Endpoint> endpoint = connection.call_leader(FindNodeRequest{name});
+  // The file is first: a node that became an etcd member without an entry could not restart.
+  if (endpoint && !contains_member(connection.get_cluster().nodes, name)) {
+    update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
+      if (!contains_member(file.nodes, name)) file.add_node(name, endpoint->host, endpoint->port);
+    });
+    fmt::print(stderr, "{} lists {} again; copy it to all machines\n", arguments.cluster_file,
+               name);
+  }
+  change_membership(arguments, Membership::kActive);
+}
+
 void remove_node(const ClusterArguments& arguments) {
-  change_membership(arguments, Membership::kRemoved);
+  LeaderConnection connection(arguments.cluster_file);
+  // The leader does not know a node that was added but never started.
+  if (!contains_member(connection.get_cluster().nodes, arguments.node_name) ||
+      connection.call_leader(FindNodeRequest{arguments.node_name}))
+    change_membership(arguments, Membership::kRemoved);
   update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
     std::erase_if(file.nodes,
                   [&](const MemberAddress& node) { return node.name == arguments.node_name; });
@@ -162,8 +187,8 @@ void add_maintenance_commands(CLI::App& cluster, const Arguments& arguments) {
       ->transform(create_count_validator(kMaxNodePort));
   add_node_command("drain", "Wait until a node has no runs and no needed copies",
                    [=] { change_membership(*arguments, Membership::kDraining); });
-  add_node_command("undrain", "Let a drained node take runs again",
-                   [=] { change_membership(*arguments, Membership::kActive); });
+  add_node_command("undrain", "Let a drained or removed node take runs again",
+                   [=] { undrain_node(*arguments); });
   add_node_command("remove", "Drain a node and remove it from the cluster and the cluster file",
                    [=] { remove_node(*arguments); });
   add_node_command("recover",

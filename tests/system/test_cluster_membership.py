@@ -4,7 +4,6 @@ import socket
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from inspection import read_json
 from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
 from program import run_orbitwarp, wait_until
@@ -50,7 +49,8 @@ def test_cluster_works_at_once_without_its_removed_leader_and_can_admit_it_again
         run.check_output()
 
         cluster.run_command("cluster", "undrain", leader)
-        cluster.add_node(leader)
+        cluster.node_count += 1
+        cluster.start_nodes()
         wait_until(lambda: len(list_voters(cluster)) == 3)
 
 
@@ -95,7 +95,6 @@ def test_drained_node_takes_copies_only_after_undrain(tmp_path):
         assert list_holders_of_new_run() == {"local-0", "local-2"}
 
 
-@pytest.mark.xfail(reason="`undrain` does not return a node to the cluster file", strict=True)
 def test_cluster_restarts_after_a_removed_node_is_undrained(tmp_path):
     with LoopbackCluster(tmp_path, 3) as cluster:
         cluster.run_command("cluster", "remove", "local-1")
@@ -105,7 +104,6 @@ def test_cluster_restarts_after_a_removed_node_is_undrained(tmp_path):
         cluster.start_nodes()
 
 
-@pytest.mark.xfail(reason="`add` reuses the ports of a removed node that still runs", strict=True)
 def test_node_is_added_beside_a_removed_one_and_can_be_removed_before_its_start(tmp_path):
     with LoopbackCluster(tmp_path, 3) as cluster:
         removed_port = cluster.get_node_port(2)
