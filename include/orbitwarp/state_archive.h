@@ -58,7 +58,9 @@ class StateArchive {
     bool has_value = optional.has_value();
     Value value = optional.value_or(Value{});
     (*this)(has_value, value);
-    optional = has_value ? std::optional(std::move(value)) : std::nullopt;
+    if (!is_restoring_) return;
+    optional.reset();
+    if (has_value) optional.emplace(std::move(value));
   }
 
   /// The element type of a container, without the const on the key of a map.

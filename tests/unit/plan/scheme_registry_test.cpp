@@ -87,5 +87,21 @@ TEST(StateArchiveTest, RestoreReplacesAllState) {
   EXPECT_THROW(restoring_archive(restored), std::runtime_error);
 }
 
+TEST(StateArchiveTest, NestedOptionalIsSavedAndRestoredUnchanged) {
+  using Nested = std::optional<std::optional<int>>;
+  const std::array values = {Nested(), Nested(std::in_place), Nested(7)};
+  for (const Nested& expected : values) {
+    Nested saved = expected;
+    StateArchive saving_archive;
+    saving_archive(saved);
+    EXPECT_EQ(saved, expected);
+    for (Nested restored : values) {
+      StateArchive restoring_archive(saving_archive.get_saved_bytes());
+      restoring_archive(restored);
+      EXPECT_EQ(restored, expected);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace orbitwarp
