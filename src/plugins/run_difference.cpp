@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "results/summary_files.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -16,6 +18,9 @@ auto list_fields(const HopRecord& row) {
 auto list_fields(const PacketRecord& row) {
   return std::tuple(row.flow, row.packet, row.created_ns, row.ended_ns, row.last_node,
                     row.size_bytes, row.hop_count, row.outcome);
+}
+auto list_fields(const LinkCounters& counters) {
+  return std::tuple(counters.bytes, counters.drops, counters.max_queue_ns);
 }
 
 /// Keeps the earliest of the links and rows that only one of two runs has.
@@ -29,30 +34,60 @@ class DifferenceFinder {
     const Statistics second_statistics = second_run_.read_statistics();
     // A hop is stored in the epoch of its arrival, so any epoch can hold the earliest decision.
     for (Epoch epoch = 0; epoch < first_run_.get_epoch_count(); ++epoch) {
+      const EpochStatistics& first = first_statistics.epochs.at(epoch);
+      const EpochStatistics& second = second_statistics.epochs.at(epoch);
+      if (first.control_digest != second.control_digest)
+        record_difference(get_last_time_ns(epoch), "the control packets of the agents");
       compare_links(epoch);
       compare_rows<HopRecord>(epoch);
       compare_rows<PacketRecord>(epoch);
-      if (first_statistics.epochs.at(epoch).get_digest() !=
-          second_statistics.epochs.at(epoch).get_digest()) {
-        record_difference(catalog_.get_boundary_ns(epoch + 1) - 1,
+      if (first.get_digest() != second.get_digest()) {
+        record_difference(get_last_time_ns(epoch),
                           "packets that were not saved; --set output.hop_sample=1 finds the node");
       }
     }
-    return description_;
+    if (description_) return description_;
+    const auto second_files = format_statistics_files(second_run_, second_statistics);
+    for (const auto& [name, content] : format_statistics_files(first_run_, first_statistics)) {
+      if (content != second_files.at(name))
+        return fmt::format("{}/{}", kStatisticsDirectoryName, name);
+    }
+    return std::nullopt;
   }
 
  private:
+  TimeNs get_last_time_ns(Epoch epoch) const { return catalog_.get_boundary_ns(epoch + 1) - 1; }
+
   void compare_links(Epoch epoch) {
+    const std::vector<LinkRecord> first_links = first_run_.read_links(epoch);
+    const std::vector<LinkRecord> second_links = second_run_.read_links(epoch);
     std::vector<LinkEnds> unmatched_links;
-    std::ranges::set_symmetric_difference(first_run_.read_links_without_counters(epoch),
-                                          second_run_.read_links_without_counters(epoch),
-                                          std::back_inserter(unmatched_links),
-                                          std::less<LinkEnds>());
-    if (unmatched_links.empty()) return;
+    std::ranges::set_symmetric_difference(
+        first_links, second_links, std::back_inserter(unmatched_links), std::less<LinkEnds>());
+    if (unmatched_links.empty()) {
+      for (std::size_t index = 0; index < first_links.size(); ++index)
+        compare_link(epoch, first_links[index], second_links[index]);
+      return;
+    }
     // Sites choose in id order, and a site is node_b of its links.
     const LinkEnds link = std::ranges::min(unmatched_links, {}, &LinkEnds::node_b);
     record_difference(catalog_.get_boundary_ns(epoch),
                       "node {}: only one run links it to satellite {}", link.node_b, link.node_a);
+  }
+
+  void compare_link(Epoch epoch, const LinkRecord& first, const LinkRecord& second) {
+    if (first.attributes != second.attributes) {
+      record_difference(catalog_.get_boundary_ns(epoch),
+                        "node {}: satellite {} is its primary one in only one run", first.node_b,
+                        first.node_a);
+    }
+    for (std::size_t direction = 0; direction < first.counters.size(); ++direction) {
+      if (list_fields(first.counters[direction]) == list_fields(second.counters[direction]))
+        continue;
+      record_difference(get_last_time_ns(epoch), "node {}: the load of its link to node {}",
+                        direction == 0 ? first.node_a : first.node_b,
+                        direction == 0 ? first.node_b : first.node_a);
+    }
   }
 
   template <typename Row>

@@ -1,0 +1,65 @@
+"""`plugin test` on the agents of distributed routing schemes."""
+
+import pytest
+from plugin_projects import build_library
+from program import run_orbitwarp
+
+SOURCE = """
+#include <orbitwarp/distributed.h>
+using namespace orbitwarp;
+
+struct Agent : RouterAgent {
+  explicit Agent(std::string_view fault) : fault(fault) {}
+  void declare_state(StateArchive& archive) override {
+    if (fault != "undeclared_member") archive(is_started);
+  }
+  void start_router(RouterContext& context) override {
+    is_started = true;
+    context.set_timer(0, 20 * kSecond);
+  }
+  void handle_timer(RouterContext& context, TimerId) override {
+    if (context.get_router() != 0) return;
+    // A restart resets this variable. The message delays no data packet.
+    static bool has_sent = false;
+    const bool is_faulty = fault == "control_packets" && std::exchange(has_sent, true);
+    context.send_message(0, is_faulty ? "ab" : "a");
+    context.set_timer(0, 15 * kSecond);
+  }
+  PortIndex choose_port(RouterContext&, RoutedPacket& packet) override {
+    return is_started ? packet.planned_port : kNoPort;
+  }
+
+  std::string_view fault;
+  bool is_started = false;
+};
+
+struct Faulty : DistributedScheme {
+  static SchemeDescription describe_scheme() {
+    return {.name = "faulty", .options = {{"fault", std::string(), "Selects the fault."}}};
+  }
+  explicit Faulty(const SchemeOptions& options) : fault(options.get_string("fault")) {}
+  std::unique_ptr<RouterAgent> create_agent() const override {
+    return std::make_unique<Agent>(fault);
+  }
+
+  std::string fault;
+};
+
+ORBITWARP_REGISTER_SCHEME(Faulty);
+"""
+
+
+@pytest.fixture(scope="module")
+def command(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("plugin")
+    build_library(directory, "faulty", SOURCE)
+    return ["plugin", "test", directory / "faulty.toml", "--epochs=3"]
+
+
+def test_correct_agent_passes(command):
+    assert "passed" in run_orbitwarp(*command).stdout
+
+
+def test_difference_in_control_packets_alone_is_found(command):
+    result = run_orbitwarp(*command, "--set=routing.faulty.fault=control_packets", expected_status=1)
+    assert "epoch 2, the control packets" in result.stderr
