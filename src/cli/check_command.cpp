@@ -5,6 +5,7 @@
 
 #include "base/available_memory.h"
 #include "base/parallel.h"
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/connectivity_output.h"
 #include "cli/run_arguments.h"
@@ -32,6 +33,7 @@ std::string describe_memory_shortage(std::uint64_t memory_bytes) {
 }
 
 void check_scenario(const RunArguments& arguments, bool is_json) {
+  reserve_standard_output();
   const LoadedScenario loaded = load_scenario(arguments.scenario_file, arguments.overrides);
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, arguments.options);
@@ -57,7 +59,7 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
                   {"disk_bytes", estimate.disk_bytes},
                   {"memory_bytes", memory_bytes}});
     sizes.update(convert_to_json(connectivity));
-    fmt::print("{}\n", sizes.dump(2));
+    print_result("{}\n", sizes.dump(2));
     return;
   }
   std::vector<std::string> problems;
@@ -66,12 +68,12 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
                                    connectivity.flows_without_route.size(), scenario.flows.size()));
   }
   if (!memory_shortage.empty()) problems.push_back(memory_shortage);
-  fmt::print("{} is valid{}{}.\n", arguments.scenario_file, problems.empty() ? "" : ", but ",
-             fmt::join(problems, ", and "));
+  print_result("{} is valid{}{}.\n", arguments.scenario_file, problems.empty() ? "" : ", but ",
+               fmt::join(problems, ", and "));
   for (const auto& item : sizes.items())
-    fmt::print("  {:<15}{}\n", item.key(), item.value().dump());
+    print_result("  {:<15}{}\n", item.key(), item.value().dump());
   print_connectivity(scenario, connectivity);
-  fmt::print(
+  print_result(
       "Estimates:\n  packets        {}\n  packet events  {}\n  disk           {}B\n  memory        "
       " {}B\n",
       format_magnitude(estimate.packets), format_magnitude(estimate.packet_events),

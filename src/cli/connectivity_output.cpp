@@ -4,6 +4,8 @@
 
 #include <string>
 
+#include "base/standard_streams.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -16,7 +18,7 @@ void print_list(std::string_view label, const std::vector<std::uint32_t>& items,
     examples += index == 0 ? ": " : ", ";
     examples += index < kExampleCount ? format_item(items[index]) : "...";
   }
-  fmt::print("  {:<23}{}{}\n", label, items.size(), examples);
+  print_result("  {:<23}{}{}\n", label, items.size(), examples);
 }
 
 }  // namespace
@@ -34,7 +36,7 @@ void print_connectivity(const Scenario& scenario, const Connectivity& connectivi
     return fmt::format("{} satellite{}", size, size == 1 ? "" : "s");
   };
   const auto get_name = [&](NodeId site) { return scenario.get_site(site).name; };
-  fmt::print("First epoch:\n  {:<23}{}\n", "laser links", connectivity.laser_link_count);
+  print_result("First epoch:\n  {:<23}{}\n", "laser links", connectivity.laser_link_count);
   print_list("components by lasers", connectivity.laser_component_sizes, format_size);
   print_list("connected components", connectivity.component_sizes, format_size);
   print_list("uncovered sites", connectivity.uncovered_sites, get_name);

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
@@ -26,7 +27,10 @@ void add_episode_command(CLI::App& app) {
     request->scenario_file = arguments->scenario_file;
     request->overrides = arguments->overrides;
     request->options = arguments->options;
-    if (*describe) return fmt::print("{}\n", describe_episode(*request));
+    if (*describe) {
+      reserve_standard_output();
+      return print_result("{}\n", describe_episode(*request));
+    }
     catch_stop_signals();
     run_episode(*request, is_stop_requested);
   });

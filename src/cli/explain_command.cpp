@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "analysis/explain.h"
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/flow_option.h"
 #include "cli/run_arguments.h"
@@ -23,7 +24,7 @@ void print_explanation(const ExplainArguments& arguments) {
       arguments.is_json
           ? explanation.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
           : format_explanation(explanation);
-  fmt::print("{}", text);
+  print_result("{}", text);
 }
 
 }  // namespace

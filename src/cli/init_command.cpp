@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "scenario/presets.h"
 
@@ -17,7 +18,7 @@ struct InitArguments {
 
 void write_preset(const InitArguments& arguments) {
   const std::string text = get_preset_text(arguments.preset);
-  if (arguments.output_file == "-") return fmt::print("{}", text);
+  if (arguments.output_file == "-") return print_result("{}", text);
   const std::string path =
       arguments.output_file.empty() ? arguments.preset + ".toml" : arguments.output_file;
   if (std::filesystem::exists(path))

@@ -4,10 +4,11 @@
 #include <csignal>
 #include <sstream>
 
+#include "base/current_exception.h"
 #include "base/errors.h"
+#include "base/standard_streams.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
-#include "cli/standard_streams.h"
 
 namespace orbitwarp {
 namespace {
@@ -23,7 +24,7 @@ void execute_command(CLI::App& app, int argument_count, char** arguments) {
   } catch (const CLI::Success& request) {
     std::ostringstream text;
     app.exit(request, text);
-    fmt::print("{}", text.str());
+    print_result("{}", text.str());
   }
   finish_standard_output();
 }
@@ -56,6 +57,9 @@ int run_program(int argument_count, char** arguments) {
   } catch (const std::exception& error) {
     fmt::print(stderr, "orbitwarp: {}\n", error.what());
     return dynamic_cast<const InputError*>(&error) != nullptr ? kExitBadInput : kExitFailure;
+  } catch (...) {
+    fmt::print(stderr, "orbitwarp: a plugin failed: {}\n", describe_current_exception());
+    return kExitFailure;
   }
   return 0;
 }

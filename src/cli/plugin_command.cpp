@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
@@ -37,12 +38,12 @@ void add_new_command(CLI::App& parent) {
       ->required();
   command.callback([arguments, kinds] {
     create_plugin_project(kinds.at(arguments->kind), arguments->name, arguments->output_directory);
-    fmt::print(R"(Wrote {0}.cpp, {0}.toml and CMakeLists.txt to {1}. In that directory, run:
+    print_result(R"(Wrote {0}.cpp, {0}.toml and CMakeLists.txt to {1}. In that directory, run:
   cmake -S . -B build && cmake --build build
   orbitwarp plugin test {0}.toml
   orbitwarp run {0}.toml --output run
 )",
-               arguments->name, arguments->output_directory);
+                 arguments->name, arguments->output_directory);
   });
 }
 
@@ -57,9 +58,10 @@ void add_test_command(CLI::App& parent) {
   command.add_option("--epochs", request->epoch_count, "The length of each run (default: 6)")
       ->transform(create_count_validator(10'000));
   command.callback([request] {
+    reserve_standard_output();
     catch_stop_signals();
     check_determinism(*request, [](const RunStatus&) { return !is_stop_requested(); });
-    fmt::print("passed: the results are identical on all layouts\n");
+    print_result("passed: the results are identical on all layouts\n");
   });
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/progress_printer.h"
 #include "cli/queue_options.h"
@@ -30,6 +31,7 @@ struct QueueArguments {
 };
 
 void submit_run(ClusterClient& client, const QueueArguments& arguments) {
+  reserve_standard_output();
   const LoadedScenario loaded = load_run_scenario(arguments.run);
   RunTags tags = arguments.tags;
   for (const std::string& setting : arguments.run.overrides) {
@@ -38,8 +40,7 @@ void submit_run(ClusterClient& client, const QueueArguments& arguments) {
   }
   const SubmittedRun run =
       client.submit_run(loaded, arguments.run.options, tags, arguments.idempotency_key);
-  fmt::print("{}\n", run.id);
-  std::fflush(stdout);
+  print_result("{}\n", run.id);
   if (const auto note = client.check_layout(run.demand)) fmt::print(stderr, "note: {}\n", *note);
   print_time_range_advice(loaded.scenario, arguments.run.options);
   if (!arguments.waits) return;
@@ -70,9 +71,9 @@ void print_statuses(ClusterClient& client, const QueueArguments& arguments) {
   if (lists_recent && statuses.size() >= kRecentRunCount)
     fmt::print(stderr, "ended runs before the last {} are omitted; --all lists them\n",
                kRecentRunCount);
-  if (!arguments.prints_json) return fmt::print("{}", format_status_table(statuses, kDurability));
+  if (!arguments.prints_json) return print_result("{}", format_status_table(statuses, kDurability));
   const bool is_single_run = arguments.run_ids.size() == 1 && arguments.filter.is_empty();
-  fmt::print("{}\n", is_single_run ? encode_json(statuses.front()) : encode_json(statuses));
+  print_result("{}\n", is_single_run ? encode_json(statuses.front()) : encode_json(statuses));
 }
 
 /// Calls `stop_run` with the id of each selected run. An unknown id does not skip the others.
@@ -155,7 +156,7 @@ void add_queue_commands(CLI::App& app) {
                                  "--user ada --state failed,cancelled", delete_runs);
   CLI::App* logs = add_command("logs", "Collect a run's logs from all nodes", "RUN",
                                [](ClusterClient& client, const QueueArguments& given) {
-                                 fmt::print("{}", client.collect_logs(given.run_id));
+                                 print_result("{}", client.collect_logs(given.run_id));
                                });
   for (CLI::App* command : {fetch, logs})
     command->add_option("RUN", arguments->run_id, "The id that `submit` printed")->required();

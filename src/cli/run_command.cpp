@@ -1,4 +1,5 @@
 #include "base/errors.h"
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/progress_printer.h"
 #include "cli/run_arguments.h"
@@ -10,6 +11,7 @@ namespace orbitwarp {
 namespace {
 
 void execute_run(const RunArguments& arguments, LocalRunRequest request) {
+  reserve_standard_output();
   const LoadedScenario loaded = load_run_scenario(arguments);
   if (arguments.options.time_range_count != 1)
     print_time_range_advice(loaded.scenario, arguments.options);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/standard_streams.h"
 
 namespace orbitwarp {
 namespace {
@@ -25,7 +26,7 @@ void print_run_summary(const std::filesystem::path& run_directory) {
       [](int depth, nlohmann::json::parse_event_t event, const nlohmann::json& value) {
         return depth != 1 || event != nlohmann::json::parse_event_t::key || value != "epochs";
       });
-  fmt::print(
+  print_result(
       "Simulated {} s in {:.2f} s with --processes {}: {} packet events, {} handovers, digest "
       "{}\nExecution mode: {}, with a work ratio of {:.2f}\n\n",
       summary["simulated_ns"].get<double>() / 1e9, execution.at("wall_s").get<double>(),
@@ -33,17 +34,17 @@ void print_run_summary(const std::filesystem::path& run_directory) {
       summary["handovers"].dump(), summary["digest"].get<std::string>(),
       execution.at("mode").get<std::string>(), execution.at("work_ratio").get<double>());
   constexpr std::string_view kRow = "{:<16} {:>12} {:>7} {:>12} {:>15} {:>15} {:>11} {:>15}\n";
-  fmt::print(kRow, "traffic", "packets", "loss %", "in flight %", "p50 one-way ms",
-             "p99 one-way ms", "p50 RTT ms", "goodput Mbit/s");
+  print_result(kRow, "traffic", "packets", "loss %", "in flight %", "p50 one-way ms",
+               "p99 one-way ms", "p50 RTT ms", "goodput Mbit/s");
   for (nlohmann::json& table : summary["traffic"]) {
-    fmt::print(kRow, table["name"].get<std::string>(), table["packets_created"].dump(),
-               format_scaled(table["loss"], 100), format_scaled(table["in_flight_share"], 100),
-               format_scaled(table["delay_ns"]["p50"], 1e-6),
-               format_scaled(table["delay_ns"]["p99"], 1e-6),
-               format_scaled(table["rtt_ns"]["p50"], 1e-6),
-               format_scaled(table["goodput_bps"], 1e-6));
+    print_result(kRow, table["name"].get<std::string>(), table["packets_created"].dump(),
+                 format_scaled(table["loss"], 100), format_scaled(table["in_flight_share"], 100),
+                 format_scaled(table["delay_ns"]["p50"], 1e-6),
+                 format_scaled(table["delay_ns"]["p99"], 1e-6),
+                 format_scaled(table["rtt_ns"]["p50"], 1e-6),
+                 format_scaled(table["goodput_bps"], 1e-6));
   }
-  fmt::print("\nThe results are in {}\n", run_directory.string());
+  print_result("\nThe results are in {}\n", run_directory.string());
 }
 
 }  // namespace orbitwarp

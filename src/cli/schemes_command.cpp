@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "plan/registry/scheme_options.h"
 #include "plan/registry/scheme_registry.h"
@@ -10,12 +11,12 @@ namespace {
 
 void print_scheme(const RegisteredScheme& scheme) {
   const SchemeDescription& description = scheme.description;
-  fmt::print("{} {} (version {}, {}{})\n    {}\n", get_scheme_kind_name(scheme.registration.kind),
-             description.name, description.version, scheme.origin,
-             description.needs_link_counters ? ", reads link counters" : "", description.help);
+  print_result("{} {} (version {}, {}{})\n    {}\n", get_scheme_kind_name(scheme.registration.kind),
+               description.name, description.version, scheme.origin,
+               description.needs_link_counters ? ", reads link counters" : "", description.help);
   for (const OptionDescription& option : description.options) {
-    fmt::print("    {} = {} ({}): {}\n", option.name, format_option_value(option.default_value),
-               format_option_type(option), option.help);
+    print_result("    {} = {} ({}): {}\n", option.name, format_option_value(option.default_value),
+                 format_option_type(option), option.help);
   }
 }
 
@@ -35,6 +36,7 @@ Examples:
   command.add_option("SCENARIO", *scenario_file,
                      "Also list the schemes of this scenario's plugins");
   command.callback([scenario_file] {
+    reserve_standard_output();
     const SchemeRegistry registry =
         scenario_file->empty() ? SchemeRegistry()
                                : SchemeRegistry(load_scenario(*scenario_file).scenario.plugins);

@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/queue_options.h"
 #include "cli/run_arguments.h"
@@ -16,6 +17,7 @@ struct SweepArguments {
 };
 
 void execute_sweep(const SweepArguments& arguments) {
+  reserve_standard_output();
   SweepRequest request = arguments.request;
   request.scenario_file = arguments.run.scenario_file;
   request.overrides = arguments.run.overrides;

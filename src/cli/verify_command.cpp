@@ -2,6 +2,7 @@
 
 #include "analysis/verify.h"
 #include "base/parallel.h"
+#include "base/standard_streams.h"
 #include "cli/commands.h"
 
 namespace orbitwarp {
@@ -18,8 +19,8 @@ void add_verify_command(CLI::App& app) {
       "  orbitwarp run scenario.toml --set output.hop_sample=1 --output results\n"
       "  orbitwarp verify results");
   command.callback([run_directory] {
-    fmt::print("{}",
-               format_verification_report(verify_run(*run_directory, count_available_cores())));
+    print_result("{}",
+                 format_verification_report(verify_run(*run_directory, count_available_cores())));
   });
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/parallel.h"
+#include "base/standard_streams.h"
 #include "storage/manifest.h"
 #include "study/comparison_export.h"
 #include "study/comparison_file.h"
@@ -103,7 +104,7 @@ void compare_runs(const CompareRequest& request) {
   Comparison comparison = group_runs(read_runs(request.paths), request.options);
   comparison.warnings.insert(comparison.warnings.begin(), request.warnings.begin(),
                              request.warnings.end());
-  fmt::print("{}", format_comparison(comparison, request, request.format));
+  print_result("{}", format_comparison(comparison, request, request.format));
   for (const std::string& warning : comparison.warnings)
     fmt::print(stderr, "warning: {}\n", warning);
   if (request.report_file.empty()) return;

@@ -1,4 +1,4 @@
-#include "cli/standard_streams.h"
+#include "base/standard_streams.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -13,12 +13,15 @@
 namespace orbitwarp {
 namespace {
 
-/// The first failed write to standard output. The lock of `stdout` protects it.
+/// The first failed write to standard output. The lock of the result stream protects it.
 std::error_code output_error;
+int result_descriptor = STDOUT_FILENO;
+/// Null until reserve_standard_output.
+std::FILE* reserved_stream = nullptr;
 
 ssize_t write_output(void* /*cookie*/, const char* data, std::size_t size) {
   try {
-    if (!output_error) write_all(STDOUT_FILENO, {data, size}, "standard output");
+    if (!output_error) write_all(result_descriptor, {data, size}, "standard output");
   } catch (const std::system_error& error) {
     output_error = error.code();
   }
@@ -54,8 +57,18 @@ void defer_stream_errors() {
   stderr = open_stream(write_diagnostic, _IONBF);
 }
 
+void reserve_standard_output() {
+  const int descriptor = fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  if (descriptor < 0 || dup2(STDERR_FILENO, STDOUT_FILENO) < 0)
+    throw_system_error("cannot duplicate a standard stream");
+  result_descriptor = descriptor;
+  reserved_stream = std::exchange(stdout, stderr);
+}
+
+std::FILE* get_result_stream() { return reserved_stream != nullptr ? reserved_stream : stdout; }
+
 void finish_standard_output() {
-  std::fflush(stdout);
+  std::fflush(get_result_stream());
   if (output_error && output_error != std::errc::broken_pipe) {
     throw std::system_error(output_error, "cannot write standard output");
   }
