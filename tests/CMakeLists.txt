@@ -21,7 +21,7 @@ foreach(module IN LISTS ORBITWARP_MODULES)
                              PRIVATE ORBITWARP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
   target_link_libraries(test_${module} PRIVATE orbitwarp_${module} GTest::gmock_main rapidcheck
                                                rapidcheck_gtest)
-  if(module STREQUAL "plan")
+  if(module STREQUAL "plan" OR module STREQUAL "scenario")
     target_link_libraries(test_${module} PRIVATE orbitwarp_schemes)
   endif()
   add_test(NAME ${module} COMMAND test_${module})

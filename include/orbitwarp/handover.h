@@ -2,6 +2,10 @@
 //
 // The terminals and the gateways each have their own instance of their scheme. In every epoch the
 // engine calls begin_epoch, and then choose_satellites once for each site that has a candidate.
+//
+// With `handover.steady_start`, another instance first runs through steps of one or more epochs
+// before time 0, in which get_start_ns() is negative, get_epoch() is 0, and counters and beam uses
+// are zero. Epoch 0 continues from its satellites and its declared state.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +43,8 @@ class HandoverContext : public LinkContext {
   virtual std::optional<BeamSettings> get_beams() const = 0;
   /// The cell of `site` in this epoch, or kNoCell if get_beams() is empty.
   virtual CellId get_cell(NodeId site) const = 0;
+  /// The same one epoch earlier. It differs only for a site that moves.
+  virtual CellId get_previous_cell(NodeId site) const = 0;
   /// In the previous epoch. Zero if get_beams() is empty.
   virtual BeamUse get_beam_use(NodeId satellite) const = 0;
 
@@ -68,6 +74,10 @@ class HandoverSchemeBase : public Scheme {
   static constexpr SchemeKind kKind = SchemeKind::kHandover;
 
   virtual void begin_epoch(const HandoverContext& /*context*/) {}
+
+  /// False if the scheme has no choices before time 0, like one that reads them from a file.
+  /// `longest_visibility` then makes those choices, as it does if the scheme fails before time 0.
+  virtual bool supports_negative_times() const { return true; }
 
  private:
   friend class HandoverScheme;

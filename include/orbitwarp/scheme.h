@@ -26,7 +26,7 @@
 namespace orbitwarp {
 
 /// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
-inline constexpr int kSchemeApiVersion = 4;
+inline constexpr int kSchemeApiVersion = 5;
 
 enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology };
 
@@ -51,6 +51,8 @@ struct SchemeDescription {
   std::vector<OptionDescription> options{};
   /// Link counters read as zero unless this is true, because gathering them takes time.
   bool needs_link_counters = false;
+  /// For a topology: a scenario is refused if one of its shells does not state `planes`.
+  bool needs_planes = false;
 };
 
 /// The validated value of every declared option. A getter throws if the scheme declares no option

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -28,6 +29,8 @@ class SiteCandidates {
     /// A subset of `candidates` that includes all with the greatest elevation.
     std::span<const NodeId> highest_candidates;
     std::span<const NodeId> previous_satellites;
+    /// If not null, it is set when the scheme reads `previous_satellites`.
+    std::atomic<bool>* has_read_previous = nullptr;
   };
 
   explicit SiteCandidates(const Inputs& inputs) : inputs_(inputs) {}
@@ -43,9 +46,13 @@ class SiteCandidates {
 
   /// The site's satellites in the previous epoch, in the order of their selection. They need not be
   /// candidates.
-  std::span<const NodeId> get_previous_satellites() const { return inputs_.previous_satellites; }
+  std::span<const NodeId> get_previous_satellites() const {
+    if (inputs_.has_read_previous != nullptr)
+      inputs_.has_read_previous->store(true, std::memory_order_relaxed);
+    return inputs_.previous_satellites;
+  }
   bool is_previous_satellite(NodeId satellite) const {
-    return contains_satellite(inputs_.previous_satellites, satellite);
+    return contains_satellite(get_previous_satellites(), satellite);
   }
 
   /// These three are measured at the start of the epoch.

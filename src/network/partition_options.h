@@ -15,6 +15,9 @@ struct PartitionOptions {
   std::uint64_t load_sample_period = 1;
   /// For the passes over the sources and over the packets' ends.
   unsigned max_thread_count = 1;
+  /// Only for `plugin test` on one process: an agent's object outlasts an epoch boundary, so its
+  /// undeclared members are not reset.
+  bool retains_agents = false;
 
   unsigned choose_thread_count(std::size_t packet_count) const {
     // A millisecond or more of work, which outweighs starting a thread.

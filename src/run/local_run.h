@@ -18,6 +18,7 @@ struct LocalRunRequest {
   std::optional<Epoch> end_epoch;
   /// See MachineJob.
   std::filesystem::path action_file;
+  bool retains_agents = false;
 };
 
 /// Runs `loaded` on the cores of the caller's affinity mask, and writes stats/ and run.json for

@@ -53,7 +53,8 @@ void read_general_settings(const TableReader& root, const std::string& default_n
   }
   for (const InputFile& plugin : root.read_files("plugins")) {
     scenario.plugins.push_back(
-        {std::filesystem::absolute(plugin.path), root.locate_key("plugins")});
+        {{std::filesystem::absolute(plugin.path), std::make_shared<const Bytes>(plugin.content)},
+         root.locate_key("plugins")});
   }
   const TableReader earth = root.read_table("earth");
   earth.allow_keys({"rotation_angle_deg", "j2"});

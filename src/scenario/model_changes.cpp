@@ -9,7 +9,9 @@
 #include "base/errors.h"
 #include "base/version.h"
 #include "scenario/link_classes.h"
+#include "scenario/plugin_loader.h"
 #include "scenario/revision_limits.h"
+#include "scenario/revision_use.h"
 
 namespace orbitwarp {
 namespace {
@@ -38,10 +40,35 @@ std::vector<std::string> list_changes_of_version_2(const Scenario& scenario) {
   return changes;
 }
 
+/// Empty for a plugin's scheme. The library of an earlier release cannot be loaded, so a change
+/// that can affect some scheme counts as affecting it.
+std::optional<SchemeRegistration> find_built_in_scheme(SchemeKind kind, const std::string& name) {
+  for (const SchemeRegistration& registration : get_built_in_registrations()) {
+    if (registration.kind == kind && registration.describe_scheme().name == name)
+      return registration;
+  }
+  return std::nullopt;
+}
+
 bool may_revise_routes(const Scenario& scenario) {
-  const std::string& scheme = scenario.routing.scheme.value;
-  return bound_revision_count(scenario) > 0 && scheme != "link_state" && scheme != "geographic" &&
-         scheme != "elb";
+  if (bound_revision_count(scenario) == 0) return false;
+  const std::optional registration =
+      find_built_in_scheme(SchemeKind::kRouting, scenario.routing.scheme.value);
+  if (!registration) return true;
+  SchemeOptions::Values defaults;
+  for (const OptionDescription& option : registration->describe_scheme().options) {
+    // A file has no default with which the scheme could be constructed.
+    if (std::holds_alternative<OptionFile>(option.default_value)) return true;
+    defaults[option.name] = option.default_value;
+  }
+  return uses_route_revisions(*registration->create_scheme(SchemeOptions(defaults)));
+}
+
+/// Describes the stored runs of version 3, which gave a history to only these two schemes.
+bool had_history_in_version_3(const Scenario& scenario, const SiteTable& table) {
+  const std::string& scheme = table.handover_scheme.value;
+  return scenario.handover.steady_start && !table.sites.empty() &&
+         (scheme == "longest_visibility" || scheme == "hysteresis");
 }
 
 std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
@@ -51,14 +78,51 @@ std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
   if (handover.make_before_break && !scenario.terminals.sites.empty()) {
     changes.emplace_back("the links that handover.make_before_break keeps");
   }
-  if (handover.has_history(scenario.gateways) || handover.has_history(scenario.terminals)) {
+  if (had_history_in_version_3(scenario, scenario.gateways) ||
+      had_history_in_version_3(scenario, scenario.terminals)) {
     changes.emplace_back("the first satellites of longest_visibility and hysteresis");
   }
   if (may_revise_routes(scenario)) changes.emplace_back("the routes after a failure's detection");
   return changes;
 }
 
-std::vector<std::string> list_changes_of_version_4(const Scenario& /*scenario*/) { return {}; }
+/// True if version 3 started the sites of `table` without a history that their choices depend on.
+bool lacked_history_in_version_3(const Scenario& scenario, const SiteTable& table) {
+  if (!scenario.handover.steady_start || table.sites.empty() ||
+      had_history_in_version_3(scenario, table)) {
+    return false;
+  }
+  const std::string& scheme = table.handover_scheme.value;
+  return (&table == &scenario.terminals && scenario.handover.max_terminals_per_satellite) ||
+         !find_built_in_scheme(SchemeKind::kHandover, scheme);
+}
+
+/// Of the schemes with a history, only hysteresis leaves a satellite that is still a candidate.
+bool had_old_links_in_epoch_0(const Scenario& scenario) {
+  return scenario.handover.make_before_break &&
+         had_history_in_version_3(scenario, scenario.terminals) &&
+         scenario.terminals.handover_scheme.value == "hysteresis";
+}
+
+std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
+  std::vector<std::string> changes;
+  if (lacked_history_in_version_3(scenario, scenario.gateways) ||
+      lacked_history_in_version_3(scenario, scenario.terminals) ||
+      had_old_links_in_epoch_0(scenario)) {
+    changes.emplace_back("the first satellites under handover.steady_start");
+  }
+  const auto uses_cell_capacity = [](const SiteTable& table) {
+    return !table.sites.empty() && table.handover_scheme.value == "cell_capacity";
+  };
+  if (uses_cell_capacity(scenario.gateways) || uses_cell_capacity(scenario.terminals)) {
+    changes.emplace_back("the satellites that cell_capacity keeps");
+  }
+  if (scenario.handover.max_terminals_per_satellite && !scenario.terminals.sites.empty() &&
+      scenario.terminals.antennas > 1) {
+    changes.emplace_back("the links of two antennas under handover.max_terminals_per_satellite");
+  }
+  return changes;
+}
 
 /// Version 3 changed the goodput of such traffic, and only a complete trace gives the new value of
 /// an earlier run: see add_late_deliveries_from_trace.

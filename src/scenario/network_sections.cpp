@@ -40,15 +40,10 @@ constexpr ValueRange<double> kRangeKm = {0.001, 1e9};
 /// Reads the laser keys of `[[shells]]`, and returns the laser rate of each shell.
 std::vector<std::int64_t> read_shell_lasers(const TableReader& root, Scenario& scenario) {
   LaserSettings& lasers = scenario.lasers;
-  const std::string& topology = lasers.topology.value;
   std::vector<std::int64_t> rates_bps;
   for (const TableReader& table : root.read_tables("shells")) {
-    if (!table.has_key("planes") && (topology == "grid" || topology == "nearest")) {
-      table.reject_key("planes",
-                       "is required for the topology \"{}\"; for satellites without regular "
-                       "planes, set lasers.topology = \"mesh\"",
-                       topology);
-    }
+    if (!table.has_key("planes") && lasers.missing_planes_location.empty())
+      lasers.missing_planes_location = table.locate_key("planes");
     const Shell& shell = scenario.shells[rates_bps.size()];
     rates_bps.push_back(lasers.rate_bps);
     if (!table.read_presence("laser_rate_mbps")) continue;

@@ -1,59 +1,93 @@
 #include "scenario/plugin_loader.h"
 
 #include <dlfcn.h>
+#include <sys/mman.h>
 
 #include <mutex>
+#include <optional>
 
+#include "base/current_exception.h"
 #include "base/errors.h"
+#include "base/files.h"
+#include "base/hash.h"
+#include "scenario/symbol_localization.h"
 
 namespace orbitwarp {
 namespace {
 
 using Registrations = std::vector<SchemeRegistration>;
 
-/// Not null while dlopen runs the static initializers of a plugin.
-thread_local Registrations* loading_registrations = nullptr;
+/// Present while dlopen runs the static initializers of a plugin.
+thread_local std::optional<Registrations> loading_registrations;
 
 Registrations& get_program_registrations() {
   static Registrations registrations;
   return registrations;
 }
 
-Registrations open_library(const Located<std::filesystem::path>& plugin) {
-  // Static initializers run only the first time that a library is opened.
-  static std::map<void*, Registrations> registrations_by_handle;
-  static std::mutex mutex;
-  const std::scoped_lock lock(mutex);
+/// Overwriting a file that dlopen has mapped would crash the process, so this maps a copy.
+Registrations open_library(const Bytes& content) {
+  // dlopen identifies a library by its path, so the number of a descriptor must not be reused.
+  static std::vector<FileDescriptor> files;
+  const Bytes library = localize_defined_symbols(content);
+  const int descriptor = memfd_create("orbitwarp-plugin", MFD_CLOEXEC);
+  if (descriptor < 0) throw_system_error("memfd_create");
+  files.emplace_back(descriptor);
+  write_all(descriptor, library, "its copy in memory");
+  // A debugger would resolve /proc/self to its own process.
+  const std::string path =
+      std::filesystem::canonical("/proc/self") / "fd" / std::to_string(descriptor);
 
-  Registrations registrations;
-  loading_registrations = &registrations;
-  void* handle = dlopen(plugin.value.c_str(), RTLD_NOW | RTLD_LOCAL);
-  loading_registrations = nullptr;
-  if (handle == nullptr) throw InputError("{}: cannot load plugin: {}", plugin.location, dlerror());
-  return registrations_by_handle.try_emplace(handle, registrations).first->second;
+  loading_registrations.emplace();
+  if (dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL) == nullptr) {
+    std::string_view message = dlerror();
+    if (message.starts_with(path + ": ")) message.remove_prefix(path.size() + 2);
+    throw Error("{}", message);
+  }
+  return *std::exchange(loading_registrations, std::nullopt);
+}
+
+void validate_registrations(const Registrations& registrations) {
+  if (registrations.empty())
+    throw Error("it registers no scheme; add ORBITWARP_REGISTER_SCHEME to its source");
+  for (const SchemeRegistration& registration : registrations) {
+    if (registration.api_version != kSchemeApiVersion) {
+      throw Error("it has scheme API version {}, expected {}; compile it again",
+                  registration.api_version, kSchemeApiVersion);
+    }
+    try {
+      registration.describe_scheme();
+    } catch (...) {
+      throw Error("describe_scheme failed: {}", describe_current_exception());
+    }
+  }
 }
 
 }  // namespace
 
 void record_registration(const SchemeRegistration& registration) {
-  (loading_registrations != nullptr ? *loading_registrations : get_program_registrations())
+  (loading_registrations ? *loading_registrations : get_program_registrations())
       .push_back(registration);
 }
 
 Registrations get_built_in_registrations() { return get_program_registrations(); }
 
-Registrations load_plugin(const Located<std::filesystem::path>& plugin) {
-  Registrations registrations = open_library(plugin);
-  if (registrations.empty()) {
-    throw InputError("{}: {} registers no scheme; add ORBITWARP_REGISTER_SCHEME to its source",
-                     plugin.location, plugin.value.string());
+Registrations load_plugin(const Located<PluginFile>& plugin) {
+  static std::map<std::uint64_t, Registrations> registrations_by_checksum;
+  static std::mutex mutex;
+  const std::uint64_t checksum = hash_bytes(*plugin.value.content);
+  const std::scoped_lock lock(mutex);
+  try {
+    if (!registrations_by_checksum.contains(checksum))
+      registrations_by_checksum.emplace(checksum, open_library(*plugin.value.content));
+    const Registrations& registrations = registrations_by_checksum.at(checksum);
+    validate_registrations(registrations);
+    return registrations;
+  } catch (...) {
+    loading_registrations.reset();
+    throw InputError("{}: cannot load plugin {}: {}", plugin.location, plugin.value.path.string(),
+                     describe_current_exception());
   }
-  if (registrations.front().api_version != kSchemeApiVersion) {
-    throw InputError("{}: {} has scheme API version {}, expected {}; compile it again",
-                     plugin.location, plugin.value.string(), registrations.front().api_version,
-                     kSchemeApiVersion);
-  }
-  return registrations;
 }
 
 }  // namespace orbitwarp

@@ -1,7 +1,6 @@
 // Collects what ORBITWARP_REGISTER_SCHEME registers, in the program and in each plugin.
 #pragma once
 
-#include <filesystem>
 #include <vector>
 
 #include "orbitwarp/scheme.h"
@@ -14,8 +13,9 @@ void record_registration(const SchemeRegistration& registration);
 
 std::vector<SchemeRegistration> get_built_in_registrations();
 
-/// Loads a shared library for the lifetime of the process, and returns its registrations. Throws
+/// Loads a private copy of a shared library for the lifetime of the process, and returns its
+/// registrations. The library uses its own definition of each symbol that it defines. Throws
 /// InputError if it cannot be loaded, registers no scheme or has another API version. Thread-safe.
-std::vector<SchemeRegistration> load_plugin(const Located<std::filesystem::path>& plugin);
+std::vector<SchemeRegistration> load_plugin(const Located<PluginFile>& plugin);
 
 }  // namespace orbitwarp

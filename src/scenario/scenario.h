@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <limits>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -26,6 +27,12 @@ template <typename Value>
 struct Located {
   Value value;
   std::string location;
+};
+
+struct PluginFile {
+  std::filesystem::path path;
+  /// The bytes that the run stores. The file may have changed since they were read.
+  std::shared_ptr<const std::string> content;
 };
 
 using OptionTable = std::map<std::string, Located<OptionValue>>;
@@ -61,6 +68,8 @@ struct LaserSettings {
   double loss_probability = 0;
   /// In ascending order. The other shells have `rate_bps`.
   std::vector<ShellLaserRate> shell_rates;
+  /// The location of `planes` in the first shell that omits it, or empty.
+  std::string missing_planes_location;
 };
 
 struct Site {
@@ -146,13 +155,6 @@ struct HandoverSettings {
   bool make_before_break = false;
   std::optional<std::uint32_t> max_terminals_per_satellite;
   bool steady_start = true;
-
-  /// True if the sites of `table` start as if their scheme had been running before time 0.
-  bool has_history(const SiteTable& table) const {
-    const std::string& scheme = table.handover_scheme.value;
-    return steady_start && !table.sites.empty() &&
-           (scheme == "longest_visibility" || scheme == "hysteresis");
-  }
 };
 
 enum class Protocol : std::uint8_t { kUdp, kPing, kTcp };
@@ -251,7 +253,7 @@ struct Scenario {
   TimeNs duration_ns = 0;
   TimeNs epoch_ns = 15 * kSecond;
   /// Absolute paths of shared libraries.
-  std::vector<Located<std::filesystem::path>> plugins;
+  std::vector<Located<PluginFile>> plugins;
   double earth_rotation_angle_deg = 0;
   bool has_j2_drift = false;
   std::vector<Shell> shells;

@@ -8,4 +8,6 @@ target_include_directories(orbitwarp_scheme_objects PRIVATE ${PROJECT_SOURCE_DIR
 add_library(orbitwarp_schemes INTERFACE)
 target_link_libraries(orbitwarp_schemes INTERFACE orbitwarp_scheme_objects
                       $<TARGET_OBJECTS:orbitwarp_scheme_objects> orbitwarp_plan)
-target_link_options(orbitwarp_schemes INTERFACE -rdynamic)
+set(export_list ${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.list)
+target_link_options(orbitwarp_schemes INTERFACE LINKER:--dynamic-list=${export_list})
+set_property(TARGET orbitwarp_schemes PROPERTY INTERFACE_LINK_DEPENDS ${export_list})

@@ -75,6 +75,8 @@ struct MachineJob {
   /// Only for an episode of orbitwarp.Environment: receives the policy's actions.
   std::string action_file;
   RangeBoundaries range_boundaries;
+  /// See PartitionOptions.
+  bool retains_agents = false;
 
   /// A time range runs on one machine, and waits for no commit. The statistics of each of its
   /// segments cover that segment alone, and its checkpoints can be compared.

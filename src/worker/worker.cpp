@@ -25,7 +25,8 @@ PartitionOptions make_partition_options(const MachineContext& machine, bool is_o
           .max_buffered_ends =
               std::clamp<std::size_t>(end_count / layout.owner_count, 1 << 15, 8 << 20),
           .load_sample_period = is_owner && has_many_owners ? 128U : 1024U,
-          .max_thread_count = std::max(settings.core_count / peer_count, 1U)};
+          .max_thread_count = std::max(settings.core_count / peer_count, 1U),
+          .retains_agents = settings.job.retains_agents};
 }
 
 /// The owners of a machine share one budget for the rows that await encoding.

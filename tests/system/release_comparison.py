@@ -12,7 +12,7 @@ from program import run_orbitwarp
 from random_scenarios import format_assignments, write_random_scenario
 from reference_comparison import draw_layout, main
 
-CHANGED_HANDOVER_SCHEMES = ("longest_visibility", "hysteresis")
+CHANGED_HANDOVER_SCHEMES = ("longest_visibility", "hysteresis", "cell_capacity")
 TRAFFIC_KEYS = "name pattern flows pairs region destination_region start_s stop_s".split()
 
 
@@ -22,7 +22,7 @@ def avoid_model_changes(settings):
             kept = {key: value for key, value in table.items() if key in TRAFFIC_KEYS}
             settings["traffic"][index] = {**kept, "protocol": "ping", "rate_pps": 50}
     handover = settings.setdefault("handover", {})
-    for key in ("make_before_break", "steady_start"):
+    for key in ("make_before_break", "steady_start", "max_terminals_per_satellite"):
         handover.pop(key, None)
     for table, key in ((handover, "scheme"), (settings["gateways"], "handover")):
         if table.get(key) in CHANGED_HANDOVER_SCHEMES:

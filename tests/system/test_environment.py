@@ -27,7 +27,7 @@ SETTINGS = {
     "lasers.rate_mbps": 0.2,
     "lasers.queue_bytes": 3000,
 }
-LONGEST_VISIBILITY = {"handover.scheme": "longest_visibility", "handover.steady_start": False}
+LONGEST_VISIBILITY = {"handover.scheme": "longest_visibility"}
 LASER_FAILURE = {"failures": [{"laser_fraction": 0.1, "start_s": 20, "detection_s": 1}]}
 SOFT_HANDOVER = {"terminals.antennas": 2, "handover.make_before_break": True}
 

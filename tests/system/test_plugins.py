@@ -12,7 +12,12 @@ from program import REPOSITORY, SCENARIOS, run_orbitwarp
 
 # By kSchemeApiVersion: the public headers without comments and whitespace. Never edit the entry of
 # a released version.
-API_HASHES = {2: "e246b62d07599824", 3: "b7cb8e1977acd9e1", 4: "b1514fff486cad96"}
+API_HASHES = {
+    2: "e246b62d07599824",
+    3: "b7cb8e1977acd9e1",
+    4: "b1514fff486cad96",
+    5: "9704a077a92e66ad",
+}
 
 
 def run_and_read_summary(scenario, output_directory, *arguments):

@@ -1,5 +1,7 @@
 #include "network/agents/router_agents.h"
 
+#include "base/current_exception.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -19,11 +21,11 @@ void RouterAgents::run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent
   context_.select_router(host, now_ns);
   try {
     call_agent();
-  } catch (const std::exception& error) {
+  } catch (...) {
     const Scenario& scenario = state_.model.scenario;
     throw Error("routing scheme '{}' in epoch {}: node {} at {} ns: {}",
                 scenario.routing.scheme.value, now_ns / scenario.epoch_ns, host.router, now_ns,
-                error.what());
+                describe_current_exception());
   }
   if (host.is_wakeup_stale) schedule_wakeup(host);
 }
@@ -75,9 +77,14 @@ void RouterAgents::resume_agents() {
   for (AgentHost& host : hosts_) {
     run_callbacks(host, state_.start_ns, [&] {
       if (const Bytes state = std::exchange(host.saved_state, {}); !state.empty()) {
-        host.agent = state_.model.distributed_scheme->create_agent();
         StateArchive archive(state);
-        archive(host.timers, host.known_links, *host.agent);
+        archive(host.timers, host.known_links);
+        if (auto retained = retained_agents_.extract(host.router)) {
+          host.agent = std::move(retained.mapped());
+        } else {
+          host.agent = state_.model.distributed_scheme->create_agent();
+          archive(*host.agent);
+        }
       }
       update_status(host, /*is_resumed=*/true);
     });
@@ -90,6 +97,7 @@ void RouterAgents::save_snapshots(SnapshotWriter& writer) {
     StateArchive archive;
     run_callbacks(host, state_.end_ns - 1,
                   [&] { archive(host.timers, host.known_links, *host.agent); });
+    if (state_.options.retains_agents) retained_agents_[host.router] = std::move(host.agent);
     host.agent.reset();
     const ByteView state = archive.get_saved_bytes();
     for (std::uint64_t offset = 0; offset < state.size(); offset += kStateBytesPerRecord) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -76,6 +77,9 @@ class RouterAgents {
   /// By router. Only the entries of this partition's routers are used.
   LargeVector<RouterAddresses> addresses_ = LargeVector<RouterAddresses>(router_count_);
   LargeVector<RouterPort> ports_;
+  /// By router, from save_snapshots to resume_agents. Empty without
+  /// PartitionOptions::retains_agents.
+  std::map<NodeId, std::unique_ptr<RouterAgent>> retained_agents_;
 };
 
 }  // namespace orbitwarp

@@ -21,9 +21,9 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
   }
 }
 
-CellId EpochHandoverContext::get_cell(NodeId site) const {
+CellId EpochHandoverContext::find_cell(NodeId site, TimeNs time_ns) const {
   validate_site(site);
-  return grid_ ? grid_->find_site_cell(get_scenario().get_site(site), get_start_ns()) : kNoCell;
+  return grid_ ? grid_->find_site_cell(get_scenario().get_site(site), time_ns) : kNoCell;
 }
 
 BeamUse EpochHandoverContext::get_beam_use(NodeId satellite) const {

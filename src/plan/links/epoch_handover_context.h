@@ -40,7 +40,10 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   std::optional<BeamSettings> get_beams() const override {
     return inputs_.kind == NodeKind::kTerminal ? get_scenario().beams : std::nullopt;
   }
-  CellId get_cell(NodeId site) const override;
+  CellId get_cell(NodeId site) const override { return find_cell(site, get_start_ns()); }
+  CellId get_previous_cell(NodeId site) const override {
+    return find_cell(site, get_start_ns() - get_scenario().epoch_ns);
+  }
   BeamUse get_beam_use(NodeId satellite) const override;
   std::uint64_t get_site_bytes(NodeId site) const override;
   double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const override;
@@ -54,6 +57,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   TimeNs predict_visibility_end_ns(NodeId site, NodeId satellite) const override;
 
  private:
+  CellId find_cell(NodeId site, TimeNs time_ns) const;
   std::vector<BeamUse> sum_previous_beam_uses() const;
   NodeId validate_site(NodeId node) const;
   std::int64_t get_rate_bps(NodeId from_node, NodeId to_node) const;

@@ -12,6 +12,8 @@ constexpr TimeNs kPassCount = 3;
 constexpr TimeNs kStepsPerPass = 16;
 /// Earlier steps cover this fraction of the remaining time, which bounds their number.
 constexpr TimeNs kRemainingTimeDivisor = 32;
+/// Chooses before time 0 for a scheme that cannot.
+constexpr const char* kSubstituteScheme = "longest_visibility";
 
 /// The duration of a pass through the zenith, for a circular orbit over an Earth at rest.
 TimeNs estimate_pass_ns(const OrbitalElements& orbit, double min_elevation_deg) {
@@ -24,10 +26,15 @@ TimeNs estimate_pass_ns(const OrbitalElements& orbit, double min_elevation_deg) 
   return static_cast<TimeNs>(std::clamp<double>(pass_s * kSecond, kSecond, kVisibilityHorizonNs));
 }
 
-}  // namespace
+/// The steps that precede time 0.
+struct HistorySchedule {
+  /// In ascending order. The last is 0.
+  std::vector<TimeNs> boundaries_ns;
+  /// The time from which each listed site is available.
+  std::vector<std::pair<TimeNs, NodeId>> site_starts;
+};
 
-SiteAssignment simulate_handover_history(EpochGeometry geometry, const SchemeRegistry& registry,
-                                         NodeKind kind) {
+HistorySchedule create_schedule(const EpochGeometry& geometry, NodeKind kind) {
   const Scenario& scenario = geometry.get_scenario();
   const auto [first_site, end_site] = scenario.get_site_range(kind);
   const double min_elevation_deg = scenario.get_site_table(first_site).min_elevation_deg;
@@ -41,6 +48,7 @@ SiteAssignment simulate_handover_history(EpochGeometry geometry, const SchemeReg
         std::max({scenario.epoch_ns, min_step_ns, -boundaries_ns.back() / kRemainingTimeDivisor});
     boundaries_ns.push_back(boundaries_ns.back() - step_ns + step_ns % scenario.epoch_ns);
   }
+  std::ranges::reverse(boundaries_ns);
 
   // The times between a site's handovers are nearly equal, so sites that start together stay in
   // phase. A triangular distribution of the starts gives nearly uniform phases for any such time.
@@ -52,15 +60,46 @@ SiteAssignment simulate_handover_history(EpochGeometry geometry, const SchemeReg
         to_bounded_integer(bits[0], history_ns / 2) + to_bounded_integer(bits[1], history_ns / 2);
     starts.emplace_back(-age_ns, site);
   }
+  return {std::move(boundaries_ns), std::move(starts)};
+}
 
-  HandoverPlanner planner(geometry, registry, kind);
-  for (std::size_t step = boundaries_ns.size() - 1; step > 0; --step) {
-    geometry.set_interval(boundaries_ns[step], boundaries_ns[step - 1]);
-    for (const auto& [start_ns, site] : starts)
-      geometry.set_site_availability(site, start_ns <= geometry.get_end_ns());
-    planner.assign_satellites({});
+HandoverHistory run_schedule(EpochGeometry geometry, const SchemeRegistry& registry, NodeKind kind,
+                             const HistorySchedule& schedule) {
+  const std::size_t step_count = schedule.boundaries_ns.size() - 1;
+  std::vector<std::vector<NodePair>> gateway_links(step_count);
+  if (kind == NodeKind::kTerminal)
+    gateway_links = run_schedule(geometry, registry, NodeKind::kGateway, schedule).links_by_step;
+  const auto run_steps = [&](HandoverPlanner& planner) {
+    std::vector<std::vector<NodePair>> links_by_step;
+    for (std::size_t step = 0; step < step_count; ++step) {
+      geometry.set_interval(schedule.boundaries_ns[step], schedule.boundaries_ns[step + 1]);
+      for (const auto& [start_ns, site] : schedule.site_starts)
+        geometry.set_site_availability(site, start_ns <= geometry.get_end_ns());
+      planner.assign_satellites({}, gateway_links[step]);
+      if (kind == NodeKind::kGateway)
+        links_by_step.push_back(planner.get_assignment().list_links());
+    }
+    return HandoverHistory{planner.get_assignment(), std::nullopt, std::move(links_by_step)};
+  };
+
+  if (HandoverPlanner planner(geometry, registry, kind); planner.supports_negative_times()) {
+    try {
+      HandoverHistory history = run_steps(planner);
+      history.scheme_state = planner.save_scheme_state();
+      return history;
+    } catch (const SchemeError&) {
+      // The scheme is valid if it works from time 0, as one with a table of choices by epoch does.
+    }
   }
-  return planner.get_assignment();
+  HandoverPlanner substitute(geometry, registry, kind, Located<std::string>{kSubstituteScheme});
+  return run_steps(substitute);
+}
+
+}  // namespace
+
+HandoverHistory simulate_handover_history(const EpochGeometry& geometry,
+                                          const SchemeRegistry& registry, NodeKind kind) {
+  return run_schedule(geometry, registry, kind, create_schedule(geometry, kind));
 }
 
 }  // namespace orbitwarp

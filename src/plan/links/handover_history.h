@@ -7,8 +7,17 @@
 
 namespace orbitwarp {
 
-/// The satellites that the sites of `kind` have just before time 0. `geometry` is at epoch 0.
-SiteAssignment simulate_handover_history(EpochGeometry geometry, const SchemeRegistry& registry,
-                                         NodeKind kind);
+/// The state of the gateways or of the terminals just before time 0.
+struct HandoverHistory {
+  SiteAssignment assignment;
+  /// Absent if the scheme cannot run before time 0.
+  std::optional<Bytes> scheme_state;
+  /// Of the gateways: their links in each step, the earliest first.
+  std::vector<std::vector<NodePair>> links_by_step;
+};
+
+/// `geometry` is at epoch 0.
+HandoverHistory simulate_handover_history(const EpochGeometry& geometry,
+                                          const SchemeRegistry& registry, NodeKind kind);
 
 }  // namespace orbitwarp

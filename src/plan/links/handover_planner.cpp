@@ -23,22 +23,16 @@ SiteRange get_site_range(const Scenario& scenario, NodeKind kind) {
   return {first_site, end_site};
 }
 
-/// After a handover, the first previous satellite that is a candidate and not the new primary one.
-/// Otherwise kNoNode.
-NodeId find_old_satellite(const SiteSelection& selection) {
+bool has_handover(const SiteSelection& selection) {
   const std::span<const NodeId> selected = selection.get_selected_satellites();
   const std::span<const NodeId> previous = selection.get_previous_satellites();
-  if (selected.empty() || previous.empty() || selected.front() == previous.front()) return kNoNode;
-  for (const NodeId satellite : previous) {
-    if (satellite != selected.front() && selection.is_candidate(satellite)) return satellite;
-  }
-  return kNoNode;
+  return !selected.empty() && !previous.empty() && selected.front() != previous.front();
 }
 
 }  // namespace
 
 HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry,
-                                 NodeKind kind)
+                                 NodeKind kind, const std::optional<Located<std::string>>& scheme)
     : geometry_(geometry),
       registry_(registry),
       kind_(kind),
@@ -46,11 +40,9 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
                                         : geometry.get_scenario().terminals),
       sites_(get_site_range(geometry.get_scenario(), kind)),
       conditions_(geometry, table_, sites_),
-      instance_(registry.create_scheme<HandoverSchemeBase>(
-          table_.handover_scheme, geometry.get_scenario().handover.options)),
-      independent_scheme_(dynamic_cast<const HandoverScheme*>(instance_.scheme.get())),
       assignment_(sites_, std::min(table_.antennas, geometry.get_scenario().get_satellite_count())),
       previous_assignment_(assignment_) {
+  create_instance(scheme.value_or(table_.handover_scheme));
   if (kind == NodeKind::kTerminal)
     max_sites_per_satellite_ = geometry.get_scenario().handover.max_terminals_per_satellite;
   // A sequential choice stores the candidates of a whole batch, so its size bounds the memory.
@@ -63,16 +55,39 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
   }
 }
 
+void HandoverPlanner::create_instance(const Located<std::string>& scheme) {
+  instance_ = registry_.create_scheme<HandoverSchemeBase>(
+      scheme, geometry_.get_scenario().handover.options);
+  independent_scheme_ = dynamic_cast<const HandoverScheme*>(instance_.scheme.get());
+}
+
 void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
                                         std::span<const NodePair> gateway_links) {
   if (batches_.empty()) return;
-  const bool follows_history =
-      geometry_.get_start_ns() == 0 && geometry_.get_scenario().handover.has_history(table_);
-  if (follows_history) assignment_ = simulate_handover_history(geometry_, registry_, kind_);
+  if (geometry_.get_start_ns() != 0 || !geometry_.get_scenario().handover.steady_start)
+    return choose_for_all_sites(measured_links, gateway_links);
+  // Without state or a limit, only the previous satellites carry the past into an epoch. Choices
+  // that have not read them are the same after any history.
+  if (supports_negative_times() && !max_sites_per_satellite_ && !has_scheme_state()) {
+    choose_for_all_sites(measured_links, gateway_links);
+    if (!has_read_previous_) return;
+    create_instance(table_.handover_scheme);
+  }
+  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_);
+  assignment_ = std::move(history.assignment);
+  if (history.scheme_state) instance_.restore_state(*history.scheme_state);
+  choose_for_all_sites(measured_links, gateway_links);
+  // Epoch 0 has no handovers.
+  previous_assignment_.clear();
+}
+
+void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
+                                           std::span<const NodePair> gateway_links) {
   std::swap(assignment_, previous_assignment_);
   assignment_.clear();
-  if (kind_ == NodeKind::kTerminal && geometry_.get_scenario().handover.make_before_break)
-    old_satellites_.assign(sites_.get_size(), kNoNode);
+  // Epoch 0 has no handovers, and so no old links.
+  retains_old_links_ = kind_ == NodeKind::kTerminal && geometry_.get_start_ns() != 0 &&
+                       geometry_.get_scenario().handover.make_before_break;
   load_available_satellites(geometry_, available_satellites_);
   if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
   for (SiteClusterIndex& batch : batches_)
@@ -103,22 +118,35 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
       }
     }
   });
-  retain_old_links();
-  // Epoch 0 has no handovers.
-  if (follows_history) previous_assignment_.clear();
+  add_second_links(std::exchange(deferred_old_links_, {}));
+  add_second_links(std::exchange(deferred_second_choices_, {}));
 }
 
-void HandoverPlanner::retain_old_links() {
-  for (NodeId index = 0; index < old_satellites_.size(); ++index) {
-    const NodeId satellite = old_satellites_[index];
-    if (satellite == kNoNode) continue;
-    const NodeId site = sites_.first_site + index;
-    const std::span<const NodeId> selected = assignment_.get_satellites(site);
-    if (max_sites_per_satellite_) {
-      if (site_counts_[satellite] >= *max_sites_per_satellite_) continue;
-      ++site_counts_[satellite];
-      if (selected.size() > 1) --site_counts_[selected[1]];
+void HandoverPlanner::retain_old_link(const SiteSelection& selection,
+                                      std::vector<NodeId>& selected) {
+  const NodeId site = selection.get_site();
+  bool is_deferred = false;
+  for (const NodeId satellite : selection.get_previous_satellites()) {
+    if (satellite == selected.front() || !selection.is_candidate(satellite)) continue;
+    const bool is_second_choice = selected.size() > 1 && selected[1] == satellite;
+    if (!max_sites_per_satellite_ || (is_second_choice && !is_deferred)) {
+      selected.resize(2);
+      selected[1] = satellite;
+      return;
     }
+    deferred_old_links_.push_back({satellite, site});
+    is_deferred = true;
+  }
+  if (!is_deferred || selected.size() < 2) return;
+  deferred_second_choices_.push_back({selected[1], site});
+  selected.pop_back();
+}
+
+void HandoverPlanner::add_second_links(std::span<const NodePair> links) {
+  for (const auto [satellite, site] : links) {
+    const std::span<const NodeId> selected = assignment_.get_satellites(site);
+    if (selected.size() > 1 || site_counts_[satellite] >= *max_sites_per_satellite_) continue;
+    ++site_counts_[satellite];
     assignment_.set_satellites(site, std::array{selected.front(), satellite});
   }
 }
@@ -162,7 +190,9 @@ SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTra
           .satellite_positions = geometry_.get_start_positions(),
           .candidates = candidates.all,
           .highest_candidates = candidates.highest,
-          .previous_satellites = previous_assignment_.get_satellites(site)};
+          .previous_satellites = previous_assignment_.get_satellites(site),
+          .has_read_previous =
+              geometry_.get_start_ns() == 0 && !has_read_previous_ ? &has_read_previous_ : nullptr};
 }
 
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
@@ -212,10 +242,9 @@ std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) {
   for (const NodeId site : order) {
     const std::span<const NodeId> previous = previous_assignment_.get_satellites(site);
     Priority priority = previous.empty() ? Priority::kHasNoLink : Priority::kMustHandOver;
-    if (std::ranges::find_first_of(previous, candidate_lists_.get_candidates(site)) !=
-        previous.end()) {
+    const std::span<const NodeId> candidates = candidate_lists_.get_candidates(site);
+    if (!previous.empty() && std::ranges::binary_search(candidates, previous.front()))
       priority = Priority::kCanKeepLink;
-    }
     const std::uint64_t bits =
         draw_random_bits(geometry_.get_scenario().seed, RandomPurpose::kTerminalOrder, site,
                          geometry_.get_epoch())[0];
@@ -250,8 +279,7 @@ void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId sit
     static_cast<SequentialHandoverScheme&>(*instance_.scheme).choose_satellites(context, selection);
   }
   validate_selection(selection);
-  if (!old_satellites_.empty())
-    old_satellites_[site - sites_.first_site] = find_old_satellite(selection);
+  if (retains_old_links_ && has_handover(selection)) retain_old_link(selection, selected);
   assignment_.set_satellites(site, selected);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <vector>
 
@@ -14,9 +15,13 @@ namespace orbitwarp {
 /// Runs the handover scheme of the gateways or of the terminals, and validates its choices.
 class HandoverPlanner {
  public:
-  HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry, NodeKind kind);
+  /// `scheme` replaces the one that the scenario selects for `kind`.
+  HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry, NodeKind kind,
+                  const std::optional<Located<std::string>>& scheme = {});
 
-  bool has_scheme_state() const { return !instance_.save_state().empty(); }
+  Bytes save_scheme_state() const { return instance_.save_state(); }
+  bool has_scheme_state() const { return !save_scheme_state().empty(); }
+  bool supports_negative_times() const { return instance_.scheme->supports_negative_times(); }
   bool needs_counters() const {
     return sites_.get_size() > 0 && instance_.description.needs_link_counters;
   }
@@ -33,6 +38,8 @@ class HandoverPlanner {
   void restore_state(ByteView state);
 
  private:
+  void create_instance(const Located<std::string>& scheme);
+  void choose_for_all_sites(MeasuredLinks measured_links, std::span<const NodePair> gateway_links);
   /// Calls `task(region_index, region)` for the regions of `index`, in parallel.
   template <typename Task>
   void visit_regions(const SiteClusterIndex& index, const Task& task) const;
@@ -48,9 +55,12 @@ class HandoverPlanner {
   /// Runs the scheme for one site, records its choice, and leaves it in `selected`.
   void choose_for_site(const HandoverContext& context, NodeId site, const SiteTrack& track,
                        const Candidates& candidates, std::vector<NodeId>& selected);
-  /// Gives second antennas to old_satellites_. It follows all choices, so that it cannot fill a
-  /// satellite on which a scheme's assignment relies.
-  void retain_old_links();
+  /// Replaces the second choice of a terminal with a handover by an old link. Under a limit, that
+  /// link could fill a satellite on which the scheme's assignment of a later terminal relies, so
+  /// the second link is deferred until all have chosen, and counts toward no limit until then.
+  void retain_old_link(const SiteSelection& selection, std::vector<NodeId>& selected);
+  /// Adds, in order, each link whose terminal has a free antenna and whose satellite is not full.
+  void add_second_links(std::span<const NodePair> links);
   void validate_selection(const SiteSelection& selection) const;
   std::string_view describe_non_candidate(NodeId node) const;
 
@@ -66,14 +76,19 @@ class HandoverPlanner {
   GroundConditions conditions_;
   SchemeInstance<HandoverSchemeBase> instance_;
   /// The scheme of instance_, or null if that is a SequentialHandoverScheme.
-  const HandoverScheme* independent_scheme_;
+  const HandoverScheme* independent_scheme_ = nullptr;
   std::optional<std::uint32_t> max_sites_per_satellite_;
   /// Consecutive ranges of sites, each with its own index.
   std::vector<SiteClusterIndex> batches_;
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
-  /// By site index: the satellite that make-before-break should keep, or kNoNode. Empty without it.
-  std::vector<NodeId> old_satellites_;
+  /// Whether the scheme has read previous_assignment_ in epoch 0.
+  mutable std::atomic<bool> has_read_previous_ = false;
+  /// Whether make-before-break applies to this epoch.
+  bool retains_old_links_ = false;
+  // Pairs of a satellite and a terminal, from retain_old_link.
+  std::vector<NodePair> deferred_old_links_;
+  std::vector<NodePair> deferred_second_choices_;
   SatelliteBlocks available_satellites_;
   /// Of the batch that is choosing in id order.
   CandidateLists candidate_lists_;

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <system_error>
 #include <tuple>
 
+#include "base/current_exception.h"
 #include "base/suggestion.h"
 #include "plan/registry/scheme_options.h"
 #include "scenario/plugin_loader.h"
@@ -24,13 +26,27 @@ std::string_view get_scheme_kind_name(SchemeKind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
-SchemeRegistry::SchemeRegistry(const std::vector<Located<std::filesystem::path>>& plugins) {
+void rethrow_scheme_exception(SchemeKind kind, std::string_view name, std::string_view context) {
+  const std::string message = fmt::format("{} scheme '{}' in {}: {}", get_scheme_kind_name(kind),
+                                          name, context, describe_current_exception());
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    throw Error("{}", message);
+  } catch (const std::system_error&) {
+    throw Error("{}", message);
+  } catch (...) {
+    throw SchemeError("{}", message);
+  }
+}
+
+SchemeRegistry::SchemeRegistry(const std::vector<Located<PluginFile>>& plugins) {
   for (const SchemeRegistration& registration : get_built_in_registrations()) {
     add_scheme(registration, {"built-in", "built-in schemes"});
   }
   for (const auto& plugin : plugins) {
     for (const SchemeRegistration& registration : load_plugin(plugin)) {
-      add_scheme(registration, {plugin.value.filename(), plugin.location});
+      add_scheme(registration, {plugin.value.path.filename(), plugin.location});
     }
   }
   std::ranges::sort(schemes_, {}, get_sort_key);
@@ -73,6 +89,14 @@ void SchemeRegistry::validate_scenario(const Scenario& scenario) const {
   validate(SchemeKind::kHandover, scenario.terminals.handover_scheme, scenario.handover.options);
   validate(SchemeKind::kHandover, scenario.gateways.handover_scheme, scenario.handover.options);
   validate(SchemeKind::kTopology, scenario.lasers.topology, scenario.lasers.options);
+  const LaserSettings& lasers = scenario.lasers;
+  if (!lasers.missing_planes_location.empty() &&
+      find_scheme(SchemeKind::kTopology, lasers.topology).description.needs_planes) {
+    throw InputError(
+        "{}: is required for the topology \"{}\"; for satellites without regular planes, set "
+        "lasers.topology = \"mesh\"",
+        lasers.missing_planes_location, lasers.topology.value);
+  }
 }
 
 std::unique_ptr<Scheme> SchemeRegistry::construct_scheme(const RegisteredScheme& scheme,
@@ -83,9 +107,9 @@ std::unique_ptr<Scheme> SchemeRegistry::construct_scheme(const RegisteredScheme&
       scheme.description, table == tables.end() ? OptionTable() : table->second.value);
   try {
     return scheme.registration.create_scheme(options);
-  } catch (const std::exception& error) {
+  } catch (...) {
     throw InputError("{}: cannot construct scheme '{}': {}", name.location, name.value,
-                     error.what());
+                     describe_current_exception());
   }
 }
 

@@ -22,33 +22,50 @@ struct RegisteredScheme {
   std::string origin;
 };
 
+/// An exception or an invalid choice of a scheme, which every layout repeats.
+class SchemeError : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Rethrows the current exception with the scheme and `context` before its message: as Error if a
+/// resource is exhausted, or else as SchemeError.
+[[noreturn]] void rethrow_scheme_exception(SchemeKind kind, std::string_view name,
+                                           std::string_view context);
+
 /// A constructed scheme. `Interface` is RoutingScheme, HandoverScheme or TopologyScheme.
 template <typename Interface>
 struct SchemeInstance {
   SchemeDescription description;
   std::unique_ptr<Interface> scheme;
 
-  /// Returns `function()`. An exception is rethrown as Error, with the kind and name of the scheme
-  /// and `epoch` before its message.
+  /// Returns `function()`. An exception is rethrown with the scheme and `epoch`.
   template <typename Function>
   auto call_with_error_context(Epoch epoch, const Function& function) const {
     try {
       return function();
-    } catch (const std::exception& error) {
-      throw Error("{} scheme '{}' in epoch {}: {}", get_scheme_kind_name(Interface::kKind),
-                  description.name, epoch, error.what());
+    } catch (...) {
+      rethrow_scheme_exception(Interface::kKind, description.name, fmt::format("epoch {}", epoch));
     }
   }
 
   Bytes save_state() const {
     StateArchive archive;
-    scheme->declare_state(archive);
+    transfer_state(archive);
     return archive.get_saved_bytes();
   }
 
   void restore_state(ByteView state) {
     StateArchive archive(state);
-    scheme->declare_state(archive);
+    transfer_state(archive);
+  }
+
+  void transfer_state(StateArchive& archive) const {
+    try {
+      scheme->declare_state(archive);
+    } catch (...) {
+      rethrow_scheme_exception(Interface::kKind, description.name, "declare_state");
+    }
   }
 };
 
@@ -56,7 +73,7 @@ struct SchemeInstance {
 class SchemeRegistry {
  public:
   /// Loads `plugins`. Throws InputError if one fails to load or repeats the name of a scheme.
-  explicit SchemeRegistry(const std::vector<Located<std::filesystem::path>>& plugins = {});
+  explicit SchemeRegistry(const std::vector<Located<PluginFile>>& plugins = {});
 
   /// Sorted by kind, then name.
   const std::vector<RegisteredScheme>& get_schemes() const { return schemes_; }

@@ -5,6 +5,7 @@
 #include "plan/routes/route_revisions.h"
 #include "plan/routes/scheme_forwarder.h"
 #include "scenario/limits.h"
+#include "scenario/revision_use.h"
 
 namespace orbitwarp {
 namespace {
@@ -58,9 +59,7 @@ bool RoutePlanner::needs_distances() const {
 }
 
 bool RoutePlanner::needs_revisions() const {
-  return scenario_.routing.replan &&
-         (distributed_scheme_ == nullptr ||
-          distributed_scheme_->get_plan_use() == PlanUse::kRevisedDistances);
+  return scenario_.routing.replan && uses_route_revisions(*instance_.scheme);
 }
 
 std::vector<RouteTable> RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,

@@ -1,5 +1,6 @@
 #include "plan/routes/scheme_forwarder.h"
 
+#include "base/current_exception.h"
 #include "plan/routes/downstream_cache.h"
 
 namespace orbitwarp {
@@ -57,7 +58,7 @@ class SchemeForwarder final : public Forwarder {
     load_route(plan, column, context);
     if (context.planned_port == kNoPort) return kNoPort;
     return instance_.call_with_error_context(plan.epoch, [&] {
-      const PortIndex port = scheme_.choose_port(context, request.node_state);
+      const PortIndex port = call_scheme(context, request.node_state);
       // Reading the port is often a cache miss, and needless if every router relays.
       if (port < context.ports.size() &&
           (all_routers_relay_ || can_receive(context.ports[port], context.target)))
@@ -73,6 +74,15 @@ class SchemeForwarder final : public Forwarder {
   }
 
  private:
+  PortIndex call_scheme(const ForwardingContext& context, std::span<std::byte> node_state) const {
+    try {
+      return scheme_.choose_port(context, node_state);
+    } catch (...) {
+      throw Error("node {} at {} ns: {}", context.router, context.time_ns,
+                  describe_current_exception());
+    }
+  }
+
   /// Sets the planned port and the downstream ports of `context`.
   void load_route(const EpochPlan& plan, std::uint32_t column, ForwardingContext& context) const {
     cache_.select_epoch(plan.epoch);

@@ -10,6 +10,7 @@ namespace orbitwarp {
 class AssignedHandover : public HandoverScheme {
  public:
   void begin_epoch(const HandoverContext& context) final { satellites_ = get_assignment(context); }
+  bool supports_negative_times() const final { return false; }
 
   void choose_satellites(const HandoverContext& context, SiteSelection& selection) const final {
     const std::size_t antenna_count = satellites_.size() / context.get_site_count();

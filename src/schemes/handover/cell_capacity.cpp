@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <iterator>
+#include <map>
 #include <tuple>
 
 #include "orbitwarp/handover.h"
@@ -38,10 +39,76 @@ std::vector<NodeId> find_common_candidates(const HandoverContext& context,
   return common;
 }
 
+/// The sites of one cell that share a satellite.
+struct Group {
+  std::vector<NodeId> sites;
+  /// The first site of the cell.
+  NodeId cell = kNoNode;
+  /// The previous satellite until it is kept or replaced, or kNoNode.
+  NodeId satellite = kNoNode;
+};
+
+/// The previous primary satellite of `site` if that is a candidate, or else kNoNode.
+NodeId find_current_satellite(const HandoverContext& context, NodeId site) {
+  const SiteCandidates candidates = context.get_site_candidates(site);
+  const std::span<const NodeId> previous = candidates.get_previous_satellites();
+  return !previous.empty() && candidates.is_candidate(previous[0]) ? previous[0] : kNoNode;
+}
+
+/// The current satellites of the sites of `cell`, the most used first. A site that has just entered
+/// the cell counts only if all have.
+std::vector<NodeId> rank_current_satellites(const HandoverContext& context,
+                                            std::span<const NodeId> cell) {
+  const auto has_entered = [&, id = context.get_cell(cell.front())](NodeId site) {
+    return context.get_previous_cell(site) != id;
+  };
+  const bool have_all_entered = std::ranges::all_of(cell, has_entered);
+  std::map<NodeId, std::size_t> site_counts;
+  for (const NodeId site : cell) {
+    if (have_all_entered || !has_entered(site))
+      ++site_counts[find_current_satellite(context, site)];
+  }
+  site_counts.erase(kNoNode);
+  std::vector<NodeId> satellites;
+  satellites.reserve(site_counts.size());
+  for (const auto& entry : site_counts) satellites.push_back(entry.first);
+  std::ranges::stable_sort(satellites, std::greater(),
+                           [&](NodeId satellite) { return site_counts[satellite]; });
+  return satellites;
+}
+
+/// Divides `cell` among `groups`, whose sizes then differ by at most 1. Sites that have the same
+/// current satellite stay together if that is possible.
+void split_cell(const HandoverContext& context, std::span<const NodeId> cell,
+                std::span<Group> groups) {
+  const std::vector<NodeId> satellites = rank_current_satellites(context, cell);
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    groups[index].cell = cell.front();
+    if (index < satellites.size()) groups[index].satellite = satellites[index];
+  }
+  const auto is_full = [&](std::size_t index) {
+    return groups[index].sites.size() ==
+           cell.size() / groups.size() + (index < cell.size() % groups.size() ? 1 : 0);
+  };
+  std::vector<NodeId> remaining_sites;
+  for (const NodeId site : cell) {
+    const std::size_t index =
+        std::ranges::find(satellites, find_current_satellite(context, site)) - satellites.begin();
+    const bool can_stay = index < std::min(satellites.size(), groups.size()) && !is_full(index);
+    (can_stay ? groups[index].sites : remaining_sites).push_back(site);
+  }
+  std::size_t index = 0;
+  for (const NodeId site : remaining_sites) {
+    while (is_full(index)) ++index;
+    groups[index].sites.push_back(site);
+  }
+}
+
 class CellCapacity : public HandoverScheme {
  public:
   static SchemeDescription describe_scheme() {
     return {.name = "cell_capacity",
+            .version = 2,
             .help = "Assigns whole cells, the largest first, to satellites with a free beam.",
             .options = {{"terminals_per_beam", 8,
                          "A cell with more terminals is split among up to beams.per_cell "
@@ -58,14 +125,25 @@ class CellCapacity : public HandoverScheme {
     satellites_.assign(context.get_site_count(), kNoNode);
     const std::size_t max_group_size =
         std::min<std::size_t>(terminals_per_beam_, context.get_max_sites_per_satellite());
+    std::vector<Group> groups;
     for (const std::span<const NodeId> cell : list_cells(context)) {
       const std::size_t group_count =
           std::min<std::size_t>(beams_.per_cell, (cell.size() - 1) / max_group_size + 1);
-      for (std::size_t group = 0; group < group_count; ++group) {
-        assign_group(context, cell.front(),
-                     {cell.begin() + group * cell.size() / group_count,
-                      cell.begin() + (group + 1) * cell.size() / group_count});
+      groups.resize(groups.size() + group_count);
+      split_cell(context, cell, std::span(groups).last(group_count));
+    }
+    // No group that needs a new satellite can take the beam of one that keeps its own.
+    for (Group& group : groups) {
+      if (can_keep_satellite(context, group)) {
+        assign_group(context, group, group.satellite);
+      } else {
+        group.satellite = kNoNode;
       }
+    }
+    for (auto first = groups.begin(); first != groups.end();) {
+      const auto end = std::find_if(first, groups.end(),
+                                    [&](const Group& group) { return group.cell != first->cell; });
+      assign_new_satellites(context, {std::exchange(first, end), end});
     }
   }
 
@@ -87,26 +165,47 @@ class CellCapacity : public HandoverScheme {
     NodeId last_cell = kNoNode;
   };
 
-  /// `cell` is the first site of the group's cell.
-  void assign_group(const HandoverContext& context, NodeId cell, std::span<const NodeId> group) {
-    const std::vector<NodeId> candidates = find_common_candidates(context, group);
-    if (candidates.empty()) return;
-    const std::span<const NodeId> previous =
-        context.get_site_candidates(group.front()).get_previous_satellites();
-    const auto get_score = [&](NodeId satellite) {
-      const SatelliteLoad& load = loads_[satellite];
-      const std::size_t site_count = load.site_count + group.size();
-      const bool has_free_beam = load.group_count < beams_.per_satellite;
-      return std::tuple(site_count <= context.get_max_sites_per_satellite(), load.last_cell != cell,
-                        has_free_beam,
-                        has_free_beam && !previous.empty() && previous.front() == satellite,
-                        1.0 * context.get_downlink_bps(group.front(), satellite) / site_count);
-    };
-    const NodeId satellite = std::ranges::max(candidates, {}, get_score);
+  bool has_free_beam(NodeId satellite) const {
+    return loads_[satellite].group_count < beams_.per_satellite;
+  }
+
+  bool is_within_limit(const HandoverContext& context, const Group& group, NodeId satellite) const {
+    return loads_[satellite].site_count + group.sites.size() <=
+           context.get_max_sites_per_satellite();
+  }
+
+  bool can_keep_satellite(const HandoverContext& context, const Group& group) const {
+    return group.satellite != kNoNode && has_free_beam(group.satellite) &&
+           is_within_limit(context, group, group.satellite) &&
+           std::ranges::binary_search(find_common_candidates(context, group.sites),
+                                      group.satellite);
+  }
+
+  /// Assigns those of one cell's `groups` that have not kept a satellite.
+  void assign_new_satellites(const HandoverContext& context, std::span<const Group> groups) {
+    for (const Group& group : groups) {
+      if (group.satellite != kNoNode) loads_[group.satellite].last_cell = group.cell;
+    }
+    for (const Group& group : groups) {
+      if (group.satellite != kNoNode) continue;
+      const std::vector<NodeId> candidates = find_common_candidates(context, group.sites);
+      if (candidates.empty()) continue;
+      const auto get_score = [&](NodeId satellite) {
+        const SatelliteLoad& load = loads_[satellite];
+        return std::tuple(is_within_limit(context, group, satellite), load.last_cell != group.cell,
+                          has_free_beam(satellite),
+                          1.0 * context.get_downlink_bps(group.sites.front(), satellite) /
+                              (load.site_count + group.sites.size()));
+      };
+      assign_group(context, group, std::ranges::max(candidates, {}, get_score));
+    }
+  }
+
+  void assign_group(const HandoverContext& context, const Group& group, NodeId satellite) {
     SatelliteLoad& load = loads_[satellite];
-    load.group_count += std::exchange(load.last_cell, cell) == cell ? 0 : 1;
-    load.site_count += group.size();
-    for (const NodeId site : group) satellites_[site - context.get_first_site()] = satellite;
+    load.group_count += std::exchange(load.last_cell, group.cell) == group.cell ? 0 : 1;
+    load.site_count += group.sites.size();
+    for (const NodeId site : group.sites) satellites_[site - context.get_first_site()] = satellite;
   }
 
   std::size_t terminals_per_beam_;

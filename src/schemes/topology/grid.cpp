@@ -7,7 +7,8 @@ class GridTopology : public TopologyScheme {
  public:
   static SchemeDescription describe_scheme() {
     return {.name = "grid",
-            .help = "Links to the adjacent slots and to the same slot of the adjacent planes."};
+            .help = "Links to the adjacent slots and to the same slot of the adjacent planes.",
+            .needs_planes = true};
   }
 
   void choose_links(TopologyContext& context) override {

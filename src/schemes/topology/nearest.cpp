@@ -9,7 +9,8 @@ class NearestTopology : public TopologyScheme {
  public:
   static SchemeDescription describe_scheme() {
     return {.name = "nearest",
-            .help = "In-plane links, and two to the nearest free satellites of other planes."};
+            .help = "In-plane links, and two to the nearest free satellites of other planes.",
+            .needs_planes = true};
   }
 
   void choose_links(TopologyContext& context) override {

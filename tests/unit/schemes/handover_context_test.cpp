@@ -31,8 +31,9 @@ ORBITWARP_REGISTER_SCHEME(ObservedHandover);
 
 TEST(HandoverContextTest, BeginEpochSeesTheCandidatesOfAllSitesAndTheGatewayLinks) {
   for (const std::string limit : {"none", "1"}) {
-    const Scenario scenario = load_link_scenario({"epoch_s=60", "handover.scheme=observed",
-                                                  "handover.max_terminals_per_satellite=" + limit});
+    const Scenario scenario =
+        load_link_scenario({"epoch_s=60", "handover.scheme=observed", "handover.steady_start=false",
+                            "handover.max_terminals_per_satellite=" + limit});
     LinkTestNetwork network(scenario, 3);
     std::map<NodeId, std::vector<NodeId>> previous_satellites;
     LinkSet gateway_links;

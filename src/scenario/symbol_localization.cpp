@@ -1,0 +1,57 @@
+#include "scenario/symbol_localization.h"
+
+#include <elf.h>
+
+#include <cstddef>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace orbitwarp {
+namespace {
+
+void validate_range(ByteView library, std::uint64_t offset, std::uint64_t size_bytes) {
+  if (offset <= library.size() && size_bytes <= library.size() - offset) return;
+  throw Error("the file is truncated: it has {} bytes, expected {} bytes at offset {}",
+              library.size(), size_bytes, offset);
+}
+
+template <typename Record>
+Record read_record(ByteView library, std::uint64_t table_offset, std::uint64_t index = 0) {
+  validate_range(library, table_offset, (index + 1) * sizeof(Record));
+  Record record;
+  std::memcpy(&record, library.data() + table_offset + index * sizeof(Record), sizeof(Record));
+  return record;
+}
+
+Elf64_Shdr find_dynamic_symbol_table(ByteView library, const Elf64_Ehdr& header) {
+  for (std::size_t index = 0; index < header.e_shnum; ++index) {
+    const auto section = read_record<Elf64_Shdr>(library, header.e_shoff, index);
+    if (section.sh_type == SHT_DYNSYM) return section;
+  }
+  throw Error("the file has no .dynsym section, expected a shared library with section headers");
+}
+
+}  // namespace
+
+Bytes localize_defined_symbols(Bytes library) {
+  if (!library.starts_with(ELFMAG) ||
+      read_record<Elf64_Ehdr>(library, 0).e_ident[EI_CLASS] != ELFCLASS64)
+    throw Error("the file is not a 64-bit ELF shared library");
+  const auto header = read_record<Elf64_Ehdr>(library, 0);
+  // dlopen would map a missing part of a segment, and the first access would raise SIGBUS.
+  for (std::size_t index = 0; index < header.e_phnum; ++index) {
+    const auto segment = read_record<Elf64_Phdr>(library, header.e_phoff, index);
+    validate_range(library, segment.p_offset, segment.p_filesz);
+  }
+  const Elf64_Shdr table = find_dynamic_symbol_table(library, header);
+  for (std::size_t index = 0; index < table.sh_size / sizeof(Elf64_Sym); ++index) {
+    const auto symbol = read_record<Elf64_Sym>(library, table.sh_offset, index);
+    if (symbol.st_shndx == SHN_UNDEF) continue;
+    library[table.sh_offset + index * sizeof(Elf64_Sym) + offsetof(Elf64_Sym, st_info)] =
+        ELF64_ST_INFO(STB_LOCAL, ELF64_ST_TYPE(symbol.st_info));
+  }
+  return library;
+}
+
+}  // namespace orbitwarp
