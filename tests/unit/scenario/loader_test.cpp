@@ -142,7 +142,7 @@ TEST_F(LoaderTest, BundleLoadsWithoutTheOriginalFiles) {
   EXPECT_EQ(restored.settings, original.settings);
   EXPECT_EQ(restored.scenario.gateways.sites.at(0).name, "g");
   EXPECT_EQ(restored.scenario.terminals.sites.at(1).name, "u");
-  EXPECT_EQ(restored.scenario.plugins.at(0).value.parent_path(), bundle_directory.get_path());
+  EXPECT_EQ(restored.scenario.plugins.at(0).value.path.parent_path(), bundle_directory.get_path());
 }
 
 TEST_F(LoaderTest, TablesOfAnArrayHaveUniqueLabels) {
