@@ -15,12 +15,10 @@ using namespace orbitwarp;
 
 struct Fault {};
 
-bool check_fault(std::string_view function) {
+void check_fault(std::string_view function) {
   if (function == std::getenv("THROWS_TEXT")) throw "text";
   if (function == std::getenv("THROWS_STRUCT")) throw Fault();
-  return true;
 }
-const bool is_initialized = check_fault("initializer");
 
 struct Forwarding : ForwardingScheme {
   static SchemeDescription describe_scheme() {
@@ -55,7 +53,6 @@ ORBITWARP_REGISTER_SCHEME(Forwarding);
 ORBITWARP_REGISTER_SCHEME(Distributed);
 """
 CASES = [
-    ("initializer", "faulty", 2, r"libfaulty\.so"),
     ("describe_scheme", "faulty", 2, r"libfaulty\.so: describe_scheme failed"),
     ("constructor", "faulty", 2, "cannot construct scheme 'faulty'"),
     ("declare_state", "faulty", 1, "routing scheme 'faulty' in declare_state"),

@@ -76,7 +76,7 @@ def record_actions(output_directory, control):
     """Returns the action file of an episode of three epochs."""
     options = {"settings": {"duration_s": 45}, "output": output_directory}
     with Environment(SCENARIOS / "small.toml", control, **options) as environment:
-        mask = environment.reset()[0]["mask"]
+        mask = environment.reset(seed=1)[0]["mask"]
         for _ in range(environment.epoch_count):
             is_routing = control == "routing"
             environment.step([1 if is_routing else Environment.RANDOM_CANDIDATE] * len(mask))
@@ -153,7 +153,7 @@ def test_truncated_plugin_is_refused(tmp_path, plugin_project):
 def test_overwriting_a_plugin_does_not_affect_its_run(tmp_path, plugin_project):
     library = shutil.copy(plugin_project / "build/libcustom.so", tmp_path / "library.so")
     command = [PROGRAM, "run", plugin_project / "custom.toml", format_plugins(library)]
-    options = ["--set=duration_s=1500000", "--processes=1", "--output", tmp_path / "run"]
+    options = ["--set=duration_s=150000", "--processes=1", "--output", tmp_path / "run"]
     with subprocess.Popen([*command, *options]) as process:
         try:
             wait_until((tmp_path / "run/manifest.json").exists)
