@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "results/goodput.h"
 #include "results/link_utilization.h"
 #include "results/run_statistics.h"
@@ -61,18 +62,24 @@ RunReader::RunReader(std::filesystem::path run_directory)
 }
 
 const std::vector<BlockLocation>& RunReader::load_segment_index(const Segment& segment) const {
-  if (const auto cached = segment_indices_.find(segment.first_epoch);
-      cached != segment_indices_.end()) {
-    return cached->second;
+  if (const auto cached = cached_segments_.find(segment.first_epoch);
+      cached != cached_segments_.end()) {
+    segment_indices_.splice(segment_indices_.end(), segment_indices_, cached->second);
+    return cached->second->second;
   }
-  if (cached_block_count_ > kMaxCachedBlocks) {
-    segment_indices_.clear();
-    cached_block_count_ = 0;
+  // Each thread may be reading two segments, and must not evict those of the others.
+  const std::size_t min_segment_count = 2 * count_available_cores();
+  while (cached_block_count_ > kMaxCachedBlocks && segment_indices_.size() > min_segment_count) {
+    cached_block_count_ -= segment_indices_.front().second.size();
+    cached_segments_.erase(segment_indices_.front().first);
+    segment_indices_.pop_front();
   }
   std::vector blocks = list_segment_blocks(directory_ / kObjectDirectoryName, segment);
   std::ranges::stable_sort(blocks, {}, get_index_key);
   cached_block_count_ += blocks.size();
-  return segment_indices_[segment.first_epoch] = std::move(blocks);
+  cached_segments_[segment.first_epoch] =
+      segment_indices_.emplace(segment_indices_.end(), segment.first_epoch, std::move(blocks));
+  return segment_indices_.back().second;
 }
 
 std::vector<BlockLocation> RunReader::list_blocks(BlockKind kind, EpochRange epochs) const {

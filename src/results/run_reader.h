@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <list>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -52,6 +53,9 @@ class RunReader {
   Statistics read_statistics() const;
 
  private:
+  /// Each with the first epoch of its segment.
+  using SegmentIndices = std::list<std::pair<Epoch, std::vector<BlockLocation>>>;
+
   BlockLocation find_only_block(BlockKind kind, Epoch epoch) const;
   /// Sorted by kind and epoch. Requires `mutex_`, and is valid until the next call.
   const std::vector<BlockLocation>& load_segment_index(const Segment& segment) const;
@@ -61,8 +65,10 @@ class RunReader {
   Scenario catalog_;
 
   mutable std::mutex mutex_;
-  /// A cache, by the first epoch of the segment.
-  mutable std::map<Epoch, std::vector<BlockLocation>> segment_indices_;
+  /// A cache, in which the most recently used index is the last.
+  mutable SegmentIndices segment_indices_;
+  /// Its elements, by the first epoch of the segment.
+  mutable std::map<Epoch, SegmentIndices::iterator> cached_segments_;
   mutable std::size_t cached_block_count_ = 0;
 };
 
