@@ -3,6 +3,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
+#include <utility>
 
 #include "base/byte_stream.h"
 #include "orbitwarp/types.h"
@@ -18,6 +21,8 @@ enum class SnapshotKind : std::uint8_t {
   kPacket,
   kControlPacket,
   kRouterAgent,
+  /// A SnapshotPartHeader, and a part of the payload of a larger record.
+  kPart,
 };
 
 struct SnapshotHeader {
@@ -27,6 +32,14 @@ struct SnapshotHeader {
 };
 static_assert(sizeof(SnapshotHeader) == 8);
 
+struct SnapshotPartHeader {
+  /// Of the whole record.
+  SnapshotKind kind : 8;
+  std::uint64_t payload_bytes : 56;
+  std::uint64_t offset;
+};
+static_assert(sizeof(SnapshotPartHeader) == 16);
+
 struct SnapshotRecord {
   NodeId node;
   SnapshotKind kind;
@@ -34,12 +47,22 @@ struct SnapshotRecord {
   ByteView bytes;
 
   ByteView get_payload() const { return bytes.substr(sizeof(SnapshotHeader)); }
+  /// `kind`, or for a part that of the whole record.
+  SnapshotKind get_content_kind() const {
+    return kind == SnapshotKind::kPart
+               ? ByteReader(get_payload()).read_value<SnapshotPartHeader>().kind
+               : kind;
+  }
 };
 
 /// Frames records and passes each to a sink.
 class SnapshotWriter {
  public:
   using Sink = std::function<void(NodeId node, ByteView record)>;
+
+  /// A larger payload is written in parts, so that each record fits an inbox and a frame. A node
+  /// has at most one such payload of each kind.
+  static constexpr std::size_t kMaxPayloadBytes = 4 << 20;
 
   explicit SnapshotWriter(Sink sink) : sink_(std::move(sink)) {}
 
@@ -50,15 +73,55 @@ class SnapshotWriter {
   void write_record(NodeId node, SnapshotKind kind, AppendPayload append_payload) {
     record_.resize(sizeof(SnapshotHeader));
     append_payload(record_);
+    if (record_.size() - sizeof(SnapshotHeader) > kMaxPayloadBytes) [[unlikely]] {
+      return write_parts(node, kind);
+    }
+    finish_record(node, kind);
+  }
+
+ private:
+  void write_parts(NodeId node, SnapshotKind kind) {
+    const Bytes record = std::exchange(record_, {});
+    const ByteView payload = ByteView(record).substr(sizeof(SnapshotHeader));
+    for (std::uint64_t offset = 0; offset < payload.size(); offset += kMaxPayloadBytes) {
+      record_.resize(sizeof(SnapshotHeader));
+      append_value(record_, SnapshotPartHeader{kind, payload.size(), offset});
+      record_ += payload.substr(offset, kMaxPayloadBytes);
+      finish_record(node, SnapshotKind::kPart);
+    }
+  }
+
+  void finish_record(NodeId node, SnapshotKind kind) {
     const SnapshotHeader header{node, kind,
                                 static_cast<std::uint32_t>(record_.size() - sizeof header)};
     std::memcpy(record_.data(), &header, sizeof header);
     sink_(node, record_);
   }
 
- private:
   Sink sink_;
   Bytes record_;
+};
+
+/// Joins records of kind kPart, which may arrive in any order.
+class SnapshotAssembler {
+ public:
+  /// Returns the payload of the whole record if `part` completes it.
+  std::optional<Bytes> add_part(const SnapshotRecord& part) {
+    ByteReader reader(part.get_payload());
+    const auto header = reader.read_value<SnapshotPartHeader>();
+    const ByteView content = reader.get_remaining();
+    const std::pair key(part.node, SnapshotKind{header.kind});
+    auto& [payload, received_bytes] = payloads_[key];
+    payload.resize(header.payload_bytes);
+    payload.replace(header.offset, content.size(), content);
+    received_bytes += content.size();
+    if (received_bytes < payload.size()) return std::nullopt;
+    return std::move(payloads_.extract(key).mapped().first);
+  }
+
+ private:
+  /// Each with the number of its bytes that have arrived.
+  std::map<std::pair<NodeId, SnapshotKind>, std::pair<Bytes, std::size_t>> payloads_;
 };
 
 /// True for a site that stays in its worker, and whose records nothing else needs.

@@ -49,7 +49,9 @@ void Relay::add_epoch(Epoch epoch, const Placement& placement) {
 
 void Relay::broadcast(const Frame& frame) const {
   settings_.layout.for_each_other_machine([&](MachineIndex machine) {
-    bus_.send(settings_.layout.get_machine_partition(machine), frame, [] {});
+    const PartitionIndex partition = settings_.layout.get_machine_partition(machine);
+    split_frame(frame, bus_.get_inbox(partition).get_capacity_bytes() / 4,
+                [&](const Frame& part) { bus_.send(partition, part, [] {}); });
   });
 }
 
@@ -158,9 +160,11 @@ void Relay::accept_frame(const Frame& frame) {
   } else if (frame.kind == FrameKind::kWindowTime) {
     peers_[frame.machine].window_times_ns.push_back(payload.read_value<TimeNs>());
   } else {
-    const std::scoped_lock lock(mutex_);
-    broadcasts_[{frame.kind, frame.epoch}].emplace(frame.machine, frame.payload);
-    broadcast_received_.notify_all();
+    peers_[frame.machine].broadcast_parts.add_frame(frame, [this](const Frame& broadcast) {
+      const std::scoped_lock lock(mutex_);
+      broadcasts_[{broadcast.kind, broadcast.epoch}].emplace(broadcast.machine, broadcast.payload);
+      broadcast_received_.notify_all();
+    });
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/compression.h"
 #include "machine/progress_sender.h"
+#include "transport/frame_assembler.h"
 #include "transport/peer_mesh.h"
 #include "worker/run_settings.h"
 #include "worker/snapshot_sender.h"
@@ -58,6 +59,7 @@ class Relay {
     std::atomic<std::uint64_t> round_count = 0;
     MachineProgress received_progress;
     std::deque<TimeNs> window_times_ns;
+    FrameAssembler broadcast_parts;
   };
 
   /// Each returns true if there was a frame.

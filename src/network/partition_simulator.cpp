@@ -60,28 +60,36 @@ void PartitionSimulator::start_nodes() {
 
 void PartitionSimulator::restore_snapshots(ByteView records) {
   for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
-    ByteReader payload(record.get_payload());
-    switch (record.kind) {
-      case SnapshotKind::kPacketSources:
-        return state_.sources.restore_snapshot(record.node, payload);
-      case SnapshotKind::kFlowEndpoints:
-        return state_.endpoints.restore_snapshot(record.node, payload);
-      case SnapshotKind::kTransmitter:
-        return state_.transmitters.restore_snapshot(record.node, payload);
-      case SnapshotKind::kForwardingState:
-        return state_.next_hops.restore_snapshot(record.node, payload);
-      case SnapshotKind::kPacket:
-        return restore_packet(record);
-      case SnapshotKind::kControlPacket:
-        if (agents_ != nullptr) return restore_packet(record);
-        break;
-      case SnapshotKind::kRouterAgent:
-        if (agents_ != nullptr) return agents_->restore_snapshot(record.node, payload);
+    if (record.kind == SnapshotKind::kPacket ||
+        (record.kind == SnapshotKind::kControlPacket && agents_ != nullptr)) {
+      restore_packet(record);
+    } else if (record.kind != SnapshotKind::kPart) {
+      restore_node_state(record.node, record.kind, ByteReader(record.get_payload()));
+    } else if (const std::optional<Bytes> payload = snapshot_parts_.add_part(record)) {
+      restore_node_state(record.node, record.get_content_kind(), ByteReader(*payload));
     }
-    throw Error("the snapshot of node {} has a record of unknown kind {}", record.node,
-                static_cast<int>(record.kind));
   });
   propagator_.propagate_packets();
+}
+
+void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, ByteReader payload) {
+  switch (kind) {
+    case SnapshotKind::kPacketSources:
+      return state_.sources.restore_snapshot(node, payload);
+    case SnapshotKind::kFlowEndpoints:
+      return state_.endpoints.restore_snapshot(node, payload);
+    case SnapshotKind::kTransmitter:
+      return state_.transmitters.restore_snapshot(node, payload);
+    case SnapshotKind::kForwardingState:
+      return state_.next_hops.restore_snapshot(node, payload);
+    case SnapshotKind::kRouterAgent:
+      if (agents_ != nullptr) return agents_->restore_snapshot(node, payload);
+      break;
+    default:
+      break;
+  }
+  throw Error("the snapshot of node {} has a record of unknown kind {}", node,
+              static_cast<int>(kind));
 }
 
 void PartitionSimulator::restore_packet(const SnapshotRecord& record) {

@@ -73,11 +73,13 @@ class PartitionSimulator {
 
  private:
   bool has_suspended_agents() const { return agents_ != nullptr && agents_->is_suspended(); }
+  void restore_node_state(NodeId node, SnapshotKind kind, ByteReader payload);
   void restore_packet(const SnapshotRecord& record);
   void resume_queued_packet(Event& packet, Transmission transmission);
 
   PartitionEpoch epoch_;
   PartitionState state_;
+  SnapshotAssembler snapshot_parts_;
   PacketEndBuffer packet_ends_{state_};
   PacketScheduler scheduler_{state_, packet_ends_};
   LinkPropagator propagator_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/prefetch.h"
+#include "transport/frame_assembler.h"
 
 namespace orbitwarp {
 namespace {
@@ -63,15 +64,10 @@ void MachineBus::send_all(std::span<AddressedFrame> frames,
 
 void MachineBus::send_to_collector(PartitionIndex worker, Frame frame) const {
   Inbox& inbox = get_collector_inbox();
-  const std::size_t part_bytes = inbox.get_capacity_bytes() / 4;
   frame.sending_worker = worker;
-  for (; frame.payload.size() > part_bytes; frame.payload.remove_prefix(part_bytes)) {
-    Frame part = frame;
-    part.kind = FrameKind::kPayloadPart;
-    part.payload = frame.payload.substr(0, part_bytes);
+  split_frame(frame, inbox.get_capacity_bytes() / 4, [&](const Frame& part) {
     send_with_backoff(inbox, get_collector_notifier(), part, [] {});
-  }
-  send_with_backoff(inbox, get_collector_notifier(), frame, [] {});
+  });
   get_collector_notifier().wake();
 }
 

@@ -6,6 +6,18 @@
 
 namespace orbitwarp {
 
+/// Calls `send(Frame)` for frames with at most `part_bytes`, which a FrameAssembler joins to
+/// `frame`.
+void split_frame(Frame frame, std::size_t part_bytes, auto send) {
+  for (; frame.payload.size() > part_bytes; frame.payload.remove_prefix(part_bytes)) {
+    Frame part = frame;
+    part.kind = FrameKind::kPayloadPart;
+    part.payload = frame.payload.substr(0, part_bytes);
+    send(part);
+  }
+  send(frame);
+}
+
 /// Joins frames of kind kPayloadPart with the frame that ends them.
 class FrameAssembler {
  public:

@@ -6,7 +6,7 @@
 namespace orbitwarp {
 namespace {
 
-/// An inbox must hold the largest snapshot record, which has all flow endpoints of one site.
+/// In a checkpoint of model version 3 or earlier, one record has all flow endpoints of a site.
 std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
   constexpr std::size_t kBaseBytes = 48 << 20;
   constexpr std::size_t kBytesPerEndpoint = 4096;

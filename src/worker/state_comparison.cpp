@@ -19,7 +19,7 @@ namespace {
 template <typename Visit>
 void for_each_canonical_record(ByteView records, Visit visit) {
   for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
-    if (record.kind != SnapshotKind::kFlowEndpoints) visit(record);
+    if (record.get_content_kind() != SnapshotKind::kFlowEndpoints) visit(record);
   });
 }
 

@@ -17,7 +17,8 @@ constexpr Epoch kEpoch = 3;
 constexpr FlowId kFlow = 7;
 constexpr PacketId kPacketInFlight = 20;
 
-/// Only kPacket records are parsed, so an event serves as the payload of every kind.
+/// Only kPacket records and the first byte of kPart records are parsed, so an event serves as the
+/// payload of every kind.
 Bytes make_record(NodeId node, SnapshotKind kind, TimeNs time_ns) {
   Bytes bytes;
   SnapshotWriter([&](NodeId, ByteView record) {
@@ -66,10 +67,10 @@ TEST(StateComparison, CoversEveryKindOfRecordButTheDetachedHistories) {
     const auto kind = static_cast<SnapshotKind>(value);
     State first;
     State second;
-    first.records.push_back(make_record(5, kind, 1));
+    first.records.push_back(make_record(5, kind, 100));
     const bool expects_equality = kind == SnapshotKind::kFlowEndpoints;
     EXPECT_EQ(are_equal(first, second), expects_equality) << value;
-    second.records.push_back(make_record(5, kind, 2));
+    second.records.push_back(make_record(5, kind, 101));
     EXPECT_EQ(are_equal(first, second), expects_equality) << value;
     EXPECT_EQ(first.compute_digest() == second.compute_digest(), expects_equality) << value;
   }
