@@ -1,5 +1,7 @@
 # Route revisions
 
+The bound on revisions was later removed: see [the bug](bugs/032-deferred-revisions.md).
+
 ## Problem
 
 A central scheme reacted to a failure only at the next boundary. When 2% of the reference's lasers failed with `detection_s = 0.05`, the loss was 2,760 packets

@@ -30,27 +30,42 @@ struct DownstreamPort {
   Weight path_weight;
 };
 
+/// The engine's source of the distances that it keeps in no table.
+class DistanceSearch {
+ public:
+  virtual Weight find_distance(std::uint32_t revision, NodeId router, NodeId target) const = 0;
+
+ protected:
+  ~DistanceSearch() = default;
+};
+
 /// The weight of the shortest path from each router to one target.
 class TargetDistances {
  public:
   /// Both arrays are indexed by router. `high_words` is null if every distance fits 32 bits.
   TargetDistances(const std::uint32_t* low_words, const std::uint32_t* high_words)
       : low_words_(low_words), high_words_(high_words) {}
+  TargetDistances(const DistanceSearch& search, std::uint32_t revision, NodeId target)
+      : search_(&search), revision_(revision), target_(target) {}
 
   /// True unless the scheme has called plan_shortest_paths.
-  bool is_empty() const { return low_words_ == nullptr; }
+  bool is_empty() const { return low_words_ == nullptr && search_ == nullptr; }
 
   /// A router without a path has a greater value than every router with one.
   Weight operator[](NodeId router) const {
-    if (is_empty()) {
+    if (low_words_ == nullptr) {
+      if (search_ != nullptr) return search_->find_distance(revision_, router, target_);
       throw std::logic_error("distances exist only if plan_routes calls plan_shortest_paths");
     }
     return low_words_[router] | (high_words_ == nullptr ? 0 : Weight{high_words_[router]} << 32);
   }
 
  private:
-  const std::uint32_t* low_words_;
-  const std::uint32_t* high_words_;
+  const std::uint32_t* low_words_ = nullptr;
+  const std::uint32_t* high_words_ = nullptr;
+  const DistanceSearch* search_ = nullptr;
+  std::uint32_t revision_ = 0;
+  NodeId target_ = 0;
 };
 
 /// One packet at a router that has a planned next hop for it.

@@ -31,6 +31,9 @@ struct DirectedLink {
   /// The load in epoch `k - 2`. Zero unless the link has existed since then and the scheme sets
   /// `needs_link_counters`.
   LinkCounters counters;
+  /// The rate in the epoch of `counters`, or `rate_bps` if they hold no bytes. The two can differ
+  /// under `rate_by_elevation`.
+  std::int64_t counted_rate_bps = 0;
 };
 
 /// The network in epoch `k`, and the routes under construction. At first no router has a next hop.

@@ -150,7 +150,8 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
   const PacketId id = packet.get_packet();
   if (packet.kind == EventKind::kTcpPacket) {
     const TcpPacket segment{packet.get_payload<TcpHeader>(),
-                            static_cast<std::uint16_t>(packet.size_bytes)};
+                            static_cast<std::uint16_t>(packet.size_bytes),
+                            packet.time_ns - static_cast<TimeNs>(packet.created_ns)};
     const std::uint32_t endpoint_id = get_tcp_endpoint_id(packet);
     const std::uint64_t* const jitter_bits = take_tcp_call(packet.time_ns, endpoint_id);
     Responder& responder = responders_[tcp_indices_[endpoint_id]];

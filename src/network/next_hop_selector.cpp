@@ -27,6 +27,7 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
   plan_ = &plan;
   previous_plan_ = previous_plan;
   routes_ = plan.routes;
+  revised_routes_.select_plan(plan);
   local_routes_.begin_epoch(plan.routes, nodes);
   const RoutingSettings& routing = model_.scenario.routing;
   const TimeNs transition_ns = std::max(routing.update_delay_ns + routing.update_jitter_ns,
@@ -36,10 +37,10 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
                         : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
   const bool has_transition = plan.epoch > 0 && transition_ns > 0;
   convergence_ns_ = std::max(has_transition ? plan.start_ns + transition_ns : 0, standby_end_ns_);
-  first_revision_ns_ = plan.next_revision == nullptr
+  first_revision_ns_ = plan.revisions.is_empty()
                            ? kInfiniteTime
-                           : plan.next_revision->routes.revision_ns + routing.update_delay_ns;
-  if (convergence_ns_ > plan.start_ns || plan.next_revision != nullptr) {
+                           : plan.revisions.revisions.front().start_ns + routing.update_delay_ns;
+  if (convergence_ns_ > plan.start_ns || !plan.revisions.is_empty()) {
     update_lags_ns_.resize(routes_.router_count);
     for (const NodeId node : nodes) {
       if (node >= routes_.router_count) break;
@@ -83,8 +84,10 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
   if (packet.time_ns >= first_revision_ns_ && !stale) {
     const NodeId target = get_target(packet);
     if (router >= routes_.router_count || target == kNoNode) return;
-    const RouteTable& routes = get_router_plan(router, packet.time_ns).routes;
-    return prefetch(&routes.low_bytes[routes.get_entry(router, routes.columns[target])]);
+    const RouteTable* const routes =
+        revised_routes_.find_table(get_router_revision(router, packet.time_ns));
+    if (routes == nullptr) return;
+    return prefetch(&routes->low_bytes[routes->get_entry(router, routes->columns[target])]);
   }
   if (!stale || stale->target == router) return prefetch_planned_route(router, get_target(packet));
   if (!stale->uses_previous_routes) return prefetch_planned_route(router, stale->target);
@@ -145,21 +148,23 @@ NextHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
   if (target == kNoNode) return {};
   if (!is_in_transit(packet, target)) return {get_planned_transmitter(packet, target)};
   if (model_.forwarder != nullptr) return {call_forwarder(packet, target)};
-  const RouteTable& routes = get_router_plan(packet.node, packet.time_ns).routes;
-  const std::uint32_t column = routes.columns[target];
-  const PortIndex port = routes.revision == 0 ? local_routes_.get_next_port(packet.node, column)
-                                              : routes.get_next_port(packet.node, column);
+  const std::uint32_t revision = get_router_revision(packet.node, packet.time_ns);
+  const PortIndex port = revision == 0
+                             ? local_routes_.get_next_port(packet.node, routes_.columns[target])
+                             : revised_routes_.get_next_port(revision, packet.node, target);
   return {.transmitter = port == kNoPort ? nullptr : transmitters_.get_first(packet.node) + port,
           .agent_target = model_.distributed_scheme != nullptr ? target : kNoNode};
 }
 
 NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
   if (target == kNoNode) return {};
-  const EpochPlan* plan = previous_plan_;
-  if (plan->next_revision != nullptr)
-    plan = &plan->get_revision(time_ns - draw_update_lag_ns(router, plan->epoch));
-  const RouteTable& routes = plan->routes;
-  const PortIndex port = routes.get_next_port(router, routes.columns[target]);
+  const RevisionList& revisions = previous_plan_->revisions;
+  const std::uint32_t revision =
+      revisions.is_empty()
+          ? 0
+          : revisions.find_revision(time_ns - draw_update_lag_ns(router, previous_plan_->epoch));
+  previous_routes_.select_plan(*previous_plan_);
+  const PortIndex port = previous_routes_.get_next_port(revision, router, target);
   if (port == kNoPort) return {};
   const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
   const std::span<const Port> ports = plan_->get_ports(router);
@@ -194,15 +199,15 @@ Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target)
     queue_delays_ns_[port] = first[port].get_wait_ns(packet.time_ns);
   }
   const PortIndex port = model_.forwarder->choose_port(
-      get_router_plan(router, packet.time_ns),
-      {.router = router,
-       .target = target,
-       .flow = packet.get_flow(),
-       .packet = packet.get_packet(),
-       .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
-       .time_ns = packet.time_ns,
-       .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
-       .node_state = get_forwarding_state(router)});
+      *plan_, {.router = router,
+               .target = target,
+               .flow = packet.get_flow(),
+               .packet = packet.get_packet(),
+               .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
+               .time_ns = packet.time_ns,
+               .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
+               .node_state = get_forwarding_state(router),
+               .revision = get_router_revision(router, packet.time_ns)});
   return port == kNoPort ? nullptr : first + port;
 }
 

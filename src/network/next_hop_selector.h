@@ -8,6 +8,7 @@
 #include "engine/event.h"
 #include "network/local_routes.h"
 #include "network/transmitter_table.h"
+#include "plan/routes/revised_routes.h"
 #include "plan/routes/route_target.h"
 #include "results/records.h"
 
@@ -35,11 +36,12 @@ class NextHopSelector {
     return convergence_ns_ <= time_ns && time_ns < first_revision_ns_;
   }
 
-  /// The revision of this epoch's plan that `router` has received by `time_ns`.
-  const EpochPlan& get_router_plan(NodeId router, TimeNs time_ns) const {
-    if (time_ns < first_revision_ns_) return *plan_;
-    return plan_->get_revision(time_ns - update_lags_ns_[router]);
+  /// The revision of this epoch's routes that `router` has received by `time_ns`.
+  std::uint32_t get_router_revision(NodeId router, TimeNs time_ns) const {
+    if (time_ns < first_revision_ns_) return 0;
+    return plan_->revisions.find_revision(time_ns - update_lags_ns_[router]);
   }
+  const RevisedRoutes& get_revised_routes() const { return revised_routes_; }
 
   /// The router at which the current routes to the destination of `packet` end, or kNoNode.
   NodeId get_target(const Event& packet) const {
@@ -128,6 +130,8 @@ class NextHopSelector {
   const EpochPlan* previous_plan_ = nullptr;
   RouteTable routes_;
   LocalRoutes local_routes_;
+  RevisedRoutes revised_routes_;
+  RevisedRoutes previous_routes_;
   TimeNs convergence_ns_ = 0;
   /// No router has a revision of this epoch's routes before this time.
   TimeNs first_revision_ns_ = kInfiniteTime;

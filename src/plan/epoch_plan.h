@@ -1,7 +1,7 @@
 #pragma once
 
 #include "plan/links/link_plan.h"
-#include "plan/routes/route_table.h"
+#include "plan/routes/revision_list.h"
 
 namespace orbitwarp {
 
@@ -13,16 +13,7 @@ struct EpochPlan : LinkPlan {
   std::uint64_t hash = 0;
   /// The predicted work of one router's agent in this epoch, in packet events.
   std::uint64_t agent_events = 0;
-  /// The same plan with the next revision of the routes, or null.
-  const EpochPlan* next_revision = nullptr;
-
-  /// The plan with the last routes that were planned at or before `time_ns`, or else this one.
-  const EpochPlan& get_revision(TimeNs time_ns) const {
-    const EpochPlan* plan = this;
-    while (plan->next_revision != nullptr && plan->next_revision->routes.revision_ns <= time_ns)
-      plan = plan->next_revision;
-    return *plan;
-  }
+  RevisionList revisions;
 };
 
 }  // namespace orbitwarp

@@ -63,17 +63,13 @@ LinkPlan Planner::plan_next_links(Arena& arena, std::span<const LinkCounters> co
 
 EpochPlan Planner::plan_routes(const LinkPlan& links, Arena& arena,
                                std::span<const LinkCounters> counters) {
-  const std::vector tables = implementation_->route_planner.plan_routes(links, arena, counters);
-  const RouteTable& routes = tables.front();
+  const auto [routes, revisions] =
+      implementation_->route_planner.plan_routes(links, arena, counters);
   EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
   // Flooding and saving one byte of state costs about one event: journal/router-agents.md.
   if (const DistributedScheme* scheme = get_distributed_scheme())
     plan.agent_events = scheme->estimate_state_bytes(routes.router_count);
-  for (std::size_t revision = tables.size() - 1; revision > 0; --revision) {
-    EpochPlan& revised_plan = arena.construct<EpochPlan>(1, plan).front();
-    revised_plan.routes = tables[revision];
-    plan.next_revision = &revised_plan;
-  }
+  plan.revisions = revisions;
   return plan;
 }
 

@@ -88,8 +88,12 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double entry_count = 1.0 * scenario.get_router_count() * routes.target_count;
   const double cache_bytes = 200 * std::min({entry_count, 1.0 * routes.path_hop_count, 5e6});
   // Short epochs add a table that is planned ahead, and the logs of the searches.
-  const double table_count =
-      (scenario.epoch_ns <= kMaxShortEpochNs ? 3.25 : 2) * (1 + bound_revision_count(scenario));
+  const double epoch_count = scenario.epoch_ns <= kMaxShortEpochNs ? 3.25 : 2;
+  const std::size_t revision_count = bound_revision_count(scenario);
+  const std::size_t table_limit = get_revision_table_limit(scenario);
+  const double table_count = epoch_count * (1 + std::min(revision_count, table_limit));
+  // The revisions without a table of their own share one with distances.
+  const double search_bytes = revision_count > table_limit ? 5 * epoch_count * entry_count : 0;
   const double route_bytes = routes.has_distances ? 5 * table_count * entry_count + cache_bytes
                                                   : table_count * entry_count;
   double flow_bytes = 0;
@@ -100,7 +104,8 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double queue_bytes =
       (scenario.get_epoch_count() > 1 ? 300 : 80) * routes.queued_packet_count;
   const double agent_bytes = estimate_agent_bytes(scenario, routes);
-  return 10e6 + node_bytes + agent_bytes + route_bytes + flow_bytes + event_bytes + queue_bytes;
+  return 10e6 + node_bytes + agent_bytes + route_bytes + search_bytes + flow_bytes + event_bytes +
+         queue_bytes;
 }
 
 }  // namespace

@@ -104,8 +104,47 @@ bool had_old_links_in_epoch_0(const Scenario& scenario) {
          scenario.terminals.handover_scheme.value == "hysteresis";
 }
 
+/// Empty for a plugin's scheme.
+std::optional<bool> reads_link_counters(SchemeKind kind, const std::string& name) {
+  const std::optional registration = find_built_in_scheme(kind, name);
+  if (!registration) return std::nullopt;
+  return registration->describe_scheme().needs_link_counters;
+}
+
+/// Version 3 omitted the bytes of a terrestrial link from those of its `node_a`.
+bool lacked_terrestrial_bytes(const Scenario& scenario) {
+  const auto starts_at_gateway = [&](const TerrestrialLink& link) {
+    return link.node_a < scenario.get_first_server();
+  };
+  return std::ranges::any_of(scenario.terrestrial_links, starts_at_gateway) &&
+         reads_link_counters(SchemeKind::kHandover, scenario.gateways.handover_scheme.value)
+             .value_or(true);
+}
+
+bool has_router_restart(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.failures, [&](const Downtime& failure) {
+    return !failure.nodes.empty() && failure.nodes.front() < scenario.get_router_count() &&
+           failure.start_ns < failure.stop_ns && failure.stop_ns < scenario.duration_ns;
+  });
+}
+
 std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   std::vector<std::string> changes;
+  if (scenario.has_tcp()) changes.emplace_back("TCP's round-trip times and goodput");
+  if (scenario.lasers.topology.value == "mesh")
+    changes.emplace_back("the links with which mesh joins components");
+  const std::string& routing_scheme = scenario.routing.scheme.value;
+  if (routing_scheme == "link_state" && has_router_restart(scenario))
+    changes.emplace_back("the requests of a restarted link_state router");
+  if (may_have_deferred_revisions(scenario) && may_revise_routes(scenario))
+    changes.emplace_back("the routes after many failures in one epoch");
+  // A plugin could read only the rate of the current epoch, which is unchanged.
+  if (!scenario.gateways.sites.empty() && scenario.gateways.rate_steps.size() > 1 &&
+      reads_link_counters(SchemeKind::kRouting, routing_scheme).value_or(false)) {
+    changes.emplace_back("the utilization of a link under gateways.rate_by_elevation");
+  }
+  if (lacked_terrestrial_bytes(scenario))
+    changes.emplace_back("the load of a gateway with a terrestrial link");
   if (lacked_history_in_version_3(scenario, scenario.gateways) ||
       lacked_history_in_version_3(scenario, scenario.terminals) ||
       had_old_links_in_epoch_0(scenario)) {
@@ -124,8 +163,8 @@ std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   return changes;
 }
 
-/// Version 3 changed the goodput of such traffic, and only a complete trace gives the new value of
-/// an earlier run: see add_late_deliveries_from_trace.
+/// Versions 3 and 4 changed the goodput of such traffic, and only a complete trace gives the new
+/// value of an earlier run: see derive_late_goodput_from_trace.
 bool has_untraced_late_deliveries(const Scenario& scenario) {
   const auto stops_early = [&](const Flow& flow) { return flow.stop_ns < scenario.duration_ns; };
   return scenario.output.packet_sample != 1 && std::ranges::any_of(scenario.flows, stops_early);
@@ -187,8 +226,8 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
 
 std::string describe_model_changes(const Scenario& scenario, int model_version) {
   std::string text = describe_packet_changes(scenario, model_version);
-  if (model_version <= 2 && has_untraced_late_deliveries(scenario))
-    text += ", and version 3 changed the goodput of traffic with stop_s";
+  if (model_version <= 3 && has_untraced_late_deliveries(scenario))
+    text += ", and version 4 changed the goodput of traffic with stop_s";
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 

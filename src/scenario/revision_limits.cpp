@@ -7,26 +7,10 @@
 namespace orbitwarp {
 namespace {
 
-/// A table has up to one entry per pair of routers. See journal/route-revisions.md.
-std::size_t get_revision_limit(const Scenario& scenario) {
-  constexpr std::size_t kEntriesPerEpoch = 1 << 30;
-  const std::size_t router_count = scenario.get_router_count();
-  return std::clamp<std::size_t>(kEntriesPerEpoch / router_count / router_count, 4, 64);
-}
-
-}  // namespace
-
-TimeNs get_min_revision_offset_ns(const Scenario& scenario, std::size_t number) {
-  const std::size_t limit = get_revision_limit(scenario);
-  const std::size_t immediate_count = limit / 2;
-  if (number <= immediate_count) return 0;
-  return (number - immediate_count) * scenario.epoch_ns / (limit - immediate_count + 1);
-}
-
-std::size_t bound_revision_count(const Scenario& scenario) {
-  if (!scenario.routing.replan) return 0;
-  std::map<TimeNs, std::set<TimeNs>> change_times_by_epoch;
-  std::size_t max_count = 0;
+/// By the start of an epoch: the times in it at which a revision may be due.
+std::map<TimeNs, std::set<TimeNs>> list_change_times(const Scenario& scenario) {
+  if (!scenario.routing.replan) return {};
+  std::map<TimeNs, std::set<TimeNs>> times_by_epoch;
   for (const Downtime& failure : scenario.failures) {
     if (failure.get_detected_ns() >= failure.stop_ns) continue;
     for (const TimeNs time_ns : {failure.get_detected_ns(), failure.stop_ns}) {
@@ -35,11 +19,37 @@ std::size_t bound_revision_count(const Scenario& scenario) {
           failure.is_detected(boundary_ns)) {
         continue;
       }
-      change_times_by_epoch[boundary_ns].insert(time_ns);
-      max_count = std::max(max_count, change_times_by_epoch[boundary_ns].size());
+      times_by_epoch[boundary_ns].insert(time_ns);
     }
   }
-  return std::min(max_count, get_revision_limit(scenario));
+  return times_by_epoch;
+}
+
+}  // namespace
+
+// A table has up to one entry per pair of routers.
+std::size_t get_revision_table_limit(const Scenario& scenario) {
+  constexpr std::size_t kEntriesPerEpoch = 1 << 30;
+  const std::size_t router_count = scenario.get_router_count();
+  return std::clamp<std::size_t>(kEntriesPerEpoch / router_count / router_count, 4, 64);
+}
+
+std::size_t bound_revision_count(const Scenario& scenario) {
+  std::size_t max_count = 0;
+  for (const auto& [boundary_ns, times_ns] : list_change_times(scenario))
+    max_count = std::max(max_count, times_ns.size());
+  return max_count;
+}
+
+bool may_have_deferred_revisions(const Scenario& scenario) {
+  for (const auto& [boundary_ns, times_ns] : list_change_times(scenario)) {
+    const std::int64_t limit = get_revision_table_limit(scenario);
+    std::int64_t slot = -(limit / 2);
+    for (const TimeNs time_ns : times_ns) {
+      if (time_ns < boundary_ns + ++slot * scenario.epoch_ns / (limit - limit / 2 + 1)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace orbitwarp

@@ -24,16 +24,15 @@ void LossRecovery::finish_handshake(TimeNs now_ns, TimeNs rtt_ns) {
 }
 
 LossRecovery::AckResult LossRecovery::handle_ack(TimeNs now_ns, const TcpHeader& header,
-                                                 bool has_unsent_data) {
+                                                 std::int32_t echo_ms, bool has_unsent_data) {
   // An overtaken ACK has an old timestamp, for which PAWS (RFC 7323) discards it.
   if (header.get_segment() < scoreboard_.get_first_unacked() ||
       header.get_segment() > scoreboard_.get_next_unsent()) {
     return {};
   }
-  const std::int32_t echo_ms = header.get_echoed_timestamp_ms(now_ns);
   AckEvent ack = record_ack(now_ns, header, echo_ms);
-  AckResult result{.rtt_ns = ack.shortest_rtt_ns};
   update_rtt(ack, echo_ms);
+  AckResult result{.rtt_ns = ack.shortest_rtt_ns};
   if (probe_segment_ != kNoSegment) resolve_probe(ack, header.get_duplicate_segment());
 
   prefers_new_data_ = false;

@@ -15,7 +15,7 @@ class LossRecovery {
  public:
   struct AckResult {
     SegmentNumber segment = kNoSegment;
-    /// Of a segment that was sent only once, or 0.
+    /// The sample that the ACK gave, or 0.
     TimeNs rtt_ns = 0;
   };
 
@@ -33,8 +33,9 @@ class LossRecovery {
   // `has_new_segment` means that there is unsent data and that the receive window permits it. The
   // caller must send each returned segment other than kNoSegment at once.
 
-  /// `has_unsent_data` is passed on to congestion control.
-  AckResult handle_ack(TimeNs now_ns, const TcpHeader& header, bool has_unsent_data);
+  /// `echo_ms` is the echoed timestamp. `has_unsent_data` is passed on to congestion control.
+  AckResult handle_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms,
+                       bool has_unsent_data);
   SegmentNumber expire_timer(TimeNs now_ns, bool has_new_segment);
   /// Requires that the congestion window has room.
   SegmentNumber take_next_segment(TimeNs now_ns, bool has_new_segment);

@@ -22,7 +22,7 @@ AckSample Scoreboard::record_ack(TimeNs now_ns, const TcpHeader& ack, TimeNs amb
   }
   for (unsigned index = ack.get_first_sack_index(); index < kMaxSackBlocks; ++index) {
     const SegmentRange block = ack.get_sack_block(index);
-    if (block.begin == block.end) break;
+    if (block.begin >= block.end) break;
     mark_delivered(block, now_ns, ambiguous_after_ns, sample);
   }
   if (counts_[kResent] == 0) resent_queue_.erase_before(resent_queue_.get_end());

@@ -34,6 +34,7 @@ enum class TcpPacketKind : std::uint64_t {
 };
 
 inline constexpr unsigned kMaxSackBlocks = 3;
+inline constexpr unsigned kEchoBits = 16;
 inline constexpr unsigned kSackOffsetBits = 20;
 /// The largest number of unacknowledged segments, which is also the largest SACK offset.
 inline constexpr std::int32_t kMaxWindowSegments = (1 << kSackOffsetBits) - 1;
@@ -43,7 +44,7 @@ constexpr std::int32_t to_timestamp_ms(TimeNs time_ns) { return time_ns / kMilli
 
 /// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long.
 struct [[gnu::packed]] TcpHeader {
-  /// Offsets from `segment`. An unused block is empty.
+  /// Offsets from `segment`. An unused block is empty, or holds the high bits of the echo.
   struct [[gnu::packed]] Block {
     std::uint64_t begin_offset : kSackOffsetBits;
     std::uint64_t end_offset : kSackOffsetBits;
@@ -70,10 +71,20 @@ struct [[gnu::packed]] TcpHeader {
     const std::int32_t timestamp_ms = to_timestamp_ms(now_ns);
     std::memcpy(blocks.data(), &timestamp_ms, sizeof timestamp_ms);
   }
-  /// The latest timestamp up to `now_ns` whose low bits are `echo_ms`.
-  std::int32_t get_echoed_timestamp_ms(TimeNs now_ns) const {
-    const std::int32_t now_ms = to_timestamp_ms(now_ns);
-    return now_ms - static_cast<std::uint16_t>(now_ms - echo_ms);
+  /// Follows the SACK blocks. The packet is created at `latest_send_ns` or earlier. If the low bits
+  /// would be ambiguous then, the high bits replace the last block, as offsets in the wrong order.
+  void set_echo(std::int32_t timestamp_ms, TimeNs latest_send_ns) {
+    echo_ms = timestamp_ms;
+    if (latest_send_ns < (timestamp_ms + TimeNs{1 << kEchoBits}) * kMillisecond) return;
+    blocks.back().begin_offset = kMaxWindowSegments;
+    blocks.back().end_offset = timestamp_ms >> kEchoBits;
+  }
+  /// `sent_ns` is the time at which the packet was created.
+  std::int32_t get_echoed_timestamp_ms(TimeNs sent_ns) const {
+    if (blocks.back().begin_offset > blocks.back().end_offset)
+      return static_cast<std::int32_t>(blocks.back().end_offset) << kEchoBits | echo_ms;
+    const std::int32_t sent_ms = to_timestamp_ms(sent_ns);
+    return sent_ms - static_cast<std::uint16_t>(sent_ms - echo_ms);
   }
 
   unsigned get_first_sack_index() const { return kind == TcpPacketKind::kDsack ? 1 : 0; }

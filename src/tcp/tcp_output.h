@@ -11,6 +11,8 @@ namespace orbitwarp {
 struct TcpPacket {
   TcpHeader header;
   std::uint16_t size_bytes = 0;
+  /// Of a received packet: the time since its creation.
+  TimeNs delay_ns = 0;
 };
 
 /// What one call to an endpoint produced. The endpoint appends, and the caller clears.

@@ -2,9 +2,9 @@
 
 namespace orbitwarp {
 
-void TcpReceiver::expire_timer(FlowContext context, TimeNs /*now_ns*/, TcpOutput& output) {
+void TcpReceiver::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
   ack_policy_.expire_timer();
-  send_ack(context.get_settings(), output);
+  send_ack(context.get_settings(), now_ns, output);
 }
 
 void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
@@ -20,7 +20,8 @@ void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPa
   if (header.transfer != transfer_) return;
   if (header.kind == TcpPacketKind::kSyn) {
     recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
-    output.append_packet(TcpPacketKind::kSynAck, transfer_).echo_ms = header.get_timestamp_ms();
+    output.append_packet(TcpPacketKind::kSynAck, transfer_)
+        .set_echo(header.get_timestamp_ms(), now_ns + context.get_settings().send_jitter_ns);
     ack_policy_.start_rtt_measurement(now_ns);
   } else {
     receive_segment(context.get_settings(), now_ns, header, output);
@@ -41,7 +42,7 @@ void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
   const SegmentNumber segment = header.get_segment();
   // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
   if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) {
-    return send_ack(settings, output);
+    return send_ack(settings, now_ns, output);
   }
   const SegmentNumber last_ack = next_expected_ - (ack_policy_.has_delayed_ack() ? 1 : 0);
   if (segment <= last_ack) {
@@ -54,7 +55,7 @@ void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
     ack_policy_.update_timeout(now_ns);
     if (!settings.delayed_ack || header.kind == TcpPacketKind::kLastData ||
         ack_policy_.record_in_order_segment(now_ns)) {
-      send_ack(settings, output);
+      send_ack(settings, now_ns, output);
     }
   } else {
     receive_out_of_order(settings, now_ns, segment, output);
@@ -67,7 +68,7 @@ void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_n
                                        SegmentNumber segment, TcpOutput& output) {
   if (segment < next_expected_) {
     ack_policy_.enter_quick_mode();
-    return send_ack(settings, output, segment);
+    return send_ack(settings, now_ns, output, segment);
   }
   if (!buffer_) buffer_ = std::make_unique<ReassemblyBuffer>();
   if (buffer_->is_empty()) {
@@ -76,8 +77,8 @@ void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_n
   }
   // Otherwise a block could leave the ACK before it was ever reported.
   if (ack_policy_.has_compressed_acks() && buffer_->displaces_recent_block(segment))
-    send_ack(settings, output);
-  if (!buffer_->insert_segment(segment)) return send_ack(settings, output, segment);
+    send_ack(settings, now_ns, output);
+  if (!buffer_->insert_segment(segment)) return send_ack(settings, now_ns, output, segment);
 
   const std::int64_t end_bytes = get_offset_bytes(settings, segment + 1);
   if (segment == next_expected_) {
@@ -90,20 +91,21 @@ void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_n
   }
   if (!settings.delayed_ack || !settings.sack || !has_gap() ||
       ack_policy_.record_segment_with_gap(now_ns)) {
-    send_ack(settings, output);
+    send_ack(settings, now_ns, output);
   }
 }
 
-void TcpReceiver::send_ack(const TcpSettings& settings, TcpOutput& output,
+void TcpReceiver::send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput& output,
                            SegmentNumber duplicate) {
   TcpHeader& ack = output.append_packet(TcpPacketKind::kAck, transfer_, next_expected_);
-  ack.echo_ms = recent_timestamp_ms_;
   ack_policy_.handle_sent_ack();
-  if (!settings.sack) return;
-  if (duplicate != kNoSegment && next_expected_ - duplicate <= kMaxWindowSegments) {
-    ack.set_duplicate_segment(duplicate);
+  if (settings.sack) {
+    if (duplicate != kNoSegment && next_expected_ - duplicate <= kMaxWindowSegments) {
+      ack.set_duplicate_segment(duplicate);
+    }
+    if (has_gap()) buffer_->write_sack_blocks(ack);
   }
-  if (has_gap()) buffer_->write_sack_blocks(ack);
+  ack.set_echo(recent_timestamp_ms_, now_ns + settings.send_jitter_ns);
 }
 
 }  // namespace orbitwarp

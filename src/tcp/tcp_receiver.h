@@ -45,7 +45,7 @@ class TcpReceiver {
   /// Takes a segment that is not the next expected one, or that arrives while there is a gap.
   void receive_out_of_order(const TcpSettings& settings, TimeNs now_ns, SegmentNumber segment,
                             TcpOutput& output);
-  void send_ack(const TcpSettings& settings, TcpOutput& output,
+  void send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput& output,
                 SegmentNumber duplicate = kNoSegment);
 
   std::unique_ptr<ReassemblyBuffer> buffer_;

@@ -23,7 +23,7 @@ void TcpSender::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& outp
 void TcpSender::receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
                                TcpOutput& output) {
   if (!transfer_) return;
-  transfer_->receive_packet(now_ns, packet.header, output);
+  transfer_->receive_packet(now_ns, packet, output);
   observe_transfer(context, now_ns, output);
 }
 

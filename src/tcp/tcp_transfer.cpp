@@ -60,14 +60,16 @@ void TcpTransfer::expire_timer(TimeNs now_ns, TcpOutput& output) {
   send_permitted_segments(now_ns, output);
 }
 
-void TcpTransfer::receive_packet(TimeNs now_ns, const TcpHeader& header, TcpOutput& output) {
+void TcpTransfer::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
+  const TcpHeader& header = packet.header;
   if (header.transfer != id_) return;
+  const std::int32_t echo_ms = header.get_echoed_timestamp_ms(now_ns - packet.delay_ns);
   apply_stop_time(now_ns);
   if (!is_established_) {
-    finish_handshake(now_ns, header);
+    finish_handshake(now_ns, echo_ms);
   } else if (header.kind != TcpPacketKind::kSynAck) {
     send_segment(now_ns, output, [&] {
-      const auto result = recovery_.handle_ack(now_ns, header, has_unsent_data());
+      const auto result = recovery_.handle_ack(now_ns, header, echo_ms, has_unsent_data());
       output.rtt_ns = result.rtt_ns;
       return result.segment;
     });
@@ -101,10 +103,9 @@ void TcpTransfer::apply_stop_time(TimeNs now_ns) {
   if (now_ns >= stop_ns_) segment_count_ = get_scoreboard().get_next_unsent();
 }
 
-void TcpTransfer::finish_handshake(TimeNs now_ns, const TcpHeader& syn_ack) {
+void TcpTransfer::finish_handshake(TimeNs now_ns, std::int32_t echo_ms) {
   is_established_ = true;
-  const TimeNs syn_sent_ns =
-      std::max(syn_ack.get_echoed_timestamp_ms(now_ns) * kMillisecond, started_ns_);
+  const TimeNs syn_sent_ns = std::max(echo_ms * kMillisecond, started_ns_);
   const TimeNs rtt_ns = std::max<TimeNs>(now_ns - syn_sent_ns, 1);
   // RFC 6928, section 2. An answer to the first SYN shows that none was lost.
   const bool has_lost_syns = retransmission_count_ > 1 && syn_sent_ns > started_ns_;

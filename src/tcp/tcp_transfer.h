@@ -40,7 +40,7 @@ class TcpTransfer : public PooledState {
   void send_first_syn(TimeNs now_ns, TcpOutput& output);
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// Ignores the packets of other transfers.
-  void receive_packet(TimeNs now_ns, const TcpHeader& header, TcpOutput& output);
+  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
 
   void serialize_state(TcpStateArchive& archive);
 
@@ -57,7 +57,7 @@ class TcpTransfer : public PooledState {
   }
 
   void apply_stop_time(TimeNs now_ns);
-  void finish_handshake(TimeNs now_ns, const TcpHeader& syn_ack);
+  void finish_handshake(TimeNs now_ns, std::int32_t echo_ms);
   void send_syn(TimeNs now_ns, TcpOutput& output);
   void send_permitted_segments(TimeNs now_ns, TcpOutput& output);
   /// Sends the segment that `take_segment()` returns. Returns false if that is kNoSegment.

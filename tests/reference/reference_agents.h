@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "plan/routes/revised_routes.h"
 #include "reference_network.h"
 
 namespace orbitwarp::reference {
@@ -59,9 +60,9 @@ class Agents final : private RouterContext {
     return network_.get_epochs().back().routes.get_next_hop(router, target, get_route_time_ns());
   }
   TargetDistances get_planned_distances(NodeId target) const override {
-    const RouteTable& routes =
-        network_.get_epochs().back().plan.get_revision(get_route_time_ns()).routes;
-    return routes.get_distances(routes.columns[target]);
+    const EpochPlan& plan = network_.get_epochs().back().plan;
+    revised_routes_.select_plan(plan);
+    return revised_routes_.get_distances(plan.revisions.find_revision(get_route_time_ns()), target);
   }
   RandomStream create_random_stream(std::uint32_t subject) const override;
   void send_message(PortIndex port, std::string_view content) override;
@@ -77,6 +78,7 @@ class Agents final : private RouterContext {
   std::vector<Router> routers_;
   std::vector<Vector3> positions_;
   ControlTotals totals_;
+  mutable RevisedRoutes revised_routes_;
 };
 
 }  // namespace orbitwarp::reference

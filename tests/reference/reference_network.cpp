@@ -283,8 +283,9 @@ TimeNs Network::get_update_lag_ns(NodeId router, Epoch epoch) const {
 
 NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns) {
   const NodeId router = packet.last_node;
-  const EpochPlan& plan =
-      epochs_.back().plan.get_revision(now_ns - get_update_lag_ns(router, get_epoch()));
+  const EpochPlan& plan = epochs_.back().plan;
+  const std::uint32_t revision =
+      plan.revisions.find_revision(now_ns - get_update_lag_ns(router, get_epoch()));
   std::vector<TimeNs> queue_delays_ns;
   for (const Port& port : plan.get_ports(router)) {
     queue_delays_ns.push_back(get_queue_delay_ns(router, port.neighbor, now_ns));
@@ -292,7 +293,7 @@ NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_n
   node_states_[router].resize(planner_.get_forwarder()->get_node_state_bytes());
   const PortIndex port = planner_.get_forwarder()->choose_port(
       plan, {router, target, packet.flow, packet.packet, packet.size_bytes, now_ns, queue_delays_ns,
-             node_states_[router]});
+             node_states_[router], revision});
   return port == kNoPort ? kNoNode : plan.get_ports(router)[port].neighbor;
 }
 

@@ -6,8 +6,7 @@ EpochRoutes::EpochRoutes(const Scenario& scenario, const EpochPlan& plan,
                          const IsKnownDown& is_known_down)
     : plan_(plan), relay_count_(scenario.get_relay_count()) {
   if (!is_known_down) return;
-  const std::int64_t router_count = scenario.get_router_count();
-  const auto limit = std::clamp<std::int64_t>((1 << 30) / (router_count * router_count), 4, 64);
+  const NodeId router_count = scenario.get_router_count();
   std::set<TimeNs> times_ns;
   for (const Downtime& failure : scenario.failures)
     times_ns.insert({failure.start_ns + failure.detection_ns, failure.stop_ns});
@@ -15,13 +14,6 @@ EpochRoutes::EpochRoutes(const Scenario& scenario, const EpochPlan& plan,
   Revision last;
   for (auto time = times_ns.upper_bound(plan.start_ns);
        time != times_ns.end() && *time < plan.end_ns; ++time) {
-    const std::int64_t number = std::ssize(revisions_) + 1;
-    const TimeNs earliest_ns =
-        plan.start_ns + (number - limit / 2) * scenario.epoch_ns / (limit - limit / 2 + 1);
-    if (*time < earliest_ns) {
-      times_ns.insert(earliest_ns);
-      continue;
-    }
     Revision revision;
     for (NodeId router = 0; router < router_count; ++router) {
       for (const Port& port : plan.get_ports(router)) {

@@ -201,7 +201,9 @@ class Simulator {
     if (protocol == Protocol::kTcp) {
       TcpSite& site = tcp_sites_.at({packet.flow, 1 - packet.packet % 2});
       TcpOutput output;
-      site.endpoint.receive_packet(now_ns_, tcp_packets_.at({packet.flow, packet.packet}), output);
+      TcpPacket tcp_packet = tcp_packets_.at({packet.flow, packet.packet});
+      tcp_packet.delay_ns = now_ns_ - packet.created_ns;
+      site.endpoint.receive_packet(now_ns_, tcp_packet, output);
       send_tcp_output(site, output);
     } else if (protocol == Protocol::kPing && packet.packet % 2 == 0) {
       request_times_ns_[{packet.flow, packet.packet + 1}] = packet.created_ns;

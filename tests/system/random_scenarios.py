@@ -305,7 +305,7 @@ def add_link_failures(scenario, generator):
 
 
 def add_route_revisions(scenario, generator):
-    """Adds short failures around one boundary, at times more than an epoch has revisions."""
+    """Adds short failures around one boundary, at times more than an epoch has route tables."""
     add_link_failures(scenario, generator)
     epoch_s = scenario["epoch_s"]
     router_count = count_satellites(scenario["shells"]) + 2

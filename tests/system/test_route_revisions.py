@@ -50,12 +50,17 @@ def test_routes_without_revisions_wait_for_the_boundary(tmp_path, setting):
     assert 1000 <= list_detour_times_ms(run).min() < 1002
 
 
-@pytest.mark.parametrize("subject, expected_ms", [("[[9, 10]]", 1000 * 3 / 33), ("[[9, 11]]", 70)])
-def test_revisions_beyond_half_of_the_limit_are_held_down(tmp_path, subject, expected_ms):
-    # If the link exists, its 40 changes take 34 of the 64 revisions: the last one covers seven.
-    flaps = [f"links={subject}, start_s=0.0{ms}, stop_s=0.0{ms + 1}" for ms in range(10, 50, 2)]
-    run = run_ring(tmp_path, [*flaps, "nodes=[1], start_s=0.07"])
-    assert 0 <= list_detour_times_ms(run).min() - expected_ms < 2
+@pytest.mark.parametrize("scheme", ["shortest_delay", "queue_aware", "fast_reroute"])
+def test_every_change_gets_its_revision_at_once(tmp_path, scheme):
+    # There are three times as many revisions as route tables.
+    times_ms = [(ms, ms + 1) for ms in range(10, 100, 2)]
+    times_ms += [(ms, ms + 3) for ms in range(200, 500, 6)]
+    flaps = [f"links=[[0, 1]], start_s={a / 1000}, stop_s={b / 1000}" for a, b in times_ms]
+    run = run_ring(tmp_path, flaps, f"routing.scheme={scheme}", "traffic.flow.rate_pps=1300")
+    hops = run.export_table("hops").query("from_node == 0")
+    hop_times_ms = hops.enqueue_ns / MILLISECOND
+    is_down = sum(hop_times_ms.between(a, b, inclusive="left") for a, b in times_ms) > 0
+    assert is_down.sum() > 100 and list(hops.to_node) == list(is_down.map({True: 23, False: 1}))
 
 
 def has_revised_paths(directory):

@@ -109,7 +109,7 @@ void measure_scheme(Scenario scenario, const std::string& scheme) {
     EpochPlan plan = planner.plan_next_epoch(arena, counters[planner.needs_counters() ? epoch : 0]);
     planning_ms.push_back(1e3 * measure_processor_s([&] {
                             plan.routes =
-                                route_planner.plan_routes(plan, arena, counters[epoch]).front();
+                                route_planner.plan_routes(plan, arena, counters[epoch]).table;
                           }));
     counters.push_back(draw_counters(scenario, plan));
     if (const Forwarder* forwarder = route_planner.get_forwarder()) {

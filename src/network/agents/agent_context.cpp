@@ -28,11 +28,11 @@ Transmitter& AgentContext::get_transmitter(PortIndex port) const {
   return host_->transmitters[port];
 }
 
-std::uint32_t AgentContext::get_column(NodeId target) const {
+NodeId AgentContext::validate_target(NodeId target) const {
   if (target >= get_router_count() || plan_->routes.columns[target] == kNoColumn) {
     throw Error("node {} is not a target in this epoch", target);
   }
-  return plan_->routes.columns[target];
+  return target;
 }
 
 TimeNs AgentContext::get_queue_delay_ns(PortIndex port) const {
@@ -46,12 +46,13 @@ Vector3 AgentContext::get_position(NodeId node, TimeNs time_ns) const {
 
 NodeId AgentContext::get_planned_next_hop(NodeId router, NodeId target) const {
   if (router >= get_router_count()) throw Error("node {} is not a router", router);
-  const PortIndex port = get_routes().get_next_port(router, get_column(target));
+  const PortIndex port = next_hops_.get_revised_routes().get_next_port(get_revision(), router,
+                                                                       validate_target(target));
   return port == kNoPort ? kNoNode : plan_->get_ports(router)[port].neighbor;
 }
 
 TargetDistances AgentContext::get_planned_distances(NodeId target) const {
-  return get_routes().get_distances(get_column(target));
+  return next_hops_.get_revised_routes().get_distances(get_revision(), validate_target(target));
 }
 
 RandomStream AgentContext::create_random_stream(std::uint32_t subject) const {

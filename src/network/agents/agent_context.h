@@ -67,10 +67,8 @@ class AgentContext final : public RouterContext {
  private:
   void validate_unusable_port(PortIndex port, NodeId target) const;
   Transmitter& get_transmitter(PortIndex port) const;
-  std::uint32_t get_column(NodeId target) const;
-  const RouteTable& get_routes() const {
-    return next_hops_.get_router_plan(router_, time_ns_).routes;
-  }
+  NodeId validate_target(NodeId target) const;
+  std::uint32_t get_revision() const { return next_hops_.get_router_revision(router_, time_ns_); }
 
   const NetworkModel& model_;
   TransmitterTable& transmitters_;

@@ -15,9 +15,11 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
   const SiteRange sites = inputs_.sites;
   const auto [links, counters] = measured_links;
   for (std::size_t link = 0; link < links.size(); ++link) {
-    if (!sites.contains_node(links[link].node_b)) continue;
-    site_bytes_[links[link].node_b - sites.first_site] +=
-        counters[2 * link].bytes + counters[2 * link + 1].bytes;
+    for (const NodeId node : {links[link].node_a, links[link].node_b}) {
+      if (!sites.contains_node(node)) continue;
+      site_bytes_[node - sites.first_site] +=
+          counters[2 * link].bytes + counters[2 * link + 1].bytes;
+    }
   }
 }
 

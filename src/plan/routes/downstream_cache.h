@@ -25,8 +25,8 @@ class DownstreamCache {
     std::uint16_t planned_port = 0;
   };
 
-  static std::uint64_t make_key(const RouteTable& routes, NodeId router, std::uint32_t column) {
-    return std::uint64_t{(routes.revision << 24) + column + 1} << 32 | router;
+  static std::uint64_t make_key(std::uint32_t revision, NodeId router, std::uint32_t column) {
+    return ((std::uint64_t{revision} << 24) + column + 1) << 24 | router;
   }
 
   /// Empties the cache unless its entries belong to `epoch`.

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "orbit/epoch_link_class.h"
 #include "plan/routes/route_revisions.h"
 
 namespace orbitwarp {
@@ -60,17 +61,13 @@ void EpochRoutingContext::plan_shortest_paths(
   has_shortest_paths_ = true;
 }
 
-RouteTable EpochRoutingContext::plan_revision(const std::vector<bool>& is_port_up) {
-  const LinkPlan& links = inputs_.links;
-  const std::span ports = arena_.copy(ports_);
-  for (std::size_t index = 0; index < ports.size(); ++index) {
-    ports[index].is_up = is_port_up[index];
-    if (ports[index].weight == 0)
-      ports[index].weight = links.links[links.ports[index].link].midpoint_delay_ns;
-  }
-  return revise_routes(get_route_table(), !has_shortest_paths_,
-                       {graph_.first_port, ports, graph_.relay_count}, inputs_.thread_count,
-                       arena_);
+RevisionList EpochRoutingContext::plan_revisions() {
+  return plan_route_revisions({.scenario = inputs_.scenario,
+                               .links = inputs_.links,
+                               .planned = get_route_table(),
+                               .has_custom_hops = !has_shortest_paths_,
+                               .thread_count = inputs_.thread_count},
+                              arena_);
 }
 
 NodeId EpochRoutingContext::get_next_hop(NodeId router, NodeId target) const {
@@ -104,12 +101,18 @@ LinkCounters EpochRoutingContext::get_counters(const Link& link, NodeId sender) 
 
 DirectedLink EpochRoutingContext::describe_link(NodeId router, const Port& port) const {
   const Link& link = inputs_.links.links[port.link];
+  const LinkCounters counters = get_counters(link, router);
+  const LinkClassIndex counted_class =
+      counters.bytes == 0 ? link.get_class(router)
+                          : find_epoch_link_class(inputs_.scenario, inputs_.ephemeris,
+                                                  get_epoch() - 2, router, port.neighbor);
   return {.from = router,
           .to = port.neighbor,
           .delay_ns = link.midpoint_delay_ns,
           .rate_bps = inputs_.links.get_rate_bps(port.link, router),
           .is_new = link.previous_index == kNoLink,
-          .counters = get_counters(link, router)};
+          .counters = counters,
+          .counted_rate_bps = inputs_.links.link_classes[counted_class].rate_bps};
 }
 
 std::uint32_t EpochRoutingContext::get_column(const RouteTable& table, NodeId target) const {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "plan/links/link_plan.h"
+#include "plan/routes/revision_list.h"
 #include "plan/routes/shortest_paths.h"
 
 namespace orbitwarp {
@@ -29,8 +30,8 @@ class EpochRoutingContext final : public RoutingContext {
 
   /// The routes that the scheme has planned.
   const RouteTable& get_route_table() { return get_or_create_routes().table; }
-  /// Those routes without the ports that are down. `is_port_up` is parallel to LinkPlan::ports.
-  RouteTable plan_revision(const std::vector<bool>& is_port_up);
+  /// The revisions of those routes.
+  RevisionList plan_revisions();
 
   Epoch get_epoch() const override { return inputs_.links.epoch; }
   TimeNs get_start_ns() const override { return inputs_.links.start_ns; }

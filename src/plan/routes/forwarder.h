@@ -19,6 +19,8 @@ struct ForwardingRequest {
   std::span<const TimeNs> queue_delays_ns;
   /// The scheme's state at `router`: zero at time 0, migrated and checkpointed by the engine.
   std::span<std::byte> node_state;
+  /// The revision of the routes that `router` has.
+  std::uint32_t revision = 0;
 };
 
 /// The engine's view of the per-packet half of a routing scheme. Runs in worker processes.

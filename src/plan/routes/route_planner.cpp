@@ -2,7 +2,6 @@
 
 #include "base/serialization.h"
 #include "plan/routes/epoch_routing_context.h"
-#include "plan/routes/route_revisions.h"
 #include "plan/routes/scheme_forwarder.h"
 #include "scenario/limits.h"
 #include "scenario/revision_use.h"
@@ -62,8 +61,8 @@ bool RoutePlanner::needs_revisions() const {
   return scenario_.routing.replan && uses_route_revisions(*instance_.scheme);
 }
 
-std::vector<RouteTable> RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
-                                                  std::span<const LinkCounters> counters) {
+PlannedRoutes RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
+                                        std::span<const LinkCounters> counters) {
   const std::vector<NodeId> targets = find_targets(links);
   EpochRoutingContext context(
       {.scenario = scenario_,
@@ -81,14 +80,7 @@ std::vector<RouteTable> RoutePlanner::plan_routes(const LinkPlan& links, Arena& 
     counted_links_.resize(links.links.size());
     std::ranges::transform(links.links, counted_links_.begin(), &Link::previous_index);
   }
-  std::vector tables = {context.get_route_table()};
-  if (!needs_revisions()) return tables;
-  for (const KnownLinks& known : schedule_revisions(scenario_, links)) {
-    tables.push_back(context.plan_revision(known.is_port_up));
-    tables.back().revision = tables.size() - 1;
-    tables.back().revision_ns = known.start_ns;
-  }
-  return tables;
+  return {context.get_route_table(), needs_revisions() ? context.plan_revisions() : RevisionList()};
 }
 
 std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {

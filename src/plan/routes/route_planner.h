@@ -12,6 +12,11 @@
 
 namespace orbitwarp {
 
+struct PlannedRoutes {
+  RouteTable table;
+  RevisionList revisions;
+};
+
 /// The route half of the Planner: runs the routing scheme on the links of consecutive epochs. The
 /// routes do not depend on `thread_count`. `scenario` and `ephemeris` must outlive it.
 class RoutePlanner {
@@ -29,9 +34,8 @@ class RoutePlanner {
 
   /// Plans the routes of `links`, and their hash, into `arena`. Keeps no pointer into either.
   /// `counters` are those of epoch `links.epoch - 2`, two per link of that epoch, or empty.
-  /// Returns the tables by RouteTable::revision.
-  std::vector<RouteTable> plan_routes(const LinkPlan& links, Arena& arena,
-                                      std::span<const LinkCounters> counters);
+  PlannedRoutes plan_routes(const LinkPlan& links, Arena& arena,
+                            std::span<const LinkCounters> counters);
 
   /// All that later routes depend on.
   Bytes save_state() const;

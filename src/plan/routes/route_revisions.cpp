@@ -1,6 +1,11 @@
 #include "plan/routes/route_revisions.h"
 
+#include <map>
+#include <numeric>
+
+#include "base/grouped_values.h"
 #include "base/parallel.h"
+#include "scenario/limits.h"
 #include "scenario/link_failures.h"
 #include "scenario/revision_limits.h"
 
@@ -50,57 +55,129 @@ void keep_intact_paths(const RouteTable& planned, const PortGraph& graph, std::u
   }
 }
 
-}  // namespace
+/// The ports that go down or up at one time.
+struct PortChange {
+  TimeNs time_ns = 0;
+  std::vector<std::uint32_t> ports;
+};
 
-std::vector<KnownLinks> schedule_revisions(const Scenario& scenario, const LinkPlan& links) {
-  const LinkFailures link_failures(scenario);
-  std::vector<std::pair<const Downtime*, std::vector<std::uint32_t>>> failed_ports;
-  std::vector<TimeNs> change_times_ns;
+/// In time order.
+std::vector<PortChange> list_port_changes(const Scenario& scenario, const LinkPlan& links) {
+  std::map<TimeNs, std::vector<const Downtime*>> failures_by_time;
   for (const Downtime& failure : scenario.failures) {
     // The epoch has no link of a failure that was detected by its start.
     const TimeNs detected_ns = failure.get_detected_ns();
     if (detected_ns <= links.start_ns || detected_ns >= std::min(links.end_ns, failure.stop_ns))
       continue;
-    failed_ports.emplace_back(&failure, list_failed_ports(failure, link_failures, links));
-    change_times_ns.insert(change_times_ns.end(), {detected_ns, failure.stop_ns});
+    failures_by_time[detected_ns].push_back(&failure);
+    if (failure.stop_ns < links.end_ns) failures_by_time[failure.stop_ns].push_back(&failure);
   }
-  if (change_times_ns.empty()) return {};
-  std::ranges::sort(change_times_ns);
+  if (failures_by_time.empty()) return {};
 
-  const std::vector all_ports_up(links.ports.size(), true);
-  std::vector<KnownLinks> revisions;
-  for (const TimeNs change_ns : change_times_ns) {
-    if (!revisions.empty() && change_ns <= revisions.back().start_ns) continue;
-    const TimeNs min_offset_ns = get_min_revision_offset_ns(scenario, revisions.size() + 1);
-    KnownLinks known{std::max(change_ns, links.start_ns + min_offset_ns), all_ports_up};
-    if (known.start_ns >= links.end_ns) break;
-    for (const auto& [failure, ports] : failed_ports) {
-      if (!failure->is_detected(known.start_ns)) continue;
-      for (const std::uint32_t port : ports) known.is_port_up[port] = false;
+  const LinkFailures link_failures(scenario);
+  std::vector<std::int32_t> failure_counts(links.ports.size());
+  std::vector<bool> is_port_down(links.ports.size());
+  std::vector<PortChange> changes;
+  for (const auto& [time_ns, failures] : failures_by_time) {
+    for (const Downtime* failure : failures) {
+      for (const std::uint32_t port : list_failed_ports(*failure, link_failures, links))
+        failure_counts[port] += time_ns == failure->stop_ns ? -1 : 1;
     }
-    if (known.is_port_up != (revisions.empty() ? all_ports_up : revisions.back().is_port_up))
-      revisions.push_back(std::move(known));
+    PortChange change{time_ns, {}};
+    for (std::uint32_t port = 0; port < failure_counts.size(); ++port) {
+      if (is_port_down[port] == (failure_counts[port] > 0)) continue;
+      is_port_down[port].flip();
+      change.ports.push_back(port);
+    }
+    if (!change.ports.empty()) changes.push_back(std::move(change));
   }
-  return revisions;
+  return changes;
 }
 
-RouteTable revise_routes(const RouteTable& planned, bool has_custom_hops, const PortGraph& graph,
-                         unsigned thread_count, Arena& arena) {
+/// By element of `changes`: whether it is among the `count` that last longest.
+std::vector<bool> select_longest_revisions(std::span<const PortChange> changes, TimeNs end_ns,
+                                           std::size_t count) {
+  std::vector<std::size_t> indices(changes.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, std::greater(), [&](std::size_t index) {
+    return (index + 1 < changes.size() ? changes[index + 1].time_ns : end_ns) -
+           changes[index].time_ns;
+  });
+  indices.resize(std::min(count, indices.size()));
+  std::vector<bool> is_selected(changes.size());
+  for (const std::size_t index : indices) is_selected[index] = true;
+  return is_selected;
+}
+
+/// The shortest paths in `graph`, with the columns of the planned routes.
+MutableRouteTable search_table(const RevisionInputs& inputs, const PortGraph& graph,
+                               bool keep_distances, Arena& arena) {
+  const RouteTable& planned = inputs.planned;
   std::vector column_targets(planned.get_batch_count() * RouteTable::kBatchColumns, kNoNode);
   for (NodeId router = 0; router < planned.router_count; ++router) {
     if (planned.columns[router] != kNoColumn) column_targets[planned.columns[router]] = router;
   }
-  MutableRouteTable revised = find_shortest_paths_by_column(
+  return find_shortest_paths_by_column(
       graph, column_targets,
-      {.keep_distances = !planned.distance_low_words.empty(), .thread_count = thread_count}, arena);
+      {.keep_distances = keep_distances, .thread_count = inputs.thread_count}, arena);
+}
+
+/// Builds the routes that avoid the ports of `graph` that are down.
+RouteTable revise_routes(const RevisionInputs& inputs, const PortGraph& graph, Arena& arena) {
+  const RouteTable& planned = inputs.planned;
+  MutableRouteTable revised =
+      search_table(inputs, graph, !planned.distance_low_words.empty(), arena);
   // The search itself finds every shortest path again that is still intact.
-  if (has_custom_hops) {
-    run_in_parallel(planned.get_batch_count(), thread_count, [&](std::size_t batch, unsigned) {
-      for (std::size_t lane = 0; lane < RouteTable::kBatchColumns; ++lane)
-        keep_intact_paths(planned, graph, batch * RouteTable::kBatchColumns + lane, revised);
-    });
+  if (inputs.has_custom_hops) {
+    run_in_parallel(
+        planned.get_batch_count(), inputs.thread_count, [&](std::size_t batch, unsigned) {
+          for (std::size_t lane = 0; lane < RouteTable::kBatchColumns; ++lane)
+            keep_intact_paths(planned, graph, batch * RouteTable::kBatchColumns + lane, revised);
+        });
   }
   return revised.table;
+}
+
+}  // namespace
+
+RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena) {
+  const LinkPlan& links = inputs.links;
+  const std::vector<PortChange> changes = list_port_changes(inputs.scenario, links);
+  if (changes.empty()) return {};
+
+  const std::span planned_ports = inputs.planned.forwarding_ports;
+  std::vector ports(planned_ports.begin(), planned_ports.end());
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    if (ports[index].weight == 0)
+      ports[index].weight = links.links[links.ports[index].link].midpoint_delay_ns;
+  }
+  const auto copy_graph = [&] {
+    return PortGraph{links.first_port, arena.copy(ports), inputs.scenario.get_relay_count()};
+  };
+
+  const auto revisions = arena.construct<RevisionList::Revision>(changes.size());
+  RevisionList list{.revisions = revisions, .has_custom_hops = inputs.has_custom_hops};
+  const std::size_t table_limit = get_revision_table_limit(inputs.scenario);
+  if (changes.size() > table_limit) {
+    list.shortest_paths = search_table(inputs, copy_graph(), /*keep_distances=*/true, arena).table;
+    static_assert(2 * kMaxTables <= UINT16_MAX);
+    const auto port_changes = group_values<std::uint16_t>(ports.size(), [&](auto emit) {
+      for (std::size_t index = 0; index < changes.size(); ++index) {
+        for (const std::uint32_t port : changes[index].ports) emit(port, index + 1);
+      }
+    });
+    list.first_change = arena.copy(port_changes.offsets);
+    list.port_changes = arena.copy(port_changes.values);
+  }
+  const std::vector<bool> has_table = select_longest_revisions(changes, links.end_ns, table_limit);
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    for (const std::uint32_t port : changes[index].ports) ports[port].is_up = !ports[port].is_up;
+    revisions[index].start_ns = changes[index].time_ns;
+    if (!has_table[index]) continue;
+    revisions[index].table =
+        arena.construct<RouteTable>(1, revise_routes(inputs, copy_graph(), arena)).data();
+  }
+  return list;
 }
 
 }  // namespace orbitwarp

@@ -1,26 +1,24 @@
 // New routes within an epoch, by the rules of "Route revisions" in docs/packet-rules.md.
 #pragma once
 
-#include <vector>
-
 #include "plan/links/link_plan.h"
+#include "plan/routes/revision_list.h"
 #include "plan/routes/shortest_paths.h"
 
 namespace orbitwarp {
 
-/// The links between routers that are known to work, from `start_ns` until the next such state.
-struct KnownLinks {
-  TimeNs start_ns = 0;
-  /// Parallel to LinkPlan::ports.
-  std::vector<bool> is_port_up;
+struct RevisionInputs {
+  const Scenario& scenario;
+  const LinkPlan& links;
+  /// The routes of the epoch's start.
+  const RouteTable& planned;
+  /// False if `planned` holds the shortest paths of its weights.
+  bool has_custom_hops = false;
+  unsigned thread_count = 1;
 };
 
-/// One element per revision in the epoch of `links`, in time order.
-std::vector<KnownLinks> schedule_revisions(const Scenario& scenario, const LinkPlan& links);
-
-/// Builds the routes that avoid the ports that are down, with the columns of `planned`. `graph` has
-/// the weights of the search. Unless `planned` holds its shortest paths, `has_custom_hops` is true.
-RouteTable revise_routes(const RouteTable& planned, bool has_custom_hops, const PortGraph& graph,
-                         unsigned thread_count, Arena& arena);
+/// One revision for each change of the links that are known to be down. The longest-lasting ones
+/// get tables, up to get_revision_table_limit.
+RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena);
 
 }  // namespace orbitwarp

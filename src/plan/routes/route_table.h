@@ -27,10 +27,6 @@ struct RouteTable {
   std::span<const std::uint8_t> high_bytes;
   /// Covers the targets and their next hops.
   std::uint64_t hash = 0;
-  /// 0 for the routes of the epoch's start. Revisions count from 1.
-  std::uint32_t revision = 0;
-  /// When a revision is planned.
-  TimeNs revision_ns = 0;
 
   /// Parallel to LinkPlan::ports.
   std::span<const ForwardingPort> forwarding_ports;

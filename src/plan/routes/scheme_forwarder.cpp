@@ -2,14 +2,10 @@
 
 #include "base/current_exception.h"
 #include "plan/routes/downstream_cache.h"
+#include "plan/routes/revised_routes.h"
 
 namespace orbitwarp {
 namespace {
-
-std::span<const ForwardingPort> get_forwarding_ports(const EpochPlan& plan, NodeId router) {
-  const std::uint32_t first_port = plan.first_port[router];
-  return plan.routes.forwarding_ports.subspan(first_port, plan.first_port[router + 1] - first_port);
-}
 
 bool can_receive(const ForwardingPort& port, NodeId target) {
   return port.neighbor_can_relay || port.neighbor == target;
@@ -42,8 +38,7 @@ class SchemeForwarder final : public Forwarder {
   }
 
   PortIndex choose_port(const EpochPlan& plan, const ForwardingRequest& request) const override {
-    const RouteTable& routes = plan.routes;
-    const std::uint32_t column = routes.columns[request.target];
+    routes_.select_plan(plan);
     // Assignments, because GCC would clear a new struct with `rep stos`, which is slow to start.
     ForwardingContext& context = context_;
     context.router = request.router;
@@ -52,10 +47,10 @@ class SchemeForwarder final : public Forwarder {
     context.packet = request.packet;
     context.size_bytes = request.size_bytes;
     context.time_ns = request.time_ns;
-    context.ports = get_forwarding_ports(plan, request.router);
+    context.ports = routes_.get_ports(request.revision, request.router);
     context.queue_delays_ns = request.queue_delays_ns.first(context.ports.size());
-    context.distances = routes.get_distances(column);
-    load_route(plan, column, context);
+    context.distances = routes_.get_distances(request.revision, request.target);
+    load_route(plan, request.revision, context);
     if (context.planned_port == kNoPort) return kNoPort;
     return instance_.call_with_error_context(plan.epoch, [&] {
       const PortIndex port = call_scheme(context, request.node_state);
@@ -69,8 +64,7 @@ class SchemeForwarder final : public Forwarder {
   }
 
   void prefetch_route(const EpochPlan& plan, NodeId router, std::uint32_t column) const override {
-    __builtin_prefetch(
-        cache_.get_home_slot(DownstreamCache::make_key(plan.routes, router, column)));
+    __builtin_prefetch(cache_.get_home_slot(DownstreamCache::make_key(0, router, column)));
   }
 
  private:
@@ -84,12 +78,13 @@ class SchemeForwarder final : public Forwarder {
   }
 
   /// Sets the planned port and the downstream ports of `context`.
-  void load_route(const EpochPlan& plan, std::uint32_t column, ForwardingContext& context) const {
+  void load_route(const EpochPlan& plan, std::uint32_t revision, ForwardingContext& context) const {
     cache_.select_epoch(plan.epoch);
-    const std::uint64_t key = DownstreamCache::make_key(plan.routes, context.router, column);
+    const std::uint64_t key =
+        DownstreamCache::make_key(revision, context.router, plan.routes.columns[context.target]);
     const DownstreamCache::Entry* entry = cache_.find_entry(key);
     if (entry == nullptr) [[unlikely]] {
-      context.planned_port = plan.routes.get_next_port(context.router, column);
+      context.planned_port = routes_.get_next_port(revision, context.router, context.target);
       if (context.planned_port == kNoPort) return;
       context.downstream_ports = find_downstream_ports(context);
       cache_.insert_entry(key, context.planned_port, context.downstream_ports);
@@ -120,6 +115,7 @@ class SchemeForwarder final : public Forwarder {
   bool all_routers_relay_;
   // None of these can change a result.
   mutable ForwardingContext context_{.distances = {nullptr, nullptr}};
+  mutable RevisedRoutes routes_;
   mutable DownstreamCache cache_;
   mutable std::vector<DownstreamPort> downstream_ports_ =
       std::vector<DownstreamPort>(DownstreamCache::kMaxPorts);

@@ -64,7 +64,7 @@ class GatewaySpread : public ForwardingScheme {
     for (const DirectedLink& link : context.get_links(site)) {
       if (link.to >= context.get_satellite_count()) continue;
       const double utilization =
-          8.0 * link.counters.bytes * kSecond / context.get_epoch_ns() / link.rate_bps;
+          8.0 * link.counters.bytes * kSecond / context.get_epoch_ns() / link.counted_rate_bps;
       const double share =
           std::clamp((utilization - min_utilization_) / (1 - min_utilization_), 0.0, 1.0);
       penalty_ns = std::max<TimeNs>(penalty_ns, std::llround(share * max_detour_ns_));

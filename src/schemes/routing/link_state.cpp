@@ -2,7 +2,9 @@
 // every change, and runs Dijkstra's algorithm on the advertisements that have reached it.
 //
 // Flooding is reliable: a router repeats an advertisement until the neighbor acknowledges it. The
-// ends of a new link acknowledge all that they have, so each repeats only what the other lacks.
+// ends of a new link acknowledge all that they have, so each repeats only what the other lacks. The
+// neighbors of a restarted router may have seen no change, so it repeats a request until they
+// answer.
 #include <map>
 #include <queue>
 #include <vector>
@@ -12,14 +14,17 @@
 namespace orbitwarp {
 namespace {
 
-enum : TimerId { kAcknowledgmentTimer, kRetransmissionTimer };
+/// The timer of the request to a neighbor is kFirstRequestTimer plus its id.
+enum : TimerId { kAcknowledgmentTimer, kRetransmissionTimer, kFirstRequestTimer };
 /// A message is a sequence of records, each after its kind.
 enum class RecordKind : std::uint8_t {
   kEnd,
   kAdvertisement,
   kAcknowledgment,
   kDatabaseRequest,
-  kFragment
+  kFragment,
+  /// Replaces kEnd in the answer to a kDatabaseRequest.
+  kEndOfAnswer
 };
 /// An advertisement that is still kPending at one retransmission timer is repeated at the next.
 enum class Delivery : std::uint8_t { kAcknowledged, kPending, kOverdue };
@@ -78,8 +83,8 @@ std::vector<std::string> encode_records(NodeId origin, const Advertisement& adve
 /// Packs records into messages to one neighbor.
 class MessageWriter {
  public:
-  MessageWriter(RouterContext& context, NodeId neighbor)
-      : context_(context), port_(context.find_port(neighbor)) {}
+  MessageWriter(RouterContext& context, NodeId neighbor, RecordKind end_kind = RecordKind::kEnd)
+      : context_(context), port_(context.find_port(neighbor)), end_kind_(end_kind) {}
 
   void add_record(std::string_view record) {
     if (records_.size() + record.size() + sizeof(RecordKind) > kMaxControlContentBytes)
@@ -90,13 +95,14 @@ class MessageWriter {
 
   void send_records() {
     if (records_.empty()) return;
-    context_.send_message(port_, records_ += encode_message(RecordKind::kEnd));
+    context_.send_message(port_, records_ += encode_message(end_kind_));
     records_.clear();
   }
 
  private:
   RouterContext& context_;
   PortIndex port_;
+  RecordKind end_kind_;
   std::string records_;
 };
 
@@ -139,7 +145,12 @@ class LinkStateAgent : public RouterAgent {
     database_.resize(context.get_router_count());
   }
 
-  void begin_epoch(RouterContext& context) override { advertise_links(context); }
+  void begin_epoch(RouterContext& context) override {
+    are_routes_stale_ = false;
+    next_routes_ns_ = 0;
+    partial_advertisements_.clear();
+    advertise_links(context);
+  }
 
   void handle_link_change(RouterContext& context, NodeId, LinkChange) override {
     if (database_[context.get_router()].created_ns < context.get_time_ns())
@@ -151,6 +162,8 @@ class LinkStateAgent : public RouterAgent {
     StateArchive message(content);
     RecordKind kind{};
     for (message(kind); kind != RecordKind::kEnd; message(kind)) {
+      if (kind == RecordKind::kEndOfAnswer)
+        return context.cancel_timer(kFirstRequestTimer + sender);
       if (kind == RecordKind::kAdvertisement) {
         receive_advertisement(context, sender, message);
       } else if (kind == RecordKind::kFragment) {
@@ -159,18 +172,23 @@ class LinkStateAgent : public RouterAgent {
         receive_acknowledgment(sender, message);
       } else {
         mark_database(adjacencies_.at(sender), Delivery::kOverdue);
-        retransmit_advertisements(context, sender);
+        retransmit_advertisements(context, sender, RecordKind::kEndOfAnswer);
       }
     }
   }
 
   void handle_timer(RouterContext& context, TimerId timer) override {
+    if (timer >= kFirstRequestTimer) {
+      const NodeId neighbor = timer - kFirstRequestTimer;
+      if (adjacencies_.contains(neighbor)) request_database(context, neighbor, /*repeats=*/true);
+      return;
+    }
     is_timer_set_[timer] = false;
     for (const auto& [neighbor, adjacency] : adjacencies_) {
       if (timer == kAcknowledgmentTimer) {
         send_acknowledgments(context, neighbor);
       } else {
-        retransmit_advertisements(context, neighbor);
+        retransmit_advertisements(context, neighbor, RecordKind::kEnd);
       }
     }
   }
@@ -192,6 +210,8 @@ class LinkStateAgent : public RouterAgent {
 
   void advertise_links(RouterContext& context) {
     const bool was_isolated = adjacencies_.empty();
+    const bool is_restart =
+        database_[context.get_router()].created_ns == kNever && context.get_time_ns() > 0;
     Advertisement& own = database_[context.get_router()] = {context.get_time_ns(), {}};
     for (const RouterPort& port : context.get_ports()) {
       if (port.is_up) own.links.emplace_back(port.neighbor, port.delay_ns);
@@ -203,10 +223,14 @@ class LinkStateAgent : public RouterAgent {
     flood_advertisement(context, context.get_router(), kNoNode);
     routes_.clear();
     if (!was_isolated) return;
-    for (const auto& [neighbor, delay_ns] : own.links) {
-      context.send_message(context.find_port(neighbor),
-                           encode_message(RecordKind::kDatabaseRequest, RecordKind::kEnd));
-    }
+    for (const auto& [neighbor, delay_ns] : own.links)
+      request_database(context, neighbor, is_restart);
+  }
+
+  void request_database(RouterContext& context, NodeId neighbor, bool repeats) const {
+    context.send_message(context.find_port(neighbor),
+                         encode_message(RecordKind::kDatabaseRequest, RecordKind::kEnd));
+    if (repeats) context.set_timer(kFirstRequestTimer + neighbor, settings_.retransmission_ns);
   }
 
   void add_adjacency(RouterContext& context, NodeId neighbor) {
@@ -294,8 +318,8 @@ class LinkStateAgent : public RouterAgent {
     writer.send_records();
   }
 
-  void retransmit_advertisements(RouterContext& context, NodeId neighbor) {
-    MessageWriter writer(context, neighbor);
+  void retransmit_advertisements(RouterContext& context, NodeId neighbor, RecordKind end_kind) {
+    MessageWriter writer(context, neighbor, end_kind);
     std::vector<Delivery>& deliveries = adjacencies_.at(neighbor).deliveries;
     for (NodeId origin = 0; origin < deliveries.size(); ++origin) {
       if (deliveries[origin] == Delivery::kAcknowledged) continue;

@@ -28,7 +28,7 @@ class LoadAware : public RoutingScheme {
     const auto previous_utilizations = std::exchange(utilizations_, {});
     context.plan_shortest_paths([&](const DirectedLink& link) {
       const std::pair key(link.from, link.to);
-      const double load = 8.0 * link.counters.bytes / (link.rate_bps * epoch_s);
+      const double load = 8.0 * link.counters.bytes / (link.counted_rate_bps * epoch_s);
       double utilization = smoothing_ * load;
       const auto previous = previous_utilizations.find(key);
       if (previous != previous_utilizations.end()) {

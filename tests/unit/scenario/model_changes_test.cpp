@@ -45,5 +45,41 @@ TEST_F(ModelChangesTest, CellCapacityAndLimitWithTwoAntennasAffectVersion3) {
   EXPECT_FALSE(is_affected({"terminals.antennas=2", "handover.make_before_break=true"}));
 }
 
+TEST_F(ModelChangesTest, RoutingTopologyAndStatisticsAffectVersion3OnlyWhereTheyChanged) {
+  const auto is_affected = [&](const std::vector<std::string>& settings) {
+    return !describe_model_changes(load_inputs(settings).scenario, 3).empty();
+  };
+  EXPECT_FALSE(is_affected({}));
+  EXPECT_TRUE(is_affected({"lasers.topology=mesh"}));
+
+  const std::string restart = "failures=[{nodes=[1], start_s=1, stop_s=2}]";
+  EXPECT_TRUE(is_affected({restart, "routing.scheme=link_state"}));
+  EXPECT_FALSE(is_affected({restart}));
+  EXPECT_FALSE(is_affected({"failures=[{nodes=[1], start_s=1}]", "routing.scheme=link_state"}));
+
+  const auto list_failures = [](int count) {
+    std::string tables;
+    for (int index = 1; index <= count; ++index)
+      tables += fmt::format("{{nodes=[1], start_s={}}},", index / 1000.0);
+    return "failures=[" + tables + "]";
+  };
+  EXPECT_TRUE(is_affected({list_failures(33)}));
+  EXPECT_FALSE(is_affected({list_failures(32)}));
+  EXPECT_FALSE(is_affected({list_failures(33), "routing.scheme=geographic"}));
+
+  const std::string rates =
+      "gateways.rate_by_elevation=[{elevation_deg=0, fraction=0.5}, {elevation_deg=50, "
+      "fraction=1}]";
+  EXPECT_TRUE(is_affected({rates, "routing.scheme=gateway_spread"}));
+  EXPECT_FALSE(is_affected({rates}));
+  EXPECT_FALSE(is_affected({"routing.scheme=load_aware"}));
+
+  const std::string fiber =
+      R"(terrestrial_links=[{pairs=[["gateway-0", "gateway-1"]], delay_ms=1}])";
+  EXPECT_TRUE(is_affected({fiber, "gateways.handover=least_loaded"}));
+  EXPECT_FALSE(is_affected({fiber}));
+  EXPECT_FALSE(is_affected({"gateways.handover=least_loaded"}));
+}
+
 }  // namespace
 }  // namespace orbitwarp

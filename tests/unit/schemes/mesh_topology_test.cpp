@@ -80,6 +80,29 @@ TEST(MeshTopologyTest, ReleasesLasersToJoinTwoCompleteGrids) {
   EXPECT_THAT(measure_mesh("true").laser_component_sizes, ElementsAre(288));
 }
 
+TEST(MeshTopologyTest, ReleasesAnyLinkOnACycleWhateverTheSatelliteOrder) {
+  for (int center = 0; center < 9; ++center) {
+    // A grid of 3 by 3, and a satellite above it that can reach only its center.
+    Scenario scenario = create_mesh_scenario(false);
+    scenario.epoch_ns = kSecond;
+    scenario.lasers.max_range_km = 150;
+    scenario.shells.push_back({"", 0, 10, 1});
+    for (int index = 0; index < 9; ++index) {
+      const int cell = (index - center + 13) % 9;
+      const int column = cell / 3 - 1;
+      scenario.satellites.push_back({7000, 0, 90, 0.8 * column, 0, 0.82 * (cell % 3 - 1)});
+    }
+    scenario.satellites.push_back({7125, 0, 90, 0, 0, 0});
+    scenario.outages = {{.nodes = {9}, .stop_ns = scenario.epoch_ns}};
+    LinkTestNetwork network(scenario);
+    ASSERT_EQ(network.plan_next_epoch().get_ports(center).size(), 4U);
+    EXPECT_THAT(
+        measure_connectivity(scenario, network.plan_next_epoch().links).laser_component_sizes,
+        ElementsAre(10))
+        << center;
+  }
+}
+
 TEST(MeshTopologyTest, SatelliteIsLinkedAgainAfterAnOutageAndARestart) {
   Scenario scenario = create_mesh_scenario(false);
   add_random_shell(scenario, 400, 6930, 53);

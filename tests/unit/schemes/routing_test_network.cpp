@@ -32,7 +32,11 @@ void RoutingTestNetwork::plan_next_epoch(LinkDelays delays) {
   counters_by_epoch_.emplace_back(2 * delays.size());
   const std::vector counters =
       plan_.epoch >= 2 ? counters_by_epoch_[plan_.epoch - 2] : std::vector<LinkCounters>();
-  plan_.routes = planner_->plan_routes(plan_, arena_, counters).front();
+  plan_.start_ns = plan_.epoch * scenario.epoch_ns;
+  plan_.end_ns = plan_.start_ns + scenario.epoch_ns;
+  const PlannedRoutes routes = planner_->plan_routes(plan_, arena_, counters);
+  plan_.routes = routes.table;
+  plan_.revisions = routes.revisions;
 }
 
 void RoutingTestNetwork::set_sent_bytes(NodeId from, NodeId to, std::uint64_t bytes) {

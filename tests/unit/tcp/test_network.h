@@ -77,7 +77,8 @@ class TestNetwork {
     unsigned direction = endpoints_[0].get_timer_ns() == now_ns ? 0 : 1;
     TimeNs min_timer_ns = now_ns + 1;
     if (!arrivals_.empty() && arrivals_.begin()->first == now_ns) {
-      const SentPacket packet = arrivals_.extract(arrivals_.begin()).mapped();
+      SentPacket packet = arrivals_.extract(arrivals_.begin()).mapped();
+      packet.delay_ns = now_ns - packet.time_ns;
       direction = 1 - packet.direction;
       min_timer_ns = std::min(min_timer_ns, endpoints_[direction].get_timer_ns());
       endpoints_[direction].receive_packet(now_ns, packet, output_);

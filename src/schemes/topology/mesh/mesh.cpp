@@ -1,6 +1,8 @@
 // A topology for satellites without regular planes. journal/mesh-topology.md has the measurements.
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/biconnected_components.hpp>
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 
@@ -12,6 +14,14 @@ namespace {
 struct MeshOptions {
   bool across_shells;
   TimeNs min_lifetime_ns;
+};
+
+/// Which links a satellite may release.
+enum class Redundancy {
+  /// Those that closed a cycle when they were added. All of them can be released together.
+  kOutsideForest,
+  /// All that are no bridge. Releasing one can turn others into bridges.
+  kAnyCycle
 };
 
 /// Chooses the links of one epoch. It holds them itself, because the context cannot remove one.
@@ -62,7 +72,9 @@ class MeshBuilder {
   }
 
   /// Links the connected components of each group, whatever the direction and the lifetime.
-  void join_components(SearchSpace space) {
+  void join_components(SearchSpace space, Redundancy redundancy) {
+    if (list_disconnected_satellites().empty()) return;
+    if (redundancy == Redundancy::kAnyCycle) mark_links_on_cycles();
     const auto is_eligible = [&](NodePair pair) {
       const auto [a, b] = pair;
       return groups_[a] == groups_[b] && !is_connected(pair) && can_release_laser(a) &&
@@ -78,6 +90,7 @@ class MeshBuilder {
         release_laser(pair.node_a);
         release_laser(pair.node_b);
         add_link(pair);
+        if (redundancy == Redundancy::kAnyCycle) mark_links_on_cycles();
       }
     }
   }
@@ -94,8 +107,12 @@ class MeshBuilder {
   struct Laser {
     NodeId neighbor;
     Direction direction;
-    /// The link is outside the spanning forest, so its removal splits no component.
+    /// Removing the link splits no component. See Redundancy.
     bool is_redundant;
+  };
+
+  struct EdgeComponent {
+    std::size_t index = 0;
   };
 
   static Direction reverse_direction(Direction direction) {
@@ -123,6 +140,28 @@ class MeshBuilder {
     lasers_[pair.node_a].push_back({pair.node_b, direction, is_redundant});
     lasers_[pair.node_b].push_back({pair.node_a, reverse_direction(direction), is_redundant});
     components_.union_set(pair.node_a, pair.node_b);
+  }
+
+  /// Makes exactly the links redundant that share their biconnected component with another.
+  void mark_links_on_cycles() {
+    boost::adjacency_list<boost::vecS, boost::vecS, boost::undirectedS, boost::no_property,
+                          EdgeComponent>
+        graph(lasers_.size());
+    for (const NodeId satellite : satellites_) {
+      for (const Laser& laser : lasers_[satellite]) {
+        if (laser.neighbor > satellite) boost::add_edge(satellite, laser.neighbor, graph);
+      }
+    }
+    std::vector<std::size_t> link_counts(
+        boost::biconnected_components(graph, boost::get(&EdgeComponent::index, graph)));
+    for (const auto& edge : boost::make_iterator_range(boost::edges(graph)))
+      ++link_counts[graph[edge].index];
+    for (const NodeId satellite : satellites_) {
+      for (Laser& laser : lasers_[satellite]) {
+        const auto edge = boost::edge(satellite, laser.neighbor, graph).first;
+        laser.is_redundant = link_counts[graph[edge].index] > 1;
+      }
+    }
   }
 
   /// Removes a redundant link of `satellite`, unless it has a free laser.
@@ -179,8 +218,9 @@ class MeshTopology : public TopologyScheme {
     MeshBuilder builder(context, options_);
     builder.keep_previous_links();
     builder.fill_directions();
-    builder.join_components(SearchSpace::kPhase);
-    builder.join_components(SearchSpace::kPosition);
+    builder.join_components(SearchSpace::kPhase, Redundancy::kOutsideForest);
+    builder.join_components(SearchSpace::kPosition, Redundancy::kOutsideForest);
+    builder.join_components(SearchSpace::kPosition, Redundancy::kAnyCycle);
     builder.submit_links();
   }
 
