@@ -46,6 +46,10 @@ void print_cluster_status(const nlohmann::json& status) {
                     report.disk_total_bytes / 1e9),
         is_up ? report.metadata_status : node.at("error").get<std::string>());
   }
+  for (const nlohmann::json& node : status.at("nodes")) {
+    if (const std::string fault = node.at("fault"); !fault.empty())
+      fmt::print("runs avoid {}: {}\n", node.at("name").get<std::string>(), fault);
+  }
   fmt::print("leader: {}, under-replicated objects: {}{}\n", status.at("leader").get<std::string>(),
              status.at("under_replicated_objects").dump(),
              status.at("is_checking_copies") ? " so far (the copies are being checked)" : "");

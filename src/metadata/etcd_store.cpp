@@ -54,8 +54,8 @@ void check_transaction_size(const Transaction& transaction) {
     size_bytes += put.key.size() + put.value.size();
   }
   if (size_bytes > kMaxTransactionBytes) {
-    throw Error("a transaction of {} bytes is too large; the limit is {}", size_bytes,
-                kMaxTransactionBytes);
+    throw InputError("a transaction of {} bytes is too large; the limit is {}", size_bytes,
+                     kMaxTransactionBytes);
   }
 }
 

@@ -9,7 +9,9 @@
 #include "base/errors.h"
 #include "base/version.h"
 #include "scenario/link_classes.h"
+#include "scenario/plugin_loader.h"
 #include "scenario/revision_limits.h"
+#include "scenario/revision_use.h"
 
 namespace orbitwarp {
 namespace {
@@ -38,10 +40,35 @@ std::vector<std::string> list_changes_of_version_2(const Scenario& scenario) {
   return changes;
 }
 
+/// Empty for a plugin's scheme. The library of an earlier release cannot be loaded, so a change
+/// that can affect some scheme counts as affecting it.
+std::optional<SchemeRegistration> find_built_in_scheme(SchemeKind kind, const std::string& name) {
+  for (const SchemeRegistration& registration : get_built_in_registrations()) {
+    if (registration.kind == kind && registration.describe_scheme().name == name)
+      return registration;
+  }
+  return std::nullopt;
+}
+
 bool may_revise_routes(const Scenario& scenario) {
-  const std::string& scheme = scenario.routing.scheme.value;
-  return bound_revision_count(scenario) > 0 && scheme != "link_state" && scheme != "geographic" &&
-         scheme != "elb";
+  if (bound_revision_count(scenario) == 0) return false;
+  const std::optional registration =
+      find_built_in_scheme(SchemeKind::kRouting, scenario.routing.scheme.value);
+  if (!registration) return true;
+  SchemeOptions::Values defaults;
+  for (const OptionDescription& option : registration->describe_scheme().options) {
+    // A file has no default with which the scheme could be constructed.
+    if (std::holds_alternative<OptionFile>(option.default_value)) return true;
+    defaults[option.name] = option.default_value;
+  }
+  return uses_route_revisions(*registration->create_scheme(SchemeOptions(defaults)));
+}
+
+/// Describes the stored runs of version 3, which gave a history to only these two schemes.
+bool had_history_in_version_3(const Scenario& scenario, const SiteTable& table) {
+  const std::string& scheme = table.handover_scheme.value;
+  return scenario.handover.steady_start && !table.sites.empty() &&
+         (scheme == "longest_visibility" || scheme == "hysteresis");
 }
 
 std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
@@ -51,17 +78,93 @@ std::vector<std::string> list_changes_of_version_3(const Scenario& scenario) {
   if (handover.make_before_break && !scenario.terminals.sites.empty()) {
     changes.emplace_back("the links that handover.make_before_break keeps");
   }
-  if (handover.has_history(scenario.gateways) || handover.has_history(scenario.terminals)) {
+  if (had_history_in_version_3(scenario, scenario.gateways) ||
+      had_history_in_version_3(scenario, scenario.terminals)) {
     changes.emplace_back("the first satellites of longest_visibility and hysteresis");
   }
   if (may_revise_routes(scenario)) changes.emplace_back("the routes after a failure's detection");
   return changes;
 }
 
-std::vector<std::string> list_changes_of_version_4(const Scenario& /*scenario*/) { return {}; }
+/// True if version 3 started the sites of `table` without a history that their choices depend on.
+bool lacked_history_in_version_3(const Scenario& scenario, const SiteTable& table) {
+  if (!scenario.handover.steady_start || table.sites.empty() ||
+      had_history_in_version_3(scenario, table)) {
+    return false;
+  }
+  const std::string& scheme = table.handover_scheme.value;
+  return (&table == &scenario.terminals && scenario.handover.max_terminals_per_satellite) ||
+         !find_built_in_scheme(SchemeKind::kHandover, scheme);
+}
 
-/// Version 3 changed the goodput of such traffic, and only a complete trace gives the new value of
-/// an earlier run: see add_late_deliveries_from_trace.
+/// Of the schemes with a history, only hysteresis leaves a satellite that is still a candidate.
+bool had_old_links_in_epoch_0(const Scenario& scenario) {
+  return scenario.handover.make_before_break &&
+         had_history_in_version_3(scenario, scenario.terminals) &&
+         scenario.terminals.handover_scheme.value == "hysteresis";
+}
+
+/// Empty for a plugin's scheme.
+std::optional<bool> reads_link_counters(SchemeKind kind, const std::string& name) {
+  const std::optional registration = find_built_in_scheme(kind, name);
+  if (!registration) return std::nullopt;
+  return registration->describe_scheme().needs_link_counters;
+}
+
+/// Version 3 omitted the bytes of a terrestrial link from those of its `node_a`.
+bool lacked_terrestrial_bytes(const Scenario& scenario) {
+  const auto starts_at_gateway = [&](const TerrestrialLink& link) {
+    return link.node_a < scenario.get_first_server();
+  };
+  return std::ranges::any_of(scenario.terrestrial_links, starts_at_gateway) &&
+         reads_link_counters(SchemeKind::kHandover, scenario.gateways.handover_scheme.value)
+             .value_or(true);
+}
+
+bool has_router_restart(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.failures, [&](const Downtime& failure) {
+    return !failure.nodes.empty() && failure.nodes.front() < scenario.get_router_count() &&
+           failure.start_ns < failure.stop_ns && failure.stop_ns < scenario.duration_ns;
+  });
+}
+
+std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
+  std::vector<std::string> changes;
+  if (scenario.has_tcp()) changes.emplace_back("TCP's round-trip times and goodput");
+  if (scenario.lasers.topology.value == "mesh")
+    changes.emplace_back("the links with which mesh joins components");
+  const std::string& routing_scheme = scenario.routing.scheme.value;
+  if (routing_scheme == "link_state" && has_router_restart(scenario))
+    changes.emplace_back("the requests of a restarted link_state router");
+  if (may_have_deferred_revisions(scenario) && may_revise_routes(scenario))
+    changes.emplace_back("the routes after many failures in one epoch");
+  // A plugin could read only the rate of the current epoch, which is unchanged.
+  if (!scenario.gateways.sites.empty() && scenario.gateways.rate_steps.size() > 1 &&
+      reads_link_counters(SchemeKind::kRouting, routing_scheme).value_or(false)) {
+    changes.emplace_back("the utilization of a link under gateways.rate_by_elevation");
+  }
+  if (lacked_terrestrial_bytes(scenario))
+    changes.emplace_back("the load of a gateway with a terrestrial link");
+  if (lacked_history_in_version_3(scenario, scenario.gateways) ||
+      lacked_history_in_version_3(scenario, scenario.terminals) ||
+      had_old_links_in_epoch_0(scenario)) {
+    changes.emplace_back("the first satellites under handover.steady_start");
+  }
+  const auto uses_cell_capacity = [](const SiteTable& table) {
+    return !table.sites.empty() && table.handover_scheme.value == "cell_capacity";
+  };
+  if (uses_cell_capacity(scenario.gateways) || uses_cell_capacity(scenario.terminals)) {
+    changes.emplace_back("the satellites that cell_capacity keeps");
+  }
+  if (scenario.handover.max_terminals_per_satellite && !scenario.terminals.sites.empty() &&
+      scenario.terminals.antennas > 1) {
+    changes.emplace_back("the links of two antennas under handover.max_terminals_per_satellite");
+  }
+  return changes;
+}
+
+/// Versions 3 and 4 changed the goodput of such traffic, and only a complete trace gives the new
+/// value of an earlier run: see derive_late_goodput_from_trace.
 bool has_untraced_late_deliveries(const Scenario& scenario) {
   const auto stops_early = [&](const Flow& flow) { return flow.stop_ns < scenario.duration_ns; };
   return scenario.output.packet_sample != 1 && std::ranges::any_of(scenario.flows, stops_early);
@@ -123,8 +226,8 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
 
 std::string describe_model_changes(const Scenario& scenario, int model_version) {
   std::string text = describe_packet_changes(scenario, model_version);
-  if (model_version <= 2 && has_untraced_late_deliveries(scenario))
-    text += ", and version 3 changed the goodput of traffic with stop_s";
+  if (model_version <= 3 && has_untraced_late_deliveries(scenario))
+    text += ", and version 4 changed the goodput of traffic with stop_s";
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 

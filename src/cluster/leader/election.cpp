@@ -232,13 +232,19 @@ RunRecord Election::read_previous_commit(const RunRecord& record,
   const ListMarkersRequest request{record.id.substr(0, record.id.size() - 1)};
   RunRecord newest;
   for (const NodeRecord& node : nodes) {
-    for (const RunRecord& marker :
-         transport_->call_method(node.endpoint, request, kStatusTimeout)) {
+    std::vector<RunRecord> markers =
+        transport_->call_method(node.endpoint, request, kStatusTimeout);
+    // A node removes a marker once its history has the record.
+    std::ranges::move(
+        transport_->call_method(node.endpoint, QueryHistoryRequest{.run_ids = {record.id}},
+                                kStatusTimeout),
+        std::back_inserter(markers));
+    for (const RunRecord& marker : markers) {
       if (marker.id == record.id && marker.is_newer_than(newest)) newest = marker;
     }
   }
   if (newest.id.empty() || newest.committed_ns >= record.committed_ns ||
-      record.end_state == RunState::kCancelled)
+      record.end_state == RunState::kCancelled || record.is_deleted || newest.is_deleted)
     throw_without_leader();
   return newest;
 }
@@ -249,7 +255,6 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
   const std::optional<MetadataEntry> stored = store_.get_entry(kRunKeyPrefix + run_id);
   if (!stored) throw_without_leader();
   RunRecord record = decode_run_record(stored->value);
-  if (record.is_deleted) throw_unknown_run(record.id);
   // The leader may have stopped before the markers, without which the time must not be reported.
   // Its own node does not count: with only one other node, it may report the earlier time.
   std::vector<NodeRecord> targets = read_node_records(store_);
@@ -273,6 +278,7 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
       throw_without_leader();
     }
   }
+  if (record.is_deleted) throw_unknown_run(record.id);
   RunStatus status = record.get_status();
   if (record.needs_execution()) {
     if (record.needs_recomputation) status.state = RunState::kHalted;

@@ -8,6 +8,7 @@
 #include "base/disk_probe.h"
 #include "base/parallel.h"
 #include "cluster/leader/election.h"
+#include "cluster/leader/periodic_thread.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/node/node_identity.h"
 #include "cluster/object_download.h"
@@ -25,12 +26,12 @@ namespace {
 constexpr unsigned kParallelDownloads = 4;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
-constexpr std::array<std::string_view, 13> kVolatileMethods = {
-    DescribeNodeRequest::kMethod,     ProbeNodeRequest::kMethod,   ProbeDiskRequest::kMethod,
-    ListObjectsRequest::kMethod,      ListMarkersRequest::kMethod, ReadLogRequest::kMethod,
-    GetHistoryNumberRequest::kMethod, ReadHistoryRequest::kMethod, QueryHistoryRequest::kMethod,
-    PollMachineRequest::kMethod,      StopMachineRequest::kMethod, ClaimMachinesRequest::kMethod,
-    AcknowledgeCommitRequest::kMethod};
+constexpr std::array<std::string_view, 14> kVolatileMethods = {
+    DescribeNodeRequest::kMethod,      ProbeNodeRequest::kMethod,     ProbeDiskRequest::kMethod,
+    ListObjectsRequest::kMethod,       ListMarkersRequest::kMethod,   ReadLogRequest::kMethod,
+    GetHistoryStatusRequest::kMethod,  ReadHistoryRequest::kMethod,   QueryHistoryRequest::kMethod,
+    PollMachineRequest::kMethod,       StopMachineRequest::kMethod,   ClaimMachinesRequest::kMethod,
+    AcknowledgeCommitRequest::kMethod, SalvageHistoryRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -78,7 +79,7 @@ class NodeDaemon {
     if (std::ranges::count(kVolatileMethods, request.method) == 0) metadata_.store_leader_term();
   }
 
-  NodeReport describe_node(const DescribeNodeRequest& request) const {
+  NodeReport describe_node(const DescribeNodeRequest& request) {
     if (request.name != self_.name)
       throw Error("this is node {}, not {}", self_.name, request.name);
     const MetadataStatus metadata = metadata_.get_status();
@@ -92,7 +93,8 @@ class NodeDaemon {
             .memory_bytes = memory_bytes_,
             .disk_total_bytes = disk.capacity,
             .disk_free_bytes = disk.available,
-            .store_version = store_.get_version()};
+            .store_version = store_.get_version(),
+            .disk_error = disk_probe_.get_write_error()};
   }
 
   void add_node_handlers() {
@@ -114,8 +116,11 @@ class NodeDaemon {
     HistoryStore& history = store_.get_history();
     server_.add_handler<StoreHistoryRequest>(
         [this](const auto& request) { store_.store_history(request.batch); });
-    server_.add_handler<GetHistoryNumberRequest>(
-        [&](const auto&) { return history.get_batch_number(); });
+    server_.add_handler<GetHistoryStatusRequest>([&](const auto&) { return history.get_status(); });
+    server_.add_handler<SalvageHistoryRequest>(
+        [&](const auto& request) { return history.get_quarantine().salvage_records(request); });
+    server_.add_handler<ReleaseHistoryRequest>(
+        [&](const auto& request) { history.get_quarantine().release_file(request); });
     server_.add_handler<ReadHistoryRequest>(
         [&](const auto& request) { return history.read_batches(request.previous_number); });
     server_.add_handler<QueryHistoryRequest>(
@@ -187,6 +192,8 @@ class NodeDaemon {
   const MemberAddress self_ = cluster_.find_node(options_.name);
   NodeStore store_{options_.data_directory, self_.name,
                    read_cluster_id(cluster_.get_credentials_directory())};
+  PeriodicThread history_scrub_thread_{"scrub of the history", 1s,
+                                       [this](const auto&) { store_.get_history().scrub_pages(); }};
   DiskProbe disk_probe_{store_.get_data_directory() / "probe"};
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcServer server_{tls_context_, {cluster_.listen_address, self_.rpc_port}};

@@ -15,15 +15,17 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
   const SiteRange sites = inputs_.sites;
   const auto [links, counters] = measured_links;
   for (std::size_t link = 0; link < links.size(); ++link) {
-    if (!sites.contains_node(links[link].node_b)) continue;
-    site_bytes_[links[link].node_b - sites.first_site] +=
-        counters[2 * link].bytes + counters[2 * link + 1].bytes;
+    for (const NodeId node : {links[link].node_a, links[link].node_b}) {
+      if (!sites.contains_node(node)) continue;
+      site_bytes_[node - sites.first_site] +=
+          counters[2 * link].bytes + counters[2 * link + 1].bytes;
+    }
   }
 }
 
-CellId EpochHandoverContext::get_cell(NodeId site) const {
+CellId EpochHandoverContext::find_cell(NodeId site, TimeNs time_ns) const {
   validate_site(site);
-  return grid_ ? grid_->find_site_cell(get_scenario().get_site(site), get_start_ns()) : kNoCell;
+  return grid_ ? grid_->find_site_cell(get_scenario().get_site(site), time_ns) : kNoCell;
 }
 
 BeamUse EpochHandoverContext::get_beam_use(NodeId satellite) const {

@@ -67,6 +67,10 @@ std::optional<std::string> RunCopies::find_missing_object() const {
 
 std::uint64_t RunCopies::count_under_replicated_objects() const {
   return std::ranges::count_if(objects_, [&](const ObjectInfo& object) {
+    // Nothing can rebuild a lost initial manifest, and a run with all its output does not need it.
+    if (object == record_.initial_manifest && !locations_.has_objects({object}) &&
+        have_all_nodes_answered() && !find_missing_object())
+      return false;
     return count_active_copies(locations_, object) < kCopyCount &&
            (!record_.is_lost() || locations_.has_objects({object}));
   });
@@ -122,18 +126,21 @@ void RunCopies::post_markers() {
   }
 }
 
-/// Only objects of fenced generations are garbage. They can never be committed, so this is safe
-/// even on a leader that has been replaced without knowing it.
+/// Only corrupt copies and objects of fenced generations are garbage. They can never be committed,
+/// so this is safe even on a leader that has been replaced without knowing it.
 void RunCopies::remove_garbage() {
   // A repair and a starting generation copy objects of fenced ones through temporary files.
   const bool may_be_copying = record_.needs_execution() || needs_repair(ObjectKind::kOutput);
+  const bool has_intact_copies = count_under_replicated_objects() == 0;
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations_.get_inventories()) {
     // That node would refuse the removal, but one without the marker would not.
     if (inventory.marker_version > get_record_version(record_)) return;
     for (const auto& [name, size_bytes] : inventory.object_sizes) {
       if (may_be_copying && name.ends_with(".tmp")) continue;
-      if (find_generation_counter(name).value_or(record_.generation) < record_.generation)
+      if (name.ends_with(kCorruptObjectSuffix)
+              ? has_intact_copies
+              : find_generation_counter(name).value_or(record_.generation) < record_.generation)
         garbage.insert(name);
     }
   }
