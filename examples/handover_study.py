@@ -42,7 +42,7 @@ def print_changes_by_flow(sweep: orbitwarp.Sweep) -> None:
     change_ms = read_flow_delays_ms(runs, CANDIDATE) - baseline_ms
     quartiles = pandas.qcut(baseline_ms, 4, precision=1).rename("baseline delay (ms)")
     print("\nChange of a flow's mean delay (ms):")
-    print(change_ms.groupby(quartiles).describe(percentiles=[0.1, 0.9]).round(1))
+    print(change_ms.groupby(quartiles).describe(percentiles=[0.1, 0.5, 0.9]).round(1))
 
 
 def main() -> None:

@@ -250,3 +250,57 @@ def test_old_catalog_gives_a_warning_and_no_file_is_overwritten(tmp_path):
     files = read_files(tmp_path / "out")
     assert "already exists" in import_catalog(tmp_path / "out", TLE, expected_status=2).stderr
     assert read_files(tmp_path / "out") == files
+
+
+def replace_columns(line, start_index, text):
+    end_index = start_index + len(text)
+    return fix_checksum(line[:start_index] + text + line[end_index:])
+
+
+@pytest.mark.parametrize(
+    "second_derivative, bstar, expected",
+    [
+        (" 00000+0", "-42000-4", -0.42e-4),
+        (" 00000+0", "42000-10", 0.42e-10),
+        (" 00000+0", "-4200-10", -0.42e-10),
+        (" 00000+0", "        ", 0),
+        ("12345-10", " 42000-4", 0.42e-4),
+        ("        ", " 42000 0", 0.42),
+    ],
+)
+def test_tle_exponent_forms_are_parsed(tmp_path, second_derivative, bstar, expected):
+    first, second = format_tle_lines(RECORD)
+    first = replace_columns(first, 44, f"{second_derivative} {bstar}")
+    (tmp_path / "catalog").write_text(f"{first}\n{second}")
+    assert read_catalog(tmp_path / "catalog")[0].model.bstar == pytest.approx(expected, abs=0)
+
+
+@pytest.mark.parametrize("format_catalog", [format_tle, json.dumps])
+def test_zero_mean_motion_excludes_only_its_entry(tmp_path, format_catalog):
+    catalog = format_catalog([*SHELL, make_record(9, 550, 53, MEAN_MOTION=0)])
+    import_catalog(tmp_path / "out", catalog)
+    excluded = pd.read_csv(tmp_path / "out/excluded.csv")
+    assert excluded[["catalog_number", "reason"]].values.tolist() == [[9, "too_high"]]
+
+
+@pytest.mark.parametrize(
+    "nearest_fields, other_fields, expected_reasons",
+    [
+        ({"DECAY_DATE": "2027-01-02"}, {}, {"decayed", "duplicate"}),
+        ({}, {"DECAY_DATE": "2027-01-02"}, {"decayed", "duplicate"}),
+        ({"OBJECT_TYPE": "DEBRIS"}, {}, {"debris", "duplicate"}),
+        ({"OBJECT_NAME": "SAT [DTC]"}, {}, {"direct_to_cell", "duplicate"}),
+        ({}, {"OBJECT_NAME": "SAT [DTC]"}, {"duplicate"}),
+        ({"EPHEMERIS_TYPE": 4}, {}, {"not_sgp4"}),
+    ],
+)
+def test_exclusion_of_an_object_covers_all_its_entries(
+    tmp_path, nearest_fields, other_fields, expected_reasons
+):
+    records = [
+        make_record(9, 550, 53, EPOCH="2026-12-30T00:00:00", **other_fields),
+        make_record(9, 550, 53, **nearest_fields),
+    ]
+    import_catalog(tmp_path / "out", json.dumps(SHELL + records))
+    excluded = pd.read_csv(tmp_path / "out/excluded.csv")
+    assert sorted(excluded.reason) == sorted(expected_reasons)

@@ -271,3 +271,10 @@ def test_list_option_without_items_is_refused(tmp_path):
 def test_name_with_leading_apostrophe_is_preserved(tmp_path):
     run = run_scenario(tmp_path / "run", "duration_s=1", 'traffic.peer.name="\'=x"')
     assert "'=x" in set(orbitwarp.Run(run).read_statistics("flows").traffic)
+
+
+@expect_failure("sweep.json and `Sweep.list_runs` keep the TOML escapes of a varied string")
+def test_varied_string_is_listed_without_escapes(tmp_path):
+    options = {"vary": {"name": ['a"b']}, "settings": {"duration_s": 1}, "processes": 1}
+    sweep = orbitwarp.sweep(SMALL_SCENARIO, tmp_path / "sweep", quiet=True, **options)
+    assert sweep.list_runs()["name"].tolist() == ['a"b']

@@ -38,11 +38,11 @@ def parse_binary_chunks(stream: IO[bytes], chunk_rows: int) -> Iterator[pandas.D
         return
     if signature != _SIGNATURE:
         raise OrbitWarpError(f"the export has the format {signature!r}, expected {_SIGNATURE!r}")
-    outcome_names = numpy.array(outcomes.split(","), dtype=object)
+    outcome_names = pandas.Index(outcomes.split(","), dtype=get_column_type("outcome"))
     first_row = 0
     while True:
         arrays = {
-            name: outcome_names[numpy.frombuffer(values, numpy.uint8)]
+            name: outcome_names.take(numpy.frombuffer(values, numpy.uint8))
             if name == "outcome"
             else numpy.frombuffer(values, get_column_type(name))
             for name, values in _read_columns(stream, header.split(","), chunk_rows).items()

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import math
+import subprocess
 import time
 from typing import Any
 
@@ -11,12 +12,17 @@ from orbitwarp._program import (
     PathLike,
     Settings,
     call_program,
+    call_program_with_timeout,
     format_options,
     format_settings,
 )
 from orbitwarp._runs import Run
 
 _POLL_INTERVAL_S = 0.5
+# A status request gets this long even at the deadline, so that timeout_s=0 finds a finished run.
+_MIN_STATUS_TIMEOUT_S = 10
+# Far above the time after which the program reports an unreachable cluster.
+_MAX_STATUS_TIMEOUT_S = 86_400
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,7 +34,7 @@ class Submission:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the output of ``status --json``."""
-        return dict(json.loads(self._call_command("status", "--json")))
+        return self._request_status(None)
 
     def fetch(self, output: PathLike) -> Run:
         """Copies all that is saved so far to the directory ``output``."""
@@ -45,6 +51,10 @@ class Submission:
 
     def _call_command(self, command: str, *options: str) -> str:
         return call_program(command, self.run_id, *format_options(cluster=self.cluster), *options)
+
+    def _request_status(self, timeout_s: float | None) -> dict[str, Any]:
+        arguments = ["status", self.run_id, *format_options(cluster=self.cluster, json=True)]
+        return dict(json.loads(call_program_with_timeout(*arguments, timeout_s=timeout_s)))
 
 
 def submit(
@@ -93,11 +103,20 @@ def wait(submission: Submission, *, timeout_s: float = math.inf) -> dict[str, An
     Raises OrbitWarpError if it fails or is cancelled, and TimeoutError after ``timeout_s``.
     """
     deadline = time.monotonic() + timeout_s
-    while (status := submission.get_status())["state"] != "finished":
+    while True:
+        remaining_s = min(deadline - time.monotonic(), _MAX_STATUS_TIMEOUT_S)
+        try:
+            status = submission._request_status(max(_MIN_STATUS_TIMEOUT_S, remaining_s))
+        except subprocess.TimeoutExpired:
+            raise TimeoutError(
+                f"the cluster returned no status of run {submission.run_id} "
+                f"within timeout_s={timeout_s}"
+            ) from None
+        if status["state"] == "finished":
+            return status
         description = f"run {submission.run_id} is {status['state']}"
         if status["state"] in ("failed", "cancelled"):
             raise OrbitWarpError(f"{description}: {status['reason']}")
         if time.monotonic() >= deadline:
             raise TimeoutError(f"{description} after timeout_s={timeout_s}")
         time.sleep(_POLL_INTERVAL_S)
-    return status

@@ -35,8 +35,15 @@ class ArrayFormat(NamedTuple):
         return np.full(self.shape, self.low, self.dtype)
 
 
+def _convert_to_array(action: ArrayLike) -> NDArray[Any]:
+    try:
+        return np.asarray(action)
+    except ValueError as error:
+        raise InputError(f"invalid action: {error}") from error
+
+
 def _convert_action(action: ArrayLike, shape: tuple[int, ...], dtype_kinds: str) -> NDArray[Any]:
-    values = np.asarray(action)
+    values = _convert_to_array(action)
     if values.shape != shape or values.dtype.kind not in dtype_kinds:
         element_name = "numbers" if "f" in dtype_kinds else "integers"
         raise InputError(
@@ -102,9 +109,10 @@ class HandoverControl:
     ) -> NDArray[Any]:
         """Returns the satellite of each antenna. Raises InputError if ``action`` is invalid."""
         candidates, counts = identifiers["candidates"], identifiers["counts"]
-        is_flat = np.shape(action) == (math.prod(self.action_shape),)
-        shape = np.shape(action) if is_flat else self.action_shape
-        columns = _convert_action(action, shape, "iu").reshape(len(candidates), -1)
+        values = _convert_to_array(action)
+        is_flat = values.shape == (math.prod(self.action_shape),)
+        shape = values.shape if is_flat else self.action_shape
+        columns = _convert_action(values, shape, "iu").reshape(len(candidates), -1)
         if self.wrap_actions:
             self._check_range(columns, 0, np.full_like(counts, self.padded_length), "columns")
             is_optional = np.full(columns.shape, True)

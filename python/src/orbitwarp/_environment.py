@@ -125,14 +125,18 @@ class Environment(_BaseClass):  # type: ignore[misc]
         if options:
             raise InputError(f"reset has no options, found {options}")
         self.close()
+        # Reading Gymnasium's np_random also creates _np_random, so it does not imply a reset.
+        if seed is None:
+            seed = self._first_seed
         if seed is None and self._np_random is not None:
             seed = int(self._np_random.integers(2**31))
         else:
             if seed is None:
-                seed = secrets.randbits(31) if self._first_seed is None else self._first_seed
+                seed = secrets.randbits(31)
             if not 0 <= seed < 2**63:
                 raise InputError(f"seed: expected an integer from 0 to 2**63 - 1, found {seed}")
             self._np_random, self._np_random_seed = np.random.default_rng(seed), seed
+            self._first_seed = None
         # Its own stream, so that the seeds of later episodes do not depend on the actions.
         self._action_generator = np.random.default_rng([seed, 1])
         if self._memory.is_forked:

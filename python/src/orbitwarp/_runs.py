@@ -10,12 +10,15 @@ import pandas  # type: ignore[import]
 
 from orbitwarp._binary_tables import BINARY_TABLES, parse_binary_chunks
 from orbitwarp._program import (
+    InputError,
     PathLike,
     Settings,
     call_program,
     format_options,
     format_settings,
     open_output,
+    open_result_file,
+    read_json_file,
 )
 from orbitwarp._tables import StatisticsName, TableName, parse_chunks
 
@@ -33,11 +36,11 @@ class Run:
 
     def read_summary(self) -> dict[str, Any]:
         """Returns ``stats/summary.json``."""
-        return dict(json.loads((self.directory / "stats/summary.json").read_bytes()))
+        return read_json_file(self.directory / "stats/summary.json")
 
     def read_execution(self) -> dict[str, Any]:
         """Returns ``run.json``."""
-        return dict(json.loads((self.directory / "run.json").read_bytes()))
+        return read_json_file(self.directory / "run.json")
 
     def explain(self, *, flow: int | None = None, top: int | None = None) -> dict[str, Any]:
         """Returns where and why the packets of one or all flows were dropped or queued."""
@@ -46,7 +49,7 @@ class Run:
 
     def read_statistics(self, name: StatisticsName) -> pandas.DataFrame:
         """Returns ``stats/<name>.csv``."""
-        with (self.directory / f"stats/{name}.csv").open("rb") as stream:
+        with open_result_file(self.directory / f"stats/{name}.csv") as stream:
             return pandas.concat(parse_chunks(stream, _DEFAULT_CHUNK_ROWS))
 
     def read_table(
@@ -76,7 +79,7 @@ class Run:
     ) -> Iterator[pandas.DataFrame]:
         """Yields the rows of ``read_table`` in DataFrames of at most ``chunk_rows`` rows."""
         if chunk_rows < 1:
-            raise ValueError(f"chunk_rows is {chunk_rows}, expected at least 1")
+            raise InputError(f"chunk_rows is {chunk_rows}, expected at least 1")
         is_binary = name in BINARY_TABLES
         options = format_options(from_s=from_s, to_s=to_s, flow=flow, binary=is_binary)
         with open_output("export", self.directory, name, *options) as stream:

@@ -7,6 +7,7 @@ from pathlib import Path
 import pandas  # type: ignore[import]
 
 from orbitwarp._program import (
+    InputError,
     PathLike,
     Settings,
     SettingValue,
@@ -14,6 +15,7 @@ from orbitwarp._program import (
     format_options,
     format_settings,
     format_value,
+    read_json_file,
 )
 from orbitwarp._runs import Run
 
@@ -30,11 +32,17 @@ class Sweep:
 
     def list_runs(self) -> pandas.DataFrame:
         """Returns one row per run: a column per varied key, ``seed``, and the Run as ``run``."""
-        runs = json.loads((self.directory / "sweep.json").read_bytes())["runs"]
+        runs = read_json_file(self.directory / "sweep.json")["runs"]
         return pandas.DataFrame(
             {**run["settings"], "seed": run["seed"], "run": Run(self.directory / run["name"])}
             for run in runs
         )
+
+
+def _format_axis(key: str, values: Iterable[SettingValue]) -> str:
+    if isinstance(values, (str, bytes, Mapping)) or not isinstance(values, Iterable):
+        raise InputError(f"vary[{key!r}]: expected a list of values, found {values!r}")
+    return f"--vary={key}={','.join(map(format_value, values))}"
 
 
 def sweep(
@@ -57,10 +65,7 @@ def sweep(
 
     Runs that ``output`` already holds are not repeated.
     """
-    axes = [
-        f"--vary={key}={','.join(map(format_value, values))}"
-        for key, values in (vary or {}).items()
-    ]
+    axes = [_format_axis(key, values) for key, values in (vary or {}).items()]
     options = format_options(
         output=output,
         seeds=seeds,

@@ -24,11 +24,16 @@ _TLE_LINE_LENGTH = 69
 # The start of line 1 or 2, which a name such as "1 IRIDIUM 102" lacks: the catalog number, then
 # the classification and the launch, or the inclination.
 _TLE_LINE_START = re.compile(r"1 [\w ]{4}\d[A-Z ] .{8} [\d ]{5}\.|2 [\w ]{4}\d [\d ]{3}\.")
-# The fields that SGP4 reads, by line. Its compiled parser accepts any text in them, and the
-# checksum covers only digits and minus signs.
+# The first character of a TLE's catalog number. The letters stand for 10 to 33.
+_ALPHA5_DIGITS = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ"
+# SGP4 divides by the mean motion, in revolutions per day.
+_MIN_MEAN_MOTION = 0.001
+# The sign, the digits after an implied decimal point, and the exponent, which may take two digits.
+_BSTAR_FORMS = [r"([ +\-0])([\d ]{5})([ +\-0]\d)", r"([ +-]?)(\d{4,5})(-\d\d)", r"( )( {5})(  )"]
+# The fields that SGP4 reads, by line. The checksum covers only digits and minus signs.
 _DECIMAL = r" *[+-]?\d*\.\d+ *"
 _TLE_FIELDS = {
-    1: [("epoch", 18, 32, r"[\d ]{4}\d\.\d+ *"), ("BSTAR", 53, 61, r"[ +\-0][\d ]{5}[ +\-0]\d")],
+    1: [("epoch", 18, 32, r"[\d ]{4}\d\.\d+ *"), ("BSTAR", 53, 61, "|".join(_BSTAR_FORMS))],
     2: [
         ("inclination", 8, 16, _DECIMAL),
         ("right ascension", 17, 25, _DECIMAL),
@@ -97,6 +102,35 @@ def _find_defect(fields: Mapping[str, str]) -> tuple[str, str] | None:
     return None
 
 
+def _find_mean_motion_defect(mean_motion: float) -> tuple[str, str] | None:
+    if mean_motion < _MIN_MEAN_MOTION:
+        return "too_high", f"the mean motion is {mean_motion:g} revolutions per day"
+    return None
+
+
+def _create_model(epoch: datetime, elements: Mapping[str, float]) -> Satrec:
+    """``elements`` has the keys and units of an OMM."""
+    # The parsers of sgp4 refuse some forms of real catalogs. SGP4 itself reads neither the catalog
+    # number nor the derivatives of the mean motion, so they are 0 here.
+    model = Satrec()
+    model.sgp4init(
+        WGS72,
+        "i",
+        0,
+        (epoch - _SGP4_TIME_ORIGIN) / _DAY,
+        elements["BSTAR"],
+        0.0,
+        0.0,
+        elements["ECCENTRICITY"],
+        math.radians(elements["ARG_OF_PERICENTER"]),
+        math.radians(elements["INCLINATION"]),
+        math.radians(elements["MEAN_ANOMALY"]),
+        max(elements["MEAN_MOTION"], _MIN_MEAN_MOTION) * math.tau / 1440,
+        math.radians(elements["RA_OF_ASC_NODE"]),
+    )
+    return model
+
+
 def _parse_omm_record(record: object) -> CatalogEntry:
     if not isinstance(record, Mapping):
         raise ValueError(f"expected an object with OMM fields, found {record!r:.40}")
@@ -128,24 +162,18 @@ def _parse_omm_record(record: object) -> CatalogEntry:
                 return float(text)
         raise ValueError(f"{key}: expected {minimum:g} to {maximum:g}, found {text!r}")
 
-    # sgp4.omm limits the catalog number and the format of EPOCH. SGP4 itself reads neither that
-    # number nor the derivatives of the mean motion, so they are 0 here.
-    model = Satrec()
-    model.sgp4init(
-        WGS72,
-        "i",
-        0,
-        (parse_time("EPOCH") - _SGP4_TIME_ORIGIN) / _DAY,
-        parse_number("BSTAR"),
-        0.0,
-        0.0,
-        parse_number("ECCENTRICITY", 0, 0.999),
-        math.radians(parse_number("ARG_OF_PERICENTER")),
-        math.radians(parse_number("INCLINATION", 0, 180)),
-        math.radians(parse_number("MEAN_ANOMALY")),
-        parse_number("MEAN_MOTION", 0.001, 20) * math.tau / 1440,
-        math.radians(parse_number("RA_OF_ASC_NODE")),
-    )
+    epoch = parse_time("EPOCH")
+    elements = {
+        "BSTAR": parse_number("BSTAR"),
+        "ECCENTRICITY": parse_number("ECCENTRICITY", 0, 0.999),
+        "ARG_OF_PERICENTER": parse_number("ARG_OF_PERICENTER"),
+        "INCLINATION": parse_number("INCLINATION", 0, 180),
+        "MEAN_ANOMALY": parse_number("MEAN_ANOMALY"),
+        "MEAN_MOTION": parse_number("MEAN_MOTION", 0, 20),
+        "RA_OF_ASC_NODE": parse_number("RA_OF_ASC_NODE"),
+    }
+    model = _create_model(epoch, elements)
+    defect = defect or _find_mean_motion_defect(elements["MEAN_MOTION"])
     number = int(parse_number("NORAD_CAT_ID", 0))
     decay_time = parse_time("DECAY_DATE") if "DECAY_DATE" in fields else None
     return CatalogEntry(fields.get("OBJECT_NAME", str(number)), number, model, defect, decay_time)
@@ -191,6 +219,36 @@ def _validate_tle_line(index: int, line: str) -> None:
             raise ValueError(f"columns {start + 1} to {end}: invalid {name} {line[start:end]!r}")
 
 
+def _parse_bstar(text: str) -> float:
+    match = next(filter(None, (re.fullmatch(pattern, text) for pattern in _BSTAR_FORMS)))
+    sign, digits, exponent = (group.replace(" ", "0") for group in match.groups())
+    return float(f"{sign}.{digits}e{exponent}")
+
+
+def _parse_tle_entry(name: str, first_line: str, second_line: str) -> CatalogEntry:
+    """Both lines must have passed ``_validate_tle_line``."""
+    if first_line[2:7] != second_line[2:7]:
+        raise ValueError(f"line 1 is of {first_line[2:7]}, line 2 of {second_line[2:7]}")
+    number_text = first_line[2:7].replace(" ", "0").upper()
+    if number_text[0] not in _ALPHA5_DIGITS or not number_text[1:].isdigit():
+        raise ValueError(f"columns 3 to 7: invalid catalog number {first_line[2:7]!r}")
+    number = _ALPHA5_DIGITS.index(number_text[0]) * 10_000 + int(number_text[1:])
+    year = 1957 + (int(first_line[18:20]) - 57) % 100
+    epoch = datetime(year, 1, 1, tzinfo=UTC) + (float(first_line[20:32]) - 1) * _DAY
+    elements = {
+        "BSTAR": _parse_bstar(first_line[53:61]),
+        "INCLINATION": float(second_line[8:16]),
+        "RA_OF_ASC_NODE": float(second_line[17:25]),
+        "ECCENTRICITY": int(second_line[26:33]) / 1e7,
+        "ARG_OF_PERICENTER": float(second_line[34:42]),
+        "MEAN_ANOMALY": float(second_line[43:51]),
+        "MEAN_MOTION": float(second_line[52:63]),
+    }
+    defect = _find_defect({"EPHEMERIS_TYPE": first_line[62].strip() or "0"})
+    defect = defect or _find_mean_motion_defect(elements["MEAN_MOTION"])
+    return CatalogEntry(name or str(number), number, _create_model(epoch, elements), defect)
+
+
 def _remove_count_line(lines: list[tuple[int, str]]) -> None:
     """Removes a first line with the number of satellites, or of planes and satellites per plane."""
     has_name_below = len(lines) > 1 and not _TLE_LINE_START.match(lines[1][1])
@@ -223,11 +281,7 @@ def _read_tle(path: Path, text: str) -> Iterator[CatalogEntry]:
         first_line = validate_line(1, line_number, line)
         second_line = validate_line(2, *next(lines, end_of_file))
         with _locate_errors(f"{path}:{line_number}"):
-            if first_line[2:7] != second_line[2:7]:
-                raise ValueError(f"line 1 is of {first_line[2:7]}, line 2 of {second_line[2:7]}")
-            model = Satrec.twoline2rv(first_line, second_line)
-        defect = _find_defect({"EPHEMERIS_TYPE": first_line[62].strip() or "0"})
-        yield CatalogEntry(name or str(model.satnum), model.satnum, model, defect)
+            yield _parse_tle_entry(name, first_line, second_line)
 
 
 def read_catalog(path: Path) -> list[CatalogEntry]:

@@ -58,14 +58,14 @@ class Exclusion:
 
 
 def _find_entry_exclusion(
-    entry: CatalogEntry, start_time: datetime, excluded_names: Sequence[re.Pattern[str]]
+    entry: CatalogEntry, decay_time: datetime | None, excluded_names: Sequence[re.Pattern[str]]
 ) -> Exclusion | None:
     if entry.defect:
         return Exclusion(entry, *entry.defect)
     if _DEBRIS_NAME.search(entry.name):
         return Exclusion(entry, "debris", "named as debris or a rocket body")
-    if entry.decay_time and entry.decay_time <= start_time:
-        return Exclusion(entry, "decayed", f"DECAY_DATE is {entry.decay_time:%Y-%m-%d}")
+    if decay_time:
+        return Exclusion(entry, "decayed", f"DECAY_DATE is {decay_time:%Y-%m-%d}")
     for pattern in excluded_names:
         if pattern.search(entry.name):
             reason = "direct_to_cell" if pattern is DIRECT_TO_CELL_NAME else "excluded_name"
@@ -94,14 +94,27 @@ def select_entries(
     exclusions: list[Exclusion],
 ) -> list[CatalogEntry]:
     """Returns the entry of each usable payload that is nearest in time, and excludes the others."""
-    selected: dict[int, CatalogEntry] = {}
+    # A decay date applies to the object, whichever of its entries states it.
+    decay_times = {
+        entry.catalog_number: entry.decay_time
+        for entry in entries
+        if entry.decay_time and entry.decay_time <= start_time
+    }
+    nearest_entries: dict[int, CatalogEntry] = {}
+    selected = []
     for entry in sorted(entries, key=lambda entry: abs(entry.epoch - start_time)):
-        if exclusion := _find_entry_exclusion(entry, start_time, excluded_names):
-            exclusions.append(exclusion)
-        elif (nearest := selected.setdefault(entry.catalog_number, entry)) is not entry:
+        number = entry.catalog_number
+        if entry.defect and entry.defect[0] != "debris":
+            # Only these elements are unusable, so another entry may stand for the object.
+            exclusions.append(Exclusion(entry, *entry.defect))
+        elif (nearest := nearest_entries.setdefault(number, entry)) is not entry:
             detail = f"the elements of {nearest.epoch:%Y-%m-%dT%H:%M:%SZ} take precedence"
             exclusions.append(Exclusion(entry, "duplicate", detail))
-    return _remove_stale_entries(list(selected.values()), start_time, exclusions)
+        elif exclusion := _find_entry_exclusion(entry, decay_times.get(number), excluded_names):
+            exclusions.append(exclusion)
+        else:
+            selected.append(entry)
+    return _remove_stale_entries(selected, start_time, exclusions)
 
 
 def _find_orbit_exclusion(satellite: Satellite) -> Exclusion | None:
