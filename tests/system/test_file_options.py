@@ -101,7 +101,7 @@ def test_submit_uploads_file(tmp_path, weights_file):
     "setting, message",
     [
         ("weights=absent.bin", "routing.weighted.weights: cannot read inputs/absent.bin"),
-        ("weights=3", "routing.weighted.weights: expected file, found 3"),
+        ("weights=3", "routing.weighted.weights: cannot read inputs/3"),
         ('weights=""', "the file option 'weights' is not set"),
         ("note=text", "the file option 'weights' is not set"),
     ],
@@ -109,6 +109,13 @@ def test_submit_uploads_file(tmp_path, weights_file):
 def test_missing_file_is_refused(weights_file, setting, message):
     arguments = ["check", ARGUMENTS[0], f"--set=routing.weighted.{setting}"]
     assert message in run_orbitwarp(*arguments, expected_status=2).stderr
+
+
+def test_number_is_no_file(weights_file):
+    result = run_orbitwarp(
+        "check", ARGUMENTS[0], "--set=routing.weighted={weights=3}", expected_status=2
+    )
+    assert "routing.weighted.weights: expected file, found 3" in result.stderr
 
 
 def test_string_option_that_names_a_file_stays_a_string_with_a_warning(weights_file):
