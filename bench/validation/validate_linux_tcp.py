@@ -19,7 +19,6 @@ from statistics import mean
 from string import Template
 from typing import Any, NamedTuple
 
-from matplotlib.figure import Figure  # type: ignore[import]
 from validation_runs import (
     ORBITWARP,
     VALIDATION_DIRECTORY,
@@ -223,6 +222,9 @@ def compare_case(arguments: Namespace, case: Case) -> Comparison:
 
 
 def save_plot(comparisons: list[Comparison], path: Path) -> None:
+    # Only --plot needs Matplotlib.
+    from matplotlib.figure import Figure  # type: ignore[import]
+
     figure = Figure(figsize=(5, 4), layout="constrained")
     axes = figure.subplots()
     limit_mbps = 1.05 * max(compute_mean_mbps(row.linux) for row in comparisons)
