@@ -177,6 +177,8 @@ def test_cell_capacity_gives_each_group_a_whole_beam(
         "beams.per_satellite=1",
         f"beams.per_cell={per_cell}",
         "handover.scheme=cell_capacity",
+        # After a history, the distant cell can keep a satellite that another cell needs.
+        "handover.steady_start=false",
         f"handover.cell_capacity.terminals_per_beam={terminals_per_beam}",
     )
     beams = run.export_table("beams").query("epoch == 1")
