@@ -34,7 +34,11 @@ file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(test_simulation EXCLUDE_FROM_ALL ${sources})
 target_include_directories(test_simulation PRIVATE .)
 target_link_libraries(test_simulation PRIVATE orbitwarp_cluster GTest::gmock_main)
-add_test(NAME simulation COMMAND test_simulation)
+foreach(shard RANGE 3)
+  add_test(NAME simulation_${shard} COMMAND test_simulation)
+  set_tests_properties(simulation_${shard}
+                       PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 add_dependencies(test_programs test_simulation)
 
 add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.cpp
