@@ -1,16 +1,97 @@
-# Fixed bugs
+# Bugs
+
+The README lists those that are still open.
 
 - [Concurrent submissions with one key destroyed the accepted run](001-concurrent-key.md)
 - [A filtered deletion removed runs that no longer matched](002-delete-by-state.md)
+- [One empty disk gave a grown cluster two leaders](003-two-leaders-after-empty-disk.md)
 - [An old record in etcd overrode the history](004-old-record-overrides-history.md)
 - [Committed time fell after a short cut of the leader](005-committed-time-falls.md)
+- [`fetch` and `--resume` deleted a user's files](006-user-files-deleted.md)
+- [A flipped bit in one etcd member destroyed a run's inputs](007-flipped-bit-in-etcd.md)
+- [One flipped bit made the last copy of the history delete itself](008-history-discarded.md)
+- [A node accepted the data directory of another cluster](009-foreign-data-directory.md)
+- [Members that returned after a forced recovery led a second cluster](010-removed-members-return.md)
+- [A node asked only the etcd members that it knew](011-node-never-finds-etcd.md)
 - [Commit markers were lost together with etcd](012-markers-lost-with-etcd.md)
+- [A majority of empty members restored an outdated etcd](012-stale-member-restored.md)
 - [A failed recomputation replaced the end state](013-recomputation-replaces-end-state.md)
+- [A corrupt copy on a read-only disk counted as intact](014-corrupt-copy-counted.md)
 - [A drain returned while output had one other copy](014-drain-with-one-copy.md)
 - [An argument in brackets was parsed as a list](015-bracketed-argument.md)
+- [`fetch` replaced another run with the same inputs](016-fetch-replaces-other-run.md)
 - [Ended runs of an earlier model version were never recomputed](017-earlier-runs-not-recomputed.md)
+- [Two writers without a shared `flock` deleted each other's objects](018-two-writers.md)
+- [An episode whose `output` was a mount point was deleted](019-episode-at-mount-point.md)
+- [A plugin ran with the constants of another plugin, or with the functions of the program](020-plugin-symbols.md)
+- [Only two handover schemes started in steady state](021-steady-start-by-name.md)
+- [Goodput exceeded the link rate, and one delayed flow decided it](022-goodput.md)
 - [An empty option value consumed the next argument](023-empty-option-value.md)
+- [CSV input lost or misread sites](024-csv-misread.md)
+- [A run directory ignored or refused a file that `--set` named](025-run-directory-overrides.md)
+- [Sums of delays overflowed, depending on the process count](026-delay-sums.md)
+- [Saving a nested optional changed it](027-nested-optional.md)
+- [`cell_capacity` left satellites that it should have kept](028-cell-capacity-handovers.md)
+- [`make_before_break` left terminals unserved under satellites that were not full](029-make-before-break-capacity.md)
+- [Load-aware routing divided one epoch's bytes by another's rate](030-load-of-another-epoch.md)
+- [One lost message left a restarted link_state router without routes](031-lost-database-request.md)
+- [The simulator's cap on route revisions decided the ranking of schemes](032-deferred-revisions.md)
+- [`compare` merged different scenarios, and split equal ones](033-variant-identity.md)
+- [The report compared different seeds](034-report-unpaired-seeds.md)
+- [`compare` mixed two simulated times](035-stale-statistics.md)
+- [`compare`, `explain` and `run DIR` used corrupt inputs](036-corrupt-inputs.md)
+- [A sweep adopted a foreign run, and `compare` omitted runs](037-foreign-and-omitted-runs.md)
+- [The report drew a route that no packet takes](040-dashed-path.md)
+- [mesh left a satellite isolated that it could join](041-mesh-isolated-satellite.md)
+- [A terrestrial link's bytes counted for only one of its gateways](042-terrestrial-bytes.md)
+- [TCP misread long round trips, and rtt_ns omitted samples](043-tcp-timestamps.md)
+- [A visible secondary satellite moved a terminal forward in the order of choice](044-terminal-order.md)
 - [Numeric options were read as octal, or as 0 when empty](045-octal-and-empty-numbers.md)
+- [The sticky column covered leading digits](046-sticky-column.md)
+- [TCP misses the tolerance of its validation in two cases (open)](047-tcp-against-linux.md)
+- [Reading `np_random` discarded the configured seed](049-np-random-seed.md)
+- [One node with a bad disk attracted every run, and failed or halted it](060-local-faults.md)
+- [A long exception message blocked the scheduler](063-long-failure-reason.md)
+- [A partial or one-way partition failed a run, or restarted it without end](065-partial-partitions.md)
+- [A disk error on the first node failed every command](066-disk-error-on-first-node.md)
 - [A new leader retried an outdated marker without end](067-marker-adoption-hangs.md)
+- [The removal of lost nodes never ended](068-removal-of-lost-nodes-hangs.md)
+- [`fetch` of a running run never succeeded on a slow link](070-fetch-of-running-run.md)
+- [A run failed at a checkpoint once a site had 48 MiB of state](071-large-snapshots.md)
+- [A run with many epochs hung while it computed stats/](072-index-cache.md)
+- [A run failed if one machine loaded the scenario later than another](073-slow-start.md)
+- [A frozen worker, or one that exited with status 0, left its run `running`](075-frozen-worker.md)
+- [A waiting run stayed bound to one node](076-stale-next-layout.md)
+- [Python hung if its standard error was not writable](078-python-broken-stderr.md)
+- [A plugin that always crashed restarted once per epoch](079-crash-restart-count.md)
+- [`throw "text"` in a plugin aborted the program](079-plugin-exception-types.md)
+- [`run` failed in a directory whose name is not UTF-8](081-path-not-utf8.md)
+- [Starved etcd members made `status` fail and changed the leader](082-starved-etcd.md)
+- [New addresses ended the quorum, and a second process took a node's name](083-addresses-and-duplicate-names.md)
+- [Copying over a plugin crashed the command that used it](084-plugin-overwritten.md)
+- [A sweep could not be continued, or repeated a finished run](100-sweep-continuation.md)
+- [Concurrent commands lost changes of the cluster file](101-concurrent-cluster-file-changes.md)
 - [Concurrent drains left one active node](101-concurrent-drains.md)
 - [A delayed submission recreated a deleted run](102-delayed-submission.md)
+- [A recomputation ignored priorities and `cancel`](103-recomputation-priority.md)
+- [An emptied or removed `history.db` was not rebuilt](104-emptied-history.md)
+- [`fetch` did not repair a corrupt manifest](104-fetched-manifest.md)
+- [A plugin's standard output corrupted the results of commands](105-plugin-standard-output.md)
+- [One unusual TLE refused the whole catalog](106-unusual-tle.md)
+- [Settings without an effect gave no warning, and two forms of `--set` were refused](107-settings-without-effect.md)
+- [The Python package raised undocumented exception types](108-python-error-types.md)
+- [A temporary file stayed in `stats/`](109-temporary-file-in-stats.md)
+- [A report had 39 MB, and three faults in its charts](110-report-size-and-charts.md)
+- [pandas 3 and setuptools 84 changed results or warned](111-newer-python-packages.md)
+- [Two of three nodes do not restart a cluster by themselves](113-restart-needs-three-members.md)
+- [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
+- [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
+- [A confirmed deletion was on one disk only](deletion-on-one-disk.md)
+- [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
+- [A follower reported an earlier time from a restored etcd](follower-trusts-restored-etcd.md)
+- [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
+- [One node's error in a recomputation made a finished run lost for good](recomputation-error-is-permanent.md)
+- [A removal dropped healthy etcd members, or waited for a dead successor](removal-chooses-wrong-members.md)
+- [`replace-credentials` could leave no key, or one that the nodes cannot read](replaced-credentials-unreadable.md)
+- [Short terms of the leader never scrubbed the oldest runs](scrub-restarts-with-newest-run.md)
+- [`vary` took a string as a list of characters](vary-string.md)
