@@ -9,37 +9,16 @@
 #include "base/errors.h"
 #include "base/parallel.h"
 #include "base/standard_streams.h"
-#include "storage/manifest.h"
 #include "study/comparison_export.h"
 #include "study/comparison_file.h"
 #include "study/comparison_table.h"
 #include "study/report/report.h"
-#include "study/sweep/sweep_plan.h"
+#include "study/run_listing.h"
 
 namespace orbitwarp {
 namespace {
 
 using std::filesystem::path;
-
-bool is_run_directory(const path& directory) { return exists(directory / kManifestFileName); }
-
-/// For a sweep, the result includes the runs that have not started.
-std::vector<path> list_run_directories(const path& directory) {
-  if (!is_directory(directory)) throw InputError("{} is not a directory", directory.string());
-  if (is_run_directory(directory)) return {directory};
-  std::vector<path> children;
-  for (const SweepRun& run : read_sweep_plan(directory).runs)
-    children.push_back(directory / run.name);
-  if (!children.empty()) return children;
-
-  std::ranges::copy_if(std::filesystem::directory_iterator(directory), std::back_inserter(children),
-                       is_run_directory);
-  if (children.empty()) {
-    throw InputError("{} is neither a run directory nor the parent of one", directory.string());
-  }
-  std::ranges::sort(children);
-  return children;
-}
 
 std::vector<RunMetrics> read_runs(const std::vector<path>& paths) {
   std::vector<RunMetrics> runs;

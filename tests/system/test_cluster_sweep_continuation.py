@@ -20,7 +20,6 @@ def list_run_ids(cluster):
     return {run["id"] for run in json.loads(cluster.run_command("status", "--json").stdout)}
 
 
-@pytest.mark.xfail(reason="a run that finds the queue full fails instead of waiting")
 def test_sweep_waits_for_room_in_the_queue(cluster, tmp_path):
     cluster.stop_nodes()
     lines = [line for line in cluster.file.read_text().splitlines() if "max_unfinished" not in line]

@@ -93,7 +93,6 @@ def test_run_refuses_the_directory_of_a_sweep(tmp_path):
     assert "holds a sweep" in run_orbitwarp(*arguments, expected_status=2).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="compare omits runs that were added to a sweep")
 def test_runs_beside_and_within_a_sweep_are_compared(finished_sweep, tmp_path):
     run_sweep(tmp_path)
     shutil.copytree(next(finished_sweep.glob("02-*-seed1")), tmp_path / "sweep/added")

@@ -5,6 +5,7 @@
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "cluster/leader/records/marker_adoption.h"
+#include "cluster/rpc/queue_full_error.h"
 #include "metadata/member_state.h"
 #include "storage/object_file.h"
 
@@ -165,7 +166,7 @@ std::shared_ptr<const std::string> Leader::reserve_queue_slot(const std::string&
   }
   const std::uint32_t limit = host_.cluster.max_unfinished_runs;
   if (unfinished_ids.size() > limit)
-    throw Error("the queue is full: it holds the limit of {} unfinished runs", limit);
+    throw QueueFullError("the queue is full: it holds the limit of {} unfinished runs", limit);
   auto reservation = std::make_shared<const std::string>(run_id);
   pending_run_ids_.push_back(reservation);
   return reservation;
