@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RangeBoundaries, segment_epochs, dense_first_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, options,
                                    model_version, input_directory, object_directory,
                                    credentials_directory, action_file, range_boundaries,
-                                   first_epoch, end_epoch, checkpoints, statistics)
+                                   retains_agents, first_epoch, end_epoch, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected)

@@ -3,6 +3,8 @@
 #include <array>
 
 #include "base/temporary_directory.h"
+#include "orbitwarp/distributed.h"
+#include "plan/registry/scheme_registry.h"
 #include "plugins/run_difference.h"
 #include "run/local_run.h"
 
@@ -17,14 +19,18 @@ struct Layout {
   PartitionMode partition;
   bool restarts_every_epoch;
   std::string_view description;
+  /// Every other layout resets the undeclared members of an agent at each epoch boundary.
+  bool retains_agents = false;
 };
 
 /// The first is the reference.
-constexpr std::array<Layout, 3> kLayouts = {{
+constexpr std::array<Layout, 4> kLayouts = {{
     {1, SyncMode::kAuto, PartitionMode::kDynamic, false, "process"},
     {2, SyncMode::kWindow, PartitionMode::kDynamic, true,
      "processes with a restart at every epoch"},
     {5, SyncMode::kNullMessage, PartitionMode::kRandom, false, "processes with random migration"},
+    {1, SyncMode::kAuto, PartitionMode::kDynamic, false,
+     "process whose agents keep their undeclared members", true},
 }};
 
 LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
@@ -43,6 +49,13 @@ LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
   return load_with_default(fmt::format("output.hop_sample={}", hop_sample));
 }
 
+bool has_agents(const Scenario& scenario) {
+  const auto instance =
+      SchemeRegistry(scenario.plugins)
+          .create_scheme<RoutingScheme>(scenario.routing.scheme, scenario.routing.options);
+  return dynamic_cast<const DistributedScheme*>(instance.scheme.get()) != nullptr;
+}
+
 void run_on_layout(const LoadedScenario& loaded, const Layout& layout,
                    const std::filesystem::path& output_directory, const StatusObserver& observer) {
   const Epoch epoch_count = loaded.scenario.get_epoch_count();
@@ -53,7 +66,8 @@ void run_on_layout(const LoadedScenario& loaded, const Layout& layout,
                      .options = {.process_count = layout.process_count,
                                  .execution = {.sync = layout.sync, .partition = layout.partition}},
                      .resume = true,
-                     .end_epoch = end},
+                     .end_epoch = end,
+                     .retains_agents = layout.retains_agents},
                     observer);
     if (status.committed_ns < loaded.scenario.get_boundary_ns(end))
       throw Error("the test was interrupted");
@@ -70,6 +84,7 @@ void check_determinism(const DeterminismCheckRequest& request, const StatusObser
   const TemporaryDirectory directory;
   for (std::size_t index = 0; index < kLayouts.size(); ++index) {
     Layout layout = kLayouts[index];
+    if (layout.retains_agents && !has_agents(loaded.scenario)) continue;
     layout.process_count = std::min(layout.process_count, loaded.scenario.get_satellite_count());
     fmt::print(stderr, "running {} epochs on {} {}\n", epoch_count, layout.process_count,
                layout.description);
@@ -81,8 +96,10 @@ void check_determinism(const DeterminismCheckRequest& request, const StatusObser
       throw Error(
           "the result on {} {} differs from that on 1 process, first in\n{}\n"
           "A scheme must keep its state in declare_state or in its node state, and take "
-          "random numbers from create_random_stream.",
-          layout.process_count, layout.description, *difference);
+          "random numbers from create_random_stream.{}",
+          layout.process_count, layout.description, *difference,
+          layout.retains_agents ? " An agent must declare a member, or reset it in begin_epoch."
+                                : "");
     }
   }
 }

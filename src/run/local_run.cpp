@@ -83,6 +83,7 @@ class LocalRun {
       : scenario_(loaded.scenario),
         options_(request.options.execution),
         action_file_(request.action_file),
+        retains_agents_(request.retains_agents),
         observer_(observer),
         end_epoch_(request.end_epoch.value_or(scenario_.get_epoch_count())),
         layout_(choose_local_layout(loaded.scenario, request.options)),
@@ -138,6 +139,7 @@ class LocalRun {
                          .input_directory = directory_.get_input_directory(),
                          .object_directory = directory_.get_object_directory(),
                          .action_file = action_file_,
+                         .retains_agents = retains_agents_,
                          .first_epoch = manifest_.get_end_epoch(),
                          .end_epoch = end_epoch_,
                          .checkpoints = manifest_.checkpoints,
@@ -190,6 +192,7 @@ class LocalRun {
   const Scenario& scenario_;
   const ExecutionOptions options_;
   const std::filesystem::path action_file_;
+  const bool retains_agents_;
   const StatusObserver& observer_;
   const Epoch end_epoch_;
   const LocalLayout layout_;

@@ -2,7 +2,7 @@
 
 import pytest
 from plugin_projects import build_library
-from program import run_orbitwarp
+from program import REPOSITORY, run_orbitwarp
 
 SOURCE = """
 #include <orbitwarp/distributed.h>
@@ -61,5 +61,20 @@ def test_correct_agent_passes(command):
 
 
 def test_difference_in_control_packets_alone_is_found(command):
-    result = run_orbitwarp(*command, "--set=routing.faulty.fault=control_packets", expected_status=1)
+    setting = "--set=routing.faulty.fault=control_packets"
+    result = run_orbitwarp(*command, setting, expected_status=1)
     assert "epoch 2, the control packets" in result.stderr
+
+
+def test_undeclared_member_is_found(command):
+    setting = "--set=routing.faulty.fault=undeclared_member"
+    error = run_orbitwarp(*command, setting, expected_status=1).stderr
+    assert "keep their undeclared members differs" in error and "epoch 1, node" in error
+
+
+@pytest.mark.parametrize("scheme", ["elb", "fast_reroute", "geographic", "link_state"])
+def test_built_in_agents_pass(scheme):
+    scenario = REPOSITORY / "tests/samples/udp-checkpoint-v3/input/scenario.toml"
+    failure = "--set=failures=[{laser_fraction=0.1, start_s=0.9, stop_s=1.9, detection_s=0.05}]"
+    result = run_orbitwarp("plugin", "test", scenario, f"--set=routing.scheme={scheme}", failure)
+    assert "undeclared members" in result.stderr
