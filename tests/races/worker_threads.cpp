@@ -10,7 +10,7 @@
 namespace orbitwarp {
 
 WorkerPool::WorkerPool(const MachineContext& machine)
-    : machine_(machine), message_arena_(sizeof(WorkerError), Arena::Sharing::kPrivate) {}
+    : machine_(machine), message_arena_(sizeof(WorkerResult), Arena::Sharing::kPrivate) {}
 
 WorkerPool::~WorkerPool() = default;
 
@@ -26,7 +26,6 @@ WorkersStarted WorkerPool::get_process_ids() const { return {process_ids_}; }
 // NOLINTBEGIN(readability-convert-member-functions-to-static)
 std::optional<MachineFailed> WorkerPool::poll_workers() { return std::nullopt; }
 
-std::vector<int> WorkerPool::find_stopped_workers() const { return {}; }
 // NOLINTEND(readability-convert-member-functions-to-static)
 
 }  // namespace orbitwarp
