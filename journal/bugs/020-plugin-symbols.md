@@ -15,3 +15,6 @@ that omits a source file is refused.
 a shared library that it links cannot call back into it by a symbol's name.
 
 **Tests.** `test_plugin_isolation.py`.
+
+An independent model-run test of this fix found that a plugin with a static C++ runtime aborted at any exception, because its own `__cxa_throw` had become
+local too. The symbols of the exception runtime now stay global (`test_exception_of_a_plugin_with_a_static_runtime_is_reported`).

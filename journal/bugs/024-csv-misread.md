@@ -19,3 +19,6 @@ and so `--resume` and sweeps, unchanged.
 **Cost.** A title row with numbers in the columns of the coordinates, or a site named `Mean`, is refused and needs an edit.
 
 **Tests.** `csv_layout_test.cpp`.
+
+An independent model-run test of this fix found that a tab before each comma made the tab the delimiter, so that `,48` read as 0.48. A field that starts
+with a comma no longer counts for a delimiter (`TabBeforeACommaIsPadding`).

@@ -61,9 +61,9 @@ RowKind classify_row(const std::vector<std::string>& fields,
   RowKind kind = RowKind::kNames;
   for (const std::string& column : get_needed_columns(schema)) {
     const std::size_t index = std::ranges::find(columns, column) - columns.begin();
-    // A final comma is the delimiter, before padding with tabs.
+    // A comma at either end is the delimiter, next to padding with tabs.
     if (index >= std::min(fields.size(), columns.size()) || fields[index].empty() ||
-        fields[index].ends_with(','))
+        fields[index].starts_with(',') || fields[index].ends_with(','))
       return RowKind::kInvalid;
     if (column == "source" || column == "destination") continue;
     if (!is_number(fields[index])) return RowKind::kInvalid;

@@ -32,6 +32,12 @@ Elf64_Shdr find_dynamic_symbol_table(ByteView library, const Elf64_Ehdr& header)
   throw Error("the file has no .dynsym section, expected a shared library with section headers");
 }
 
+/// A statically linked C++ runtime must still throw and catch through the program's.
+bool belongs_to_exception_runtime(ByteView symbol_name) {
+  return symbol_name.starts_with("__cxa_") || symbol_name.starts_with("__gxx_") ||
+         symbol_name.starts_with("_ZTVN10__cxxabiv1");
+}
+
 }  // namespace
 
 Bytes localize_defined_symbols(Bytes library) {
@@ -45,9 +51,13 @@ Bytes localize_defined_symbols(Bytes library) {
     validate_range(library, segment.p_offset, segment.p_filesz);
   }
   const Elf64_Shdr table = find_dynamic_symbol_table(library, header);
+  const auto names = read_record<Elf64_Shdr>(library, header.e_shoff, table.sh_link);
   for (std::size_t index = 0; index < table.sh_size / sizeof(Elf64_Sym); ++index) {
     const auto symbol = read_record<Elf64_Sym>(library, table.sh_offset, index);
-    if (symbol.st_shndx == SHN_UNDEF) continue;
+    validate_range(library, names.sh_offset, symbol.st_name);
+    if (symbol.st_shndx == SHN_UNDEF ||
+        belongs_to_exception_runtime(ByteView(library).substr(names.sh_offset + symbol.st_name)))
+      continue;
     library[table.sh_offset + index * sizeof(Elf64_Sym) + offsetof(Elf64_Sym, st_info)] =
         ELF64_ST_INFO(STB_LOCAL, ELF64_ST_TYPE(symbol.st_info));
   }

@@ -4,7 +4,7 @@ import os
 import re
 
 import pytest
-from plugin_projects import build_library
+from plugin_projects import build_library, build_new_plugin
 from program import run_orbitwarp
 
 SOURCE = """
@@ -75,3 +75,14 @@ def test_exception_is_reported_with_its_context(tmp_path, variable, message):
             env=os.environ | {"THROWS_TEXT": "", "THROWS_STRUCT": "", variable: function},
         ).stderr
         assert re.search(f"{context}: {message}", error), error
+
+
+@pytest.mark.release_only
+def test_exception_of_a_plugin_with_a_static_runtime_is_reported(tmp_path):
+    signature = "plan_routes(RoutingContext& context) override {"
+    statement = 'if (context.get_epoch() == 0) throw std::runtime_error("no table");'
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LDFLAGS", "-static-libstdc++ -static-libgcc")
+        scenario = build_new_plugin(tmp_path, "routing", [(signature, signature + statement)])
+    result = run_orbitwarp("run", scenario, f"--output={tmp_path}/run", expected_status=1)
+    assert "in epoch 0: no table" in result.stderr

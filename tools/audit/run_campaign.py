@@ -142,6 +142,10 @@ def main() -> int:
     faults = CAMPAIGNS[options.campaign]
     for inject_fault in injector.random.sample(faults, len(faults)):
         inject_fault(injector)
+        # A deliberately broken build need not become healthy while new runs keep arriving.
+        for failpoint in options.failpoint:
+            for node in cluster.nodes.values():
+                (node.failpoint_directory / failpoint).unlink(missing_ok=True)
         cluster.wait_until_healthy()
     recorder.terminate()
     return recorder.wait()

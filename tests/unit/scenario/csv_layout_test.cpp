@@ -83,6 +83,13 @@ TEST_F(CsvLayoutTest, StatedColumnsFindTheDelimiterBesideDecimalCommas) {
               ElementsAre(FieldsAre(_, 48, 2.25, 0, 0, 0)));
 }
 
+TEST_F(CsvLayoutTest, TabBeforeACommaIsPadding) {
+  write_input("sites.csv", "Paris\t,48\t,2\n");
+  EXPECT_THAT(load_inputs({"gateways.file=sites.csv", "gateways.columns=['name', 'lat', 'lon']"})
+                  .scenario.gateways.sites,
+              ElementsAre(FieldsAre("Paris", 48, 2, 0, 0, 0)));
+}
+
 TEST_F(CsvLayoutTest, SummaryRowIsRefusedWithItsLine) {
   for (const std::string label :
        {"Total:", "TOTALS", "Mean", "Sub-total", "Avg.", "Sum (1 site)"}) {
