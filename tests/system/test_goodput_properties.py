@@ -163,3 +163,23 @@ def test_step_counts_the_segments_that_arrive_in_it(tmp_path, uplink_mbps, epoch
             assert 0.8 < share <= 1.01
     finally:
         environment.close()
+
+
+@pytest.mark.xfail(
+    reason="the goodput of a short burst can be capped at the rate of a link that it did not use",
+    strict=True,
+)
+def test_goodput_does_not_depend_on_the_rate_of_absent_lasers(tmp_path):
+    ground = {"count": 20, "uplink_mbps": 1000, "downlink_mbps": 1000, "min_elevation_deg": 5}
+    burst = {"name": "burst", "pattern": "from_gateway", "flows": 50, "rate_pps": 25, "stop_s": 1}
+    shell = {"altitude_km": 35786, "inclination_deg": 0, "planes": 1, "satellites_per_plane": 6}
+    settings = {"duration_s": 15, "shells": [shell], "gateways": ground, "terminals": ground}
+    goodputs_bps = []
+    for rate_mbps in (1000, 10.5):
+        lasers = {"topology": "none", "rate_mbps": rate_mbps}
+        traffic = [burst | {"arrivals": "periodic"}]
+        summary = run_scenario(
+            tmp_path / str(rate_mbps), settings | {"lasers": lasers, "traffic": traffic}
+        )
+        goodputs_bps.append(summary["total"]["goodput_bps"])
+    assert goodputs_bps[1] == goodputs_bps[0] > 10.5e6
