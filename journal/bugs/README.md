@@ -41,6 +41,7 @@ The README lists those that are still open.
 - [`compare` mixed two simulated times](035-stale-statistics.md)
 - [`compare`, `explain` and `run DIR` used corrupt inputs](036-corrupt-inputs.md)
 - [A sweep adopted a foreign run, and `compare` omitted runs](037-foreign-and-omitted-runs.md)
+- [`plugin test` passed agents that were not deterministic or lost state](039-plugin-test-blind-spots.md)
 - [The report drew a route that no packet takes](040-dashed-path.md)
 - [mesh left a satellite isolated that it could join](041-mesh-isolated-satellite.md)
 - [A terrestrial link's bytes counted for only one of its gateways](042-terrestrial-bytes.md)
@@ -56,6 +57,7 @@ The README lists those that are still open.
 - [A disk error on the first node failed every command](066-disk-error-on-first-node.md)
 - [A new leader retried an outdated marker without end](067-marker-adoption-hangs.md)
 - [The removal of lost nodes never ended](068-removal-of-lost-nodes-hangs.md)
+- [A cluster did not restart after `remove` and `undrain`](069-undrain-omits-cluster-file.md)
 - [`fetch` of a running run never succeeded on a slow link](070-fetch-of-running-run.md)
 - [A run failed at a checkpoint once a site had 48 MiB of state](071-large-snapshots.md)
 - [A run with many epochs hung while it computed stats/](072-index-cache.md)
@@ -83,6 +85,7 @@ The README lists those that are still open.
 - [A temporary file stayed in `stats/`](109-temporary-file-in-stats.md)
 - [A report had 39 MB, and three faults in its charts](110-report-size-and-charts.md)
 - [pandas 3 and setuptools 84 changed results or warned](111-newer-python-packages.md)
+- [Documents contradicted the program](112-contradicting-documents.md)
 - [Two of three nodes do not restart a cluster by themselves](113-restart-needs-three-members.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
 - [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
