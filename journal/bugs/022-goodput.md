@@ -29,6 +29,10 @@ can be below. If a link rate of the scenario lies between the two, it is the res
 **Limits.** The bound uses nominal rates, not those of `rate_by_elevation` or of a cell. A step of `Environment` has no such bound: its value is what arrived in
 the epoch, which can exceed the link by the change of the bytes in flight.
 
+**A regression**, found by an independent model-run test of this fix: a burst of 118 Mbit/s was reported as 100, the default rate of lasers that did not exist.
+A rate now bounds the result only if some transmitter was busy for as long as the bytes take at that rate, by the sum of the epochs' peak utilizations. If other traffic keeps a link
+that busy, an unrelated rate can still lower a short burst, by at most the share of the delay in its interval.
+
 **Cost.** Statistics objects and `stats/` have version 4. A flow's statistics grow from 144 to 160 bytes. A delivery after `stop_s` and a segment behind a gap
 each cost a map lookup. Earlier runs get the new value from their traces.
 

@@ -111,7 +111,8 @@ TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table) {
 }
 
 Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
-                        std::size_t first_table, std::size_t end_table, TimeNs end_ns) {
+                        std::size_t first_table, std::size_t end_table, TimeNs end_ns,
+                        double max_busy_ns) {
   Arrivals arrivals;
   for (std::size_t table = first_table; table < end_table; ++table)
     arrivals.add_table(catalog, statistics, table, end_ns);
@@ -151,8 +152,10 @@ Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
   add_interval(first_end_ns, later_bytes);
 
   double rate_bps = compute_rate_bps(bytes, active_ns);
+  // A slower link would have been busy for longer than any was.
+  min_link_rate_bps = std::max(min_link_rate_bps, 8.0 * bytes * kSecond / max_busy_ns);
   // A rounding error must not exclude a link that was busy all the time.
-  const auto link_rate_bps = find_link_rate_bps(catalog, arrivals, min_link_rate_bps * (1 - 1e-12));
+  const auto link_rate_bps = find_link_rate_bps(catalog, arrivals, min_link_rate_bps * (1 - 1e-9));
   if (link_rate_bps && rate_bps > *link_rate_bps) {
     rate_bps = *link_rate_bps;
     active_ns =

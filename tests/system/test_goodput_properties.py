@@ -165,10 +165,6 @@ def test_step_counts_the_segments_that_arrive_in_it(tmp_path, uplink_mbps, epoch
         environment.close()
 
 
-@pytest.mark.xfail(
-    reason="the goodput of a short burst can be capped at the rate of a link that it did not use",
-    strict=True,
-)
 def test_goodput_does_not_depend_on_the_rate_of_absent_lasers(tmp_path):
     ground = {"count": 20, "uplink_mbps": 1000, "downlink_mbps": 1000, "min_elevation_deg": 5}
     burst = {"name": "burst", "pattern": "from_gateway", "flows": 50, "rate_pps": 25, "stop_s": 1}
