@@ -50,6 +50,7 @@ struct DetailedVariant {
 std::vector<const RunMetrics*> select_runs(const Variant& variant,
                                            const std::set<std::uint64_t>& seeds) {
   std::vector<const RunMetrics*> runs;
+  runs.reserve(variant.runs.size());
   for (const RunMetrics& run : variant.runs) runs.push_back(&run);
   const auto is_excluded = [&](const RunMetrics* run) { return !seeds.contains(run->seed); };
   if (!std::ranges::all_of(runs, is_excluded)) std::erase_if(runs, is_excluded);
