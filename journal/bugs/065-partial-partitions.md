@@ -10,6 +10,9 @@ checkpoint got the run again and again.
 **Fix.** The probe goes both ways. A failed start makes [runs avoid the node](060-local-faults.md). A lost connection that no probe explains
 does not count as a crash at first: the run changes its nodes, and from the fourth loss on halves its machines.
 
+**Still open.** With blocked run ports, a very long run on two machines failed after 17 generations without shrinking. Its disk estimate probably did not
+fit one node. Such a run should halt instead of counting crashes.
+
 **Cost.** A run that shrank in this way keeps its machine count until it ends or the leader changes.
 
 **Tests.** `RunLeavesALinkThatIsCutInEitherDirection`, `RunShrinksToOneMachineIfNoMachinesCanConnect`, `EachLocalFaultTest`.
