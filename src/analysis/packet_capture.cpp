@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
 
+#include <queue>
+
 #include "base/byte_stream.h"
 
 namespace orbitwarp {
@@ -27,11 +29,23 @@ struct PcapFileHeader {
   std::uint32_t link_type = 101;
 };
 
-/// The packets from one end of a flow, with their TCP headers. Their ids order them by creation.
+struct CapturedPacket {
+  PacketRecord record;
+  /// Only for a TCP flow.
+  TcpHeaderRecord tcp_header;
+
+  bool operator>(const CapturedPacket& other) const {
+    return std::pair(record.created_ns, record.packet) >
+           std::pair(other.record.created_ns, other.record.packet);
+  }
+};
+
+/// The packets from one end of a flow, with their TCP headers, in the order of their ids.
 class SenderCursor {
  public:
   SenderCursor(const RunReader& reader, const ExportFilter& filter, unsigned direction)
-      : filter_(filter),
+      : catalog_(reader.get_catalog()),
+        filter_(filter),
         direction_(direction),
         packets_(reader.read_rows<PacketRecord>(filter.get_epochs(reader), filter.get_flows())),
         headers_(reader.read_rows<TcpHeaderRecord>(filter.get_epochs(reader), filter.get_flows())) {
@@ -41,6 +55,16 @@ class SenderCursor {
   bool has_packet() const { return packets_.has_row(); }
   const PacketRecord& get_packet() const { return packets_.get_row(); }
 
+  CapturedPacket take_packet() {
+    CapturedPacket packet{.record = get_packet()};
+    if (catalog_.traffic[catalog_.flows[packet.record.flow].table].protocol == Protocol::kTcp)
+      packet.tcp_header = find_tcp_header();
+    packets_.advance();
+    skip_other_packets();
+    return packet;
+  }
+
+ private:
   const TcpHeaderRecord& find_tcp_header() {
     const PacketRecord& packet = get_packet();
     while (headers_.has_row() && headers_.get_row().packet < packet.packet) headers_.advance();
@@ -50,12 +74,6 @@ class SenderCursor {
     return headers_.get_row();
   }
 
-  void advance() {
-    packets_.advance();
-    skip_other_packets();
-  }
-
- private:
   void skip_other_packets() {
     while (has_packet() && (get_packet().packet % 2 != direction_ ||
                             !filter_.includes_time(get_packet().ended_ns))) {
@@ -63,6 +81,7 @@ class SenderCursor {
     }
   }
 
+  const Scenario& catalog_;
   const ExportFilter& filter_;
   unsigned direction_;
   RowCursor<PacketRecord> packets_;
@@ -133,8 +152,8 @@ tcphdr make_tcp_header(const iphdr& ip, const TcpHeaderRecord& record) {
   return tcp;
 }
 
-void append_packet(const Scenario& catalog, SenderCursor& sender, Bytes& output) {
-  const PacketRecord& packet = sender.get_packet();
+void append_packet(const Scenario& catalog, const CapturedPacket& captured, Bytes& output) {
+  const PacketRecord& packet = captured.record;
   const Flow& flow = catalog.flows[packet.flow];
   const Protocol protocol = catalog.traffic[flow.table].protocol;
   append_value<std::uint32_t>(output, packet.created_ns / kSecond);
@@ -153,7 +172,7 @@ void append_packet(const Scenario& catalog, SenderCursor& sender, Bytes& output)
       append_value(output, make_icmp_header(packet));
       break;
     case Protocol::kTcp:
-      append_value(output, make_tcp_header(ip, sender.find_tcp_header()));
+      append_value(output, make_tcp_header(ip, captured.tcp_header));
       break;
   }
   output.resize(end_offset);
@@ -163,17 +182,31 @@ void append_packet(const Scenario& catalog, SenderCursor& sender, Bytes& output)
 
 void write_packet_capture(const RunReader& reader, const ExportFilter& filter,
                           const ByteSink& sink) {
+  const Scenario& catalog = reader.get_catalog();
+  const bool is_ping =
+      catalog.traffic[catalog.flows[*filter.flow].table].protocol == Protocol::kPing;
   SenderCursor source(reader, filter, 0);
   SenderCursor destination(reader, filter, 1);
   Bytes output;
   append_value(output, PcapFileHeader{});
-  while (source.has_packet() || destination.has_packet()) {
-    const bool is_source_next = !destination.has_packet() ||
-                                (source.has_packet() && source.get_packet().created_ns <=
-                                                            destination.get_packet().created_ns);
-    SenderCursor& sender = is_source_next ? source : destination;
-    append_packet(reader.get_catalog(), sender, output);
-    sender.advance();
+  // The source's ids order its packets by creation. An echo has the id of its request plus 1, so
+  // echoes are reordered with their requests, but none precedes a request with a lower id.
+  std::priority_queue<CapturedPacket, std::vector<CapturedPacket>, std::greater<>> replies;
+  const auto may_reply_be_next = [&] {
+    if (!source.has_packet()) return true;
+    const PacketRecord& reply = destination.get_packet();
+    return is_ping ? reply.packet < source.get_packet().packet
+                   : reply.created_ns < source.get_packet().created_ns;
+  };
+  while (source.has_packet() || destination.has_packet() || !replies.empty()) {
+    while (destination.has_packet() && may_reply_be_next()) replies.push(destination.take_packet());
+    if (source.has_packet() &&
+        (replies.empty() || source.get_packet().created_ns <= replies.top().record.created_ns)) {
+      append_packet(catalog, source.take_packet(), output);
+    } else {
+      append_packet(catalog, replies.top(), output);
+      replies.pop();
+    }
     if (output.size() >= kFlushBytes) sink(std::exchange(output, {}));
   }
   sink(output);
