@@ -1,1 +1,1 @@
-orbitwarp_add_module(analysis orbitwarp_orbit orbitwarp_results)
+orbitwarp_add_module(analysis orbitwarp_plan orbitwarp_results orbitwarp_run)

@@ -32,37 +32,64 @@ std::optional<DowntimeId> DowntimeIndex::find_node_failure(NodeId node, TimeNs f
 
 std::optional<DowntimeId> DowntimeIndex::find_link_failure(NodeId node, NodeId neighbor,
                                                            TimeNs from_ns, TimeNs to_ns) const {
+  std::optional<DowntimeId> id;
   for (const Downtime* failure : links_.list_failures(node, neighbor)) {
-    if (failure->start_ns <= to_ns && from_ns < failure->stop_ns)
-      return failure - scenario_.failures.data();
+    if (std::max(failure->start_ns, from_ns) > to_ns || from_ns >= failure->stop_ns) continue;
+    id = failure - scenario_.failures.data();
+    from_ns = failure->stop_ns;
   }
-  return std::nullopt;
+  return id;
 }
 
 std::vector<DowntimeId> DowntimeIndex::list_failures(NodeId node, NodeId neighbor) const {
   std::vector<DowntimeId> ids;
   for (DowntimeId id = 0; is_failure(id); ++id) {
-    const Downtime& failure = get_table(id);
-    if (std::ranges::binary_search(failure.nodes, node) ||
-        std::ranges::binary_search(failure.nodes, neighbor) ||
-        links_.includes_link(failure, node, neighbor)) {
-      ids.push_back(id);
-    }
+    if (includes_link_or_end(id, node, neighbor)) ids.push_back(id);
   }
   return ids;
 }
 
 std::optional<DowntimeId> DowntimeIndex::find_exclusion(NodeId node, Epoch epoch) const {
   for (DowntimeId id = 0; id < count_tables(); ++id) {
-    const Downtime& table = get_table(id);
-    const TimeNs start_ns = scenario_.get_boundary_ns(epoch);
-    const TimeNs end_ns = scenario_.get_boundary_ns(epoch + 1);
-    const bool covers_epoch =
-        is_failure(id) ? table.is_detected(start_ns)
-                       : std::max(table.start_ns, start_ns) < std::min(table.stop_ns, end_ns);
-    if (covers_epoch && std::ranges::binary_search(table.nodes, node)) return id;
+    if (covers_epoch(id, epoch) && std::ranges::binary_search(get_table(id).nodes, node)) return id;
   }
   return std::nullopt;
+}
+
+std::optional<DowntimeId> DowntimeIndex::find_link_exclusion(NodeId node, NodeId neighbor,
+                                                             Epoch epoch) const {
+  for (DowntimeId id = 0; id < count_tables(); ++id) {
+    if (covers_epoch(id, epoch) && includes_link_or_end(id, node, neighbor)) return id;
+  }
+  return std::nullopt;
+}
+
+bool DowntimeIndex::has_exclusions(Epoch epoch) const {
+  for (DowntimeId id = 0; id < count_tables(); ++id) {
+    if (covers_epoch(id, epoch)) return true;
+  }
+  return false;
+}
+
+TimeNs DowntimeIndex::get_effective_start_ns(DowntimeId id) const {
+  const TimeNs start_ns = get_table(id).start_ns;
+  return is_failure(id) ? start_ns : start_ns - start_ns % scenario_.epoch_ns;
+}
+
+bool DowntimeIndex::covers_epoch(DowntimeId id, Epoch epoch) const {
+  const Downtime& table = get_table(id);
+  const TimeNs start_ns = scenario_.get_boundary_ns(epoch);
+  if (is_failure(id)) return table.is_detected(start_ns);
+  // The last epoch is planned with its nominal length.
+  return std::max(table.start_ns, start_ns) <
+         std::min(table.stop_ns, start_ns + scenario_.epoch_ns);
+}
+
+bool DowntimeIndex::includes_link_or_end(DowntimeId id, NodeId node, NodeId neighbor) const {
+  const Downtime& table = get_table(id);
+  return std::ranges::binary_search(table.nodes, node) ||
+         std::ranges::binary_search(table.nodes, neighbor) ||
+         (is_failure(id) && links_.includes_link(table, node, neighbor));
 }
 
 }  // namespace orbitwarp

@@ -1,80 +1,34 @@
 #include "analysis/drop_locations.h"
 
 #include <algorithm>
-#include <iterator>
 #include <map>
 #include <mutex>
 #include <set>
 
 #include "analysis/cut_finder.h"
+#include "analysis/drop_groups.h"
+#include "analysis/unlinked_sites.h"
 #include "base/parallel.h"
 
 namespace orbitwarp {
 namespace {
 
 using DropsByLocation = std::map<DropLocation, DropTotals>;
+using LocatedDrops = std::pair<DropLocation, DropTotals>;
 
-/// One direction of a flow at one node.
-struct FlowAtNode {
-  FlowId flow = 0;
-  bool is_reverse = false;
-  NodeId node = 0;
-
-  // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares with 0
-  auto operator<=>(const FlowAtNode&) const = default;
-};
-
-/// The drops of one epoch that have the same evidence.
-struct DropClass {
-  FlowAtNode origin;
-  Outcome reason = Outcome::kQueueFull;
-  /// The epoch in which the packets chose their transmitter, if they did and it is known.
-  std::optional<Epoch> routing_epoch;
-  /// Separates the drops before the start of a failure from those after it.
-  std::size_t started_failure_count = 0;
-
-  // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares with 0
-  auto operator<=>(const DropClass&) const = default;
-};
-
-struct DropGroup : DropClass {
-  DropTotals totals;
-  /// The neighbors whose links can have caused the drops.
-  std::vector<NodeId> candidates;
-  /// The neighbors to which the saved hops of `origin` went in `routing_epoch`.
-  std::set<NodeId> next_nodes;
-  /// For kNoRoute: the failure that disconnects the node from the packets' target.
-  std::optional<DowntimeId> cut{};
-};
-
-std::optional<Epoch> find_routing_epoch(const Scenario& catalog, const PacketRecord& packet,
-                                        Epoch epoch) {
-  if (!is_transmitter_drop(packet.outcome)) return std::nullopt;
-  if (packet.outcome != Outcome::kLinkDown) return epoch;
-  // An older packet may have been queued for a link that an earlier boundary removed.
-  if (epoch == 0 || packet.created_ns < catalog.get_boundary_ns(epoch - 1)) return std::nullopt;
-  return epoch - 1;
+/// True if LinkCounters::drops includes `reason`.
+bool is_counted_by_link(Outcome reason) {
+  return reason == Outcome::kQueueFull || reason == Outcome::kLinkLoss;
 }
 
-std::vector<DropGroup> read_drop_groups(const RunReader& reader, Epoch epoch, FlowRange flows,
-                                        const DowntimeIndex& downtimes) {
-  std::map<DropClass, DropTotals> classes;
-  auto packets = reader.read_rows<PacketRecord>({epoch, epoch + 1}, flows);
-  for (; packets.has_row(); packets.advance()) {
-    const PacketRecord& packet = packets.get_row();
-    if (packet.outcome == Outcome::kDelivered) continue;
-    const DropClass key{{packet.flow, packet.packet % 2 == 1, packet.last_node},
-                        packet.outcome,
-                        find_routing_epoch(reader.get_catalog(), packet, epoch),
-                        downtimes.count_started_failures(packet.ended_ns)};
-    classes[key].merge(
-        {.packet_count = 1, .first_ns = packet.ended_ns, .last_ns = packet.ended_ns});
-  }
-  std::vector<DropGroup> groups;
-  groups.reserve(classes.size());
-  for (const auto& [key, totals] : classes) groups.push_back({key, totals, {}, {}});
-  return groups;
-}
+/// What the locators of all epochs share.
+struct DropContext {
+  const RunReader& reader;
+  const DowntimeIndex& downtimes;
+  RoutePeriods route_periods;
+  /// Empty if the scenario has no failure or outage.
+  std::optional<Ephemeris> ephemeris;
+};
 
 struct LinkDirection {
   TransmitterId transmitter;
@@ -86,27 +40,22 @@ using LinkDrops = std::map<NodeId, std::map<NodeId, LinkDirection>>;
 
 class EpochDropLocator {
  public:
-  EpochDropLocator(const RunReader& reader, Epoch epoch, FlowRange flows,
-                   const DowntimeIndex& downtimes)
-      : reader_(reader),
-        downtimes_(downtimes),
-        epoch_(epoch),
-        groups_(read_drop_groups(reader, epoch, flows, downtimes)) {}
+  EpochDropLocator(const DropContext& context, Epoch epoch, std::vector<DropGroup> groups)
+      : context_(context), epoch_(epoch), groups_(std::move(groups)) {}
 
-  DropsByLocation locate_groups() {
+  std::vector<LocatedDrops> locate_groups() {
     if (groups_.empty()) return {};
     links_ = read_link_drops(epoch_);
     if (epoch_ > 0) previous_links_ = read_link_drops(epoch_ - 1);
-    for (DropGroup& group : groups_) {
-      group.candidates = list_candidates(group);
-      if (group.reason == Outcome::kLinkDown) add_failed_links(group);
-    }
-    read_next_nodes(epoch_);
-    if (epoch_ > 0) read_next_nodes(epoch_ - 1);
+    for (DropGroup& group : groups_) update_candidates(group);
+    read_next_nodes();
     find_cuts();
+    find_unlinked_site_causes();
 
-    DropsByLocation drops;
-    for (const DropGroup& group : groups_) add_group(group, drops);
+    std::vector<LocatedDrops> drops;
+    drops.reserve(groups_.size());
+    for (const DropGroup& group : groups_) drops.push_back(locate_group(group));
+    discard_refuted_inferences(drops);
     return drops;
   }
 
@@ -137,79 +86,51 @@ class EpochDropLocator {
     return drops;
   }
 
-  std::vector<NodeId> list_candidates(const DropGroup& group) {
-    if (!group.routing_epoch) return {};
+  /// Adds the candidates of a drop before the queue, and removes those that a counter rules out.
+  void update_candidates(DropGroup& group) {
     const NodeId node = group.origin.node;
-    const auto is_possible_cause = [&](NodeId neighbor, std::uint64_t drop_count) {
-      if (group.reason == Outcome::kLinkDown) return !links_[node].contains(neighbor);
-      if (group.reason == Outcome::kLinkSetup) return !previous_links_[node].contains(neighbor);
-      return drop_count > 0;
-    };
-    std::vector<NodeId> candidates;
-    LinkDrops& links = group.routing_epoch == epoch_ ? links_ : previous_links_;
-    for (const auto& [neighbor, direction] : links[node]) {
-      const bool can_receive = catalog_.get_node_kind(neighbor) != NodeKind::kTerminal ||
-                               neighbor == get_sites(group)[1];
-      if (can_receive && is_possible_cause(neighbor, direction.drop_count))
-        candidates.push_back(neighbor);
-    }
-    return candidates;
-  }
-
-  /// No packet that the previous epoch queued for this link has a later send time.
-  TimeNs find_drain_time_ns(NodeId node, NodeId neighbor) {
-    if (max_backlogs_ns_.empty()) {
-      for (const TransmitterRecord& record :
-           list_transmitters(catalog_, epoch_ - 1, reader_.read_links(epoch_ - 1))) {
-        max_backlogs_ns_[record.id] =
-            record.counters.max_queue_ns + 8 * kSecond * kMaxPacketBytes / record.rate_bps + 1;
+    if (group.reason == Outcome::kQueueFull || group.reason == Outcome::kLinkSetup) {
+      for (const auto& [neighbor, direction] : links_[node]) {
+        if (can_be_next_node(catalog_, group.origin, neighbor))
+          group.candidates.push_back({neighbor, direction.transmitter, {}, group.route_period});
       }
     }
-    return catalog_.get_boundary_ns(epoch_) +
-           max_backlogs_ns_[previous_links_.at(node).at(neighbor).transmitter];
-  }
-
-  /// Adds the links that exist, but have been failed since the previous epoch, to the candidates.
-  void add_failed_links(DropGroup& group) {
-    if (epoch_ > 0 && !group.routing_epoch) return;
-    const TimeNs from_ns = catalog_.get_boundary_ns(group.routing_epoch.value_or(0));
-    const NodeId node = group.origin.node;
-    std::vector<NodeId> failed_neighbors;
-    for (const auto& [neighbor, direction] : links_[node]) {
-      if (downtimes_.find_link_failure(node, neighbor, from_ns, group.totals.last_ns))
-        failed_neighbors.push_back(neighbor);
-    }
-    if (failed_neighbors.empty()) return;
-    std::erase_if(group.candidates, [&](NodeId neighbor) {
-      return find_drain_time_ns(node, neighbor) < group.totals.first_ns;
+    std::erase_if(group.candidates, [&](const DropCandidate& candidate) {
+      if (is_counted_by_link(group.reason))
+        return links_[node].at(candidate.neighbor).drop_count == 0;
+      return group.reason == Outcome::kLinkSetup &&
+             previous_links_[node].contains(candidate.neighbor);
     });
-    if (group.candidates.empty()) group.routing_epoch = epoch_;
-    std::ranges::copy(failed_neighbors, std::back_inserter(group.candidates));
-    std::ranges::sort(group.candidates);
   }
 
-  /// Fills `next_nodes` of the groups with several candidates.
-  void read_next_nodes(Epoch routing_epoch) {
-    std::map<FlowAtNode, std::vector<DropGroup*>> ambiguous_groups;
-    for (DropGroup& group : groups_) {
-      if (group.candidates.size() > 1 && group.routing_epoch == routing_epoch) {
-        ambiguous_groups[group.origin].push_back(&group);
+  /// Fills `next_nodes_` for the groups with several candidates.
+  void read_next_nodes() {
+    Epoch first_epoch = epoch_;
+    for (const DropGroup& group : groups_) {
+      if (group.candidates.size() < 2) continue;
+      for (const DropCandidate& candidate : group.candidates) {
+        if (!candidate.route_period) continue;
+        const Epoch routing_epoch = *candidate.route_period / catalog_.epoch_ns;
+        // Reading all earlier hops for each epoch would take quadratic time.
+        if (routing_epoch + 1 < epoch_) continue;
+        first_epoch = std::min(first_epoch, routing_epoch);
+        next_nodes_.try_emplace({group.origin, candidate.route_period});
       }
     }
-    if (ambiguous_groups.empty()) return;
+    if (next_nodes_.empty()) return;
     auto hops = reader_.read_rows<HopRecord>(
-        {routing_epoch, epoch_ + 1},
-        {ambiguous_groups.begin()->first.flow, ambiguous_groups.rbegin()->first.flow + 1});
+        {first_epoch, epoch_ + 1},
+        {next_nodes_.begin()->first.first.flow, next_nodes_.rbegin()->first.first.flow + 1});
     for (; hops.has_row(); hops.advance()) {
       const HopRecord& hop = hops.get_row();
-      if (hop.enqueue_ns / catalog_.epoch_ns != routing_epoch) continue;
-      const auto entry = ambiguous_groups.find({hop.flow, hop.packet % 2 == 1, hop.from_node});
-      if (entry == ambiguous_groups.end()) continue;
-      for (DropGroup* group : entry->second) group->next_nodes.insert(hop.to_node);
+      const auto entry =
+          next_nodes_.find({{hop.flow, hop.packet % 2 == 1, hop.from_node},
+                            context_.route_periods.find_period(hop.enqueue_ns, hop.enqueue_ns)});
+      if (entry != next_nodes_.end()) entry->second.insert(hop.to_node);
     }
   }
 
-  /// Fills `cut` of the groups.
+  /// Fills `cuts_`.
   void find_cuts() {
     const NodeId router_count = catalog_.get_router_count();
     std::multimap<NodeId, DropGroup*> groups_by_target;
@@ -230,41 +151,48 @@ class EpochDropLocator {
     if (groups_by_target.empty()) return;
     CutFinder finder(downtimes_, reader_.read_links(epoch_));
     for (const auto& [target, group] : groups_by_target) {
+      std::optional<DowntimeId>& cut = cuts_[group];
       // Routes may still avoid a failure that has ended.
       for (const TimeNs from_ns : {group->totals.first_ns, catalog_.get_boundary_ns(epoch_)}) {
-        if (!group->cut)
-          group->cut = finder.find_cut(group->origin.node, target, from_ns, group->totals.first_ns);
+        if (!cut)
+          cut = finder.find_cut(group->origin.node, target, from_ns, group->totals.first_ns);
       }
     }
   }
 
-  /// The destination if it is a candidate, or else the only candidate that the flow has used.
-  std::optional<NodeId> infer_next_node(const DropGroup& group) const {
-    const NodeId destination = get_sites(group)[1];
-    if (std::ranges::binary_search(group.candidates, destination)) return destination;
-    std::vector<NodeId> used_nodes;
-    std::ranges::set_intersection(group.candidates, group.next_nodes,
-                                  std::back_inserter(used_nodes));
-    return used_nodes.size() == 1 ? std::optional(used_nodes.front()) : std::nullopt;
+  /// The source matters only to the packets that have not left it.
+  std::optional<NodeId> find_unlinked_site(const DropGroup& group) const {
+    if (group.reason != Outcome::kNoRoute) return std::nullopt;
+    const auto [source, destination] = get_sites(group);
+    if (group.origin.node == source && links_.at(source).empty()) return source;
+    return links_.at(destination).empty() ? std::optional(destination) : std::nullopt;
   }
 
-  /// The table that made the link to each of `neighbors` fail or end, if it is the same for all.
-  std::optional<DowntimeId> find_link_downtime(const DropGroup& group,
-                                               const std::vector<NodeId>& neighbors) const {
-    const NodeId node = group.origin.node;
-    // A packet is dropped at its send time, at which the failure may be over.
-    const TimeNs earliest_enqueue_ns = catalog_.get_boundary_ns(std::max<Epoch>(epoch_, 1) - 1);
-    std::set<std::optional<DowntimeId>> causes;
-    for (const NodeId neighbor : neighbors) {
-      std::optional cause = downtimes_.find_exclusion(node, epoch_);
-      if (!cause) cause = downtimes_.find_exclusion(neighbor, epoch_);
-      for (const TimeNs from_ns : {group.totals.first_ns, earliest_enqueue_ns}) {
-        if (!cause)
-          cause = downtimes_.find_link_failure(node, neighbor, from_ns, group.totals.last_ns);
-      }
-      causes.insert(cause);
+  /// Fills `site_exclusions_`.
+  void find_unlinked_site_causes() {
+    std::set<NodeId> sites;
+    for (const DropGroup& group : groups_) {
+      if (const std::optional site = find_unlinked_site(group)) sites.insert(*site);
     }
-    return causes.size() == 1 ? *causes.begin() : std::nullopt;
+    if (!sites.empty() && downtimes_.has_exclusions(epoch_))
+      site_exclusions_ = find_site_exclusions(downtimes_, *context_.ephemeris, epoch_, sites);
+  }
+
+  /// Without the candidates that the flow did not use according to its saved hops. Among several,
+  /// only the link to the destination remains.
+  std::vector<DropCandidate> list_likely_candidates(const DropGroup& group) const {
+    std::vector<DropCandidate> candidates = group.candidates;
+    const auto remove_unless_all = [&](const auto& predicate) {
+      if (!std::ranges::all_of(candidates, predicate)) std::erase_if(candidates, predicate);
+    };
+    remove_unless_all([&](const DropCandidate& candidate) {
+      const auto entry = next_nodes_.find({group.origin, candidate.route_period});
+      return entry != next_nodes_.end() && !entry->second.empty() &&
+             !entry->second.contains(candidate.neighbor);
+    });
+    remove_unless_all(
+        [&](const DropCandidate& candidate) { return candidate.neighbor != get_sites(group)[1]; });
+    return candidates;
   }
 
   /// A failure of a link or a neighbor that the group's node knew of at its first drop.
@@ -281,55 +209,73 @@ class EpochDropLocator {
   }
 
   std::optional<DowntimeId> find_downtime(const DropGroup& group,
-                                          std::optional<NodeId> unlinked_site) const {
-    if (unlinked_site) return downtimes_.find_exclusion(*unlinked_site, epoch_);
-    if (group.reason == Outcome::kNoRoute)
-      return group.cut ? group.cut : find_detected_failure(group);
-    if (group.reason == Outcome::kNodeFailed) {
-      return downtimes_.find_node_failure(group.origin.node, group.totals.first_ns,
-                                          group.totals.last_ns);
+                                          std::span<const DropCandidate> candidates) const {
+    const NodeId node = group.origin.node;
+    if (const std::optional site = find_unlinked_site(group)) {
+      const auto entry = site_exclusions_.find(*site);
+      return entry == site_exclusions_.end() ? std::nullopt : std::optional(entry->second);
     }
-    if (group.reason != Outcome::kLinkDown) return std::nullopt;
-    const std::optional next_node = infer_next_node(group);
-    return find_link_downtime(group, next_node ? std::vector{*next_node} : group.candidates);
+    if (group.reason == Outcome::kNoRoute) {
+      // A packet that is propagating at a boundary can arrive at an excluded node.
+      if (const std::optional id = downtimes_.find_exclusion(node, epoch_)) return id;
+      const auto cut = cuts_.find(&group);
+      return cut != cuts_.end() && cut->second ? cut->second : find_detected_failure(group);
+    }
+    if (group.reason == Outcome::kNodeFailed)
+      return downtimes_.find_node_failure(node, group.totals.first_ns, group.totals.last_ns);
+    std::set<std::optional<DowntimeId>> causes;
+    for (const DropCandidate& candidate : candidates) causes.insert(candidate.downtime);
+    return causes.size() == 1 ? *causes.begin() : std::nullopt;
   }
 
-  /// The transmitter toward a candidate, in `routing_epoch` if the link existed then.
-  TransmitterId find_transmitter(const DropGroup& group, NodeId candidate) const {
-    const NodeId node = group.origin.node;
-    const bool is_previous =
-        group.routing_epoch != epoch_ && epoch_ > 0 && previous_links_.at(node).contains(candidate);
-    return (is_previous ? previous_links_ : links_).at(node).at(candidate).transmitter;
-  }
-
-  void add_group(const DropGroup& group, DropsByLocation& drops) const {
-    const NodeId node = group.origin.node;
-    DropLocation location{
-        .reason = group.reason, .node = node, .is_reverse = group.origin.is_reverse};
+  LocatedDrops locate_group(const DropGroup& group) const {
+    const std::vector candidates = list_likely_candidates(group);
+    DropLocation location{.reason = group.reason,
+                          .node = group.origin.node,
+                          .unlinked_site = find_unlinked_site(group),
+                          .is_reverse = group.origin.is_reverse,
+                          .downtime = find_downtime(group, candidates)};
     DropTotals totals = group.totals;
-    if (group.candidates.size() == 1) {
-      location.transmitter = find_transmitter(group, group.candidates.front());
-    } else if (const std::optional next_node = infer_next_node(group)) {
-      location.transmitter = find_transmitter(group, *next_node);
-      totals.inferred_count = totals.packet_count;
-    } else if (group.reason == Outcome::kNoRoute) {
-      for (const NodeId site : get_sites(group)) {
-        if (!location.unlinked_site && links_.at(site).empty()) location.unlinked_site = site;
-      }
+    std::set<TransmitterId> transmitters;
+    for (const DropCandidate& candidate : candidates) transmitters.insert(candidate.transmitter);
+    if (transmitters.size() == 1) {
+      location.transmitter = *transmitters.begin();
+      if (candidates.size() < group.candidates.size()) totals.inferred_count = totals.packet_count;
     }
-    location.downtime = find_downtime(group, location.unlinked_site);
-    drops[location].merge(totals);
+    return {location, totals};
   }
 
-  const RunReader& reader_;
-  const DowntimeIndex& downtimes_;
+  /// If a transmitter has more drops than it counted, its inferred drops keep only their node.
+  void discard_refuted_inferences(std::span<LocatedDrops> drops) const {
+    std::map<std::optional<TransmitterId>, std::int64_t> excess_counts;
+    for (const auto& [node, directions] : links_) {
+      for (const auto& [neighbor, direction] : directions)
+        excess_counts[direction.transmitter] -= direction.drop_count;
+    }
+    for (const auto& [location, totals] : drops) {
+      if (is_counted_by_link(location.reason))
+        excess_counts[location.transmitter] += totals.packet_count;
+    }
+    for (auto& [location, totals] : drops) {
+      if (!is_counted_by_link(location.reason) || excess_counts[location.transmitter] <= 0)
+        continue;
+      if (std::exchange(totals.inferred_count, 0) > 0) location.transmitter.reset();
+    }
+  }
+
+  const DropContext& context_;
+  const RunReader& reader_ = context_.reader;
+  const DowntimeIndex& downtimes_ = context_.downtimes;
   const Scenario& catalog_ = reader_.get_catalog();
   Epoch epoch_;
   std::vector<DropGroup> groups_;
   LinkDrops links_;
   LinkDrops previous_links_;
-  /// Of the previous epoch. Filled on first use.
-  std::map<TransmitterId, TimeNs> max_backlogs_ns_;
+  /// The neighbors to which the saved hops of a route period went.
+  std::map<std::pair<FlowAtNode, std::optional<RoutePeriodId>>, std::set<NodeId>> next_nodes_;
+  /// For kNoRoute: the failure that disconnects the group's node from the packets' target.
+  std::map<const DropGroup*, std::optional<DowntimeId>> cuts_;
+  std::map<NodeId, DowntimeId> site_exclusions_;
 };
 
 }  // namespace
@@ -349,12 +295,17 @@ bool is_transmitter_drop(Outcome reason) {
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
                                                               FlowRange flows,
                                                               const DowntimeIndex& downtimes) {
+  const Scenario& scenario = downtimes.get_scenario();
+  DropContext context{reader, downtimes, {scenario, reader.get_catalog().epoch_ns}};
+  if (downtimes.count_tables() > 0) context.ephemeris.emplace(scenario);
+  const DropGroupReader group_reader(reader, downtimes, context.route_periods);
   DropsByLocation drops;
   std::mutex mutex;
   run_in_parallel(reader.get_epoch_count(), count_available_cores(),
                   [&](std::size_t epoch, unsigned /*thread_index*/) {
                     const auto epoch_drops =
-                        EpochDropLocator(reader, epoch, flows, downtimes).locate_groups();
+                        EpochDropLocator(context, epoch, group_reader.read_groups(epoch, flows))
+                            .locate_groups();
                     const std::scoped_lock lock(mutex);
                     for (const auto& [location, totals] : epoch_drops)
                       drops[location].merge(totals);

@@ -21,8 +21,8 @@ constexpr std::size_t kMaxNamedTerminals = 3;
 
 class Explainer {
  public:
-  Explainer(const RunReader& reader, const ExplainOptions& options)
-      : reader_(reader), options_(options) {}
+  Explainer(const RunSnapshot& run, const ExplainOptions& options)
+      : reader_(run.reader), options_(options), statistics_(run.statistics) {}
 
   Json encode_explanation() && {
     add_totals();
@@ -155,10 +155,13 @@ class Explainer {
 
   Json encode_downtime(DowntimeId id, std::uint64_t packet_count) const {
     const Downtime& table = downtimes_.get_table(id);
+    const TimeNs committed_ns = reader_.get_manifest().committed_ns;
+    const TimeNs start_ns =
+        table.start_ns < committed_ns ? table.start_ns : downtimes_.get_effective_start_ns(id);
     return {{"table", downtimes_.format_key(id)},
             {"packets", packet_count},
-            {"start_ns", table.start_ns},
-            {"stop_ns", std::min(table.stop_ns, reader_.get_manifest().committed_ns)},
+            {"start_ns", start_ns},
+            {"stop_ns", std::min(table.stop_ns, committed_ns)},
             {"node_count", table.nodes.size()},
             {"link_count", table.links.size()},
             {"laser_fraction", table.laser_fraction}};
@@ -172,7 +175,7 @@ class Explainer {
     }
     std::vector<DowntimeId> ids;
     for (DowntimeId id = 0; id < packet_counts.size(); ++id) {
-      if (downtimes_.get_table(id).start_ns < reader_.get_manifest().committed_ns)
+      if (downtimes_.get_effective_start_ns(id) < reader_.get_manifest().committed_ns)
         ids.push_back(id);
     }
     std::ranges::stable_sort(ids, std::greater(), [&](DowntimeId id) { return packet_counts[id]; });
@@ -215,7 +218,7 @@ class Explainer {
   }
 
   void add_flow_waits(FlowId flow) {
-    const FlowWaits sums = sum_flow_waits(reader_, flow);
+    const FlowWaits sums = sum_flow_waits(reader_, scenario_, flow);
     json_["saved_hops"] = sums.hop_count;
     json_["hop_time_ns"] = {{"propagation", sums.propagation_ns},
                             {"serialization", sums.serialization_ns},
@@ -232,6 +235,16 @@ class Explainer {
               {"max_start_ns", wait.max_start_ns},
               {"load", wait.is_held ? Json() : encode_load(wait.transmitter, epoch)}};
     });
+    if (sums.unknown_hold_count > 0) {
+      notes_.push_back(fmt::format(
+          "The held time omits {} packets that were held at their source and have no packet record "
+          "(output.packet_sample = {}). {}",
+          sums.unknown_hold_count, catalog_.output.packet_sample,
+          catalog_.output.packet_sample == 1 ||
+                  std::ranges::binary_search(scenario_.output.trace_flows, flow)
+              ? "They are still in flight."
+              : format_rerun_advice()));
+    }
     const std::uint64_t delivery_count = statistics_.flows[flow].count_deliveries();
     if (sums.delivery_count == delivery_count) return;
     notes_.push_back(fmt::format(
@@ -273,7 +286,7 @@ class Explainer {
   const RunReader& reader_;
   const ExplainOptions& options_;
   const Scenario& catalog_ = reader_.get_catalog();
-  const Statistics statistics_ = reader_.read_statistics();
+  const Statistics& statistics_;
   const Scenario scenario_ = load_scenario_with_downtimes();
   const DowntimeIndex downtimes_{scenario_};
   Json json_;
@@ -283,9 +296,9 @@ class Explainer {
 
 }  // namespace
 
-Json explain_run(const RunReader& reader, const ExplainOptions& options) {
-  if (options.flow) check_flow_option(reader.get_catalog(), *options.flow);
-  return Explainer(reader, options).encode_explanation();
+Json explain_run(const RunSnapshot& run, const ExplainOptions& options) {
+  if (options.flow) check_flow_option(run.reader.get_catalog(), *options.flow);
+  return Explainer(run, options).encode_explanation();
 }
 
 }  // namespace orbitwarp

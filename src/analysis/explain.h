@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "results/run_reader.h"
+#include "results/run_snapshot.h"
 
 namespace orbitwarp {
 
@@ -18,7 +18,7 @@ struct ExplainOptions {
 };
 
 /// Throws InputError if the flow does not exist.
-nlohmann::ordered_json explain_run(const RunReader& reader, const ExplainOptions& options);
+nlohmann::ordered_json explain_run(const RunSnapshot& run, const ExplainOptions& options);
 
 /// The result of explain_run as text for a terminal.
 std::string format_explanation(const nlohmann::ordered_json& explanation);

@@ -80,9 +80,17 @@ class WaitAccumulator {
   std::map<std::tuple<TransmitterId, bool, bool>, std::size_t> indices_;
 };
 
+/// True if a first hop was queued at the end of a set-up.
+bool is_queued_at_setup_end(const Scenario& scenario, const HopRecord& hop) {
+  const SiteTable& sites = scenario.get_site_table(hop.from_node);
+  return sites.hold_during_setup && sites.setup_ns > 0 && hop.enqueue_ns > scenario.epoch_ns &&
+         hop.enqueue_ns % scenario.epoch_ns == sites.setup_ns;
+}
+
 }  // namespace
 
-FlowWaits sum_flow_waits(const RunReader& reader, FlowId flow) {
+FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow) {
+  std::uint64_t unknown_hold_count = 0;
   WaitAccumulator accumulator(reader);
   const EpochRange epochs{0, reader.get_epoch_count()};
   auto hops = reader.read_rows<HopRecord>(epochs, {flow, flow + 1});
@@ -95,11 +103,15 @@ FlowWaits sum_flow_waits(const RunReader& reader, FlowId flow) {
       ready_ns = previous_hop->arrive_ns;
     } else if (hop.hop == 0 && packets.has_row() && packets.get_row().packet == hop.packet) {
       ready_ns = packets.get_row().created_ns;
+    } else if (hop.hop == 0 && is_queued_at_setup_end(scenario, hop)) {
+      ++unknown_hold_count;
     }
     accumulator.add_hop(hop, ready_ns);
     previous_hop = hop;
   }
-  return std::move(accumulator).finish_sums();
+  FlowWaits waits = std::move(accumulator).finish_sums();
+  waits.unknown_hold_count = unknown_hold_count;
+  return waits;
 }
 
 }  // namespace orbitwarp

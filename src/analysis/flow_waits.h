@@ -27,6 +27,8 @@ struct FlowWaits {
   std::uint64_t hop_count = 0;
   /// The saved hops that reached the destination of their packet.
   std::uint64_t delivery_count = 0;
+  /// The packets that were held at their source, and whose creation time is not saved.
+  std::uint64_t unknown_hold_count = 0;
   // Sums over the saved hops.
   double propagation_ns = 0;
   double serialization_ns = 0;
@@ -36,7 +38,8 @@ struct FlowWaits {
   std::vector<WaitTotals> waits;
 };
 
-/// The time held before a first hop counts only if the packet has a record.
-FlowWaits sum_flow_waits(const RunReader& reader, FlowId flow);
+/// The time held before a first hop counts only if the packet has a record. `scenario` is loaded
+/// from the inputs of the run.
+FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow);
 
 }  // namespace orbitwarp

@@ -32,7 +32,10 @@ inline void check_rule(bool is_satisfied, const auto& record, std::string_view r
 }
 
 TimeNs compute_serialization_ns(std::int64_t size_bytes, std::int64_t rate_bps) {
-  return (static_cast<__uint128_t>(size_bytes) * 8 * kSecond + rate_bps - 1) / rate_bps;
+  // The queue of a slow cell can exceed the range of TimeNs.
+  return std::min<__uint128_t>(
+      (static_cast<__uint128_t>(size_bytes) * 8 * kSecond + rate_bps - 1) / rate_bps,
+      kInfiniteTime);
 }
 
 [[gnu::noinline]] void check_exact_propagation(const Ephemeris& ephemeris, const HopRecord& hop,

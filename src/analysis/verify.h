@@ -18,7 +18,7 @@ struct VerificationReport {
   std::uint64_t packet_events = 0;
   std::uint64_t saved_packets = 0;
   std::uint64_t ended_packets = 0;
-  /// False for an unfinished run that was killed before it wrote stats/ for its last commit.
+  /// False for a run that is running, or was killed before it wrote stats/ for its last commit.
   bool has_current_statistics_files = true;
 };
 

@@ -58,6 +58,12 @@ std::string compare_version_1_csv(const Bytes& actual, const Bytes& expected) {
 void verify_statistics_files(const std::filesystem::path& directory,
                              const VerificationContext& context) {
   const int version = read_statistics_format_version(directory);
+  // Each release up to model version 4 wrote the format version with the same number.
+  const int min_version = std::min(context.reader.get_manifest().model_version, 4);
+  if (version < min_version) {
+    throw Error("{} has format_version {}, expected at least {}",
+                (directory / "summary.json").string(), version, min_version);
+  }
   for (const auto& [name, expected] : format_statistics_files(context.reader, context.statistics)) {
     const Bytes actual = read_file(directory / name);
     const std::string location =

@@ -19,7 +19,8 @@ struct ExplainArguments {
 };
 
 void print_explanation(const ExplainArguments& arguments) {
-  const auto explanation = explain_run(RunReader(arguments.run_directory), arguments.options);
+  const auto explanation =
+      explain_run(*read_run_snapshot(arguments.run_directory), arguments.options);
   const std::string text =
       arguments.is_json
           ? explanation.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"

@@ -2,9 +2,21 @@
 // several packets for one transmitter, and schemes that read queues, need no special case.
 #include "network/packet_queues.h"
 
+#include "base/errors.h"
 #include "scenario/serialization_time.h"
 
 namespace orbitwarp {
+namespace {
+
+/// The loader limits the time of every queue but that of a cell, whose rate it does not know.
+[[noreturn, gnu::cold, gnu::noinline]] void reject_queue_time_overflow(NodeId satellite) {
+  throw InputError(
+      "terminals.queue_bytes: the packets that satellite {} has queued for one cell take over the "
+      "limit of {} s to send; decrease queue_bytes, or increase terminals.downlink_mbps",
+      satellite, kInfiniteTime / kSecond);
+}
+
+}  // namespace
 
 void PacketQueues::hold_packet(Event& packet, const LinkClass& link_class) {
   const TimeNs setup_end_ns = state_.start_ns + link_class.setup_ns;
@@ -28,6 +40,7 @@ inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmi
     if (packet.is_flow_packet()) transmitter.max_queue_ns = wait_ns;
     return true;
   }
+  if (max_wait_ns == kInfiniteTime) reject_queue_time_overflow(packet.node);
   if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
   scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kQueueFull);
   return false;

@@ -1,4 +1,4 @@
-#include "study/run_snapshot.h"
+#include "results/run_snapshot.h"
 
 namespace orbitwarp {
 

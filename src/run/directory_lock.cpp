@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <optional>
 #include <regex>
 #include <vector>
@@ -163,6 +164,10 @@ void DirectoryLock::remove_own_directory() {
   // If this fails, the next holder removes it.
   std::error_code ignored;
   remove_all(writer_directory_, ignored);
+}
+
+bool has_writer_directory(const fs::path& directory) {
+  return std::any_of(fs::directory_iterator(directory), {}, is_writer_directory);
 }
 
 }  // namespace orbitwarp

@@ -39,4 +39,7 @@ class DirectoryLock {
   std::jthread heartbeat_thread_;
 };
 
+/// True while a DirectoryLock of `directory` is held, and after its holder was killed.
+bool has_writer_directory(const std::filesystem::path& directory);
+
 }  // namespace orbitwarp

@@ -67,9 +67,9 @@ constexpr std::string_view kAfterEnd =
     "but to disable its table, since it is not before duration_s";
 
 void warn_about_late_downtimes(const std::vector<TableReader>& tables,
-                               const std::vector<Downtime>& downtimes, TimeNs duration_ns) {
+                               const std::vector<Downtime>& downtimes, TimeNs end_ns) {
   for (std::size_t index = 0; index < tables.size(); ++index) {
-    if (downtimes[index].start_ns >= duration_ns) tables[index].warn_unused({"start_s"}, kAfterEnd);
+    if (downtimes[index].start_ns >= end_ns) tables[index].warn_unused({"start_s"}, kAfterEnd);
   }
 }
 
@@ -87,7 +87,9 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
     if (sites->setup_ns == 0)
       root.read_table(key).warn_unused({"during_setup"}, "with setup_ms = 0");
   }
-  warn_about_late_downtimes(root.read_tables("outages"), scenario.outages, scenario.duration_ns);
+  // The last epoch is planned with its nominal length.
+  warn_about_late_downtimes(root.read_tables("outages"), scenario.outages,
+                            scenario.get_epoch_count() * scenario.epoch_ns);
   warn_about_late_downtimes(root.read_tables("failures"), scenario.failures, scenario.duration_ns);
   const std::vector<TableReader> tables = root.read_tables("traffic");
   for (std::size_t index = 0; index < tables.size(); ++index) {

@@ -6,9 +6,9 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "results/run_snapshot.h"
 #include "results/summary_files.h"
 #include "scenario/csv_tokenizer.h"
-#include "study/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {

@@ -105,7 +105,7 @@ class Network {
     std::int64_t queue_bytes;
 
     TimeNs get_serialization_ns(__int128_t bytes) const {
-      return static_cast<TimeNs>((8 * bytes * kSecond + rate_bps - 1) / rate_bps);
+      return std::min<__int128_t>((8 * bytes * kSecond + rate_bps - 1) / rate_bps, kInfiniteTime);
     }
   };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "study/run_snapshot.h"
+#include "results/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "results/run_snapshot.h"
 #include "scenario/cities.h"
-#include "study/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {

@@ -10,13 +10,13 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "embedded/report_files.h"
+#include "results/run_snapshot.h"
 #include "study/report/distribution_data.h"
 #include "study/report/execution_data.h"
 #include "study/report/map_data.h"
 #include "study/report/region_data.h"
 #include "study/report/series_data.h"
 #include "study/report/table_data.h"
-#include "study/run_snapshot.h"
 
 namespace orbitwarp {
 namespace {
