@@ -18,6 +18,11 @@ bool is_redefined(std::string_view key, int version) {
          key.ends_with(version == 1 ? "peak_link_utilization" : "active_ns");
 }
 
+void collapse_apostrophes(Bytes& text) {
+  const auto is_repeated = [](char first, char second) { return first == '\'' && second == '\''; };
+  text.erase(std::ranges::unique(text, is_repeated).begin(), text.end());
+}
+
 // Each function returns the location of the first difference, or an empty string.
 
 std::string compare_bytes(const Bytes& actual, const Bytes& expected) {
@@ -64,8 +69,12 @@ void verify_statistics_files(const std::filesystem::path& directory,
     throw Error("{} has format_version {}, expected at least {}",
                 (directory / "summary.json").string(), version, min_version);
   }
-  for (const auto& [name, expected] : format_statistics_files(context.reader, context.statistics)) {
-    const Bytes actual = read_file(directory / name);
+  for (auto& [name, expected] : format_statistics_files(context.reader, context.statistics)) {
+    Bytes actual = read_file(directory / name);
+    if (version < 4 && name.ends_with(".csv")) {
+      // Those versions added no apostrophe to a name that starts with one.
+      for (Bytes* text : {&actual, &expected}) collapse_apostrophes(*text);
+    }
     const std::string location =
         version < kSummaryFormatVersion && name.ends_with(".json")
             ? compare_earlier_json(actual, expected, version)

@@ -88,9 +88,10 @@ void add_check_command(CLI::App& app) {
       "check",
       "Validate a scenario, report its connectivity, and estimate its events, disk and memory");
   add_run_arguments(command, *arguments);
-  const CLI::Option* json_flag = command.add_flag("--json")->description("Print JSON");
+  const auto is_json = std::make_shared<bool>(false);
+  command.add_flag("--json", *is_json, "Print JSON");
   command.footer("Example:\n  orbitwarp check scenarios/reference.toml --set duration_s=3600");
-  command.callback([=] { check_scenario(*arguments, json_flag->count() > 0); });
+  command.callback([=] { check_scenario(*arguments, *is_json); });
 }
 
 }  // namespace orbitwarp

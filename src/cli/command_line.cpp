@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "base/errors.h"
 
@@ -21,16 +21,21 @@ void collect_value_options(CLI::App& command, std::vector<CLI::Option*>& options
     collect_value_options(*subcommand, options);
 }
 
-/// CLI11 takes the argument after `--name=` or `--name` as the value, even if it is an option.
+/// CLI11 takes the argument after `--name=` or `--name` as the value, even if it is an option. It
+/// does the same after a list that has only delimiters.
 void check_values_present(const std::vector<std::string>& arguments,
-                          const std::set<std::string>& option_names) {
+                          const std::map<std::string, char>& delimiters_by_option) {
   for (std::size_t index = 0; index < arguments.size() && arguments[index] != "--"; ++index) {
     const std::string& argument = arguments[index];
     const std::string name = argument.substr(0, argument.find('='));
-    if (!option_names.contains(name)) continue;
-    if (argument == name + "=") throw InputError("{}: the value is empty", name);
-    if (argument == name && index + 1 < arguments.size() && arguments[index + 1].starts_with("--"))
-      throw InputError("{}: expected a value, found the option {}", name, arguments[index + 1]);
+    const bool is_separate = argument == name;
+    if (!delimiters_by_option.contains(name) || (is_separate && index + 1 == arguments.size()))
+      continue;
+    const std::string value = is_separate ? arguments[index + 1] : argument.substr(name.size() + 1);
+    if (value.find_first_not_of(delimiters_by_option.at(name)) == std::string::npos)
+      throw InputError("{}: the value is empty", name);
+    if (is_separate && value.starts_with("--"))
+      throw InputError("{}: expected a value, found the option {}", name, value);
   }
 }
 
@@ -45,13 +50,14 @@ std::string unescape_value(std::string& value) {
 void parse_command_line(CLI::App& app, std::vector<std::string> arguments) {
   std::vector<CLI::Option*> options;
   collect_value_options(app, options);
-  std::set<std::string> option_names;
+  std::map<std::string, char> delimiters_by_option;
   for (CLI::Option* option : options) {
     // `transform` inserts it before the option's own validators.
     option->transform(CLI::Validator(unescape_value, ""));
-    if (option->nonpositional()) option_names.insert(option->get_name());
+    if (option->nonpositional())
+      delimiters_by_option.emplace(option->get_name(), option->get_delimiter());
   }
-  check_values_present(arguments, option_names);
+  check_values_present(arguments, delimiters_by_option);
   for (std::string& argument : arguments) {
     // CLI11 expands "[a,b]" to a list, and drops "++" as the end of a subcommand.
     if (argument.ends_with(']') || argument == "++") argument += kEscapeSuffix;

@@ -95,7 +95,9 @@ struct CheckLayoutRequest {
   static constexpr const char* kMethod = "check_layout";
   using Response = std::optional<std::string>;
   RunDemand demand;
-  ORBITWARP_JSON_MEMBERS(CheckLayoutRequest, demand)
+  /// If true, a demand that can never fit is an InputError.
+  bool requires_fit = false;
+  ORBITWARP_JSON_MEMBERS(CheckLayoutRequest, demand, requires_fit)
 };
 
 /// The response is the document that `cluster status --json` prints.

@@ -1,5 +1,7 @@
 #include "results/csv_writer.h"
 
+#include <algorithm>
+
 namespace orbitwarp {
 namespace {
 
@@ -29,7 +31,9 @@ char* CsvWriter::format_field(char* output, std::string_view text) {
   // Some spreadsheets also split fields at semicolons and tabs.
   const bool needs_quotes = text.find_first_of(",\"\r\n;\t") != std::string_view::npos;
   if (needs_quotes) *output++ = '"';
-  if (text.find_first_of("=+-@\t\r") == 0) *output++ = '\'';
+  // Skipping the text's own apostrophes makes the escape reversible.
+  const std::size_t first_index = std::min(text.find_first_not_of('\''), text.size());
+  if (text.find_first_of("=+-@\t\r") == first_index) *output++ = '\'';
   for (const char character : text) {
     if (character == '"') *output++ = '"';
     *output++ = character;

@@ -156,6 +156,21 @@ void apply_override(DocumentNode& root, std::string_view assignment) {
   *node = std::move(value);
 }
 
+std::string parse_override_string(std::string_view text) {
+  const DocumentNode value = parse_override_value(text);
+  const auto* const content = std::get_if<std::string>(&value.scalar);
+  return content == nullptr ? std::string(text) : *content;
+}
+
+std::set<std::size_t> list_override_numbers(const DocumentNode& node) {
+  std::set<std::size_t> numbers;
+  for (const DocumentNode& child : node.children) {
+    numbers.insert(child.override_number);
+    numbers.merge(list_override_numbers(child));
+  }
+  return numbers;
+}
+
 std::string get_element_label(const DocumentNode& array, std::size_t index) {
   const DocumentNode* name = array.children[index].find_child("name");
   const std::string* text = name == nullptr ? nullptr : std::get_if<std::string>(&name->scalar);

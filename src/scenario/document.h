@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -38,6 +39,12 @@ DocumentNode parse_document(std::string_view text, const std::string& file_name)
 /// Applies one `KEY=VALUE`. A component of the dotted key selects a table of an array by its name,
 /// or else by its index. A value that is not valid TOML is a string.
 void apply_override(DocumentNode& root, std::string_view assignment);
+
+/// The value of an override as a string: the content of a TOML string, or else `text` itself.
+std::string parse_override_string(std::string_view text);
+
+/// The `override_number` of each descendant of `node`.
+std::set<std::size_t> list_override_numbers(const DocumentNode& node);
 
 /// The `name` of a table in an array, or its index if it has none.
 std::string get_element_label(const DocumentNode& array, std::size_t index);

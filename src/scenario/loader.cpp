@@ -152,6 +152,12 @@ LoadedScenario load_inputs(const std::filesystem::path& path, InputFiles::Layout
       parse_document(loaded.bundle[kBundledScenarioName], arguments.scenario_file);
   for (const std::string& assignment : arguments.overrides) apply_override(document, assignment);
   loaded.bundle[kBundledArgumentsName] = encode_arguments(arguments);
+  const std::set<std::size_t> override_numbers = list_override_numbers(document);
+  for (std::size_t index = arguments.stored_override_count; index < arguments.overrides.size();
+       ++index) {
+    if (!override_numbers.contains(index + 1))
+      loaded.replaced_override_indices.push_back(index - arguments.stored_override_count);
+  }
 
   ReaderContext context{arguments.scenario_file,
                         InputFiles(path.parent_path(), layout, loaded.bundle), loaded,

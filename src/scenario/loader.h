@@ -26,6 +26,8 @@ struct LoadedScenario {
   std::map<std::string, std::string> settings;
   /// One message for each valid key that has no effect, such as `rate_pps` in a TCP table.
   std::vector<std::string> warnings;
+  /// The indices of those `overrides` of load_scenario that a later one replaces.
+  std::vector<std::size_t> replaced_override_indices;
 };
 
 /// `overrides` are the `KEY=VALUE` arguments of `--set`. `scenario_file` may also be a run

@@ -41,6 +41,12 @@ bool has_redefined_metrics(const nlohmann::json& summary) {
          });
 }
 
+nlohmann::json remove_goodput(nlohmann::json summary) {
+  summary.at("total")["goodput_bps"] = nullptr;
+  for (nlohmann::json& table : summary.at("traffic")) table["goodput_bps"] = nullptr;
+  return summary;
+}
+
 }  // namespace
 
 void visit_json_file(const std::filesystem::path& path, int max_format_version,
@@ -64,6 +70,11 @@ RunFiles::RunFiles(std::filesystem::path run_directory) : directory_(std::move(r
   const bool can_change = !manifest.is_finished() && exists(directory_ / kObjectDirectoryName);
   if (can_change || !has_summary_of_time(directory_, manifest.committed_ns))
     snapshot_ = read_run_snapshot(directory_);
+  if (snapshot_ || exists(directory_ / kObjectDirectoryName)) return;
+  visit_json_file(
+      directory_ / kSummaryPath, kSummaryFormatVersion, [&](const nlohmann::json& stored) {
+        lacks_goodput_ = stored.at("format_version") > 1 && has_redefined_metrics(stored);
+      });
 }
 
 std::shared_ptr<const RunSnapshot> RunFiles::open_snapshot() const {
@@ -82,6 +93,7 @@ void RunFiles::visit_summary(const JsonVisitor& visit_content) const {
   if (snapshot_) return visit_derived();
   visit_json_file(directory_ / kSummaryPath, kSummaryFormatVersion,
                   [&](const nlohmann::json& stored) {
+                    if (lacks_goodput_) return visit_content(remove_goodput(stored));
                     if (has_redefined_metrics(stored)) return visit_derived();
                     visit_content(stored);
                   });

@@ -35,6 +35,9 @@ class RunFiles {
   /// The run at the time of the files.
   std::shared_ptr<const RunSnapshot> open_snapshot() const;
 
+  /// True if the stored goodput has an earlier definition, and the objects were removed.
+  bool lacks_goodput() const { return lacks_goodput_; }
+
   // Like visit_json_file, for kSummaryPath and run.json.
   void visit_summary(const JsonVisitor& visit_content) const;
   void visit_run_json(const JsonVisitor& visit_content) const;
@@ -50,6 +53,7 @@ class RunFiles {
   std::filesystem::path directory_;
   /// Null if the stored files are final.
   std::shared_ptr<const RunSnapshot> snapshot_;
+  bool lacks_goodput_ = false;
 };
 
 }  // namespace orbitwarp

@@ -27,7 +27,7 @@ function saveBlob(blob, heading, extension) {
 /** A leading apostrophe keeps a spreadsheet from evaluating a string as a formula. */
 function formatCsvField(value) {
   if (typeof value !== "string") return value ?? "";
-  return `"${value.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
+  return `"${value.replace(/^'*[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
 }
 
 export function saveCsv(rows, heading) {

@@ -50,7 +50,16 @@ class Run:
     def read_statistics(self, name: StatisticsName) -> pandas.DataFrame:
         """Returns ``stats/<name>.csv``."""
         with open_result_file(self.directory / f"stats/{name}.csv") as stream:
-            return pandas.concat(parse_chunks(stream, _DEFAULT_CHUNK_ROWS))
+            names = self._list_unescaped_names()
+            return pandas.concat(parse_chunks(stream, _DEFAULT_CHUNK_ROWS, names))
+
+    def _list_unescaped_names(self) -> list[str]:
+        """Before format version 4, ``stats/`` did not escape a name's leading apostrophe."""
+        if not (self.directory / "stats/summary.json").exists():
+            return []
+        summary = self.read_summary()
+        tables = summary["traffic"] if summary["format_version"] < 4 else []
+        return [table["name"] for table in tables]
 
     def read_table(
         self,
@@ -83,7 +92,10 @@ class Run:
         is_binary = name in BINARY_TABLES
         options = format_options(from_s=from_s, to_s=to_s, flow=flow, binary=is_binary)
         with open_output("export", self.directory, name, *options) as stream:
-            yield from (parse_binary_chunks if is_binary else parse_chunks)(stream, chunk_rows)
+            if is_binary:
+                yield from parse_binary_chunks(stream, chunk_rows)
+            else:
+                yield from parse_chunks(stream, chunk_rows)
 
 
 def run(

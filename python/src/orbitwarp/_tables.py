@@ -1,6 +1,6 @@
 """Parses the program's CSV tables with fixed column types."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import IO, Literal, TypeAlias
 
 import pandas  # type: ignore[import]
@@ -48,7 +48,7 @@ _COLUMNS_BY_TYPE = {
 _COLUMN_TYPES = {name: dtype for dtype, names in _COLUMNS_BY_TYPE.items() for name in names}
 
 # The apostrophe that keeps a name from being a formula in a spreadsheet.
-_FORMULA_ESCAPE = r"^'(?=[=+\-@\t\r])"
+_FORMULA_ESCAPE = r"^'(?='*[=+\-@\t\r])"
 
 
 def get_column_type(name: str) -> str:
@@ -56,8 +56,13 @@ def get_column_type(name: str) -> str:
     return _COLUMN_TYPES.get(name, "int64")
 
 
-def parse_chunks(stream: IO[bytes], chunk_rows: int) -> Iterator[pandas.DataFrame]:
-    """Yields at least one DataFrame, unless ``stream`` lacks even the header row."""
+def parse_chunks(
+    stream: IO[bytes], chunk_rows: int, unescaped_names: Collection[str] = ()
+) -> Iterator[pandas.DataFrame]:
+    """Yields at least one DataFrame, unless ``stream`` lacks even the header row.
+
+    A field that is among ``unescaped_names`` keeps its leading apostrophe.
+    """
     header = stream.readline().decode().strip()
     if not header:
         return
@@ -75,5 +80,6 @@ def parse_chunks(stream: IO[bytes], chunk_rows: int) -> Iterator[pandas.DataFram
     )
     for chunk in chunks:
         for name in {"name", "traffic"} & set(types):
-            chunk[name] = chunk[name].str.replace(_FORMULA_ESCAPE, "", regex=True)
+            values = chunk[name].str.replace(_FORMULA_ESCAPE, "", regex=True)
+            chunk[name] = chunk[name].where(chunk[name].isin(unescaped_names), values)
         yield chunk

@@ -72,6 +72,10 @@ std::optional<std::string> ClusterClient::check_layout(const RunDemand& demand) 
   return leader_->call_leader(CheckLayoutRequest{demand});
 }
 
+void ClusterClient::check_run_fits(const Scenario& scenario, const RunOptions& options) {
+  leader_->call_leader(CheckLayoutRequest{create_demand(scenario, options), /*requires_fit=*/true});
+}
+
 RunStatus ClusterClient::get_run_status(const std::string& run_id) {
   return leader_->query_statuses({run_id}).at(0);
 }
@@ -106,6 +110,9 @@ RunStatus ClusterClient::wait_for_run(const std::string& run_id, const StatusObs
     } catch (const UnavailableError& error) {
       status.state = RunState::kHalted;
       status.reason = error.what();
+    } catch (const InputError& error) {
+      // The id is valid, so the cause is a later event, such as a deletion.
+      throw Error("cannot wait for run {} any longer: {}", run_id, error.what());
     }
     if (!observer(status) || status.has_ended()) return status;
   }

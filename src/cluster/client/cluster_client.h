@@ -43,6 +43,8 @@ class ClusterClient {
 
   /// A note, if the layout of `demand` is predicted to be slower than one machine.
   std::optional<std::string> check_layout(const RunDemand& demand);
+  /// Throws InputError if the run can never fit the cluster.
+  void check_run_fits(const Scenario& scenario, const RunOptions& options);
 
   RunStatus get_run_status(const std::string& run_id);
 
@@ -56,6 +58,7 @@ class ClusterClient {
   std::vector<RunStatus> find_runs(const std::vector<std::string>& run_ids);
 
   /// Returns when the run has ended or `observer` returns false. Outlasts outages of the cluster.
+  /// Throws Error if the run is deleted meanwhile.
   RunStatus wait_for_run(const std::string& run_id, const StatusObserver& observer);
 
   /// Writes all that is saved so far to `output_directory`, and returns its simulated time. A

@@ -151,6 +151,28 @@ class ClusterExecutor {
 
 }  // namespace
 
+void check_runs_fit_cluster(const SweepRequest& request, const SweepPlan& saved_plan,
+                            std::span<const SweepRun> runs) {
+  if (runs.empty()) return;
+  ClusterClient client(request.cluster_file);
+  const auto is_submitted = [&](const SweepRun& run) {
+    const auto saved = saved_plan.run_ids.find(run.name);
+    return saved != saved_plan.run_ids.end() &&
+           !std::ranges::all_of(client.find_runs({saved->second}), has_failed);
+  };
+  std::set<Settings> checked_variants;
+  for (const SweepRun& run : runs) {
+    if (request.is_interrupted()) return;
+    if (checked_variants.contains(run.settings) || is_submitted(run)) continue;
+    checked_variants.insert(run.settings);
+    try {
+      client.check_run_fits(load_sweep_run(request, run).scenario, request.run_options);
+    } catch (const InputError& error) {
+      throw InputError("{}: {}", run.name, error.what());
+    }
+  }
+}
+
 void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,
                              std::span<const SweepRun> runs, SweepProgress& progress) {
   ClusterExecutor(request, plan, progress).execute_runs(runs);

@@ -13,6 +13,10 @@ namespace orbitwarp {
 void execute_runs_locally(const SweepRequest& request, std::span<const SweepRun> runs,
                           SweepProgress& progress);
 
+/// Throws InputError if one of `runs` needs a submission, and can never fit the cluster.
+void check_runs_fit_cluster(const SweepRequest& request, const SweepPlan& saved_plan,
+                            std::span<const SweepRun> runs);
+
 /// Reuses the submissions of earlier invocations with the same `plan.id`, unless they failed.
 /// Records the run ids in sweep.json. Waits while the queue is full or the cluster is unavailable.
 void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/parallel.h"
+#include "scenario/document.h"
 #include "scenario/model_changes.h"
 #include "scenario/text.h"
 #include "storage/object_file.h"
@@ -58,11 +59,12 @@ std::string remove_quotes(const std::string& value) {
 
 SweepVariant extend_variant(SweepVariant variant, const std::string& key,
                             const std::string& value) {
-  if (!variant.settings.emplace(key, remove_quotes(value)).second) {
+  if (!variant.settings.emplace(key, parse_override_string(value)).second) {
     throw InputError("--vary {} is given twice", key);
   }
   variant.assignments.push_back(fmt::format("{}={}", key, value));
-  for (const unsigned char character : variant.settings[key]) {
+  // The label keeps the escapes, because it names the runs of stored sweeps.
+  for (const unsigned char character : remove_quotes(value)) {
     variant.label += std::isalnum(character) != 0 || character == '.' ? character : '_';
   }
   variant.label += '-';
@@ -103,6 +105,15 @@ LoadedScenario load_validated_scenario(const SweepRequest& request,
     const auto assignments = std::span(overrides).subspan(request.overrides.size());
     if (assignments.empty()) throw;
     throw InputError("with {}: {}", fmt::join(assignments, ", "), error.what());
+  }
+}
+
+/// Two keys can name one value, because a table of an array has both a name and an index.
+void check_variations_effective(const SweepRequest& request, const LoadedScenario& loaded) {
+  for (const std::size_t index : loaded.replaced_override_indices) {
+    if (index < request.overrides.size()) continue;
+    throw InputError("--vary {}: a later --vary replaces its values",
+                     parse_variation(request.variations.at(index - request.overrides.size())).key);
   }
 }
 
@@ -167,6 +178,7 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_versio
   run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
     const LoadedScenario loaded =
         load_validated_scenario(request, list_overrides(request, variants[index]));
+    check_variations_effective(request, loaded);
     variants[index].first_seed = loaded.scenario.seed;
     variants[index].warnings = loaded.warnings;
     if (const auto warning = describe_missing_warmup(get_scenario_traits(loaded.scenario)))

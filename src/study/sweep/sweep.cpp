@@ -71,11 +71,14 @@ void check_model_unchanged(const std::filesystem::path& directory, const SweepPl
       directory.string(), outdated->name, outdated->model_changes);
 }
 
+std::vector<SweepRun> list_unfinished_runs(const std::filesystem::path& directory,
+                                           std::vector<SweepRun> runs) {
+  std::erase_if(runs, [&](const SweepRun& run) { return is_run_finished(directory / run.name); });
+  return runs;
+}
+
 void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan) {
-  std::vector<SweepRun> runs = plan.runs;
-  std::erase_if(runs, [&](const SweepRun& run) {
-    return is_run_finished(request.output_directory / run.name);
-  });
+  const std::vector<SweepRun> runs = list_unfinished_runs(request.output_directory, plan.runs);
   SweepProgress progress(plan.runs.size(), plan.runs.size() - runs.size());
   if (runs.empty()) return;
   if (request.cluster_file.empty()) {
@@ -96,6 +99,8 @@ void run_sweep(const SweepRequest& request) {
   const RunDirectory locked_directory(directory);
   const SweepPlan saved_plan = read_sweep_plan(directory);
   check_model_unchanged(directory, saved_plan, runs);
+  if (!request.cluster_file.empty())
+    check_runs_fit_cluster(request, saved_plan, list_unfinished_runs(directory, runs));
   const SweepPlan plan = save_sweep_plan(directory, std::move(runs));
 
   execute_unfinished_runs(request, plan);

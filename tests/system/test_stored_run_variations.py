@@ -1,0 +1,31 @@
+"""Runs of earlier releases with unusual names, or without their objects."""
+
+import json
+import shutil
+
+from program import REPOSITORY, run_orbitwarp
+
+import orbitwarp
+
+SAMPLES = REPOSITORY / "tests/samples"
+
+
+def test_name_with_leading_apostrophe_of_version_3_is_read_and_verified():
+    run_orbitwarp("verify", SAMPLES / "warmup-v3")
+    flows = orbitwarp.Run(SAMPLES / "warmup-v3").read_statistics("flows")
+    assert set(flows.traffic) == {"'=x"}
+
+
+def test_run_of_version_3_without_objects_is_compared_without_goodput(tmp_path):
+    run = shutil.copytree(SAMPLES / "warmup-v3", tmp_path / "run")
+    all_rows = run_orbitwarp("compare", run, "--format=csv").stdout.splitlines()
+    expected_rows = [row for row in all_rows if "goodput" not in row]
+    shutil.rmtree(run / "objects")
+    result = run_orbitwarp("compare", run, "--format=csv")
+    assert result.stdout.splitlines() == expected_rows != all_rows
+    assert "has no goodput" in result.stderr
+
+
+def test_tables_with_one_label_of_version_2_keep_their_own_settings():
+    result = run_orbitwarp("compare", SAMPLES / "duplicate-labels-v2", "--json")
+    assert len(json.loads(result.stdout)["variants"]) == 2
