@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "storage/disk_reserve.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
@@ -89,6 +90,7 @@ void download_file(RpcClientPool& clients, const std::string& run_id, const Loca
     sync_path(directory / located.object.name);
     return sync_path(directory);
   }
+  check_disk_reserve(directory, located.object.size_bytes);
   try_sources(clients, run_id, located, max_stripe_count, [&](const ChunkReader& read_chunks) {
     ObjectWriter writer(directory,
                         fmt::format("{}.{}.tmp", located.object.name, syscall(SYS_gettid)));

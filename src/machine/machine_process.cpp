@@ -10,6 +10,7 @@
 #include "machine/epoch_pipeline.h"
 #include "machine/worker_pool.h"
 #include "policy/policy_schemes.h"
+#include "storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {
@@ -43,6 +44,8 @@ class MachineProcess {
     while (!line && !control_.is_closed()) line = control_.read_line(kHeartbeatInterval);
     if (!line) throw Error("the control socket closed before a job arrived");
     const MachineJob job = decode_machine_job(*line);
+    // Only the job of a node has credentials.
+    if (!job.credentials_directory.empty()) enable_disk_reserve();
     if (job.is_episode()) register_policy_schemes();
     auto loading =
         std::async(std::launch::async, [&] { return std::make_unique<MachineContext>(job); });

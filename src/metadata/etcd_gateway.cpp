@@ -78,8 +78,9 @@ EtcdReply parse_reply(const httplib::Result& response) {
   }
   // A streaming method nests its answer in "result", and may report an error with HTTP 200.
   if (body.contains("result")) return {Status::kOk, "", std::move(body["result"])};
-  // The answer to a transfer of the leadership has no header.
-  if (body.contains("header") || (body.empty() && response->status == 200))
+  // The answers about alarms and to a transfer of the leadership have no header.
+  if (body.contains("header") || body.contains("alarms") ||
+      (body.empty() && response->status == 200))
     return {Status::kOk, "", std::move(body)};
   const std::string message = body.value("message", response->body);
   return {classify_etcd_error(body.value("code", 0), message), message};

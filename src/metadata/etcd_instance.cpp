@@ -108,6 +108,12 @@ void EtcdInstance::record_further_voter() const {
   sync_path(directory);
 }
 
+void EtcdInstance::release_restore_space() {
+  ballast_.release_space();
+  if (const std::uint64_t incarnation = find_incarnation(); incarnation != 0)
+    release_preallocated_space(get_incarnation_directory(incarnation) / "member/wal");
+}
+
 void EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
   reset_scratch_directory();
   const fs::path copy = scratch_directory_ / "copy";
@@ -277,6 +283,7 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
     arguments.push_back(prefix + "client-cert-auth");
   }
   process_ = spawn_program(append_identity_flags(arguments, format_peer_url(self), peer_urls));
+  ballast_.resume_allocation();
 }
 
 }  // namespace orbitwarp

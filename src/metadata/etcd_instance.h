@@ -1,6 +1,7 @@
 // The etcd process and the files of one member. The data directory holds:
 //
 //   etcd/<incarnation>/   etcd's own data directory
+//   ballast               the BallastFile
 //   members.json          the MemberSet, once it has changed
 //   term.json             the TermFence
 //   snapshot.db           the snapshot of the last restore
@@ -10,6 +11,7 @@
 #include <memory>
 
 #include "base/child_process.h"
+#include "metadata/ballast_file.h"
 #include "metadata/member_state.h"
 #include "metadata/snapshot_edit.h"
 
@@ -37,9 +39,12 @@ class EtcdInstance {
   bool is_sole_voter() const;
   void record_further_voter() const;
 
-  // These four methods require that etcd is stopped.
+  // These five methods require that etcd is stopped.
 
   DataPosition read_position() const;
+
+  /// Frees the disk space that the next two methods and the snapshot file need.
+  void release_restore_space();
 
   /// Writes the snapshot file, with the effect of every log entry and then of `edit`. The data is
   /// not modified. Throws Error if it is corrupt.
@@ -81,6 +86,7 @@ class EtcdInstance {
   const std::filesystem::path scratch_directory_;
   const std::filesystem::path snapshot_path_;
   const std::filesystem::path log_path_;
+  BallastFile ballast_{options_.data_directory / "ballast", incarnations_directory_};
   std::unique_ptr<ChildProcess> process_;
 };
 

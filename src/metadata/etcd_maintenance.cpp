@@ -24,14 +24,16 @@ constexpr std::int64_t kLogFileBytes = 64'000'000;
 constexpr auto kDefragmentationInterval = 20s;
 constexpr const char* kDefragmentationKey = "metadata/defragmentation";
 
+bool should_defragment(const EtcdDiskUsage& usage) {
+  // etcd copies the used pages to a new file, and exits if that fails.
+  return usage.file_bytes >= 2 * usage.used_bytes + kMinFreedBytes &&
+         usage.available_bytes >= 2 * usage.used_bytes + kLogFileBytes;
+}
+
 }  // namespace
 
 bool claim_defragmentation(MetadataStore& store, const EtcdDiskUsage& usage) {
-  // etcd copies the used pages to a new file, and exits if that fails.
-  if (usage.file_bytes < 2 * usage.used_bytes + kMinFreedBytes ||
-      usage.available_bytes < 2 * usage.used_bytes + kLogFileBytes ||
-      store.get_entry(kDefragmentationKey))
-    return false;
+  if (!should_defragment(usage) || store.get_entry(kDefragmentationKey)) return false;
   const Transaction claim{
       .conditions = {{kDefragmentationKey, kAbsentRevision}},
       .puts = {{kDefragmentationKey, "", store.grant_lease(kDefragmentationInterval)}}};
@@ -46,7 +48,9 @@ void EtcdMaintenance::maintain_member(Clock::duration read_duration) {
   if (!status.is_ok()) return;
   const std::string own_id = status.body.at("header").value("member_id", "");
   if (status.body.value("leader", "") == own_id) transfer_leadership_if_slow(own_id);
-  defragment_if_sparse(status.body);
+  if (clear_quota_alarms(status.body)) return;
+  const EtcdDiskUsage usage = get_disk_usage(status.body);
+  if (claim_defragmentation(store_, usage)) defragment_member(usage);
 }
 
 void EtcdMaintenance::scrub_values() {
@@ -64,12 +68,31 @@ void EtcdMaintenance::scrub_values() {
       reply.body.value("more", false) ? get_bytes_field(reply.body["kvs"].back(), "key") : "";
 }
 
-void EtcdMaintenance::defragment_if_sparse(const nlohmann::json& status) {
-  const std::int64_t file_bytes = get_integer_field(status, "dbSize");
-  const std::int64_t used_bytes = get_integer_field(status, "dbSizeInUse");
-  const std::int64_t available_bytes = std::filesystem::space(options_.data_directory).available;
-  if (!claim_defragmentation(store_, {file_bytes, used_bytes, available_bytes})) return;
-  spdlog::info("metadata: defragmenting etcd, which uses {} of {} bytes", used_bytes, file_bytes);
+bool EtcdMaintenance::clear_quota_alarms(const nlohmann::json& status) {
+  if (!status.contains("errors")) return false;
+  const EtcdReply reply = gateway_.post_request(options_.self, "maintenance/alarm",
+                                                {{"action", "GET"}, {"alarm", "NOSPACE"}}, 1s);
+  if (!reply.is_ok() || !reply.body.contains("alarms")) return false;
+  // A claim would be a write, which the alarm prevents.
+  if (const EtcdDiskUsage usage = get_disk_usage(status); should_defragment(usage))
+    defragment_member(usage);
+  // An alarm outlasts its member and a restore. One that is still due returns with the next write.
+  for (nlohmann::json alarm : reply.body["alarms"]) {
+    spdlog::warn("metadata: etcd has exceeded its quota; disarming {}", alarm.dump());
+    alarm["action"] = "DEACTIVATE";
+    post_request("maintenance/alarm", alarm);
+  }
+  return true;
+}
+
+EtcdDiskUsage EtcdMaintenance::get_disk_usage(const nlohmann::json& status) const {
+  return {get_integer_field(status, "dbSize"), get_integer_field(status, "dbSizeInUse"),
+          static_cast<std::int64_t>(std::filesystem::space(options_.data_directory).available)};
+}
+
+void EtcdMaintenance::defragment_member(const EtcdDiskUsage& usage) {
+  spdlog::info("metadata: defragmenting etcd, which uses {} of {} bytes", usage.used_bytes,
+               usage.file_bytes);
   post_request("maintenance/defragment", nlohmann::json::object());
 }
 

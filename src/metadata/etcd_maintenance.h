@@ -35,7 +35,11 @@ class EtcdMaintenance {
 
  private:
   /// Compaction frees pages but never shrinks the file, and every restore copies all of it.
-  void defragment_if_sparse(const nlohmann::json& status);
+  void defragment_member(const EtcdDiskUsage& usage);
+  /// Once a member has exceeded its quota, etcd refuses all writes until that alarm is disarmed.
+  /// Returns false if there is none.
+  bool clear_quota_alarms(const nlohmann::json& status);
+  EtcdDiskUsage get_disk_usage(const nlohmann::json& status) const;
   /// Every request waits for the disk of etcd's leader, but not for that of one follower.
   void transfer_leadership_if_slow(const std::string& own_id);
   void post_request(const std::string& method, const nlohmann::json& request);

@@ -164,6 +164,17 @@ LogPosition read_last_log_position(const fs::path& wal_directory) {
   return scan_log(wal_directory).last_position;
 }
 
+void release_preallocated_space(const fs::path& wal_directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(wal_directory)) {
+    if (entry.path().extension() == ".tmp") fs::remove(entry);
+  }
+  const LogSummary summary = scan_log(wal_directory);
+  if (summary.files.empty()) return;
+  // etcd has truncated the earlier files itself.
+  const auto& [path, valid_bytes] = summary.files.back();
+  fs::resize_file(path, std::max(valid_bytes, read_file(path).find_last_not_of('\0') + 1));
+}
+
 void copy_log_as_committed(const fs::path& wal_directory, const fs::path& output_directory) {
   const LogSummary summary = scan_log(wal_directory);
   if (summary.files.empty()) throw Error("{} holds no valid record", wal_directory.string());

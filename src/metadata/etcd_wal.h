@@ -22,6 +22,9 @@ struct LogPosition {
 /// Returns the position of the last entry before the first torn or corrupt record.
 LogPosition read_last_log_position(const std::filesystem::path& wal_directory);
 
+/// Frees the space that etcd has allocated for future records. A torn or corrupt record stays.
+void release_preallocated_space(const std::filesystem::path& wal_directory);
+
 /// Copies the log up to that entry, and marks all of its entries as committed.
 void copy_log_as_committed(const std::filesystem::path& wal_directory,
                            const std::filesystem::path& output_directory);

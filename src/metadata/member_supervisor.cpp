@@ -125,6 +125,7 @@ void MemberSupervisor::run_session() {
     report_status(refresh_member_set());
     if (!sleep_for(kHealthPollInterval)) return;
   }
+  etcd_.limit_log_size();
   const DataPosition position = etcd_.read_position();
   const bool is_sole_voter = etcd_.is_sole_voter();
   exchange_.update_state([&](MemberState& state) {
@@ -161,6 +162,7 @@ bool MemberSupervisor::follow_restore_plan(const MemberStates& states) {
     if (!includes_session(plan, exchange_.get_state().session)) continue;
     report_status("restoring the snapshot of " + name);
     publish_phase(MemberPhase::kVoter, plan.lineage);
+    etcd_.release_restore_space();
     exchange_.download_snapshot(*std::ranges::find(plan.voters, name, &MemberAddress::name),
                                 plan.token);
     etcd_.start_from_snapshot(plan);
@@ -312,6 +314,7 @@ void MemberSupervisor::export_snapshot(const MemberStates& stopped, SnapshotEdit
     exchange_.update_state([&](MemberState& state) { state.has_export_failed = has_failed; });
   };
   try {
+    etcd_.release_restore_space();
     etcd_.export_snapshot(edit);
   } catch (const std::exception& error) {
     publish_result(true);

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/version.h"
 #include "results/summary_files.h"
+#include "storage/disk_reserve.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
@@ -62,7 +63,7 @@ void collect_files(const std::filesystem::path& directory,
 void write_input_files(const std::filesystem::path& directory, const InputBundle& bundle) {
   for (const auto& [name, content] : bundle) {
     const std::filesystem::path path = directory / name;
-    if (!exists(path) || read_file(path) != content) write_file_durably(path, content);
+    if (!exists(path) || read_file(path) != content) write_file_above_reserve(path, content);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {
@@ -77,6 +78,7 @@ void DirectFileWriter::finish() {
 }
 
 void DirectFileWriter::flush_buffer() {
+  check_disk_reserve(path_, buffered_bytes_);
   for (ByteView bytes(buffer_.bytes.data(), std::exchange(buffered_bytes_, 0)); !bytes.empty();) {
     const ssize_t count =
         transfer_bytes(file_, [&] { return write(file_.get(), bytes.data(), bytes.size()); });

@@ -98,7 +98,12 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   std::string id = derive_run_id(request.idempotency_key, request.deleted_run_count.value_or(0));
   std::optional<RunRecord> record = runs_.find_record(id);
   if (!record) {
-    record = create_run(id, request, input_bundle);
+    try {
+      record = create_run(id, request, input_bundle);
+    } catch (const DiskFullError& error) {
+      throw DiskFullError("the cluster's disks are full; `delete` runs, or add space: {}",
+                          error.what());
+    }
   } else if (record->needs_execution()) {
     runs_.require_markers(*record);
   }

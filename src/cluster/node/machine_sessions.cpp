@@ -1,5 +1,6 @@
 #include "cluster/node/machine_sessions.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <thread>
@@ -21,6 +22,16 @@ constexpr Milliseconds kOrphanTimeout = 2 * kLossTimeout;
 constexpr Milliseconds kControlInterval = 10ms;
 /// Saturated workers must not delay the daemon or etcd.
 constexpr int kWorkerNiceIncrement = 5;
+
+/// Returns the write end of a pipe whose content goes to the run's log.
+FileDescriptor open_log_pipe(const NodeStore& store, const std::string& run_id) {
+  std::array<int, 2> descriptors;
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) throw_system_error("cannot create the log's pipe");
+  FileDescriptor write_end(descriptors[1]);
+  std::thread(&NodeStore::copy_output_to_log, &store, run_id, FileDescriptor(descriptors[0]))
+      .detach();
+  return write_end;
+}
 
 }  // namespace
 
@@ -98,7 +109,7 @@ void MachineSessions::supervise_machine(Session& session) const {
   if (!session.job) return;
   lock.unlock();
 
-  const FileDescriptor log = store_.open_log(session.run_id);
+  const FileDescriptor log = open_log_pipe(store_, session.run_id);
   ChildProcessOptions options{
       .descriptors = {{STDOUT_FILENO, log.get()}, {STDERR_FILENO, log.get()}},
       .nice_increment = kWorkerNiceIncrement};

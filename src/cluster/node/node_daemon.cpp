@@ -16,6 +16,7 @@
 #include "cluster/rpc/rpc_server.h"
 #include "metadata/credentials.h"
 #include "results/run_statistics.h"
+#include "storage/disk_reserve.h"
 #include "storage/object_file.h"
 #include "worker/state_comparison.h"
 
@@ -132,7 +133,7 @@ class NodeDaemon {
     server_.add_handler<ScrubObjectsRequest>(std::bind_front(&NodeStore::scrub_objects, &store_));
     server_.add_handler<RemoveObjectsRequest>(std::bind_front(&NodeStore::remove_objects, &store_));
     server_.add_handler<StoreMarkerRequest>(
-        [this](const auto& request) { store_.get_markers().store_marker(request.record); });
+        [this](const auto& request) { store_.store_marker(request.record); });
     server_.add_handler<ListMarkersRequest>(
         std::bind_front(&MarkerStore::list_markers, &store_.get_markers()));
     server_.add_handler<ReadLogRequest>(
@@ -214,6 +215,7 @@ void run_node_daemon(const NodeOptions& options) {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  enable_disk_reserve();
   NodeDaemon(options).serve_requests();
 }
 

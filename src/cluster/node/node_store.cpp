@@ -1,11 +1,8 @@
 #include "cluster/node/node_store.h"
 
-#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
-
-#include <fstream>
-#include <sstream>
+#include <unistd.h>
 
 #include "base/hash.h"
 #include "base/nonce.h"
@@ -13,6 +10,7 @@
 #include "cluster/node/node_lock.h"
 #include "cluster/node/record_checks.h"
 #include "storage/direct_file.h"
+#include "storage/disk_reserve.h"
 #include "storage/object_file.h"
 
 namespace orbitwarp {
@@ -20,7 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLogFileName = "run.log";
+/// The part of the disk's reserve that uploads may use in total. It lets the manifest complete a
+/// commit whose other objects are stored, and lets a few small submissions wait in the queue.
+constexpr std::uint64_t kUploadAllowanceBytes = 256 << 10;
+/// For the last block of an upload, its directories and the run's marker.
+constexpr std::uint64_t kUploadOverheadBytes = 12 << 10;
 
 /// `directory / name`, for a name that came over the network.
 fs::path get_child_path(const fs::path& directory, const std::string& name) {
@@ -109,7 +111,32 @@ void NodeStore::store_object(const StoreObjectRequest& request, ByteView content
   if (exists(path) && read_file(path) != content)
     throw Error("object {} of run {} exists with other content", request.object.name,
                 request.run_id);
-  write_file_durably(path, content);
+  if (claim_upload_allowance(content.size())) return write_file_durably(path, content);
+  write_file_above_reserve(path, content);
+}
+
+bool NodeStore::claim_upload_allowance(std::uint64_t size_bytes) {
+  if (fits_above_reserve(data_directory_, size_bytes)) {
+    used_allowance_bytes_ = 0;
+    return false;
+  }
+  const std::uint64_t added_bytes = size_bytes + kUploadOverheadBytes;
+  for (std::uint64_t used_bytes = used_allowance_bytes_;
+       used_bytes + added_bytes <= kUploadAllowanceBytes;) {
+    if (used_allowance_bytes_.compare_exchange_weak(used_bytes, used_bytes + added_bytes))
+      return true;
+  }
+  return false;
+}
+
+void NodeStore::store_marker(const RunRecord& record) {
+  try {
+    markers_.store_marker(record);
+  } catch (const std::system_error& error) {
+    if (!record.is_deleted || !is_disk_full_error(error)) throw;
+    remove_objects({record.id, get_record_version(record)});
+    markers_.store_marker(record);
+  }
 }
 
 void NodeStore::remove_objects(const RemoveObjectsRequest& request) const {
@@ -133,29 +160,33 @@ void NodeStore::store_history(const HistoryBatch& batch) {
   for (const RunRecord& record : batch.records) markers_.remove_marker(record);
 }
 
-FileDescriptor NodeStore::open_log(const std::string& run_id) const {
-  // Without a sync, so that a slow disk does not delay the leader. create_run_subdirectory syncs
-  // it.
-  fs::create_directory(get_run_directory(run_id));
-  return open_file(get_run_directory(run_id) / kLogFileName, O_WRONLY | O_CREAT | O_APPEND);
+void NodeStore::copy_output_to_log(const std::string& run_id, const FileDescriptor& pipe) const {
+  std::array<char, 1 << 16> buffer;
+  for (ssize_t count = 0;
+       (count = TEMP_FAILURE_RETRY(read(pipe.get(), buffer.data(), buffer.size()))) > 0;) {
+    try {
+      logs_.append_text(get_run_directory(run_id), ByteView(buffer.data(), count));
+    } catch (const std::system_error&) {
+      // The run is deleted, or its next object reports the state of the disk.
+    }
+  }
 }
 
 void NodeStore::append_log(const std::string& run_id, std::string_view message) const {
   spdlog::info("run {}: {}", run_id, message);
   try {
-    write_all(open_log(run_id).get(),
-              fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), message),
-              kLogFileName);
+    // Without a sync, so that a slow disk does not delay the leader. create_run_subdirectory syncs
+    // it.
+    fs::create_directory(get_run_directory(run_id));
+    logs_.append_text(get_run_directory(run_id),
+                      fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), message));
   } catch (const std::system_error& error) {
     spdlog::warn("run {}: {}", run_id, error.what());
   }
 }
 
 std::string NodeStore::read_log(const std::string& run_id) const {
-  constexpr std::streamoff kMaxLogBytes = 1 << 20;
-  std::ifstream file(get_run_directory(run_id) / kLogFileName, std::ios::ate);
-  file.seekg(std::max<std::streamoff>(file.tellg() - kMaxLogBytes, 0));
-  return (std::ostringstream() << file.rdbuf()).str();
+  return logs_.read_tail(get_run_directory(run_id));
 }
 
 }  // namespace orbitwarp

@@ -4,6 +4,7 @@
 
 #include "cluster/node/marker_store.h"
 #include "cluster/node/object_quarantine.h"
+#include "cluster/node/run_log.h"
 
 namespace orbitwarp {
 
@@ -31,13 +32,16 @@ class NodeStore {
   void store_object(const StoreObjectRequest& request, ByteView content);
   void remove_objects(const RemoveObjectsRequest& request) const;
 
+  /// If the marker of a deletion finds the disk full, the run's files make room for it.
+  void store_marker(const RunRecord& record);
   MarkerStore& get_markers() { return markers_; }
   HistoryStore& get_history() { return history_; }
   /// See StoreHistoryRequest.
   void store_history(const HistoryBatch& batch);
 
-  /// For appending.
-  FileDescriptor open_log(const std::string& run_id) const;
+  /// Appends the output of the run's processes to its log, until they have all closed `pipe`.
+  /// Discards what the disk does not take.
+  void copy_output_to_log(const std::string& run_id, const FileDescriptor& pipe) const;
   /// Adds a line with the time. Never throws: the line may well report that the disk is full.
   void append_log(const std::string& run_id, std::string_view message) const;
   /// The last mebibyte.
@@ -45,6 +49,8 @@ class NodeStore {
 
  private:
   void check_copy(const std::filesystem::path& directory, const ObjectInfo& object);
+  /// Whether an upload that would use the disk's reserve may do so.
+  bool claim_upload_allowance(std::uint64_t size_bytes);
 
   const std::filesystem::path data_directory_;
   FileDescriptor lock_;
@@ -52,6 +58,9 @@ class NodeStore {
   HistoryStore history_;
   MarkerStore markers_;
   ObjectQuarantine quarantine_;
+  RunLogs logs_;
+  /// What uploads have taken from the disk's reserve since one last fitted above it.
+  std::atomic<std::uint64_t> used_allowance_bytes_ = 0;
   /// Held by store_object from its comparison to its write.
   std::array<std::mutex, 64> object_mutexes_;
 };

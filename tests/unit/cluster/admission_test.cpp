@@ -58,6 +58,19 @@ TEST(AdmissionTest, ReasonNamesTheMissingResource) {
               HasSubstr("MiB of disk"));
 }
 
+TEST(AdmissionTest, OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode) {
+  NodeResources nodes = create_nodes(3, 8);
+  nodes["1"].disk_bytes = nodes["2"].disk_bytes = 80 << 20;
+  const RunDemand demand{.process_count = 1, .disk_bytes = 100 << 20};
+  const NodeResources layout = choose_layout(demand, nodes, nodes).layout;
+  ASSERT_TRUE(layout.contains("0"));
+
+  NodeResources free = nodes;
+  acquire_layout(free, layout);
+  EXPECT_THAT(choose_layout(demand, nodes, free).reason,
+              HasSubstr("needs 100 MiB of disk but has 60 free on other nodes"));
+}
+
 TEST(AdmissionTest, PartitionedRunReservesNoCoresForReplicas) {
   const NodeResources nodes = create_nodes(2, 1024);
   RunDemand demand{.process_count = 2, .machine_count = 2, .useful_process_count = 26};

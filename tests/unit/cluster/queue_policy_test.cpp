@@ -119,7 +119,7 @@ class SimulatedQueue {
 };
 
 TEST(QueuePolicyTest, WaitingRunLeavesANodeThatHasLostItsRoom) {
-  const NodeResources capacities = {{"a", {.slots = 8, .cores = 8}},
+  const NodeResources capacities = {{"a", {.slots = 8, .cores = 8, .disk_bytes = 10}},
                                     {"b", {.slots = 8, .cores = 8, .disk_bytes = 100}}};
   const std::vector<QueueEntry> queue = {
       {.demand = {.process_count = 8, .disk_bytes = 10},

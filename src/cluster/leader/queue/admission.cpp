@@ -46,6 +46,25 @@ std::string describe_exclusion(const RunDemand& demand, std::size_t machine_coun
   return machine_count > 1 && capacity.has_cut_link ? "cannot reach another node" : "";
 }
 
+/// Empty if the other nodes can take the second copies of all runs on the node `name`, and that of
+/// `demand`. Each commit may choose another of them.
+std::string describe_copy_shortage(const RunDemand& demand, const std::string& name,
+                                   const NodeResources& capacities, const NodeResources& free) {
+  if (free.size() == 1) return "";
+  Resources others;
+  for (const auto& [other_name, other_free] : free) {
+    const std::int64_t capacity_bytes = capacities.at(other_name).disk_bytes;
+    // Half of what the runs of a node hold is for their second copies.
+    const std::int64_t copy_bytes = (capacity_bytes - other_free.disk_bytes) / 2;
+    others.disk_bytes +=
+        other_name == name ? -copy_bytes : std::max<std::int64_t>(capacity_bytes - copy_bytes, 0);
+  }
+  const std::string shortage =
+      describe_shortage({.disk_bytes = static_cast<std::int64_t>(demand.disk_bytes)}, others);
+  return shortage.empty() ? ""
+                          : fmt::format("{} {} on other nodes for the second copy", name, shortage);
+}
+
 Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
                        const NodeResources& capacities, const NodeResources& free) {
   std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
@@ -58,6 +77,7 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
   });
   NodeResources layout;
   std::string shortage = fmt::format("{} are available", capacities.size());
+  std::string copy_shortage;
   for (const auto& [name, node_free] : candidates) {
     const Resources needed =
         get_machine_demand(demand, machine_count, layout.size(), capacities.at(name));
@@ -68,11 +88,14 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
       shortage = fmt::format("{} {}", name, node_shortage);
       continue;
     }
+    // Several machines have room for each other's copies.
+    if (machine_count == 1) copy_shortage = describe_copy_shortage(demand, name, capacities, free);
+    if (!copy_shortage.empty()) continue;
     layout[name] = needed;
     if (layout.size() == machine_count) return {layout};
   }
   return {.reason = fmt::format("{} of the {} nodes needed have room: {}", layout.size(),
-                                machine_count, shortage)};
+                                machine_count, copy_shortage.empty() ? shortage : copy_shortage)};
 }
 
 /// What the `range_count` time ranges of one machine hold beyond its share of the saved output.

@@ -4,6 +4,7 @@
 
 #include "cluster/leader/execution/generation_adoption.h"
 #include "cluster/leader/queue/layout_choice.h"
+#include "storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {
@@ -14,8 +15,6 @@ constexpr const char* kTooFewNodesReason =
 /// Long enough for the node directory to notice a node that has just died.
 constexpr Milliseconds kRestartDelay = 500ms;
 constexpr Milliseconds kBlockedRestartDelay = 3s;
-/// Left free for etcd and commit markers.
-constexpr std::int64_t kDiskReserveBytes = 64 << 20;
 
 Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes) {
   return {report.slots, report.cores, static_cast<std::int64_t>(report.memory_bytes),
@@ -84,8 +83,13 @@ void Scheduler::check_demand(const RunDemand& demand) const {
   for (const NodeState& node : nodes) {
     // A node that has not been up is taken to be like the others.
     const NodeReport report = node.report.value_or(*known_node->report);
+    // A file system that shares a pool, as in ZFS, reports less than the reserve as its size while
+    // the pool is full. A run that fits that size waits for the pool.
+    const std::uint64_t size_bytes =
+        report.disk_total_bytes +
+        (report.disk_total_bytes < kDiskReserveBytes ? kDiskReserveBytes : 0);
     if (node.membership == Membership::kActive)
-      capacities[node.name] = get_capacity(report, report.disk_total_bytes);
+      capacities[node.name] = get_capacity(report, size_bytes);
   }
   if (capacities.size() < kCopyCount) {
     throw InputError(

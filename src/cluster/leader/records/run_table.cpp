@@ -76,8 +76,11 @@ std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
 std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::string>& ids) {
   // Two other nodes can store the markers of an unfinished commit and report its time, as
   // Election::get_status_without_leader does. The earlier time is then no longer true.
+  const std::size_t writable_count = std::ranges::count_if(
+      nodes_.list_nodes(),
+      [](const NodeState& node) { return node.is_up() && node.report->disk_error.empty(); });
   const bool may_skip_commits =
-      !can_store_markers() && read_node_records(store_.get_store()).size() <= kCopyCount;
+      writable_count < kCopyCount && read_node_records(store_.get_store()).size() <= kCopyCount;
   std::vector<RunRecord> records;
   std::vector<std::string> archived_ids;
   for (const std::string& id : ids) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "run/generation_monitor.h"
+#include "storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {
@@ -21,6 +22,16 @@ std::size_t count_active_nodes(const ObjectLocations& locations, const Predicate
 std::size_t count_active_copies(const ObjectLocations& locations, const ObjectInfo& object) {
   return count_active_nodes(
       locations, [&](const RunInventory& inventory) { return inventory.has_object(object); });
+}
+
+/// The nodes that accept work, but would refuse a copy of `object` for lack of space.
+std::size_t count_full_nodes(const ObjectLocations& locations, const ObjectInfo& object) {
+  return std::ranges::count_if(locations.get_inventories(), [&](const auto& entry) {
+    const auto& [node, inventory] = entry;
+    return node.accepts_work() &&
+           node.report->disk_free_bytes < kDiskReserveBytes + object.size_bytes &&
+           !inventory.has_object(object);
+  });
 }
 
 }  // namespace
@@ -78,8 +89,9 @@ std::uint64_t RunCopies::count_under_replicated_objects() const {
 
 std::size_t RunCopies::count_missing_copies(ObjectKind kind, const ObjectInfo& object) const {
   if (is_input(object) != (kind == ObjectKind::kInput)) return 0;
+  const std::size_t full_count = std::min(count_full_nodes(locations_, object), active_node_count_);
   const std::size_t expected_count =
-      std::min(is_input(object) ? kInputCopyCount : kCopyCount, active_node_count_);
+      std::min(is_input(object) ? kInputCopyCount : kCopyCount, active_node_count_ - full_count);
   const std::size_t copy_count = count_active_copies(locations_, object);
   return copy_count < expected_count && locations_.has_objects({object})
              ? expected_count - copy_count
