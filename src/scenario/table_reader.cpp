@@ -370,8 +370,9 @@ std::vector<TableReader> TableReader::read_tables(std::string_view key) const {
     if (element.kind != Kind::kTable) reject_value(element, key, expected);
     const std::string label = get_element_label(*table_->find_child(key), tables.size());
     const auto [entry, is_new] = index_by_label.emplace(label, tables.size());
-    // Each table needs its own keys in LoadedScenario::settings.
-    const std::string suffix = is_new ? "" : fmt::format("#{}", tables.size());
+    // Each table of a stored run needs its own keys in LoadedScenario::settings.
+    const std::string suffix =
+        is_new || !context_->files.is_bundled() ? "" : fmt::format("#{}", tables.size());
     tables.emplace_back(element, fmt::format("{}{}.{}{}.", prefix_, key, label, suffix), *context_);
     // Version 0.2.0 stored runs with such labels, which must still open.
     const bool was_accepted = key == "terrestrial_links" || !tables.back().has_key("name") ||
