@@ -18,6 +18,7 @@ void add_verify_command(CLI::App& app);
 void add_queue_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_episode_command(CLI::App& app);
+void add_derive_command(CLI::App& app);
 void add_machine_command(CLI::App& app);
 
 }  // namespace orbitwarp

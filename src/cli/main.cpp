@@ -47,6 +47,7 @@ int run_program(int argument_count, char** arguments) {
   add_queue_commands(app);
   add_cluster_commands(app);
   add_episode_command(app);
+  add_derive_command(app);
   add_machine_command(app);
 
   try {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "results/summary_files.h"
@@ -69,6 +70,7 @@ class DifferenceFinder {
         compare_link(epoch, first_links[index], second_links[index]);
       return;
     }
+    for (const LinkEnds& ends : unmatched_links) first_unmatched_epochs_.emplace(ends, epoch);
     // Sites choose in id order, and a site is node_b of its links.
     const LinkEnds link = std::ranges::min(unmatched_links, {}, &LinkEnds::node_b);
     record_difference(catalog_.get_boundary_ns(epoch),
@@ -109,6 +111,12 @@ class DifferenceFinder {
   }
 
   void record_row(const HopRecord& row) {
+    // If the other run lost the link while the packet was queued, that is the difference.
+    const auto link = first_unmatched_epochs_.find(
+        {std::min(row.from_node, row.to_node), std::max(row.from_node, row.to_node)});
+    if (link != first_unmatched_epochs_.end() &&
+        catalog_.get_boundary_ns(link->second) <= row.send_ns)
+      return;
     record_difference(row.enqueue_ns,
                       "node {}: only one run queues packet {} of flow {} for node {} at {} ns",
                       row.from_node, row.packet, row.flow, row.to_node, row.enqueue_ns);
@@ -133,6 +141,8 @@ class DifferenceFinder {
   const RunReader& first_run_;
   const RunReader& second_run_;
   const Scenario& catalog_;
+  /// The first epoch in which only one run has the link.
+  std::map<LinkEnds, Epoch> first_unmatched_epochs_;
   TimeNs earliest_ns_ = kInfiniteTime;
   std::optional<std::string> description_;
 };

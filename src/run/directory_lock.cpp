@@ -128,13 +128,15 @@ DirectoryLock::DirectoryLock(const fs::path& directory)
 
 DirectoryLock::~DirectoryLock() { remove_own_directory(); }
 
+bool DirectoryLock::is_fenced() const { return !read_heartbeat(writer_directory_); }
+
 void DirectoryLock::check_ownership() const {
-  if (read_heartbeat(writer_directory_)) return;
+  if (!is_fenced()) return;
   throw Error("another orbitwarp process has taken over {}, or the directory was removed",
               directory_.string());
 }
 
-void DirectoryLock::replace_file(const std::string& file_name,
+void DirectoryLock::replace_file(const fs::path& path,
                                  const std::function<void(const fs::path&)>& write_file) const {
   try {
     {
@@ -142,8 +144,8 @@ void DirectoryLock::replace_file(const std::string& file_name,
       const SyncSuspension sync_suspension;
       write_file(writer_directory_);
     }
-    sync_path(writer_directory_ / file_name);
-    rename_durably(writer_directory_ / file_name, directory_ / file_name);
+    sync_path(writer_directory_ / path.filename());
+    rename_durably(writer_directory_ / path.filename(), directory_ / path);
   } catch (const std::system_error&) {
     check_ownership();
     throw;

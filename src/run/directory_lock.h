@@ -23,10 +23,12 @@ class DirectoryLock {
 
   /// Throws Error if this holder is fenced. Otherwise no later holder has written a file yet.
   void check_ownership() const;
+  bool is_fenced() const;
 
-  /// Calls `write_file` to create `file_name` in the directory that it receives, and moves that
-  /// file into the locked directory, atomically and durably. Throws Error if this holder is fenced.
-  void replace_file(const std::string& file_name,
+  /// Calls `write_file` to create the file name of `path` in the directory that it receives, and
+  /// moves that file to `path` within the locked directory, atomically and durably. Throws Error if
+  /// this holder is fenced.
+  void replace_file(const std::filesystem::path& path,
                     const std::function<void(const std::filesystem::path&)>& write_file) const;
 
  private:

@@ -81,7 +81,13 @@ void replace_inputs(const std::filesystem::path& run_directory, const LoadedScen
 }
 
 /// A finished episode is renamed to `output_directory`, which rename(2) refuses for a mount point.
-void check_not_mount_point(const std::filesystem::path& output_directory) {
+/// Replacing the working directory would leave the caller in a deleted one.
+void check_output_replaceable(const std::filesystem::path& output_directory) {
+  if (std::error_code error; equivalent(output_directory, ".", error)) {
+    throw InputError(
+        "output {} is the working directory; choose a new directory inside it, such as {}",
+        output_directory.string(), (output_directory / "episode").string());
+  }
   struct statx status;
   if (statx(AT_FDCWD, output_directory.c_str(), AT_SYMLINK_NOFOLLOW, 0, &status) != 0 ||
       (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0)
@@ -120,7 +126,7 @@ std::string describe_episode(const EpisodeRequest& request) {
   if (is_handover && terminal_count == 0)
     throw InputError("{} has no terminals to hand over", request.scenario_file.string());
   if (!request.output_directory.empty()) {
-    check_not_mount_point(request.output_directory);
+    check_output_replaceable(request.output_directory);
     check_action_file_size(
         loaded, is_handover ? sizeof(NodeId) * terminal_count * scenario.terminals.antennas
                             : sizeof(Weight) * count_max_directed_links(scenario));
@@ -148,7 +154,7 @@ void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_
     throw InputError("{} or a file that it names has changed since the environment was created",
                      request.scenario_file.string());
   }
-  if (is_saved) check_not_mount_point(output_directory);
+  if (is_saved) check_output_replaceable(output_directory);
   // The inputs are complete only at the end, so the run gets its name then.
   const std::filesystem::path parent =
       is_saved ? absolute(output_directory).parent_path() : std::filesystem::temp_directory_path();

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/version.h"
+#include "results/derived_files.h"
 #include "results/summary_files.h"
 #include "storage/disk_reserve.h"
 #include "storage/object_file.h"
@@ -102,9 +103,22 @@ void RunDirectory::commit_manifest(const Manifest& manifest, const std::string& 
   });
 }
 
+void RunDirectory::write_file(const std::string& name, ByteView content, mode_t mode) const {
+  lock_.replace_file(name, [&](const std::filesystem::path& directory) {
+    write_file_durably(directory / name, content, mode);
+  });
+}
+
 void RunDirectory::write_summary(const RunInfo& info) const {
   lock_.check_ownership();
-  write_run_summary(path_, info);
+  create_directories_durably(path_ / kStatisticsDirectoryName);
+  const auto replace_file = [&](const std::filesystem::path& path,
+                                const ContentWriter& write_content) {
+    lock_.replace_file(path, [&](const std::filesystem::path& directory) {
+      stream_file_durably(directory / path.filename(), write_content);
+    });
+  };
+  visit_derived_files(RunSnapshot(path_), info, replace_file);
 }
 
 void RunDirectory::write_inputs(const InputBundle& bundle) const {

@@ -30,17 +30,22 @@ class RunDirectory {
   std::filesystem::path get_input_directory() const { return path_ / kInputDirectoryName; }
   std::filesystem::path get_object_directory() const { return path_ / kObjectDirectoryName; }
 
+  const DirectoryLock& get_lock() const { return lock_; }
+
   std::optional<Manifest> find_manifest() const;
 
   /// Throws InputError if the directory has no manifest, but a sweep or files that a run would
   /// overwrite.
   void check_unused() const;
 
-  /// See write_manifest. This and the next three throw Error if another process has taken over the
+  /// See write_manifest. This and the next four throw Error if another process has taken over the
   /// directory.
   void commit_manifest(const Manifest& manifest, const std::string& source_run = "") const;
 
-  /// See write_run_summary.
+  /// Like write_file_durably, for a file of the directory.
+  void write_file(const std::string& name, ByteView content, mode_t mode = 0644) const;
+
+  /// Writes stats/ and run.json for the committed prefix of the run, which may be empty.
   void write_summary(const RunInfo& info) const;
 
   /// Creates input/ and objects/, and writes the files of `bundle` that are missing or different.

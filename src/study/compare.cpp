@@ -87,7 +87,8 @@ void compare_runs(const CompareRequest& request) {
   for (const std::string& warning : comparison.warnings)
     fmt::print(stderr, "warning: {}\n", warning);
   if (request.report_file.empty()) return;
-  write_comparison_file(request.report_file, format_report_file(comparison, request));
+  write_comparison_file(request.report_file, format_report_file(comparison, request),
+                        request.locked_directory);
   fmt::print(stderr, "Report: {}\n", request.report_file.string());
 }
 

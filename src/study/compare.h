@@ -9,6 +9,8 @@
 
 namespace orbitwarp {
 
+class RunDirectory;
+
 enum class ComparisonFormat : std::uint8_t { kTable, kCsv, kJson };
 
 struct CompareRequest {
@@ -22,6 +24,8 @@ struct CompareRequest {
   /// If not empty, this file receives HTML, CSV or JSON, according to its extension. With another
   /// extension it receives `format`, with HTML in place of the table.
   std::filesystem::path report_file;
+  /// The directory of `report_file`, if the caller has locked it.
+  const RunDirectory* locked_directory = nullptr;
   /// The argument `flows` of render_report.
   std::vector<FlowId> report_flows;
   /// Shown with the comparison's own warnings.

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "run/run_directory.h"
 
 namespace orbitwarp {
 namespace {
@@ -31,13 +32,18 @@ void check_comparison_path(const std::filesystem::path& path) {
   }
 }
 
-void write_comparison_file(const std::filesystem::path& path, ByteView content) {
+void write_comparison_file(const std::filesystem::path& path, ByteView content,
+                           const RunDirectory* locked_directory) {
   check_comparison_path(path);
   try {
+    if (locked_directory != nullptr) locked_directory->get_lock().check_ownership();
+    const mode_t mode = exists(path) ? static_cast<mode_t>(status(path).permissions()) : 0644;
     if (is_other(path)) {
       write_all(open_file(path, O_WRONLY).get(), content, path.string());
+    } else if (locked_directory != nullptr && !is_symlink(path)) {
+      locked_directory->write_file(path.filename(), content, mode);
     } else if (exists(path)) {
-      write_file_durably(canonical(path), content, static_cast<mode_t>(status(path).permissions()));
+      write_file_durably(canonical(path), content, mode);
     } else {
       create_directories(absolute(path).parent_path());
       write_file_durably(path, content);

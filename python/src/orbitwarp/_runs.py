@@ -1,10 +1,12 @@
 """Runs a scenario on this machine, and reads run directories."""
 
+import io
 import json
 import sys
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import pandas  # type: ignore[import]
 
@@ -23,6 +25,7 @@ from orbitwarp._program import (
 from orbitwarp._tables import StatisticsName, TableName, parse_chunks
 
 _DEFAULT_CHUNK_ROWS = 1_000_000
+_SUMMARY_PATH = "stats/summary.json"
 
 
 class Run:
@@ -36,11 +39,11 @@ class Run:
 
     def read_summary(self) -> dict[str, Any]:
         """Returns ``stats/summary.json``."""
-        return read_json_file(self.directory / "stats/summary.json")
+        return self._read_derived_json(_SUMMARY_PATH)
 
     def read_execution(self) -> dict[str, Any]:
         """Returns ``run.json``."""
-        return read_json_file(self.directory / "run.json")
+        return self._read_derived_json("run.json")
 
     def explain(self, *, flow: int | None = None, top: int | None = None) -> dict[str, Any]:
         """Returns where and why the packets of one or all flows were dropped or queued."""
@@ -49,15 +52,33 @@ class Run:
 
     def read_statistics(self, name: StatisticsName) -> pandas.DataFrame:
         """Returns ``stats/<name>.csv``."""
-        with open_result_file(self.directory / f"stats/{name}.csv") as stream:
+        with self._open_derived_file(f"stats/{name}.csv") as stream:
             names = self._list_unescaped_names()
             return pandas.concat(parse_chunks(stream, _DEFAULT_CHUNK_ROWS, names))
 
+    def _has_stale_statistics(self) -> bool:
+        """A run writes ``stats/`` only when its process ends, which SIGKILL prevents."""
+        manifest_path = self.directory / "manifest.json"
+        summary_path = self.directory / _SUMMARY_PATH
+        if not manifest_path.exists():
+            return False
+        summary = read_json_file(summary_path) if summary_path.exists() else {}
+        return summary.get("simulated_ns") != read_json_file(manifest_path).get("committed_ns")
+
+    def _open_derived_file(self, path: str) -> AbstractContextManager[IO[bytes]]:
+        if self._has_stale_statistics():
+            return io.BytesIO(call_program("derive", self.directory, path).encode())
+        return open_result_file(self.directory / path)
+
+    def _read_derived_json(self, path: str) -> dict[str, Any]:
+        with self._open_derived_file(path) as stream:
+            return dict(json.load(stream))
+
     def _list_unescaped_names(self) -> list[str]:
         """Before format version 4, ``stats/`` did not escape a name's leading apostrophe."""
-        if not (self.directory / "stats/summary.json").exists():
+        if not (self.directory / _SUMMARY_PATH).exists() or self._has_stale_statistics():
             return []
-        summary = self.read_summary()
+        summary = read_json_file(self.directory / _SUMMARY_PATH)
         tables = summary["traffic"] if summary["format_version"] < 4 else []
         return [table["name"] for table in tables]
 

@@ -23,8 +23,10 @@ bool has_failed(const RunStatus& status) {
 
 class ClusterExecutor {
  public:
-  ClusterExecutor(const SweepRequest& request, SweepPlan plan, SweepProgress& progress)
+  ClusterExecutor(const SweepRequest& request, const RunDirectory& directory, SweepPlan plan,
+                  SweepProgress& progress)
       : request_(request),
+        directory_(directory),
         plan_(std::move(plan)),
         progress_(progress),
         client_(request.cluster_file) {
@@ -49,7 +51,7 @@ class ClusterExecutor {
 
  private:
   void save_run_ids() {
-    if (std::exchange(has_unsaved_ids_, false)) write_sweep_plan(request_.output_directory, plan_);
+    if (std::exchange(has_unsaved_ids_, false)) write_sweep_plan(directory_, plan_);
   }
 
   /// Returns false if the submission must be repeated later.
@@ -138,6 +140,7 @@ class ClusterExecutor {
   }
 
   const SweepRequest& request_;
+  const RunDirectory& directory_;
   SweepPlan plan_;
   bool has_unsaved_ids_ = false;
   SweepProgress& progress_;
@@ -173,9 +176,10 @@ void check_runs_fit_cluster(const SweepRequest& request, const SweepPlan& saved_
   }
 }
 
-void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,
-                             std::span<const SweepRun> runs, SweepProgress& progress) {
-  ClusterExecutor(request, plan, progress).execute_runs(runs);
+void execute_runs_on_cluster(const SweepRequest& request, const RunDirectory& directory,
+                             const SweepPlan& plan, std::span<const SweepRun> runs,
+                             SweepProgress& progress) {
+  ClusterExecutor(request, directory, plan, progress).execute_runs(runs);
 }
 
 }  // namespace orbitwarp

@@ -19,7 +19,8 @@ void check_runs_fit_cluster(const SweepRequest& request, const SweepPlan& saved_
 
 /// Reuses the submissions of earlier invocations with the same `plan.id`, unless they failed.
 /// Records the run ids in sweep.json. Waits while the queue is full or the cluster is unavailable.
-void execute_runs_on_cluster(const SweepRequest& request, const SweepPlan& plan,
-                             std::span<const SweepRun> runs, SweepProgress& progress);
+void execute_runs_on_cluster(const SweepRequest& request, const RunDirectory& directory,
+                             const SweepPlan& plan, std::span<const SweepRun> runs,
+                             SweepProgress& progress);
 
 }  // namespace orbitwarp

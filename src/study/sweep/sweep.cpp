@@ -77,15 +77,21 @@ std::vector<SweepRun> list_unfinished_runs(const std::filesystem::path& director
   return runs;
 }
 
-void execute_unfinished_runs(const SweepRequest& request, const SweepPlan& plan) {
+/// Throws Error if another process takes over `directory`.
+void execute_unfinished_runs(SweepRequest request, const RunDirectory& directory,
+                             const SweepPlan& plan) {
+  request.is_interrupted = [&directory, is_stop_requested = request.is_interrupted] {
+    return is_stop_requested() || directory.get_lock().is_fenced();
+  };
   const std::vector<SweepRun> runs = list_unfinished_runs(request.output_directory, plan.runs);
   SweepProgress progress(plan.runs.size(), plan.runs.size() - runs.size());
   if (runs.empty()) return;
   if (request.cluster_file.empty()) {
     execute_runs_locally(request, runs, progress);
   } else {
-    execute_runs_on_cluster(request, plan, runs, progress);
+    execute_runs_on_cluster(request, directory, plan, runs, progress);
   }
+  directory.get_lock().check_ownership();
 }
 
 }  // namespace
@@ -101,15 +107,16 @@ void run_sweep(const SweepRequest& request) {
   check_model_unchanged(directory, saved_plan, runs);
   if (!request.cluster_file.empty())
     check_runs_fit_cluster(request, saved_plan, list_unfinished_runs(directory, runs));
-  const SweepPlan plan = save_sweep_plan(directory, std::move(runs));
+  const SweepPlan plan = save_sweep_plan(locked_directory, std::move(runs));
 
-  execute_unfinished_runs(request, plan);
+  execute_unfinished_runs(request, locked_directory, plan);
   if (request.is_interrupted()) {
     throw Error("the sweep was interrupted{}; repeat the command to continue",
                 request.cluster_file.empty() ? "" : ", but its submitted runs stay on the cluster");
   }
 
-  CompareRequest comparison{.report_file = directory / kReportFileName};
+  CompareRequest comparison{.report_file = directory / kReportFileName,
+                            .locked_directory = &locked_directory};
   std::vector<std::string> failed_names;
   for (const SweepRun& run : plan.runs) {
     if (is_run_finished(directory / run.name)) {

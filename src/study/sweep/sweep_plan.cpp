@@ -5,8 +5,6 @@
 #include <random>
 
 #include "base/errors.h"
-#include "base/files.h"
-#include "run/run_directory.h"
 #include "storage/object_file.h"
 #include "study/run_files.h"
 
@@ -85,7 +83,7 @@ const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const S
   return nullptr;
 }
 
-void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& plan) {
+void write_sweep_plan(const RunDirectory& directory, const SweepPlan& plan) {
   nlohmann::json json = {{"format_version", kPlanFormatVersion},
                          {"model_version", plan.model_version},
                          {"id", plan.id},
@@ -94,13 +92,13 @@ void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& p
     const auto entry = plan.run_ids.find(run.at("name"));
     run["run_id"] = entry == plan.run_ids.end() ? nlohmann::json() : nlohmann::json(entry->second);
   }
-  write_file_durably(directory / kSweepPlanFileName, json.dump(2) + "\n");
+  directory.write_file(kSweepPlanFileName, json.dump(2) + "\n");
 }
 
-SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<SweepRun> runs) {
-  SweepPlan plan = read_sweep_plan(directory);
-  check_extends_sweep(directory, plan.runs, runs);
-  check_no_other_runs(directory, runs);
+SweepPlan save_sweep_plan(const RunDirectory& directory, std::vector<SweepRun> runs) {
+  SweepPlan plan = read_sweep_plan(directory.get_path());
+  check_extends_sweep(directory.get_path(), plan.runs, runs);
+  check_no_other_runs(directory.get_path(), runs);
   if (plan.id.empty()) {
     std::random_device random_device;
     plan.id = fmt::format("{:08x}{:08x}", random_device(), random_device());

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/version.h"
-#include "storage/manifest.h"
+#include "run/run_directory.h"
 #include "study/run_metrics.h"
 
 namespace orbitwarp {
@@ -50,10 +50,10 @@ SweepPlan read_sweep_plan(const std::filesystem::path& directory);
 /// One of `runs` that `saved_plan` lists and that a change of the model affects, or null.
 const SweepRun* find_outdated_run(const SweepPlan& saved_plan, std::span<const SweepRun> runs);
 
-void write_sweep_plan(const std::filesystem::path& directory, const SweepPlan& plan);
+void write_sweep_plan(const RunDirectory& directory, const SweepPlan& plan);
 
 /// Records `runs` as the sweep of `directory`. Throws InputError if the directory already holds a
 /// sweep with a run that is not among them, or another run in the directory of one.
-SweepPlan save_sweep_plan(const std::filesystem::path& directory, std::vector<SweepRun> runs);
+SweepPlan save_sweep_plan(const RunDirectory& directory, std::vector<SweepRun> runs);
 
 }  // namespace orbitwarp

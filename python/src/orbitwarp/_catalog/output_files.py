@@ -3,6 +3,7 @@
 import csv
 import io
 import math
+import re
 from collections.abc import Iterable, Sequence
 from datetime import datetime
 
@@ -19,6 +20,10 @@ EXCLUSIONS_FILE = "excluded.csv"
 
 # At four bytes a character, this is within the simulator's limit on a name.
 _MAX_NAME_LENGTH = 60
+# The program refuses a row with such a name as the summary row of a spreadsheet.
+_SUMMARY_LABEL = re.compile(
+    "((grand|sub)?total|sum|average|avg|mean|median|minimum|maximum)s?", re.IGNORECASE
+)
 _MIN_VISIBLE_SATELLITES = 3
 
 _SHELL_TEMPLATE = """
@@ -95,7 +100,10 @@ def _format_csv(
     for entry, fields in rows:
         # The apostrophe keeps a spreadsheet from evaluating the name as a formula.
         prefix = "'" if entry.name.startswith(("=", "+", "-", "@")) else ""
-        writer.writerow([*fields, prefix + _sanitize_name(entry.name), entry.catalog_number])
+        name = prefix + _sanitize_name(entry.name)
+        if _SUMMARY_LABEL.fullmatch(re.sub(r"(?<=.)\(.*|[\W_]", "", name)):
+            name = f"{entry.catalog_number} {name}"
+        writer.writerow([*fields, name, entry.catalog_number])
     return text.getvalue()
 
 
