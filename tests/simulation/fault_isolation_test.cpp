@@ -167,6 +167,12 @@ TEST_F(FaultIsolationTest, CancelDoesNotWaitForACommitThatLacksItsMarkers) {
   EXPECT_EQ(cluster_.get_record(id).end_state, RunState::kCancelled);
   // No node reports the time of that commit.
   EXPECT_THROW(cluster_.get_status(id), UnavailableError);
+  for (std::size_t index = 1; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).failing_method.clear();
+  const RunStatus status = cluster_.get_status(id);
+  EXPECT_EQ(status.state, RunState::kCancelled);
+  EXPECT_EQ(status.committed_ns, cluster_.get_record(id).committed_ns);
+  EXPECT_GE(count_output_copies(cluster_, id), 2U);
 }
 
 TEST_F(FaultIsolationTest, RunThatLosesBothCopiesRestartsOnce) {

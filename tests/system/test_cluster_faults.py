@@ -33,7 +33,7 @@ def run_campaign(name, directory, *options):
 @pytest.mark.parametrize(
     "name, workloads",
     [
-        *(pytest.param(name, "automatic", id=name) for name in CAMPAIGNS if name != "mixed"),
+        *(pytest.param(name, None, id=name) for name in CAMPAIGNS if name != "mixed"),
         ("mixed", "modes"),
         ("mixed", "time-ranges"),
     ],
@@ -41,7 +41,7 @@ def run_campaign(name, directory, *options):
 @pytest.mark.long_running
 def test_promises_hold(name, workloads, tmp_path):
     directory = tmp_path / name
-    check = run_campaign(name, directory, f"--workloads={workloads}")
+    check = run_campaign(name, directory, *([f"--workloads={workloads}"] if workloads else []))
     assert check.returncode == 0, check.stdout
 
     # The record must contain the situations that the checks are about.
@@ -56,9 +56,12 @@ def test_promises_hold(name, workloads, tmp_path):
     if name in ("preemption", "mixed"):
         assert any(run.list_successes("status")[-1].result["suspensions"] > 0 for run in runs)
     if name == "workers":
-        assert any(
-            list_statuses_with_stopped_worker(run, fault) for run in runs for fault in faults
-        )
+        checked_scopes = {
+            "worker" if fault.pid else "machine"
+            for fault in faults
+            if any(list_statuses_with_stopped_worker(run, fault) for run in runs)
+        }
+        assert checked_scopes == {"worker", "machine"}
 
 
 def test_promises_hold_across_down_and_up(tmp_path):

@@ -91,6 +91,27 @@ def test_wrong_answer_is_detected(record, start_s, changed_fields, expected_viol
     assert expected_violation in "\n".join(find_violations(list(record.values()), [PAUSE]))
 
 
+def test_stopped_machine_is_checked_before_its_replay(record):
+    record[11.7] = make_status(11.7, "running", 2, 3)
+    record[13] = make_status(13, "halted", 4, 4)
+    del record[15], record[20]
+    (violation,) = find_violations(
+        [record[start_s] for start_s in sorted(record)], [replace(PAUSE, pid=0)]
+    )
+    assert "passed a stopped worker" in violation
+
+
+def test_submissions_share_a_run_exactly_if_they_share_a_key(record):
+    def check_second_submission(key, run_id):
+        second = replace(record[0], key=key, run_id=run_id)
+        return "\n".join(find_violations([second, *record.values()], [PAUSE]))
+
+    record[0].key = "key"
+    assert check_second_submission("key", "run-1") == ""
+    assert "duplicate run" in check_second_submission("key", "run-2")
+    assert "duplicate id" in check_second_submission("other", "run-1")
+
+
 def test_stopped_time_range_need_not_halt_the_run_but_must_be_replaced(record):
     for operation in record.values():
         operation.workload = "workload --time-ranges 3"

@@ -5,7 +5,6 @@ import errno
 import os
 import random
 import shutil
-import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -163,15 +162,11 @@ class FaultInjector:
     def preempt_runs(self, killed_role: str) -> None:
         """An urgent run takes all slots, and a node is killed while the others are suspended."""
 
-        def run_command(*arguments: str | Path) -> str:
-            command = [self.cluster.program, *arguments, "--cluster", self.cluster.cluster_file]
-            return subprocess.check_output(command, text=True).strip()
-
         def has_started() -> bool:
             return any(run["id"] == run_id and run["cores"] for run in self.cluster.list_runs())
 
         node = self._select_node(killed_role)
-        run_id = run_command(
+        run_id = self.cluster.run_command(
             "submit",
             Path(__file__).with_name("workload.toml"),
             "--priority=1",
@@ -183,7 +178,7 @@ class FaultInjector:
             with stop_daemons([node]):
                 time.sleep(1)
         self.cluster.wait_until_healthy()
-        run_command("delete", run_id)
+        self.cluster.run_command("delete", run_id)
 
     def kill_etcd(self, member_count: int) -> None:
         nodes, pids = self._select_etcd_members(member_count)
@@ -311,3 +306,28 @@ class FaultInjector:
             node.erase_disk()
             shutil.copytree(backup, node.disk, dirs_exist_ok=True)
         shutil.rmtree(backup)
+
+    def roll_back_disk_after_archival(self) -> None:
+        """The old disk of an etcd member shows a run as running that is now in the history."""
+        (node,), _ = self._select_etcd_members(1)
+        run_id = self._select_run()["id"]
+        backup = self.cluster.directory / "backup"
+        with freeze_disk(node):
+            shutil.copytree(node.disk, backup)
+        wait_until(
+            "the history has the run",
+            lambda: run_id.encode() in (node.disk / "history.db").read_bytes(),
+        )
+        self._select_run()
+        with self._record_fault("roll back history", [node], stops_workers=True):
+            with stop_daemons([node]):
+                node.erase_disk()
+                shutil.copytree(backup, node.disk, dirs_exist_ok=True)
+        shutil.rmtree(backup)
+
+    def remove_and_admit_node(self, role: str) -> None:
+        node = self._select_node(role)
+        with self._record_fault(f"remove {role}'s node", []):
+            self.cluster.run_command("cluster", "remove", node.name)
+            self._select_run()
+        self.cluster.run_command("cluster", "undrain", node.name)

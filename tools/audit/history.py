@@ -18,7 +18,7 @@ ENDED_STATES = ("finished", "failed", "cancelled")
 class Operation:
     """One invocation of the program."""
 
-    # submit, status, fetch, or reference for a fault-free local run.
+    # submit, status, fetch, delete, or reference for a fault-free local run.
     command: str
     # The scenario and options, as given to `submit`.
     workload: str
@@ -29,6 +29,8 @@ class Operation:
     result: dict[str, Any] = field(default_factory=dict)
     exit_status: int = 0
     error: str = ""
+    # The --key of a submission.
+    key: str = ""
 
 
 @dataclass

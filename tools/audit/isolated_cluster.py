@@ -131,6 +131,18 @@ class IsolatedCluster:
             for entry in tomllib.loads(self.cluster_file.read_text())["nodes"]
         }
 
+    def write_rotated_files(self) -> list[Path]:
+        """Returns a cluster file for each node, in which that node is first."""
+        header, *entries = self.cluster_file.read_text().split("[[nodes]]")
+        paths = [self.cluster_file.with_name(f"{name}.toml") for name in self.nodes]
+        for index, path in enumerate(paths):
+            path.write_text("\n[[nodes]]".join([header, *entries[index:], *entries[:index]]))
+        return paths
+
+    def run_command(self, *arguments: str | Path) -> str:
+        command = [self.program, *arguments, "--cluster", self.cluster_file]
+        return subprocess.check_output(command, text=True, timeout=WAIT_TIMEOUT_S).strip()
+
     def cut_links(self, first: list[Node], second: list[Node]) -> None:
         """Drops all packets between the two sets, and restores all other links."""
         for node in self.nodes.values():
@@ -152,12 +164,13 @@ class IsolatedCluster:
         """Returns a cluster status in which all nodes, etcd members and copies are present."""
 
         def get_healthy_status() -> Any:
-            status = self.query_json("cluster", "status")
+            if (status := self.query_json("cluster", "status")) is None:
+                return None
+            voter_count = sum(node["metadata_status"] == "voter" for node in status["nodes"])
             is_healthy = (
-                status is not None
-                and status["under_replicated_objects"] == 0
+                status["under_replicated_objects"] == 0
                 and all(node["state"] == "up" for node in status["nodes"])
-                and sum(node["metadata_status"] == "voter" for node in status["nodes"]) == 3
+                and voter_count == (3 if len(status["nodes"]) >= 3 else 1)
             )
             return status if is_healthy else None
 

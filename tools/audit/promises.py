@@ -10,6 +10,8 @@ MISSING_COPY_MESSAGE = "no node that is up has a copy"
 RECOMPUTATION_REASON = "both copies are lost"
 # Progress made before a worker stopped has reached the status within this time.
 PROGRESS_DELAY_S = 3
+# A stopped machine reports nothing more, and its runs replay after 3 s.
+MACHINE_PROGRESS_DELAY_S = 0.5
 # Twice the target, so that a loaded machine does not fail a check of correctness.
 HALT_TIMEOUT_S = 6
 # An unresponsive process counts as lost after at most 11 s.
@@ -31,7 +33,8 @@ def find_forced_mode(run: RunHistory) -> str | None:
 
 def check_run_is_kept(run: RunHistory) -> Iterator[str]:
     for operation in run.operations:
-        if operation.command == "submit" and operation is not run.submission:
+        is_repeated = operation.key != "" and operation.key == run.submission.key
+        if operation.command == "submit" and operation is not run.submission and not is_repeated:
             yield "duplicate id: two submissions received it"
         if operation.exit_status == EXIT_UNKNOWN_RUN:
             yield f"vanished at {operation.start_s:.3f}: {operation.error}"
@@ -39,6 +42,12 @@ def check_run_is_kept(run: RunHistory) -> Iterator[str]:
     last_status = statuses[-1].result if statuses else {"state": "unknown", "reason": "no status"}
     if last_status["state"] != "finished":
         yield f"not finished: the last state is {last_status['state']} ({last_status['reason']})"
+
+
+def check_key_creates_one_run(run: RunHistory, runs: list[RunHistory]) -> Iterator[str]:
+    for other in runs:
+        if other is not run and run.submission.key and other.submission.key == run.submission.key:
+            yield f"duplicate run: its key also created {other.submission.run_id}"
 
 
 def check_committed_time_increases(run: RunHistory) -> Iterator[str]:
@@ -57,11 +66,12 @@ def check_committed_time_increases(run: RunHistory) -> Iterator[str]:
 
 
 def list_statuses_with_stopped_worker(run: RunHistory, fault: Fault) -> list[Operation]:
+    delay_s = PROGRESS_DELAY_S if fault.pid else MACHINE_PROGRESS_DELAY_S
     return [
         status
         for status in run.list_successes("status")
         if fault.stops_workers
-        and fault.start_s + PROGRESS_DELAY_S < status.start_s
+        and fault.start_s + delay_s < status.start_s
         and status.end_s < fault.end_s
         and fault.affects_run(status.result)
     ]
@@ -165,6 +175,7 @@ def find_violations(operations: list[Operation], faults: list[Fault]) -> list[st
         for run in runs
         for check in [
             check_run_is_kept(run),
+            check_key_creates_one_run(run, runs),
             check_committed_time_increases(run),
             *(check_stopped_worker_halts_run(run, fault) for fault in faults),
             check_halt_states_its_cause(run),

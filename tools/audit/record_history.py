@@ -5,6 +5,10 @@ Each --workload is one client. It submits its run, polls and fetches it until it
 repeats that until --duration-s has passed or SIGTERM arrives. Then all runs are queried and
 fetched once more, and each workload is run on this machine as the fault-free reference.
 
+Several --cluster files are used in turn. If each lists another node first, every node gets
+requests. With --conditional-requests, each run is submitted twice at once with one key, and the
+failed and cancelled runs of the client are deleted by a filter, which must match none.
+
 Example:
   record_history.py --cluster cluster.toml --history history.jsonl --duration-s 600 \\
       --workload 'scenarios/small.toml --set duration_s=3000 --processes 4 --machines 2' \\
@@ -13,6 +17,7 @@ Example:
 
 import argparse
 import hashlib
+import itertools
 import json
 import shlex
 import signal
@@ -20,6 +25,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -56,6 +62,8 @@ def select_model_arguments(workload: str) -> list[str]:
 class Recorder:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
+        self.cluster_files = itertools.cycle(options.cluster)
+        self.label = f"audit-{uuid.uuid4().hex}"
         self.submission_deadline_s = time.monotonic() + options.duration_s
         # Recorded times stay ordered even if the system clock is set.
         self.clock_offset_s = time.time() - time.monotonic()
@@ -120,24 +128,40 @@ class Recorder:
                 lambda _: self.fingerprint_output(directory),
             )
 
-    def record_submit(self, workload: str) -> Operation:
+    def record_submit(self, workload: str, key: str = "") -> Operation:
+        tags = [f"--key={key}", f"--label={self.label}"] if key else []
         return self.record_command(
-            Operation("submit", workload),
-            ["submit", *shlex.split(workload), "--cluster", self.options.cluster],
+            Operation("submit", workload, key=key),
+            ["submit", *shlex.split(workload), *tags, "--cluster", next(self.cluster_files)],
             lambda output: {"id": output.decode().strip()},
+        )
+
+    def submit_run(self, workload: str) -> Operation:
+        if not self.options.conditional_requests:
+            return self.record_submit(workload)
+        with ThreadPoolExecutor() as executor:
+            attempts = executor.map(self.record_submit, [workload] * 2, [uuid.uuid4().hex] * 2)
+            return min(attempts, key=lambda attempt: attempt.exit_status != 0)
+
+    def record_filtered_delete(self) -> None:
+        run_filter = [f"--label={self.label}", "--state=failed,cancelled"]
+        self.record_command(
+            Operation("delete", ""),
+            ["delete", *run_filter, "--cluster", next(self.cluster_files)],
+            lambda _: {},
         )
 
     def record_status(self, submission: Operation) -> Operation:
         return self.record_command(
             Operation("status", submission.workload, submission.run_id),
-            ["status", submission.run_id, "--json", "--cluster", self.options.cluster],
+            ["status", submission.run_id, "--json", "--cluster", next(self.cluster_files)],
             json.loads,
         )
 
     def record_fetch(self, submission: Operation) -> Operation:
         return self.record_output(
             Operation("fetch", submission.workload, submission.run_id),
-            ["fetch", submission.run_id, "--cluster", self.options.cluster],
+            ["fetch", submission.run_id, "--cluster", next(self.cluster_files)],
         )
 
     def poll_until_ended(self, submission: Operation) -> None:
@@ -152,6 +176,8 @@ class Recorder:
             for submission in submissions[-2:]:
                 self.record_status(submission)
                 self.record_fetch(submission)
+            if self.options.conditional_requests:
+                self.record_filtered_delete()
 
     def run_client(self, workload: str) -> None:
         submissions: list[Operation] = []
@@ -160,7 +186,7 @@ class Recorder:
             fetcher = executor.submit(self.fetch_periodically, submissions, has_ended)
             try:
                 while time.monotonic() < self.submission_deadline_s:
-                    submission = self.record_submit(workload)
+                    submission = self.submit_run(workload)
                     if submission.exit_status == 0:
                         submissions.append(submission)
                         self.poll_until_ended(submission)
@@ -199,7 +225,8 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--program", default="orbitwarp")
-    parser.add_argument("--cluster", required=True, help="the cluster file")
+    parser.add_argument("--cluster", action="append", required=True, help="the cluster file")
+    parser.add_argument("--conditional-requests", action="store_true", help="keys and filters")
     parser.add_argument("--history", type=Path, required=True, help="created, or continued")
     parser.add_argument("--workload", action="append", required=True, help="arguments of submit")
     parser.add_argument("--export", action="append", default=[], help="a table to compare")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a seeded sequence of faults on an isolated four-node cluster while clients record.
+"""Runs a seeded sequence of faults on an isolated cluster while clients record.
 
 Writes history.jsonl and faults.jsonl for check_history.py, and the log of each node, to the output
 directory. The seed selects the order of the faults and their targets.
@@ -16,7 +16,7 @@ from pathlib import Path
 from signal import SIGKILL, SIGTERM
 
 from fault_injector import LONG_FAULT_S, SHORT_FAULT_S, FaultInjector
-from isolated_cluster import IsolatedCluster, enter_namespaces
+from isolated_cluster import CLUSTER_SIZE, IsolatedCluster, enter_namespaces
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
 WORKLOAD_OPTIONS = {
@@ -29,6 +29,10 @@ WORKLOAD_OPTIONS = {
     "modes": [
         "--set seed=4 --processes 4 --machines 2 --halo-ms 0",
         "--set seed=5 --processes 3 --machines 3 --halo-ms 100",
+    ],
+    "two-machines": [
+        "--set seed=6 --processes 2 --machines 2",
+        "--set seed=7 --processes 1 --machines 1",
     ],
     "time-ranges": ["--processes 3 --machines 3 --time-ranges 3"],
 }
@@ -76,6 +80,16 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         *(partial(FaultInjector.roll_back_disk, restarts_cluster=flag) for flag in (False, True)),
     ],
     "lost-disk": [partial(FaultInjector.empty_disk, role="worker")],
+    "two-nodes": [
+        partial(FaultInjector.kill_node, role="worker", duration_s=1),
+        partial(FaultInjector.empty_disk, role="coordinator"),
+        FaultInjector.roll_back_disk_after_archival,
+    ],
+    "membership": [
+        partial(FaultInjector.remove_and_admit_node, role="coordinator"),
+        partial(FaultInjector.empty_disk, role="coordinator"),
+        FaultInjector.roll_back_disk_after_archival,
+    ],
     "preemption": [
         FaultInjector.kill_worker,
         partial(FaultInjector.preempt_runs, killed_role="worker"),
@@ -90,9 +104,15 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         partial(FaultInjector.preempt_runs, killed_role="worker"),
     ],
 }
+# The clients of these campaigns ask every node, share keys and use filters.
+SMALL_CLUSTER_SIZES = {"two-nodes": 2, "membership": 3}
 
 
 def start_recorder(cluster: IsolatedCluster, workloads: str) -> subprocess.Popen[bytes]:
+    client_options = [f"--cluster={cluster.cluster_file}"]
+    if len(cluster.nodes) < CLUSTER_SIZE:
+        client_options = [f"--cluster={path}" for path in cluster.write_rotated_files()]
+        client_options.append("--conditional-requests")
     file_name = "range_workload.toml" if workloads == "time-ranges" else "workload.toml"
     scenario = shlex.quote(str(AUDIT_DIRECTORY / file_name))
     return subprocess.Popen(
@@ -100,7 +120,7 @@ def start_recorder(cluster: IsolatedCluster, workloads: str) -> subprocess.Popen
             sys.executable,
             str(AUDIT_DIRECTORY / "record_history.py"),
             f"--program={cluster.program}",
-            f"--cluster={cluster.cluster_file}",
+            *client_options,
             f"--history={cluster.directory / 'history.jsonl'}",
             "--duration-s=inf",
             "--drain-timeout-s=600",
@@ -121,14 +141,15 @@ def main() -> int:
     parser.add_argument("campaign", choices=CAMPAIGNS)
     parser.add_argument("--program", type=Path, required=True, help="orbitwarp_failpoints")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
-    parser.add_argument("--workloads", choices=WORKLOAD_OPTIONS, default="automatic")
+    parser.add_argument("--workloads", choices=WORKLOAD_OPTIONS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--failpoint", action="append", default=[], help="active on all nodes")
     options = parser.parse_args()
     enter_namespaces()
 
     options.output.mkdir(parents=True)
-    cluster = IsolatedCluster(options.program.resolve(), options.output.resolve())
+    node_count = SMALL_CLUSTER_SIZES.get(options.campaign, CLUSTER_SIZE)
+    cluster = IsolatedCluster(options.program.resolve(), options.output.resolve(), node_count)
     injector = FaultInjector(cluster, cluster.directory / "faults.jsonl", options.seed)
     # Slow commits make a tiny run last for seconds on any machine, and widen the races.
     failpoints = ["slow_commit", *options.failpoint]
@@ -138,7 +159,8 @@ def main() -> int:
         for node in cluster.nodes.values():
             (node.failpoint_directory / failpoint).touch()
     cluster.wait_until_healthy()
-    recorder = start_recorder(cluster, options.workloads)
+    default_workloads = "two-machines" if node_count < CLUSTER_SIZE else "automatic"
+    recorder = start_recorder(cluster, options.workloads or default_workloads)
     faults = CAMPAIGNS[options.campaign]
     for inject_fault in injector.random.sample(faults, len(faults)):
         inject_fault(injector)

@@ -29,14 +29,14 @@ inline void wait_until(std::string_view description, const std::function<bool()>
   }
 }
 
-/// Does nothing unless the command line of the process contains `marker`, since a reported pid may
-/// have been reused.
-inline void signal_process(int pid, const std::string& marker, int signal) {
+/// Returns whether the signal was sent. That needs `marker` in the command line of the process,
+/// since a reported pid may have been reused.
+[[nodiscard]] inline bool signal_process(int pid, const std::string& marker, int signal) {
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   std::ostringstream command_line;
   command_line << std::ifstream(fmt::format("/proc/{}/cmdline", pid)).rdbuf();
-  if (command_line.view().find(marker) != std::string_view::npos)
-    syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0);
+  return command_line.view().find(marker) != std::string_view::npos &&
+         syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0) == 0;
 }
 
 class TestCluster : public testing::Test {
@@ -85,18 +85,23 @@ class TestCluster : public testing::Test {
     }
   }
 
-  /// Freezes the etcd processes first, so that they all crash in the same state.
+  /// Freezes the etcd processes that run first, so that they all crash in the same state.
   void stop_nodes(const Indices& indices) {
-    signal_etcd(indices, SIGSTOP);
+    for (const int index : indices) std::ignore = try_signal_etcd(index, SIGSTOP);
     std::vector<std::unique_ptr<MetadataService>> stopped;
     const std::lock_guard lock(mutex_);
     for (const int index : indices) stopped.push_back(std::move(services_[index]));
   }
 
+  [[nodiscard]] bool try_signal_etcd(int index, int signal) {
+    const int pid = services_[index] ? get_service(index).get_status().etcd_pid : 0;
+    return pid != 0 && signal_process(pid, get_data_directory(index), signal);
+  }
+
   void signal_etcd(const Indices& indices, int signal) {
     for (const int index : indices) {
-      const int pid = services_[index] ? get_service(index).get_status().etcd_pid : 0;
-      if (pid != 0) signal_process(pid, get_data_directory(index), signal);
+      if (!try_signal_etcd(index, signal))
+        throw Error("signal {} did not reach the etcd of node {}", signal, index);
     }
   }
 

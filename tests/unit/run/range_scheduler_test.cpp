@@ -193,10 +193,14 @@ TEST(RangeScheduler, LosesAtMost15PercentToCheckpointsIfRangesDoNotJoin) {
         return std::exchange(joins, false) ? 4 : 1000;
       };
       const double one_machine_time = 1.5 + kEpochCount * (1 + simulation.boundary_time / 4);
-      EXPECT_LE(simulation.measure_time(), 1.15 * one_machine_time) << machine_count;
-      if (joins_at_first && machine_count == 2) continue;
-      EXPECT_TRUE(simulation.graph[simulation.graph.find_front()].is_sparse) << machine_count;
-      EXPECT_EQ(simulation.scheduler.list_used_machines().size(), 1) << machine_count;
+      // With two ranges, the one join leaves no boundary at which a range could fail to join.
+      const bool joins_all = joins_at_first && machine_count == 2;
+      EXPECT_LE(simulation.measure_time(), (joins_all ? 1 : 1.15) * one_machine_time)
+          << machine_count;
+      EXPECT_EQ(simulation.graph[simulation.graph.find_front()].is_sparse, !joins_all)
+          << machine_count;
+      EXPECT_EQ(simulation.scheduler.list_used_machines().size(), joins_all ? 2 : 1)
+          << machine_count;
     }
   }
 }
