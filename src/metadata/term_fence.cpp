@@ -51,7 +51,7 @@ void TermFence::store_term() {
   const bool has_valid_file = stored_term_.has_value();
   lock.unlock();
   const std::string content = fmt::format("{:{}}\n", encode_leader_term(term), kFileBytes - 1);
-  if (has_valid_file) {
+  if (has_valid_file && exists(path_)) {
     write_all(open_file(path_, O_WRONLY | O_DSYNC).get(), content, path_.native());
   } else {
     write_file_durably(path_, content);

@@ -171,6 +171,18 @@ TEST(TermFenceTest, StoredTermSurvivesACrashAndNeedsNoNewFile) {
   EXPECT_EQ(TermFence(directory.get_path() / "link").get_term(), term);
 }
 
+TEST(TermFenceTest, RemovedFileIsCreatedAgain) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "term.json";
+  TermFence fence(path);
+  fence.store_term();
+  fs::remove(path);
+  const LeaderTerm term{{1, 1}, 2};
+  ASSERT_TRUE(fence.admit_term(term));
+  fence.store_term();
+  EXPECT_EQ(TermFence(path).get_term(), term);
+}
+
 TEST(TermFenceTest, FailedWriteIsAnErrorOnlyForStoring) {
   const TemporaryDirectory directory;
   TermFence fence(directory.get_path() / "missing/term.json");
