@@ -39,7 +39,9 @@ struct HistoryStatus {
   std::uint64_t batch_number = 0;
   /// The node's earlier copies that were found to be corrupt.
   std::vector<std::string> quarantined_files;
-  ORBITWARP_JSON_MEMBERS(HistoryStatus, batch_number, quarantined_files)
+  /// Equal for two copies that have the same version of every record.
+  std::uint64_t digest = 0;
+  ORBITWARP_JSON_MEMBERS(HistoryStatus, batch_number, quarantined_files, digest)
 };
 
 struct GetHistoryStatusRequest : EmptyMessage {
@@ -74,7 +76,8 @@ struct ReleaseHistoryRequest {
   ORBITWARP_JSON_MEMBERS(ReleaseHistoryRequest, file_name, keeps_file)
 };
 
-/// The node also removes the markers that the records supersede, and the files of deleted runs.
+/// The node keeps the newer record of each run, also if it has a batch of that number. It removes
+/// the markers that the records supersede, and the files of deleted runs.
 struct StoreHistoryRequest {
   static constexpr const char* kMethod = "store_history";
   using Response = EmptyMessage;

@@ -52,6 +52,8 @@ class NodeDirectory {
   /// Increases whenever a node goes down, comes up, restarts, discards an object or changes its
   /// membership. Until then, every copy remains where it was.
   std::uint64_t get_change_count() const { return change_count_; }
+  /// For a change that no poll shows, such as runs that a returning node adds to the history.
+  void record_change() { ++change_count_; }
   /// Asks each node that is up. False if one has changed or fallen silent since its last poll,
   /// which get_change_count does not show yet.
   bool confirm_reports();

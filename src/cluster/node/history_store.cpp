@@ -6,6 +6,7 @@
 
 #include "base/compression.h"
 #include "base/files.h"
+#include "base/hash.h"
 #include "cluster/node/checksum_vfs.h"
 #include "storage/direct_file.h"
 #include "storage/object_file.h"
@@ -13,13 +14,14 @@
 namespace orbitwarp {
 namespace {
 
-/// Version 2 adds the checksums of the pages.
-constexpr std::uint64_t kHistoryFormatVersion = 2;
+/// Version 2 adds the checksums of the pages, and version 3 the digest.
+constexpr std::uint64_t kHistoryFormatVersion = 3;
 /// read_batches ends with the batch that reaches this many records.
 constexpr std::uint64_t kRecordsPerRead = 1000;
 /// In the column `state`, which otherwise has the name of the end state.
 constexpr std::string_view kDeletedState = "deleted";
 
+/// In format version 2.
 void create_tables(SqliteDatabase& database) {
   database.execute_statement("BEGIN");
   database.execute_statement("CREATE TABLE progress AS SELECT 0 AS batch");
@@ -32,7 +34,7 @@ void create_tables(SqliteDatabase& database) {
     database.execute_statement(
         fmt::format("CREATE INDEX runs_by_{0} ON runs ({0}, state, submission_index, id)", column));
   }
-  database.execute_statement(fmt::format("PRAGMA user_version = {}", kHistoryFormatVersion));
+  database.execute_statement("PRAGMA user_version = 2");
   database.execute_statement("COMMIT");
 }
 
@@ -91,6 +93,31 @@ void migrate_from_version_1(const std::filesystem::path& path) {
   rename_durably(temporary_path, path);
 }
 
+/// The digest is the XOR of these. It has 63 bits, since SQLite's integers are signed.
+std::uint64_t hash_record_version(const RunRecord& record) {
+  const std::string version = fmt::format("{} {:d} {} {}", record.id, record.is_deleted,
+                                          record.committed_ns, record.sequence);
+  return hash_bytes(version, 0) >> 1;
+}
+
+void migrate_from_version_2(SqliteDatabase& database) {
+  std::uint64_t digest = 0;
+  for (std::uint64_t row_id = 0;;) {
+    const std::vector<SqliteDatabase::Row> rows = database.execute_statement(
+        "SELECT record, rowid FROM runs WHERE rowid > ? ORDER BY rowid LIMIT ?",
+        {row_id, kRecordsPerRead});
+    if (rows.empty()) break;
+    for (const SqliteDatabase::Row& row : rows)
+      digest ^= hash_record_version(decode_record_column(row));
+    row_id = std::stoull(rows.back().back());
+  }
+  database.execute_statement("BEGIN");
+  database.execute_statement("ALTER TABLE progress ADD digest INTEGER");
+  database.execute_statement("UPDATE progress SET digest = ?", {digest});
+  database.execute_statement("PRAGMA user_version = 3");
+  database.execute_statement("COMMIT");
+}
+
 }  // namespace
 
 HistoryStore::HistoryStore(std::filesystem::path path) : path_(std::move(path)) {
@@ -109,13 +136,15 @@ void HistoryStore::open_database() {
   // Otherwise a free page may never be written, and so lack its checksum.
   database.execute_statement("PRAGMA secure_delete = ON");
   const std::uint64_t version = read_integer(database, "PRAGMA user_version");
-  if (version == 0) {
-    create_tables(database);
+  if (version == 0) create_tables(database);
+  if (version == 0 || version == 2) {
+    migrate_from_version_2(database);
   } else if (version != kHistoryFormatVersion) {
     throw Error("{} has format version {}, but this program reads version {}", path_.string(),
                 version, kHistoryFormatVersion);
   }
   batch_number_ = read_integer(database, "SELECT batch FROM progress");
+  digest_ = read_integer(database, "SELECT digest FROM progress");
   database_.emplace(std::move(database));
 }
 
@@ -123,7 +152,7 @@ void HistoryStore::reset_database(const CorruptDatabaseError& error) {
   spdlog::warn("quarantining this node's copy of the history: {}", error.what());
   database_.reset();
   scrub_position_ = {};
-  batch_number_ = 0;
+  batch_number_ = digest_ = 0;
   ++reset_count_;
   quarantine_.add_database();
 }
@@ -131,7 +160,7 @@ void HistoryStore::reset_database(const CorruptDatabaseError& error) {
 HistoryStatus HistoryStore::get_status() const {
   // A number that was reset must come with the quarantined file.
   const std::scoped_lock lock(mutex_);
-  return {batch_number_, quarantine_.list_files()};
+  return {batch_number_, quarantine_.list_files(), digest_};
 }
 
 void HistoryStore::scrub_pages() {
@@ -181,24 +210,26 @@ void HistoryStore::access_database(std::uint64_t min_number,
 
 void HistoryStore::store_batch(const HistoryBatch& batch) {
   access_database(batch.previous_number, [&] {
-    if (batch.number <= batch_number_) {
-      // If etcd has lost writes, a leader may use a number again for other records.
-      for (const RunRecord& record : batch.records) {
-        if (const auto stored = read_record(record.id); !stored || record.is_newer_than(*stored)) {
-          throw UnavailableError("its history has another batch {}, without this record of run {}",
-                                 batch.number, record.id);
-        }
-      }
-      return;
-    }
+    const std::uint64_t batch_number = std::max(batch.number, batch_number_.load());
+    std::uint64_t digest = digest_;
     database_->execute_statement("BEGIN");
     for (const RunRecord& record : batch.records) {
       const std::optional<RunRecord> stored = read_record(record.id);
-      write_record(stored && stored->is_newer_than(record) ? *stored : record, batch.number);
+      if (!stored || record.is_newer_than(*stored)) {
+        write_record(record, batch.number);
+        digest ^= hash_record_version(record) ^ (stored ? hash_record_version(*stored) : 0);
+      } else if (batch.number > batch_number_) {
+        // Other nodes may lack the uncommitted batch that had it first.
+        write_record(*stored, batch.number);
+      }
     }
-    database_->execute_statement("UPDATE progress SET batch = ?", {batch.number});
+    if (batch_number != batch_number_ || digest != digest_) {
+      database_->execute_statement("UPDATE progress SET batch = ?, digest = ?",
+                                   {batch_number, digest});
+    }
     database_->execute_statement("COMMIT");
-    batch_number_ = batch.number;
+    batch_number_ = batch_number;
+    digest_ = digest;
   });
 }
 

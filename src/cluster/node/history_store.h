@@ -45,6 +45,7 @@ class HistoryStore {
   mutable std::mutex mutex_;
   std::optional<SqliteDatabase> database_;
   std::atomic<std::uint64_t> batch_number_ = 0;
+  std::uint64_t digest_ = 0;
   std::atomic<std::uint64_t> reset_count_ = 0;
   /// The position of the scrub, in chunks of DirectFileReader and in bytes.
   std::pair<std::size_t, std::uint64_t> scrub_position_;

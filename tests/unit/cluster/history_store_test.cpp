@@ -90,6 +90,21 @@ TEST_F(HistoryStoreTest, OlderRecordDoesNotReplaceADeletion) {
   EXPECT_TRUE(store_->query_records({.run_ids = {deleted.id}}).at(0).is_deleted);
 }
 
+TEST_F(HistoryStoreTest, CopiesWithOtherRecordsInOneBatchConverge) {
+  RunRecord deleted = create_record(1);
+  deleted.is_deleted = true;
+  store_records(0, 2);
+  HistoryStore other(directory_.get_path() / "other.db");
+  other.store_batch({0, 1, {deleted, create_record(2)}});
+  EXPECT_NE(store_->get_status().digest, other.get_status().digest);
+  other.store_batch(store_->read_batches(0));
+  EXPECT_NE(store_->get_status().digest, other.get_status().digest);
+  store_->store_batch(other.read_batches(0));
+  store_.emplace(path_);
+  EXPECT_EQ(store_->get_status().digest, other.get_status().digest);
+  EXPECT_THAT(list_indices({}), ElementsAre(2, 0));
+}
+
 TEST_F(HistoryStoreTest, RefusesRequestsUntilItHasCaughtUp) {
   for (const std::uint64_t first_index : {0, 600, 1200})
     store_records(first_index, first_index + 600);
@@ -212,6 +227,9 @@ TEST_F(HistoryStoreTest, MigratesFormatVersion1) {
     EXPECT_THAT(list_indices({}), ElementsAre(1, 0));
     EXPECT_THAT(list_indices({{.user = "bob"}}), ElementsAre(1));
     EXPECT_EQ(store_->read_batches(0).records.size(), 3U);
+    HistoryStore copy(directory_.get_path() / "copy.db");
+    copy.store_batch(store_->read_batches(0));
+    EXPECT_EQ(store_->get_status().digest, copy.get_status().digest);
   }
 }
 

@@ -33,22 +33,7 @@ std::vector<RunRecord> RunHistory::query_records(QueryHistoryRequest request) co
   if (is_incomplete_)
     throw UnavailableError("the history of ended runs is being restored from corrupt copies");
   request.min_number = committed_number;
-  return query_current_copy(request);
-}
-
-std::vector<RunRecord> RunHistory::query_current_copy(const QueryHistoryRequest& request) const {
-  if (request.min_number == 0) return {};
-  std::vector<NodeState> nodes = nodes_.list_nodes();
-  std::ranges::rotate(nodes, std::ranges::find(nodes, store_.get_leader_name(), &NodeState::name));
-  std::string failure = "no node is up";
-  for (const NodeState& node : nodes) {
-    try {
-      if (node.is_up()) return nodes_.call_node(node.endpoint, request);
-    } catch (const Error& error) {
-      failure = fmt::format("{}: {}", node.name, error.what());
-    }
-  }
-  throw UnavailableError("cannot read the history of ended runs: {}", failure);
+  return reader_.query_records(request);
 }
 
 bool RunHistory::is_replicated() const {
@@ -60,6 +45,7 @@ void RunHistory::survey_nodes() {
   const std::uint64_t change_count = nodes_.get_change_count();
   const std::vector<NodeState> nodes = nodes_.list_nodes();
   node_statuses_ = nodes_.broadcast(GetHistoryStatusRequest());
+  reader_.set_copies(node_statuses_);
   std::uint64_t max_number = 0;
   bool has_quarantine = false;
   for (auto& [node, status] : node_statuses_) {
@@ -73,11 +59,13 @@ void RunHistory::survey_nodes() {
   if (max_number > state_.reserved_number) {
     spdlog::warn("restoring the history up to batch {}, which etcd has lost", max_number);
     committed_number_ = max_number;
-    for (const RunRecord& last : query_current_copy({max_number, {}, RunPageQuery{.max_count = 1}}))
+    for (const RunRecord& last :
+         reader_.query_records({max_number, {}, RunPageQuery{.max_count = 1}}))
       state_.next_submission_index =
           std::max(state_.next_submission_index, last.submission_index + 1);
     state_.reserved_number = max_number;
     write_state();
+    nodes_.record_change();
   } else if (lacks_batches && node_statuses_.size() == nodes.size()) {
     spdlog::error("no intact copy of the history after batch {} is left", max_number);
     if (has_quarantine) is_incomplete_ = true;
@@ -88,12 +76,13 @@ void RunHistory::survey_nodes() {
   std::size_t current_count = 0;
   std::size_t active_count = 0;
   for (const auto& [node, status] : node_statuses_) {
-    current_count += status.batch_number >= committed_number_;
+    current_count += status.batch_number >= std::max(committed_number_.load(), max_number);
     active_count += status.batch_number >= committed_number_ && node.accepts_work();
   }
-  if (active_count >= kCopyCount) replicated_change_count_ = change_count;
+  const bool has_diverged = !list_diverged_copies().empty();
+  if (active_count >= kCopyCount && !has_diverged) replicated_change_count_ = change_count;
   const std::size_t up_count = std::ranges::count_if(nodes, &NodeState::is_up);
-  if (current_count >= up_count && !has_quarantine && !is_incomplete_)
+  if (current_count >= up_count && !has_quarantine && !is_incomplete_ && !has_diverged)
     synchronized_change_count_ = change_count;
   if (node_statuses_.size() < std::min(nodes.size(), kCopyCount))
     throw UnavailableError("fewer than two nodes have reported their history");
@@ -103,6 +92,7 @@ bool RunHistory::update_lagging_nodes() {
   if (synchronized_change_count_ == nodes_.get_change_count()) return false;
   survey_nodes();
   if (send_missing_batches()) return true;
+  merge_diverged_copies();
   try {
     return salvage_quarantined_files();
   } catch (const Error& error) {
@@ -118,7 +108,7 @@ bool RunHistory::send_missing_batches() {
   run_concurrently(node_statuses_.size(), [&](std::size_t index) {
     const NodeState& node = node_statuses_[index].first;
     const std::uint64_t number = node_statuses_[index].second.batch_number;
-    if (number >= std::min(committed_number_.load(), source.second.batch_number)) return;
+    if (number >= source.second.batch_number) return;
     try {
       nodes_.call_node(node.endpoint, StoreHistoryRequest{nodes_.call_node(
                                           source.first.endpoint, ReadHistoryRequest{number})});
@@ -128,6 +118,45 @@ bool RunHistory::send_missing_batches() {
     }
   });
   return has_sent;
+}
+
+std::vector<RunHistory::NodeStatus> RunHistory::list_diverged_copies() const {
+  std::map<std::uint64_t, std::set<std::uint64_t>, std::greater<>> digests_by_number;
+  for (const auto& [node, status] : node_statuses_)
+    digests_by_number[status.batch_number].insert(status.digest);
+  std::vector<NodeStatus> copies;
+  std::ranges::copy_if(node_statuses_, std::back_inserter(copies), [&](const NodeStatus& copy) {
+    const auto& [max_number, digests] = *digests_by_number.begin();
+    return copy.second.batch_number == max_number && digests.size() > 1;
+  });
+  return copies;
+}
+
+void RunHistory::merge_diverged_copies() {
+  const std::vector<NodeStatus> copies = list_diverged_copies();
+  std::atomic<bool> has_merged = !copies.empty();
+  run_concurrently(copies.size(), [&](std::size_t index) {
+    const NodeState& target = copies[index].first;
+    std::set<std::uint64_t> merged_digests = {copies[index].second.digest};
+    try {
+      for (const NodeStatus& source : copies) {
+        if (merged_digests.insert(source.second.digest).second) send_all_batches(source, target);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("cannot merge the history into that of {}: {}", target.name, error.what());
+      has_merged = false;
+    }
+  });
+  if (has_merged) nodes_.record_change();
+}
+
+void RunHistory::send_all_batches(const NodeStatus& source, const NodeState& target) {
+  spdlog::warn("merging the history of {} into that of {}", source.first.name, target.name);
+  for (StoreHistoryRequest request; request.batch.number < source.second.batch_number;) {
+    request.batch =
+        nodes_.call_node(source.first.endpoint, ReadHistoryRequest{request.batch.number});
+    nodes_.call_node(target.endpoint, request);
+  }
 }
 
 bool RunHistory::salvage_quarantined_files() {
@@ -159,7 +188,7 @@ bool RunHistory::salvage_file(const NodeState& node, const std::string& file_nam
     page_index = salvaged.next_page_index;
     QueryHistoryRequest query{committed_number_};
     for (const RunRecord& record : salvaged.records) query.run_ids.push_back(record.id);
-    for (const RunRecord& stored : query_current_copy(query)) {
+    for (const RunRecord& stored : reader_.query_records(query)) {
       std::erase_if(salvaged.records, [&](const RunRecord& record) {
         return record.id == stored.id && !record.is_newer_than(stored);
       });

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/history_requests.h"
 #include "cluster/leader/records/fenced_store.h"
+#include "cluster/leader/records/history_reader.h"
 
 namespace orbitwarp {
 
@@ -27,8 +27,8 @@ class RunHistory {
   std::uint64_t get_next_submission_index() const { return state_.next_submission_index; }
   /// Reads the batch numbers of the nodes, and adopts batches that etcd has lost.
   void survey_nodes();
-  /// Sends some missing batches to each node that lacks them, or else adds the records of corrupt
-  /// copies that the history lacks. Returns true if it changed anything.
+  /// Sends some missing batches to each node that lacks them, or else merges copies that have
+  /// diverged and adds the records of corrupt copies. Returns true if more may be left to do.
   bool update_lagging_nodes();
   /// No intact copy was left, and the records of the corrupt ones are still to be added. The
   /// queries fail meanwhile.
@@ -53,12 +53,15 @@ class RunHistory {
                            next_submission_index, sequence, is_incomplete)
   };
 
-  using NodeStatus = std::pair<NodeState, HistoryStatus>;
+  using NodeStatus = HistoryReader::NodeStatus;
 
   /// Throws UnavailableError while the history is incomplete.
   std::vector<RunRecord> query_records(QueryHistoryRequest request) const;
-  std::vector<RunRecord> query_current_copy(const QueryHistoryRequest& request) const;
   bool send_missing_batches();
+  /// The nodes with the greatest batch number, if their digests differ.
+  std::vector<NodeStatus> list_diverged_copies() const;
+  void merge_diverged_copies();
+  void send_all_batches(const NodeStatus& source, const NodeState& target);
   bool salvage_quarantined_files();
   /// Returns whether the history lacked any record of the file.
   bool salvage_file(const NodeState& node, const std::string& file_name);
@@ -66,6 +69,7 @@ class RunHistory {
 
   FencedStore& store_;
   NodeDirectory& nodes_;
+  HistoryReader reader_{nodes_, store_.get_leader_name()};
   State state_;
   Revision revision_ = kAbsentRevision;
   std::atomic<std::uint64_t> committed_number_ = 0;
