@@ -36,6 +36,12 @@ class DiskProbe {
     return write_error_;
   }
 
+  /// Whether a write has been in progress for longer than `timeout`.
+  bool is_write_overdue(std::chrono::milliseconds timeout) {
+    const std::scoped_lock lock(mutex_);
+    return !collect_write() && std::chrono::steady_clock::now() - start_time_ > timeout;
+  }
+
  private:
   /// Returns false while a write is in progress.
   bool collect_write() {

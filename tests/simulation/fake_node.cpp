@@ -103,8 +103,13 @@ NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
 }
 
 bool FakeNode::probe_node(const ProbeNodeRequest& request) {
-  if (find_peer_(request.name) == nullptr) sleep_for(kHeartbeatTimeout);
-  return find_peer_(request.name) != nullptr;
+  const auto is_reachable = [&] {
+    const FakeNode* peer = find_peer_(request.name);
+    return peer != nullptr && !peer->machine_.drops_connections &&
+           peer->machine_.failing_method != DescribeNodeRequest::kMethod;
+  };
+  if (!is_reachable()) sleep_for(kHeartbeatTimeout);
+  return is_reachable();
 }
 
 RunInventory FakeNode::list_objects(const ListObjectsRequest& request) {
@@ -140,12 +145,15 @@ EmptyMessage FakeNode::copy_objects(const CopyObjectsRequest& request) {
 }
 
 EmptyMessage FakeNode::remove_objects(const RemoveObjectsRequest& request) {
+  const auto is_selected = [&](const auto& object) {
+    return !request.names || std::ranges::count(*request.names, object.first) > 0;
+  };
+  // The leader must not rely on the node's refusal.
+  for (const auto& object : disk_.objects[request.run_id]) {
+    if (is_selected(object)) checker_.check_removal(request.run_id, object.first);
+  }
   check_removal(find_marker(request.run_id), request);
-  std::erase_if(disk_.objects[request.run_id], [&](const auto& object) {
-    if (request.names && std::ranges::count(*request.names, object.first) == 0) return false;
-    checker_.check_removal(request.run_id, object.first);
-    return true;
-  });
+  std::erase_if(disk_.objects[request.run_id], is_selected);
   return {};
 }
 

@@ -39,6 +39,8 @@ struct FakeMachine {
   bool blocks_run_ports = false;
   /// It cannot connect to these nodes, although they can connect to it.
   std::set<std::string> unreachable_names;
+  /// No other node and no client can connect to it.
+  bool drops_connections = false;
   std::set<std::string> scrubbed_run_ids;
   /// Of the checkpoints of two time ranges.
   std::size_t equal_comparison_count = 0;

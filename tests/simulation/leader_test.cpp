@@ -47,6 +47,31 @@ TEST_F(LeaderTest, OrphanOfAnEarlierGenerationDoesNotPreventAnAdoption) {
   EXPECT_EQ(cluster_.get_record(id).restarts, 0U);
 }
 
+TEST_F(LeaderTest, LeaderThatNobodyCanConnectToResigns) {
+  const std::size_t leader = cluster_.find_leader();
+  cluster_.get_machine(leader).drops_connections = true;
+  sleep_for(15s);
+  const std::string elected = cluster_.get_etcd().entries.at(kLeaderKey).value;
+  ASSERT_THAT(elected, testing::Not(testing::HasSubstr(cluster_.get_machine(leader).name)));
+  EXPECT_EQ(wait_for_end(cluster_, start_run(60)).state, RunState::kFinished);
+  EXPECT_EQ(cluster_.get_etcd().entries.at(kLeaderKey).value, elected);
+}
+
+TEST_F(LeaderTest, LeaderWhoseNodeReportsAFaultResigns) {
+  const std::size_t leader = cluster_.find_leader();
+  cluster_.get_machine(leader).failing_method = DescribeNodeRequest::kMethod;
+  sleep_for(15s);
+  EXPECT_NE(cluster_.find_leader(), leader);
+}
+
+TEST_F(LeaderTest, LeaderKeepsItsTermAcrossShortInterruptions) {
+  FakeMachine& machine = cluster_.get_machine(cluster_.find_leader());
+  const Revision revision = cluster_.get_etcd().entries.at(kLeaderKey).revision;
+  for (int count = 0; count < 20; ++count, sleep_for(3s))
+    machine.drops_connections = !machine.drops_connections;
+  EXPECT_EQ(cluster_.get_etcd().entries.at(kLeaderKey).revision, revision);
+}
+
 TEST_F(LeaderTest, DeposedLeaderCannotChangeAMembership) {
   cluster_.find_leader();
   sleep_for(2s);

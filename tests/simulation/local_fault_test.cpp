@@ -1,4 +1,6 @@
 // Faults of one node or link, while every node answers the leader.
+#include "base/version.h"
+#include "cluster/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
 
 namespace orbitwarp {
@@ -107,6 +109,26 @@ TEST_F(LocalFaultTest, RunShrinksToOneMachineIfNoMachinesCanConnect) {
   for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
     cluster_.get_machine(index).blocks_run_ports = true;
   EXPECT_EQ(wait_for_end(cluster_, cluster_.submit_run("key", 5, 8)).state, RunState::kFinished);
+}
+
+TEST_F(LocalFaultTest, RunThatNeedsTwoMachinesHaltsUntilTheyCanConnect) {
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).blocks_run_ports = true;
+  // A node has the memory for only one of its two processes.
+  const std::string id = cluster_.call_leader(
+      SubmitRunRequest{
+          .idempotency_key = "key",
+          .demand = {.process_count = 2, .machine_count = 2, .process_memory_bytes = 3ULL << 38},
+          .epoch_count = 5,
+          .manifest = {.model_version = kModelVersion, .duration_ns = 5 * kSecond}},
+      encode_input_bundle({}));
+  sleep_for(600s);
+  const RunStatus status = cluster_.get_status(id);
+  ASSERT_FALSE(status.has_ended()) << status.reason;
+  EXPECT_LE(status.restarts, 25U);
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).blocks_run_ports = false;
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
 }
 
 TEST_F(LocalFaultTest, CancelledRecomputationYieldsItsCoresAndEndsLater) {

@@ -50,10 +50,14 @@ class SimulatedCluster::Transport final : public NodeTransport {
     call->server_index = get_node_index(node.host);
     call->attachment = request.attachment;
     const std::size_t client_index = daemon_ == nullptr ? call->server_index : daemon_->index;
-    cluster_.tasks_.start_task([&cluster = cluster_, client_index, call, copy = request]() mutable {
-      copy.attachment = call->attachment;
-      serve_call(cluster, client_index, copy, *call);
-    });
+    const bool is_local = daemon_ != nullptr && daemon_->index == call->server_index;
+    if (is_local || !cluster_.machines_[call->server_index].drops_connections) {
+      cluster_.tasks_.start_task(
+          [&cluster = cluster_, client_index, call, copy = request]() mutable {
+            copy.attachment = call->attachment;
+            serve_call(cluster, client_index, copy, *call);
+          });
+    }
     const auto entry = calls_.insert(calls_.end(), call.get());
     call->ended.wait_for({}, timeout);
     calls_.erase(entry);
@@ -218,7 +222,8 @@ nlohmann::json SimulatedCluster::call_any_node(const RequestEnvelope& request) {
     const std::size_t index = draw_index(machines_.size());
     try {
       // The real client probes a node first.
-      if (find_peer(index, index) == nullptr) throw UnavailableError("the node is down");
+      if (find_peer(index, index) == nullptr || machines_[index].drops_connections)
+        throw UnavailableError("the node is down");
       return client.call_envelope(get_endpoint(file_.nodes[index]), request, 2 * kRequestTimeout);
     } catch (const Error& error) {
       if (!is_transient_error(error) || has_elapsed(start_time, kClientTimeout)) throw;

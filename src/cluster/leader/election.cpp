@@ -15,6 +15,8 @@ constexpr Milliseconds kPollInterval = 500ms;
 constexpr Milliseconds kChallengeTimeout = 3 * kPollInterval;
 /// Short enough that a paused leader shows as a halt within 3 seconds.
 constexpr Milliseconds kStatusTimeout = 1s;
+/// A busy machine can miss a single probe.
+constexpr int kMaxUnreachableCount = 3;
 
 [[noreturn]] void throw_without_leader() {
   throw UnavailableError("the nodes are electing a leader, which needs two nodes");
@@ -63,7 +65,8 @@ bool Election::register_node() {
 void Election::campaign(const std::stop_token& stop_token) {
   if (host_.metadata.get_status().has_unconfirmed_address) return;
   is_registered_ = is_registered_ || register_node();
-  const bool is_voter = host_.metadata.get_status().is_voter;
+  const bool is_voter =
+      host_.metadata.get_status().is_voter && SteadyClock::now() >= next_candidacy_time_.load();
   // The probe is first, so that it overlaps etcd's own election if that node also led etcd.
   const std::shared_ptr<const NodeRecord> probed = known_leader_;
   NodeNames unreachable_nodes;
@@ -77,7 +80,8 @@ void Election::campaign(const std::stop_token& stop_token) {
   const NodeRecord leader = nlohmann::json::parse(entry->value);
   if (entry->value == own_record_) {
     // The key of an earlier term of this node need not expire first.
-    serve_term(stop_token, {{kLeaderKey, entry->revision}});
+    if (SteadyClock::now() >= next_candidacy_time_.load())
+      serve_term(stop_token, {{kLeaderKey, entry->revision}});
   } else if (unreachable_nodes.contains(leader.name)) {
     challenge_leader(stop_token, leader.name, entry->revision);
     // If another node has won, requests must not wait for a further probe of the old leader.
@@ -172,6 +176,7 @@ void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Rev
   const std::stop_callback on_stop(stop_token, [this] { holds_term_ = false; });
   const Thread term_thread(
       [&](const std::stop_token& token) { defend_term(token, lease, revision); });
+  const Thread reachability_thread(std::bind_front(&Election::monitor_reachability, this));
   const auto leader = std::make_shared<Leader>(leader_host_, revision, unreachable_nodes);
   leader_ = leader;
   const Transaction announcement{.conditions = {{kLeaderKey, revision}},
@@ -201,6 +206,7 @@ void Election::defend_term(const std::stop_token& stop_token, LeaseId lease, Rev
       for (const MetadataEntry& entry : store_.get_range(kLeaderKey)) {
         if (entry.key == kLeaderKey && entry.revision != revision) holds_term_ = false;
         if (entry.key != kLeaderChallengeKey) continue;
+        is_challenged_ = true;
         std::ignore = store_.commit_transaction(
             {.conditions = {{kLeaderKey, revision}}, .deleted_keys = {kLeaderChallengeKey}});
       }
@@ -208,6 +214,39 @@ void Election::defend_term(const std::stop_token& stop_token, LeaseId lease, Rev
       if (has_elapsed(renewal_time, kLossTimeout)) holds_term_ = false;
     }
   }
+}
+
+bool Election::is_unreachable() {
+  const std::vector<NodeRecord> nodes = read_node_records(store_);
+  const ProbeNodeRequest request{host_.self.name, get_endpoint(host_.self)};
+  std::atomic<std::size_t> success_count = 0;
+  std::atomic<std::size_t> failure_count = 0;
+  run_concurrently(nodes.size(), [&](std::size_t index) {
+    if (nodes[index].name == request.name) return;
+    try {
+      const bool is_reached =
+          transport_->call_method(nodes[index].endpoint, request, 2 * kHeartbeatTimeout);
+      ++(is_reached ? success_count : failure_count);
+    } catch (const Error&) {
+      // A node that is down could not take over.
+    }
+  });
+  return failure_count >= kCopyCount && failure_count > success_count;
+}
+
+void Election::monitor_reachability(const std::stop_token& stop_token) {
+  for (int count = 0; count < kMaxUnreachableCount;) {
+    if (!sleep_unless_stopped(stop_token, kPollInterval)) return;
+    try {
+      if (is_challenged_.exchange(false) || count > 0) count = is_unreachable() ? count + 1 : 0;
+    } catch (const std::exception&) {
+      // Without etcd, defend_term ends the term.
+    }
+  }
+  next_candidacy_time_ = SteadyClock::now() + 2 * kLeaseTime;
+  holds_term_ = false;
+  // This comes last, since the log may be on a disk that hangs.
+  spdlog::warn("this node resigns as the leader, because the other nodes get no answer from it");
 }
 
 nlohmann::json Election::route_request(const RequestEnvelope& request) {

@@ -13,8 +13,8 @@ class Leader;
 /// node, and then leads whenever no other node does. Thread-safe.
 ///
 /// A term ends with its lease, or sooner if another node cannot reach the leader and the leader
-/// does not delete that node's *challenge* from etcd. Neither affects safety, which rests on
-/// revisions.
+/// does not delete that node's *challenge* from etcd. A leader that most nodes cannot reach
+/// resigns. None of this affects safety, which rests on revisions.
 class Election {
  public:
   explicit Election(LeaderHost host);
@@ -46,6 +46,10 @@ class Election {
   void host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
                    const NodeNames& unreachable_nodes);
   void defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision);
+  /// Ends the term once this node has repeatedly been unreachable.
+  void monitor_reachability(const std::stop_token& stop_token);
+  /// Whether most nodes that answer, and two at least, get no answer from this one.
+  bool is_unreachable();
   RunStatus get_status_without_leader(const std::string& run_id, const NodeRecord& leader);
   /// The newest marker on the two `nodes` of a cluster. Throws UnavailableError unless it precedes
   /// the commit of `record`, which the leader then cannot have reported.
@@ -66,6 +70,9 @@ class Election {
   /// answers.
   std::atomic<std::shared_ptr<const NodeRecord>> known_leader_;
   std::atomic<bool> holds_term_ = false;
+  std::atomic<bool> is_challenged_ = false;
+  /// After a resignation, this node lets the others win until then.
+  std::atomic<SteadyClock::time_point> next_candidacy_time_{};
   PeriodicThread thread_;
 };
 

@@ -11,7 +11,7 @@ constexpr Milliseconds kMinAvoidanceDuration = 15s;
 constexpr Milliseconds kMaxAvoidanceDuration = 600s;
 /// Each further failure of the connections halves the machine count.
 constexpr unsigned kFullSizeConnectionFailures = 3;
-/// Enough to reach one machine. A run that needs several fails after this many and its crashes.
+/// Enough to reach one machine.
 constexpr unsigned kMaxConnectionFailures = 12;
 constexpr unsigned kMaxLoadingAttempts = 4;
 /// Other runs wait this long for another node to show whether the run or the node is at fault.
@@ -22,6 +22,10 @@ bool fits_idle_cluster(const RunDemand& demand, const NodeResources& capacities)
 }
 
 }  // namespace
+
+bool FaultAvoidance::RunFailures::awaits_network_repair() const {
+  return connection_failure_count_ > kMaxConnectionFailures;
+}
 
 bool FaultAvoidance::record_failure(RunFailures& run, const MachineFailed& failure,
                                     FailureOrigin origin, const NodeResources& layout) {
@@ -45,7 +49,7 @@ bool FaultAvoidance::record_failure(RunFailures& run, const MachineFailed& failu
   if (origin != FailureOrigin::kConnection || layout.size() == 1) return true;
   if (++run.connection_failure_count_ > kFullSizeConnectionFailures)
     run.max_machine_count_ = layout.size() / 2;
-  return run.connection_failure_count_ > kMaxConnectionFailures;
+  return false;
 }
 
 void FaultAvoidance::record_progress(RunFailures& run, const NodeResources& layout) {

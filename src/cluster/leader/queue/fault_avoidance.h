@@ -30,6 +30,11 @@ class FaultAvoidance {
  public:
   /// The failures of one run.
   class RunFailures {
+   public:
+    /// Its machines keep losing each other, and it does not fit on one.
+    bool awaits_network_repair() const;
+
+   private:
     friend FaultAvoidance;
     struct NodeFailures {
       std::string name;
