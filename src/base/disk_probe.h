@@ -4,6 +4,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/failpoint.h"
 #include "base/files.h"
 
 namespace orbitwarp {
@@ -58,7 +59,10 @@ class DiskProbe {
 
   void start_write() {
     if (!collect_write()) return;
-    write_ = std::async(std::launch::async, [path = path_] { write_file_durably(path, "probe"); });
+    write_ = std::async(std::launch::async, [path = path_] {
+      pause_at_failpoint("probe_of_" + path.parent_path().filename().string());
+      write_file_durably(path, "probe");
+    });
     start_time_ = std::chrono::steady_clock::now();
   }
 

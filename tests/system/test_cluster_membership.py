@@ -4,6 +4,7 @@ import socket
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from inspection import read_json
 from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
 from program import run_orbitwarp, wait_until
@@ -142,12 +143,14 @@ def test_draining_node_stays_a_member_when_another_is_removed(tmp_path):
         wait_until(lambda: list_voters(cluster) == ["local-1", "local-2", "local-3"], 60)
 
 
-def test_removal_replaces_a_successor_that_fails_before_it_votes(tmp_path):
+@pytest.mark.parametrize("is_killed", [True, pytest.param(False, marks=pytest.mark.release_only)])
+def test_removal_replaces_a_successor_that_fails_before_it_votes(tmp_path, is_killed):
     with LoopbackCluster(tmp_path, 5) as cluster, ThreadPoolExecutor() as pool:
         # Its etcd cannot listen for peers.
         with socket.create_server(("127.0.0.1", cluster.get_node_port(3) + 2)):
             removal = pool.submit(cluster.remove_node, "local-0")
             wait_until(lambda: "as a learner" in (tmp_path / "local-3.log").read_text())
-            cluster.kill_nodes("local-3")
+            if is_killed:
+                cluster.kill_nodes("local-3")
             removal.result()
         wait_until(lambda: list_voters(cluster) == ["local-1", "local-2", "local-4"])

@@ -13,7 +13,9 @@ PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207
 
 
-@pytest.mark.parametrize("statement, cause", [("std::exit(0)", "status 0"), ("abort()", "signal 6")])
+@pytest.mark.parametrize(
+    "statement, cause", [("std::exit(0)", "status 0"), ("abort()", "signal 6")]
+)
 def test_plugin_that_always_ends_its_worker_fails_after_five_starts(tmp_path, statement, cause):
     # The delay lets a start commit its first epoch.
     condition = 'context.time_ns > 30 * kSecond && std::system("sleep 0.5") == 0'

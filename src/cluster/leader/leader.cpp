@@ -15,6 +15,9 @@ namespace {
 /// etcd and the pages of `status` must hold a record with them.
 constexpr std::size_t kMaxTagBytes = 128 << 10;
 
+/// A new member of etcd that does not vote by then is replaced, if another node is up.
+constexpr Milliseconds kJoinTimeout = 30s;
+
 /// The id follows from the key, so a repeated request finds its run.
 std::string derive_run_id(const std::string& idempotency_key, std::uint64_t deleted_run_count) {
   return fmt::format("run-{:016x}", hash_bytes(idempotency_key, deleted_run_count));
@@ -343,7 +346,11 @@ std::vector<MemberAddress> Leader::select_metadata_members(const MetadataStatus&
     return !node.is_up() || leaving_names_.contains(node.name);
   });
   std::ranges::stable_sort(nodes, std::greater(), [&](const NodeState& node) {
-    return std::pair(contains_member(metadata.members, node.name), node.accepts_work());
+    const auto join = join_start_times_.find(node.name);
+    const bool has_failed =
+        join != join_start_times_.end() && has_elapsed(join->second, kJoinTimeout);
+    return std::tuple(!has_failed, contains_member(metadata.members, node.name),
+                      node.accepts_work());
   });
   nodes.resize(std::min(nodes.size(), count_metadata_members(nodes.size())));
   std::vector<MemberAddress> selected(nodes.size());
@@ -351,9 +358,23 @@ std::vector<MemberAddress> Leader::select_metadata_members(const MetadataStatus&
   return selected;
 }
 
+void Leader::update_join_times(const MetadataStatus& metadata) {
+  for (const NodeState& node : nodes_.list_nodes()) {
+    if (!contains_member(metadata.members, node.name)) continue;
+    if (metadata.previous_members.empty() ||
+        contains_member(metadata.previous_members, node.name) ||
+        (node.report && node.report->metadata_status == "voter")) {
+      join_start_times_.erase(node.name);
+    } else {
+      join_start_times_.try_emplace(node.name, SteadyClock::now());
+    }
+  }
+}
+
 void Leader::add_metadata_members() {
   const std::scoped_lock lock(members_mutex_);
   const MetadataStatus metadata = host_.metadata.get_status();
+  update_join_times(metadata);
   std::vector<MemberAddress> members = select_metadata_members(metadata);
   // A member that is down is replaced only during a change, which it would block.
   const bool is_changing = !metadata.previous_members.empty();

@@ -21,7 +21,7 @@ class Leader {
   bool has_lost_leadership() const;
   void refresh_nodes() { node_table_.refresh_nodes(); }
   /// Gives etcd three members once three nodes are up, records the new address of a member, and
-  /// replaces a new member that is down.
+  /// replaces a new member that is down or fails to join.
   void add_metadata_members();
 
   /// Answers a request of leader_requests.h.
@@ -51,8 +51,10 @@ class Leader {
   bool set_membership(const SetMembershipRequest& request);
   /// Returns false until the node is no longer a member of etcd.
   bool remove_metadata_member(const std::string& name);
-  /// One or three of the nodes that are up and not leaving: the current members first, and then
-  /// those that accept work. The caller holds `members_mutex_`.
+  /// The caller holds `members_mutex_`.
+  void update_join_times(const MetadataStatus& metadata);
+  /// One or three of the nodes that are up and not leaving: the current members first, then those
+  /// that accept work, and last those that failed to join. The caller holds `members_mutex_`.
   std::vector<MemberAddress> select_metadata_members(const MetadataStatus& metadata) const;
 
   const LeaderHost& host_;
@@ -70,6 +72,8 @@ class Leader {
   std::mutex members_mutex_;
   /// The draining nodes whose removal has been requested.
   NodeNames leaving_names_;
+  /// When each node was selected that has not become a voter since.
+  std::map<std::string, SteadyClock::time_point> join_start_times_;
   Scheduler scheduler_;
   Replicator replicator_;
   PeriodicThread history_thread_;

@@ -15,6 +15,7 @@ constexpr const char* kTooFewNodesReason =
 /// Long enough for the node directory to notice a node that has just died.
 constexpr Milliseconds kRestartDelay = 500ms;
 constexpr Milliseconds kBlockedRestartDelay = 3s;
+constexpr Milliseconds kNetworkRepairDelay = 60s;
 
 Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes) {
   return {report.slots, report.cores, static_cast<std::int64_t>(report.memory_bytes),
@@ -119,10 +120,14 @@ std::optional<std::string> Scheduler::handle_failure(const RunRecord& record, Ac
                      fmt::format("generation {} failed: {}", record.generation, failure.message));
   run.is_blocked = failed.is_blocked();
   run.next_start_time = SteadyClock::now() + get_restart_delay(failed, leader_.nodes);
-  if (!fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
-                                       failed.get_layout()))
-    return std::nullopt;
-  return run.restart_policy.record_failure(failure, record.committed_epoch);
+  if (fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
+                                      failed.get_layout()))
+    return run.restart_policy.record_failure(failure, record.committed_epoch);
+  if (run.failures.awaits_network_repair()) {
+    run.is_blocked = true;
+    run.next_start_time = SteadyClock::now() + kNetworkRepairDelay;
+  }
+  return std::nullopt;
 }
 
 void Scheduler::handle_ended_generations() {
