@@ -10,9 +10,7 @@ cluster down, `wait(timeout_s=2)` raised `OrbitWarpError` after 30 s.
 deadline only between status requests.
 
 **Fix.** Starting the program, reading a result file and converting an action translate their errors. Paths go through
-`os.fspath`, and arrays are lists. The status request of `wait` has a timeout. The exit statuses of `sweep` and `submit --wait`,
-the name that starts with an apostrophe and the escapes in `list_runs` originate in the program, and have expected failures in
-`test_known_issues.py`.
+`os.fspath`, and arrays are lists. The status request of `wait` has a timeout.
 
 **Cost.** A missing result file raises `InputError`, no longer `FileNotFoundError`.
 

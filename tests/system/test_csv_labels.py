@@ -1,4 +1,4 @@
-"""Names that look like formulas, and first fields that look like the label of a summary row."""
+"""Names that look like formulas, and fields that look like a header or a summary row."""
 
 import json
 
@@ -50,3 +50,13 @@ def test_category_in_unread_first_column_is_data(tmp_path, rows):
 )
 def test_summary_in_unread_first_column_is_refused(tmp_path, rows, line):
     assert f"sites.csv:{line}: first column" in check_gateways(tmp_path, rows, 2).stderr
+
+
+@pytest.mark.parametrize("title", ["Sites with name, latitude, longitude", "longitude, latitude"])
+def test_title_that_mentions_columns_is_not_the_header(tmp_path, title):
+    path = tmp_path / "sites.csv"
+    path.write_text(f"{title}\nlat,lon\n48.5,2\n12.75,10\n")
+    run = run_scenario(tmp_path / "run", "duration_s=0.1", f"gateways={{file='{path}'}}")
+    gateways = orbitwarp.Run(run).read_table("nodes").query("kind == 'gateway'")
+    assert gateways.latitude_deg.tolist() == [48.5, 12.75]
+    run_orbitwarp("verify", run)

@@ -36,3 +36,9 @@ def test_episode_that_cannot_be_renamed_is_kept(tmp_path):
         with pytest.raises(OrbitWarpError, match="it is kept in") as error:
             environment.step(observation["mask"].argmax(axis=1))
     run_orbitwarp("verify", re.search(r"kept in (\S+)", str(error.value))[1])
+
+
+def test_working_directory_is_refused_as_output(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(OrbitWarpError, match="is the working directory"):
+        Environment(SCENARIO, output=".")

@@ -304,3 +304,12 @@ def test_exclusion_of_an_object_covers_all_its_entries(
     import_catalog(tmp_path / "out", json.dumps(SHELL + records))
     excluded = pd.read_csv(tmp_path / "out/excluded.csv")
     assert sorted(excluded.reason) == sorted(expected_reasons)
+
+
+def test_name_of_a_summary_row_is_imported(tmp_path):
+    names = ["MEAN", "Total (2)", "SUB-TOTALS", "Average", "MEAN 2"]
+    records = [make_record(index + 1, 550, 53, OBJECT_NAME=names[index]) for index in range(5)]
+    import_catalog(tmp_path / "out", format_tle(records), "--keep-all", "--duration-s=1")
+    run = run_imported_scenario(tmp_path / "out", "traffic=[]", "terminals.count=0")
+    expected_names = ["1 MEAN", "2 Total (2)", "3 SUB-TOTALS", "4 Average", "MEAN 2"]
+    assert export_table(run, "nodes").name[:5].tolist() == expected_names

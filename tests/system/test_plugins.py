@@ -102,6 +102,11 @@ def test_plugin_test_catches_static_counter_in_planning(tmp_path):
     scenario = build_new_plugin(tmp_path, "handover", [(statement, counter + statement)])
     error = run_orbitwarp("plugin", "test", scenario, expected_status=1).stderr
     assert "epoch 2, node 400: only one run links it" in error
+    # Packets that are queued for the link at the boundary have a hop in only one run.
+    traffic = 'traffic=[{name="a", pattern="to_gateway", flows=3000, rate_pps=0.3}]'
+    settings = ["--set=terminals.uplink_mbps=0.002", f"--set={traffic}"]
+    error = run_orbitwarp("plugin", "test", scenario, *settings, expected_status=1).stderr
+    assert "epoch 2, node 400: only one run links it" in error
 
 
 def test_plugin_test_catches_rand_in_forwarding(tmp_path):
