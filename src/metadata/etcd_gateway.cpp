@@ -59,7 +59,10 @@ Status classify_transport_error(httplib::Error error) {
 }
 
 std::optional<Bytes> decode_entry_value(const nlohmann::json& entry) {
-  return remove_value_checksum(get_bytes_field(entry, "key"), get_bytes_field(entry, "value"));
+  Bytes value = get_bytes_field(entry, "value");
+  // A node of an earlier release registers itself before any other node can refuse it.
+  if (is_value_without_checksum(value)) return value;
+  return remove_value_checksum(get_bytes_field(entry, "key"), value);
 }
 
 EtcdReply parse_reply(const httplib::Result& response) {

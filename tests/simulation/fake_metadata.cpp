@@ -1,5 +1,7 @@
 #include "simulation/fake_metadata.h"
 
+#include <nlohmann/json.hpp>
+
 namespace orbitwarp {
 
 void FakeEtcd::expire_leases() {
@@ -43,9 +45,10 @@ auto FakeMetadata::send_request(const Operation& operation) {
 }
 
 std::optional<MetadataEntry> FakeMetadata::get_entry(const std::string& key) {
-  return send_request([&] {
-    return etcd_.entries.contains(key) ? std::optional<MetadataEntry>(etcd_.entries.at(key))
-                                       : std::nullopt;
+  return send_request([&]() -> std::optional<MetadataEntry> {
+    if (etcd_.entries.contains(key)) return etcd_.entries.at(key);
+    if (key == kLineageKey) return MetadataEntry{key, nlohmann::json(Lineage()).dump()};
+    return std::nullopt;
   });
 }
 

@@ -90,6 +90,15 @@ TEST_F(LocalFaultTest, RunOnAllNodesShrinksAroundAFullDisk) {
   EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
 }
 
+TEST_F(LocalFaultTest, RunLeavesANodeThatIsDownAlthoughItsProcessesAnswer) {
+  const std::string id = start_run(kLongRunEpochs);
+  const std::size_t index = list_nodes_of(id).at(0);
+  cluster_.get_machine(index).failing_method = DescribeNodeRequest::kMethod;
+  sleep_for(20s);
+  EXPECT_NE(list_nodes_of(id).at(0), index);
+  EXPECT_EQ(cluster_.get_status(id).restarts, 1U);
+}
+
 TEST_F(LocalFaultTest, RunLeavesALinkThatIsCutInEitherDirection) {
   for (const std::size_t source : {0, 1}) {
     const std::string id = start_run(40, 2);

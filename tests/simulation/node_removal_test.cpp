@@ -24,6 +24,24 @@ TEST_P(NodeRemovalTest, EndsAndReportsTheRunThatOnlyTheLostNodesHeld) {
   EXPECT_TRUE(cluster_.get_status(id).is_output_lost);
 }
 
+TEST(HistoryLossTest, RemovalEndsIfOnlyTheLostNodesHadTheLastBatch) {
+  SimulatedCluster cluster(1, 5);
+  cluster.get_machine(0).failing_method = cluster.get_machine(1).failing_method =
+      StoreHistoryRequest::kMethod;
+  const std::string id = wait_for_end(cluster, cluster.submit_run("first", 2)).id;
+  wait_until("the history has the run",
+             [&] { return !cluster.get_etcd().entries.contains(kRunKeyPrefix + id); });
+  for (const std::size_t index : {2, 3, 4}) cluster.crash_node(index);
+  cluster.get_machine(0).failing_method = cluster.get_machine(1).failing_method = "";
+  for (const char* name : {"node3", "node4", "node2"}) {
+    wait_until("the removal ends", [&] {
+      return cluster.call_leader(SetMembershipRequest{name, Membership::kRemoved});
+    });
+  }
+  EXPECT_EQ(wait_for_end(cluster, cluster.submit_run("second", 2)).state, RunState::kFinished);
+  EXPECT_EQ(cluster.get_status(id).committed_ns, 2 * kSecond);
+}
+
 INSTANTIATE_TEST_SUITE_P(IsArchived, NodeRemovalTest, testing::Bool());
 
 }  // namespace

@@ -113,6 +113,16 @@ TEST(RecordRecoveryTest, RunsSurviveTheLossOfEtcdWithTheLeaderAndItsPartner) {
   EXPECT_EQ(cluster.get_status(finished_id).committed_ns, 3 * kSecond);
 }
 
+TEST(RecordRecoveryTest, RunningNodeRegistersAgainAfterARestore) {
+  SimulatedCluster cluster(1, 4);
+  cluster.find_leader();
+  for (const std::size_t index : {0, 1, 2}) cluster.crash_node(index);
+  cluster.get_etcd().entries.clear();
+  for (const std::size_t index : {0, 1, 2}) cluster.start_node(index);
+  sleep_for(15s);
+  EXPECT_TRUE(cluster.get_etcd().entries.contains(kNodeKeyPrefix + "node3"));
+}
+
 TEST(RecordRecoveryTest, LostInitialManifestOfAFinishedRunDoesNotBlockADrain) {
   SimulatedCluster cluster(1, 3);
   const std::string id = wait_for_end(cluster, cluster.submit_run("key", 2)).id;

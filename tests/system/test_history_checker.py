@@ -96,7 +96,7 @@ def test_stopped_machine_is_checked_before_its_replay(record):
     record[13] = make_status(13, "halted", 4, 4)
     del record[15], record[20]
     (violation,) = find_violations(
-        [record[start_s] for start_s in sorted(record)], [replace(PAUSE, pid=0)]
+        [record[start_s] for start_s in sorted(record)], [replace(PAUSE, pid=0, end_s=20)]
     )
     assert "passed a stopped worker" in violation
 

@@ -48,6 +48,8 @@ void Election::check_previous_endpoint(const Endpoint& endpoint) {
 }
 
 bool Election::register_node() {
+  if (!store_.get_entry(kLineageKey))
+    throw Error("the cluster's etcd belongs to an earlier release; upgrade all nodes together");
   const std::string key = kNodeKeyPrefix + host_.self.name;
   const MetadataEntry entry = store_.get_entry(key).value_or(MetadataEntry{key, own_record_});
   NodeRecord record = nlohmann::json::parse(entry.value);
@@ -57,6 +59,7 @@ bool Election::register_node() {
     spdlog::warn("this node was removed; `orbitwarp cluster undrain {}` admits it again",
                  record.name);
   }
+  if (entry.revision != kAbsentRevision && entry.value == encode_json(record)) return true;
   const Transaction registration{.conditions = {{key, entry.revision}},
                                  .puts = {{key, encode_json(record)}}};
   return store_.commit_transaction(registration).outcome == TransactionOutcome::kCommitted;
@@ -64,7 +67,7 @@ bool Election::register_node() {
 
 void Election::campaign(const std::stop_token& stop_token) {
   if (host_.metadata.get_status().has_unconfirmed_address) return;
-  is_registered_ = is_registered_ || register_node();
+  if (!registered_revision_ && register_node()) registered_revision_ = kAbsentRevision;
   const bool is_voter =
       host_.metadata.get_status().is_voter && SteadyClock::now() >= next_candidacy_time_.load();
   // The probe is first, so that it overlaps etcd's own election if that node also led etcd.
@@ -73,6 +76,8 @@ void Election::campaign(const std::stop_token& stop_token) {
   if (is_voter && probed && !transport_->is_node_reachable(probed->name, probed->endpoint))
     unreachable_nodes.insert(probed->name);
   const std::optional<MetadataEntry> entry = refresh_known_leader();
+  if ((!entry || registered_revision_ != entry->revision) && register_node())
+    registered_revision_ = entry ? entry->revision : kAbsentRevision;
   if (!entry) {
     if (is_voter) serve_term(stop_token, {{kLeaderKey, kAbsentRevision}}, unreachable_nodes);
     return;

@@ -64,7 +64,9 @@ class Election {
   LeaderTerm term_;
   /// `host_`, with transports that send `term_`.
   const LeaderHost leader_host_ = create_leader_host();
-  bool is_registered_ = false;
+  /// The revision of kLeaderKey at the last registration. A restore of etcd can lose the node's
+  /// record, and always changes that revision.
+  std::optional<Revision> registered_revision_;
   std::atomic<std::shared_ptr<Leader>> leader_;
   /// The last value of kLeaderKey. It may be outdated, since a leader confirms its term before it
   /// answers.

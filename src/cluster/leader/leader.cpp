@@ -318,10 +318,10 @@ bool Leader::set_membership(const SetMembershipRequest& request) {
   const bool is_abandoned = request.membership == Membership::kRemoved && !node.is_up();
   if (scheduler_.count_used_slots(node.name) > 0) return false;
   const ReplicationStatus replication = replicator_.get_status();
-  if (replication.is_checking ||
-      replication.under_replicated_count > (is_abandoned ? replication.unrecoverable_count : 0)) {
-    return false;
-  }
+  const bool is_repair_pending =
+      replication.is_checking ||
+      replication.under_replicated_count > (is_abandoned ? replication.unrecoverable_count : 0);
+  if (is_repair_pending && !(is_abandoned && history_.awaits_down_nodes())) return false;
   if (request.membership == Membership::kDraining) return true;
 
   if (!remove_metadata_member(node.name)) return false;

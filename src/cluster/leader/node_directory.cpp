@@ -90,6 +90,7 @@ void NodeDirectory::poll_node(const std::string& name) {
     lock.lock();
     if (node.is_up()) {
       spdlog::warn("node {} is down: {}", name, error.what());
+      node.down_time = SteadyClock::now();
       ++change_count_;
     }
     node.error = error.what();

@@ -25,6 +25,8 @@ struct NodeState : NodeRecord {
   /// Why the node is down.
   std::string error = "not yet contacted";
   bool is_contacted = false;
+  /// When it last changed from up to down.
+  SteadyClock::time_point down_time;
   /// Of the fastest poll.
   double round_trip_s = std::numeric_limits<double>::infinity();
   /// Until then the node is the last choice for a copy, because another node overtook its write.

@@ -11,6 +11,7 @@
 #include "cluster/leader/periodic_thread.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/node/node_identity.h"
+#include "cluster/node/run_log_queue.h"
 #include "cluster/object_download.h"
 #include "cluster/range_requests.h"
 #include "cluster/rpc/rpc_server.h"
@@ -25,6 +26,8 @@ namespace {
 
 /// Their round trips and syncs overlap.
 constexpr unsigned kParallelDownloads = 4;
+/// A node whose test write takes longer counts as down. A busy disk needs a few seconds.
+constexpr std::chrono::seconds kDiskTimeout = 30s;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
 constexpr std::array<std::string_view, 14> kVolatileMethods = {
@@ -83,6 +86,8 @@ class NodeDaemon {
   NodeReport describe_node(const DescribeNodeRequest& request) {
     if (request.name != self_.name)
       throw Error("this is node {}, not {}", self_.name, request.name);
+    if (disk_probe_.is_write_overdue(kDiskTimeout))
+      throw UnavailableError("its disk has not answered for {} s", kDiskTimeout.count());
     const MetadataStatus metadata = metadata_.get_status();
     const std::filesystem::space_info disk = space(store_.get_data_directory());
     return {.pid = getpid(),
@@ -202,9 +207,10 @@ class NodeDaemon {
   TlsNodeTransport transport_{tls_context_};
   MachineSessions machines_{cluster_, store_};
   MetadataService metadata_{get_member_options()};
+  RunLogQueue run_log_queue_{std::bind_front(&NodeStore::append_log, &store_)};
   Election election_{{cluster_, self_, metadata_,
                       [this] { return std::make_unique<TlsNodeTransport>(tls_context_); },
-                      std::bind_front(&NodeStore::append_log, &store_)}};
+                      std::bind_front(&RunLogQueue::append_line, &run_log_queue_)}};
 };
 
 }  // namespace

@@ -139,6 +139,20 @@ TEST(QueuePolicyTest, PreemptorTakesANodeThatBecomesIdleBeforeALesserPriority) {
   EXPECT_TRUE(decisions[1].layout.empty());
 }
 
+TEST(QueuePolicyTest, PreemptorTakesAnIdleNodeBeforeLaterAndUnfitRunsOfItsPriority) {
+  const Resources node{.slots = 8, .cores = 8};
+  const RunDemand demand{.process_count = 8};
+  for (const QueueEntry& rival :
+       {QueueEntry{.demand = demand, .priority = 1},
+        {.demand = {.process_count = 3, .machine_count = 3}, .user = "bob", .priority = 1}}) {
+    const std::vector<QueueEntry> queue = {
+        {.demand = demand, .layout = {{"a", node}}, .is_suspending = true, .elapsed_s = 100},
+        {.demand = demand, .priority = 1, .next_layout = {{"a", node}}},
+        rival};
+    EXPECT_TRUE(schedule_runs(queue, {{"a", node}, {"b", node}})[1].layout.contains("b"));
+  }
+}
+
 TEST(QueuePolicyTest, BacklogIsPackedEvenlyAlthoughItArrivesGradually) {
   SimulatedQueue queue(8);
   for (int batch = 0; batch < 6; ++batch) {

@@ -60,6 +60,12 @@ void RemoteGeneration::suspect_links(std::uint32_t machine_index, const MachineR
 std::optional<MachineFailed> RemoteGeneration::get_failure() const {
   if (const std::optional<std::string> cut_link = links_.describe_cut_link(job_.machines))
     return MachineFailed{MachineFailed::Kind::kPeerLost, *cut_link};
+  // The processes of a node whose disk hangs still send heartbeats.
+  for (const MachineInfo& machine : job_.machines) {
+    const NodeState node = nodes_.get_node(machine.name);
+    if (!node.is_up() && has_elapsed(node.down_time, kUnreachableTimeout))
+      return MachineFailed{MachineFailed::Kind::kPeerLost, node.name + ": " + node.error};
+  }
   // A lost machine is a cause, so no other report is worth waiting for. But until the directory
   // also finds a node down, the coordinator would count the failure as a crash.
   const auto is_down = [&](const MachineInfo& machine) { return !nodes_.is_node_up(machine.name); };

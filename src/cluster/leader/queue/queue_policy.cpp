@@ -105,11 +105,17 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
       // Other nodes may have become idle since it chose its victims.
       NodeResources unclaimed = free;
       for (const std::size_t other : indices) {
-        if (other == index || !queue[other].layout.empty() || !decisions[other].layout.empty() ||
-            queue[other].priority < run.priority)
-          continue;
-        // A blocked run has no target, but may have reserved any of them.
-        if (targets[other].layout.empty()) unclaimed.clear();
+        const QueueEntry& rival = queue[other];
+        const bool is_behind =
+            rival.priority < run.priority ||
+            (rival.priority == run.priority && rival.user == run.user && other >= index);
+        if (is_behind || !rival.layout.empty() || !decisions[other].layout.empty()) continue;
+        // A blocked run has no target, but may have reserved any of them if it can fit at all.
+        if (targets[other].layout.empty() &&
+            !choose_layout(rival.demand, capacities, capacities).layout.empty()) {
+          unclaimed.clear();
+          break;
+        }
         acquire_layout(unclaimed, targets[other].layout);
       }
       decision.layout = relocate_layout(target, run.demand, unclaimed);

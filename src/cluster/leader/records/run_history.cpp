@@ -72,6 +72,7 @@ void RunHistory::survey_nodes() {
     committed_number_ = max_number;
     write_state();
   }
+  lacks_batches_ = max_number < committed_number_;
 
   std::size_t current_count = 0;
   std::size_t active_count = 0;

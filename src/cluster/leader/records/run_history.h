@@ -20,6 +20,8 @@ class RunHistory {
   std::vector<RunRecord> list_page(const RunPageQuery& query) const;
   /// Whether two active nodes had a current copy after the last change of the nodes.
   bool is_replicated() const;
+  /// Whether the queries fail until each node that is down has returned or is removed.
+  bool awaits_down_nodes() const { return lacks_batches_ || is_incomplete_; }
 
   // Only one thread at a time may call the remaining methods.
 
@@ -74,6 +76,8 @@ class RunHistory {
   Revision revision_ = kAbsentRevision;
   std::atomic<std::uint64_t> committed_number_ = 0;
   std::atomic<bool> is_incomplete_ = false;
+  /// No node that answered the last survey has all committed batches.
+  std::atomic<bool> lacks_batches_ = false;
   /// Of the nodes that answered the last survey, without `salvaged_files_`.
   std::vector<NodeStatus> node_statuses_;
   /// A node with a read-only disk cannot release them.
