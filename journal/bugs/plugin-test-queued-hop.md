@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_plugin_test_catches_static_counter_in_planning`.
+**Tests.** `test_plugin_test_names_the_link_instead_of_a_packet_in_its_queue`.

@@ -102,11 +102,24 @@ def test_plugin_test_catches_static_counter_in_planning(tmp_path):
     scenario = build_new_plugin(tmp_path, "handover", [(statement, counter + statement)])
     error = run_orbitwarp("plugin", "test", scenario, expected_status=1).stderr
     assert "epoch 2, node 400: only one run links it" in error
-    # Packets that are queued for the link at the boundary have a hop in only one run.
-    traffic = 'traffic=[{name="a", pattern="to_gateway", flows=3000, rate_pps=0.3}]'
-    settings = ["--set=terminals.uplink_mbps=0.002", f"--set={traffic}"]
+
+
+def test_plugin_test_names_the_link_instead_of_a_packet_in_its_queue(tmp_path):
+    # Node 400 keeps its link in epoch 3 only if a restart resets the counter.
+    statement = "selection.select_best_satellites("
+    counter = """void begin_epoch(const HandoverContext& context) override {
+      if (context.get_epoch() > 0) ++count;
+    }
+    int count = 0;
+    private:"""
+    condition = "if (selection.get_site() == 400 && count > 2) return;"
+    replacements = [("private:", counter), (statement, condition + statement)]
+    scenario = build_new_plugin(tmp_path, "handover", replacements)
+    flow = 'name="a", pattern="pairs", pairs=[["terminal-92", "gateway-0"]], rate_pps=10'
+    settings = ["--set=terminals.uplink_mbps=0.02", f"--set=traffic=[{{{flow}}}]"]
+    settings.append("--set=epoch_s=1")
     error = run_orbitwarp("plugin", "test", scenario, *settings, expected_status=1).stderr
-    assert "epoch 2, node 400: only one run links it" in error
+    assert "epoch 3, node 400: only one run links it" in error
 
 
 def test_plugin_test_catches_rand_in_forwarding(tmp_path):
