@@ -13,3 +13,6 @@ cells, also caused needless handovers.
 **Cost.** Every scenario with `cell_capacity` has other results. The scheme has version 2.
 
 **Tests.** `CellCapacityTest`.
+
+With the steady start, the source of `test_cell_capacity_gives_each_group_a_whole_beam` keeps a satellite that another cell needs. Release 0.3.0 reaches such a state too, in 49 of
+200 epochs of that scenario. The test covers the default start with a distant source, and `test_cell_capacity_shares_a_beam_only_if_all_candidates_are_taken` the near one.

@@ -12,7 +12,7 @@ from program import run_orbitwarp
 from random_scenarios import format_assignments, write_random_scenario
 from reference_comparison import draw_layout, main
 
-CHANGED_HANDOVER_SCHEMES = ("longest_visibility", "hysteresis", "cell_capacity")
+CHANGED_HANDOVER_SCHEMES = ("longest_visibility", "hysteresis")
 TRAFFIC_KEYS = "name pattern flows pairs region destination_region start_s stop_s".split()
 
 
@@ -22,11 +22,13 @@ def avoid_model_changes(settings):
             kept = {key: value for key, value in table.items() if key in TRAFFIC_KEYS}
             settings["traffic"][index] = {**kept, "protocol": "ping", "rate_pps": 50}
     handover = settings.setdefault("handover", {})
-    for key in ("make_before_break", "steady_start", "max_terminals_per_satellite"):
+    for key in ("make_before_break", "steady_start"):
         handover.pop(key, None)
     for table, key in ((handover, "scheme"), (settings["gateways"], "handover")):
         if table.get(key) in CHANGED_HANDOVER_SCHEMES:
             table[key] = "nearest"
+    if handover.get("max_terminals_per_satellite"):
+        settings["terminals"].pop("antennas", None)
 
 
 def detects_failure_within_epoch(settings):
@@ -52,6 +54,9 @@ def compare_with_release(directory, seed, is_dense, _cluster, **_features):
     layout.remove("--checkpoint-interval-s=0")
     if detects_failure_within_epoch(settings):
         layout.append("--set=routing.replan=false")
+    # Release 0.2.0 had no history, and under a limit every scheme depends on it.
+    if settings["handover"].get("max_terminals_per_satellite"):
+        layout.append("--set=handover.steady_start=false")
     run_orbitwarp("run", scenario, "--output", current, *layout)
     for table in [*TABLES, "transmitters"]:
         expected = run_orbitwarp("export", released, table, program=released_program).stdout

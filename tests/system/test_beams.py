@@ -19,6 +19,11 @@ LONGITUDES = [0] + 6 * [30] + 2 * [31] + [32]
 TERMINALS = "name,latitude_deg,longitude_deg\n" + "".join(
     f"t{index},0,{longitude}\n" for index, longitude in enumerate(LONGITUDES)
 )
+CELL_CAPACITY = [
+    "terminals.min_elevation_deg=0",
+    "beams.per_satellite=1",
+    "handover.scheme=cell_capacity",
+]
 
 
 def export_table(output, table):
@@ -31,14 +36,14 @@ def run_scenario(name, output, *settings):
     return output
 
 
-def run_three_cells(directory, *settings):
+def run_three_cells(directory, *settings, terminals=TERMINALS):
     """Sends 24 Mbit/s into each cell."""
     traffic = (
         'pattern = "pairs"\npairs = [["t0", "t1"], ["t0", "t7"], ["t0", "t9"]]\n'
         'arrivals = "periodic"\nrate_pps = 2500\n'
     )
     settings = ["terminals.uplink_mbps=100", "duration_s=2", *settings]
-    return RingRun(directory, *settings, traffic=traffic, terminals=TERMINALS)
+    return RingRun(directory, *settings, traffic=traffic, terminals=terminals)
 
 
 def compute_shares(terminal_counts, beam_count):
@@ -172,22 +177,36 @@ def test_environment_observes_cells_and_beams(tmp_path, monkeypatch):
     "terminals_per_beam, per_cell, expected_sizes",
     [(6, 8, [1, 1, 2, 6]), (3, 8, [1, 1, 2, 3, 3]), (2, 2, [1, 1, 2, 3, 3])],
 )
+@pytest.mark.parametrize(
+    "source_longitude, start_settings", [(180, []), (0, ["handover.steady_start=false"])]
+)
 def test_cell_capacity_gives_each_group_a_whole_beam(
-    tmp_path, terminals_per_beam, per_cell, expected_sizes
+    tmp_path, terminals_per_beam, per_cell, expected_sizes, source_longitude, start_settings
 ):
     run = run_three_cells(
         tmp_path,
-        "terminals.min_elevation_deg=0",
-        "beams.per_satellite=1",
+        *CELL_CAPACITY,
+        *start_settings,
         f"beams.per_cell={per_cell}",
-        "handover.scheme=cell_capacity",
-        # After a history, the distant cell can keep a satellite that another cell needs.
-        "handover.steady_start=false",
         f"handover.cell_capacity.terminals_per_beam={terminals_per_beam}",
+        terminals=TERMINALS.replace("t0,0,0", f"t0,0,{source_longitude}"),
     )
     beams = run.export_table("beams").query("epoch == 1")
     assert sorted(beams.groupby(["satellite", "cell"]).size()) == expected_sizes
     assert set(beams.rate_bps) == {50_000_000}
+    assert run.read_summary()["handovers"] == 0
+
+
+@pytest.mark.parametrize("terminals_per_beam, expected_mbps", [(6, [50]), (3, [25, 25])])
+def test_cell_capacity_shares_a_beam_only_if_all_candidates_are_taken(
+    tmp_path, terminals_per_beam, expected_mbps
+):
+    """The source keeps satellite 1 from its history, and the easternmost cell sees only 1 to 4."""
+    setting = f"handover.cell_capacity.terminals_per_beam={terminals_per_beam}"
+    run = run_three_cells(tmp_path, *CELL_CAPACITY, "beams.per_cell=8", setting)
+    beams = run.export_table("beams").query("epoch == 1").drop_duplicates(["satellite", "cell"])
+    rates_mbps = (beams.rate_bps / 1e6).groupby(beams.satellite).agg(list).to_dict()
+    assert rates_mbps == {1: expected_mbps, 2: [50], 3: [50], 4: [50]}
     assert run.read_summary()["handovers"] == 0
 
 

@@ -1,10 +1,13 @@
 """The values of stats/, against the saved packets."""
 
+import struct
+import subprocess
+
 import numpy
 import pandas
 import pytest
 from inspection import read_files
-from program import run_orbitwarp
+from program import PROGRAM, run_orbitwarp
 
 import orbitwarp
 
@@ -98,6 +101,21 @@ def read_data_packets(run):
     return packets[~packets.traffic.isin(TCP_TABLES) | (packets.direction == 0)]
 
 
+def read_first_arrivals(run, name):
+    """The first delivery of each segment of the TCP table `name`."""
+    flows = []
+    for flow, packets in read_data_packets(run).query("traffic == @name").groupby("flow"):
+        command = [PROGRAM, "export", run.directory, "pcap", f"--flow={flow}"]
+        capture, offset, headers = subprocess.check_output(command), 24, []
+        while offset < len(capture):
+            headers.append(struct.unpack_from(">12xI8xI", capture, offset + 16))
+            offset += 16 + struct.unpack_from("<8xI", capture, offset)[0]
+        sequences = [sequence for source, sequence in headers if source == headers[0][0]]
+        flows.append(packets.sort_values("packet").assign(sequence=sequences))
+    segments = pandas.concat(flows).query("outcome == 'delivered' & size_bytes > 40")
+    return segments.sort_values("ended_ns").drop_duplicates(["flow", "sequence"])
+
+
 def get_tables(run):
     return {table["name"]: table for table in run.read_summary()["traffic"]}
 
@@ -149,7 +167,11 @@ def test_goodput_is_per_second_of_the_measured_interval(runs, warmup_s):
             durations_s = (ends_s - max(start_s + shift_s, warmup_s)) / shares
             assert active_s == pytest.approx(durations_s[shares >= 0.5].min(), rel=1e-4)
         elif name == "bulk":
-            assert stop_s - start_s <= active_s < stop_s - start_s + table["rtt_ns"]["max"] / SECOND
+            delay_s = delivered.delay_ns.min() / SECOND
+            last_s = read_first_arrivals(runs[warmup_s], name).ended_ns.max() / SECOND
+            # An extension includes one round trip.
+            end_s = last_s + 2 * delay_s if last_s > stop_s + delay_s else stop_s + delay_s
+            assert active_s == pytest.approx(end_s - (start_s + delay_s), rel=0, abs=1e-9)
         else:
             assert active_s == DURATION_S - warmup_s
         expected_bps = 8 * table["measured"]["goodput_bytes"] / active_s
@@ -166,8 +188,8 @@ def test_measured_counts_leave_out_a_run_as_long_as_the_warmup(runs, tmp_path):
             assert unmeasured_bytes == prefix_table["goodput_bytes"]
             continue
         # The segments that wait behind a gap are unmeasured too, and duplicates count once.
-        segments = read_data_packets(prefix).query("traffic == 'web' & outcome == 'delivered'")
-        assert prefix_table["goodput_bytes"] < unmeasured_bytes <= (segments.size_bytes - 40).sum()
+        arrived_bytes = (read_first_arrivals(prefix, name).size_bytes - 40).sum()
+        assert unmeasured_bytes == arrived_bytes > prefix_table["goodput_bytes"]
 
 
 @pytest.mark.parametrize("warmup_s", [0, 4])
