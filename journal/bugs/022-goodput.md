@@ -30,10 +30,13 @@ can be below. If a link rate of the scenario lies between the two, it is the res
 the epoch, which can exceed the link by the change of the bytes in flight.
 
 **A regression**, found by an independent model-run test of this fix: a burst of 118 Mbit/s was reported as 100, the default rate of lasers that did not exist.
-A rate now bounds the result only if some transmitter was busy for as long as the bytes take at that rate, by the sum of the epochs' peak utilizations. If other traffic keeps a link
-that busy, an unrelated rate can still lower a short burst, by at most the share of the delay in its interval.
+A first repair required that some transmitter was busy for long enough, which any other traffic satisfied. `common_link.cpp` now looks for the link itself: by its counters it
+sent the bytes, and every flow has a path through it, over links that sent bytes, within the flow's delay. It reads the links again only if a rate lies between the two bounds.
+
+**Open.** A link still passes if other traffic fills it and a whole path through it is no longer than the flow's own, as under `min_hop`. Counters do not say whose bytes they count.
+Counting by table would cost every hop a lookup, and the hop trace is a sample, on which no statistic may depend. `test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path` is expected to fail.
 
 **Cost.** Statistics objects and `stats/` have version 4. A flow's statistics grow from 144 to 160 bytes. A delivery after `stop_s` and a segment behind a gap
 each cost a map lookup. Earlier runs get the new value from their traces.
 
-**Tests.** `test_goodput_properties.py`. Two tests of `test_statistics.py` stated the old definition, and now state the new one.
+**Tests.** `test_goodput_properties.py`. Two tests of `test_statistics.py` stated the old definition, and now compute the new one exactly from the sequence numbers of the packet capture.

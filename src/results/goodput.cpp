@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "results/common_link.h"
 #include "results/run_reader.h"
 
 namespace orbitwarp {
@@ -24,10 +25,8 @@ struct Arrivals {
   TimeNs shifted_stop_ns = 0;
   TimeNs max_delay_ns = 0;
   std::vector<GoodputBucket> late_buckets;
-  /// Which links of terminals all measured bytes may have crossed.
-  bool may_share_uplink = true;
-  bool may_share_downlink = true;
-  NodeId first_source = kNoNode;
+  /// Those with measured bytes.
+  std::vector<CommonLinkQuery::FlowDelay> flows;
 };
 
 void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index,
@@ -44,11 +43,10 @@ void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, 
     if (bytes == 0) continue;
     measured_bytes += bytes;
     all_bytes += statistics.flows[id].get_goodput_bytes(table.protocol);
-    // The measured bytes of a ping flow can have either direction.
-    if (is_ping) continue;
-    if (first_source == kNoNode) first_source = flow.source;
-    may_share_uplink &= flow.source == first_source && flow.source >= catalog.get_router_count();
-    may_share_downlink &= flow.destination >= catalog.get_router_count();
+    // The fastest packet of a TCP flow can be a SYN or a duplicate, which is no goodput.
+    const DurationSummary& delay = statistics.flows[id].delay;
+    flows.push_back(
+        {id, static_cast<TimeNs>(table.protocol == Protocol::kTcp ? delay.max_ns : delay.min_ns)});
   }
 
   const TableStatistics& totals = statistics.tables[index];
@@ -67,26 +65,6 @@ void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, 
       bucket.last_ns = std::min(bucket.last_ns + 2 * min_delay_ns, end_ns);
     late_buckets.push_back(bucket);
   }
-}
-
-/// The least nominal rate from `min_rate_bps` on, of the links that all measured bytes may have
-/// crossed.
-std::optional<std::int64_t> find_link_rate_bps(const Scenario& catalog, const Arrivals& arrivals,
-                                               double min_rate_bps) {
-  std::vector rates_bps = {catalog.lasers.rate_bps};
-  for (const ShellLaserRate& shell : catalog.lasers.shell_rates)
-    rates_bps.push_back(shell.rate_bps);
-  for (const TerrestrialTable& table : catalog.terrestrial_tables)
-    rates_bps.push_back(table.rate_bps);
-  if (!catalog.gateways.sites.empty())
-    rates_bps.insert(rates_bps.end(), {catalog.gateways.uplink_bps, catalog.gateways.downlink_bps});
-  if (!catalog.terminals.sites.empty()) {
-    if (arrivals.may_share_uplink) rates_bps.push_back(catalog.terminals.uplink_bps);
-    if (arrivals.may_share_downlink) rates_bps.push_back(catalog.terminals.downlink_bps);
-  }
-  std::erase_if(rates_bps, [&](std::int64_t rate_bps) { return rate_bps < min_rate_bps; });
-  if (rates_bps.empty()) return std::nullopt;
-  return std::ranges::min(rates_bps);
 }
 
 double compute_rate_bps(std::uint64_t bytes, TimeNs interval_ns) {
@@ -110,9 +88,10 @@ TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table) {
   return stop_ns;
 }
 
-Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
-                        std::size_t first_table, std::size_t end_table, TimeNs end_ns,
-                        double max_busy_ns) {
+Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
+                        std::size_t first_table, std::size_t end_table) {
+  const Scenario& catalog = reader.get_catalog();
+  const TimeNs end_ns = catalog.get_boundary_ns(reader.get_epoch_count());
   Arrivals arrivals;
   for (std::size_t table = first_table; table < end_table; ++table)
     arrivals.add_table(catalog, statistics, table, end_ns);
@@ -152,11 +131,16 @@ Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
   add_interval(first_end_ns, later_bytes);
 
   double rate_bps = compute_rate_bps(bytes, active_ns);
-  // A slower link would have been busy for longer than any was.
-  min_link_rate_bps = std::max(min_link_rate_bps, 8.0 * bytes * kSecond / max_busy_ns);
+  const TimeNs last_delivery_ns = std::max(
+      arrivals.stop_ns, arrivals.late_buckets.empty() ? 0 : arrivals.late_buckets.front().last_ns);
   // A rounding error must not exclude a link that was busy all the time.
-  const auto link_rate_bps = find_link_rate_bps(catalog, arrivals, min_link_rate_bps * (1 - 1e-9));
-  if (link_rate_bps && rate_bps > *link_rate_bps) {
+  const CommonLinkQuery query{.flows = std::move(arrivals.flows),
+                              .bytes = bytes,
+                              .start_ns = earliest_creation_ns,
+                              .end_ns = std::min(last_delivery_ns, end_ns),
+                              .min_rate_bps = min_link_rate_bps * (1 - 1e-9),
+                              .end_rate_bps = rate_bps};
+  if (const std::optional link_rate_bps = find_common_link_rate_bps(reader, query)) {
     rate_bps = *link_rate_bps;
     active_ns =
         std::min(scale_time_ns(8 * kSecond, bytes, *link_rate_bps), end_ns - measured_start_ns);

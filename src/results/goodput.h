@@ -20,11 +20,9 @@ struct Goodput {
 /// The latest `stop_ns` of the flows of `table`. A delivery from then on is *late*.
 TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table);
 
-/// Of the traffic tables in [first_table, end_table) together. `end_ns` is the committed time.
-/// No transmitter was sending for longer than `max_busy_ns` in the whole run.
-Goodput compute_goodput(const Scenario& catalog, const Statistics& statistics,
-                        std::size_t first_table, std::size_t end_table, TimeNs end_ns,
-                        double max_busy_ns);
+/// Of the traffic tables in [first_table, end_table) together.
+Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
+                        std::size_t first_table, std::size_t end_table);
 
 /// Model versions 1 to 3 did not count the late goodput, so this takes it from the trace. If that
 /// omits packets, all bytes of a table count as arriving with its last known late delivery.

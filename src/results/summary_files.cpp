@@ -169,7 +169,7 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
   const auto open_sink = [&](const char* name) {
     return [&content = files[name]](ByteView bytes) { content.append(bytes); };
   };
-  files["summary.json"] = format_summary_json(catalog, statistics, links);
+  files["summary.json"] = format_summary_json(reader, statistics, links);
   write_epochs(catalog, statistics, links, open_sink("epochs.csv"));
   write_flows(catalog, statistics, open_sink("flows.csv"));
   write_delay_histograms(catalog, statistics, open_sink("delay_histogram.csv"));

@@ -36,7 +36,7 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
 int read_statistics_format_version(const std::filesystem::path& directory);
 
 /// stats/summary.json. `links` has an element per committed epoch.
-Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
+Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links);
 
 /// run.json. `profiles` has an element per committed epoch.

@@ -138,17 +138,6 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
           {"peak_link_utilization", peak_utilization}};
 }
 
-/// An upper bound of the time for which any one transmitter was sending.
-double bound_busy_time_ns(const Scenario& catalog, std::span<const EpochLinkSummary> links) {
-  double busy_ns = 0;
-  for (const EpochLinkSummary& epoch : links) {
-    // The utilization is clipped at 1.
-    if (epoch.peak_utilization >= 1) return std::numeric_limits<double>::infinity();
-    busy_ns += epoch.peak_utilization * catalog.epoch_ns;
-  }
-  return busy_ns;
-}
-
 Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,
                               Epoch end_epoch) {
   const EpochStatistics all = statistics.sum_epochs(0, end_epoch);
@@ -174,27 +163,25 @@ int read_statistics_format_version(const std::filesystem::path& directory) {
   return kSummaryFormatVersion;
 }
 
-Bytes format_summary_json(const Scenario& catalog, const Statistics& statistics,
+Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links) {
+  const Scenario& catalog = reader.get_catalog();
   const TimeNs simulated_ns = catalog.get_boundary_ns(links.size());
   const EpochStatistics epoch_sums = statistics.sum_epochs(0, links.size());
 
-  const double max_busy_ns = bound_busy_time_ns(catalog, links);
   TrafficTotals all_traffic;
   Json tables = Json::array();
   for (std::size_t index = 0; index < catalog.traffic.size(); ++index) {
     const TrafficTable& table = catalog.traffic[index];
     TrafficTotals totals;
     totals.add_table(catalog, statistics, index);
-    totals.goodput =
-        compute_goodput(catalog, statistics, index, index + 1, simulated_ns, max_busy_ns);
+    totals.goodput = compute_goodput(reader, statistics, index, index + 1);
     all_traffic.add_table(catalog, statistics, index);
     tables.push_back({{"name", table.name},
                       {"protocol", kProtocolNames[static_cast<std::size_t>(table.protocol)]}});
     tables.back().update(describe_traffic(totals));
   }
-  all_traffic.goodput =
-      compute_goodput(catalog, statistics, 0, catalog.traffic.size(), simulated_ns, max_busy_ns);
+  all_traffic.goodput = compute_goodput(reader, statistics, 0, catalog.traffic.size());
 
   Json json = {{"format_version", kSummaryFormatVersion},
                {"simulated_ns", simulated_ns},

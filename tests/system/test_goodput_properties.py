@@ -179,3 +179,57 @@ def test_goodput_does_not_depend_on_the_rate_of_absent_lasers(tmp_path):
         )
         goodputs_bps.append(summary["total"]["goodput_bps"])
     assert goodputs_bps[1] == goodputs_bps[0] > 10.5e6
+
+
+def measure_burst_goodput_bps(directory, other_links, other_pairs, settings):
+    """A burst of 12 Mbit/s takes 300 ms from gateway 0 to 1, while other traffic fills a link."""
+    burst_link = (0, 1, {"rate_mbps": 1000, "delay_ms": 300})
+    load = {"pattern": "pairs", "arrivals": "periodic", "rate_pps": 1250}
+    pairs = [[f"gateway-{a}", f"gateway-{b}"] for a, b in [(0, 1), *other_pairs]]
+    traffic = [
+        load | {"name": "burst", "pairs": pairs[:1], "stop_s": 1},
+        load | {"name": "other", "pairs": pairs[1:]},
+    ]
+    network = make_terrestrial_network([burst_link, *other_links], 4) | settings
+    summary = run_scenario(directory, network | {"duration_s": 5, "traffic": traffic})
+    return summary["traffic"][0]["goodput_bps"]
+
+
+@pytest.mark.parametrize("pairs", [[(2, 3)], [(0, 2)], [(1, 2), (2, 1)], [(0, 2), (2, 1)]])
+def test_goodput_does_not_depend_on_a_busy_link_off_its_path(tmp_path, pairs):
+    link = {"rate_mbps": 10.5, "delay_ms": 160}
+    links = [(a, b, link) for a, b in sorted({tuple(sorted(pair)) for pair in pairs})]
+    goodput_bps = measure_burst_goodput_bps(tmp_path / "run", links, pairs, {})
+    assert goodput_bps == pytest.approx(12e6, rel=1e-3)
+
+
+@pytest.mark.xfail(
+    reason="a busy link on a shorter path than a burst's own lowers its goodput to the link's rate",
+    raises=AssertionError,
+    strict=True,
+)
+def test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path(tmp_path):
+    link = {"rate_mbps": 10.5, "delay_ms": 100}
+    goodput_bps = measure_burst_goodput_bps(
+        tmp_path / "run",
+        [(0, 2, link), (1, 2, link)],
+        [(0, 2), (2, 1)],
+        {"routing": {"scheme": "min_hop"}},
+    )
+    assert goodput_bps == pytest.approx(12e6, rel=1e-3)
+
+
+def test_goodput_does_not_depend_on_busy_lasers_that_only_some_flows_cross(tmp_path):
+    ground = {"count": 20, "uplink_mbps": 1000, "downlink_mbps": 1000, "min_elevation_deg": 10}
+    load = {"pattern": "terminal_pairs", "arrivals": "periodic"}
+    burst = load | {"name": "burst", "flows": 50, "rate_pps": 25, "stop_s": 0.08}
+    other = load | {"name": "other", "flows": 5, "rate_pps": 2000, "start_s": 1}
+    network = {"duration_s": 3, "shells": [SHELL], "terminals": ground}
+    goodputs_bps = [
+        run_scenario(
+            tmp_path / str(len(traffic)),
+            network | {"lasers": {"rate_mbps": 5}, "traffic": traffic},
+        )["traffic"][0]["goodput_bps"]
+        for traffic in ([burst], [burst, other])
+    ]
+    assert goodputs_bps[1] == goodputs_bps[0] > 5e6

@@ -1,0 +1,194 @@
+#include "results/common_link.h"
+
+#include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/dijkstra_shortest_paths_no_color_map.hpp>
+#include <map>
+#include <set>
+
+#include "orbit/ephemeris.h"
+#include "results/run_reader.h"
+#include "scenario/link_classes.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Of a link's delay per unit of time. It exceeds twice the escape velocity over c.
+constexpr double kMaxDelayChange = 1e-4;
+
+/// Directed links, with a lower bound of each delay in nanoseconds.
+using DelayGraph =
+    boost::adjacency_list<boost::vecS, boost::vecS, boost::directedS, boost::no_property,
+                          boost::property<boost::edge_weight_t, double>>;
+/// A sender, a receiver and a cell. kNoNode stands for all satellites, or all terminals.
+using CandidateKey = std::tuple<NodeId, NodeId, CellId>;
+
+/// One or more directed links that count as one.
+struct Candidate {
+  std::int64_t rate_bps = 0;
+  std::uint64_t bytes = 0;
+  std::set<NodeId> senders;
+  std::set<NodeId> receivers;
+  double delay_ns = std::numeric_limits<double>::infinity();
+  /// A site used several of the links in one epoch, so they are not successive.
+  bool has_parallel_links = false;
+  std::optional<Epoch> last_epoch;
+};
+
+/// By node: the least delay from any of `origins`. The last vertex of `graph` is no node.
+std::vector<double> compute_delays_ns(DelayGraph& graph, const std::set<NodeId>& origins) {
+  std::vector<double> delays_ns(boost::num_vertices(graph));
+  const std::size_t root = delays_ns.size() - 1;
+  boost::clear_out_edges(root, graph);
+  for (const NodeId origin : origins) boost::add_edge(root, origin, 0.0, graph);
+  boost::dijkstra_shortest_paths_no_color_map(graph, root, boost::distance_map(delays_ns.data()));
+  return delays_ns;
+}
+
+double find_min_delay_ns(const std::vector<double>& delays_ns, const std::set<NodeId>& nodes) {
+  return delays_ns[std::ranges::min(nodes, {}, [&](NodeId node) { return delays_ns[node]; })];
+}
+
+bool is_in_rate_range(const CommonLinkQuery& query, std::int64_t rate_bps) {
+  return query.min_rate_bps <= rate_bps && rate_bps < query.end_rate_bps;
+}
+
+class CommonLinkSearch {
+ public:
+  CommonLinkSearch(const RunReader& reader, const CommonLinkQuery& query)
+      : catalog_(reader.get_catalog()), query_(query) {
+    // A terminal forwards no packets.
+    std::vector<bool> is_usable(catalog_.get_router_count(), true);
+    is_usable.resize(catalog_.get_node_count());
+    for (const auto& [flow, delay_ns] : query.flows)
+      is_usable[catalog_.flows[flow].source] = is_usable[catalog_.flows[flow].destination] = true;
+    const Epoch end_epoch =
+        std::min<TimeNs>(query.end_ns / catalog_.epoch_ns + 1, reader.get_epoch_count());
+    for (Epoch epoch = query.start_ns / catalog_.epoch_ns; epoch < end_epoch; ++epoch) {
+      for (const LinkRecord& link : reader.read_links(epoch)) {
+        if (!is_usable[link.node_b]) continue;
+        add_link(epoch, link.node_a, link.node_b, link.cell, link.counters[0].bytes);
+        add_link(epoch, link.node_b, link.node_a, link.cell, link.counters[1].bytes);
+      }
+    }
+    for (const auto& [ends, delay_ns] : link_delays_ns_) {
+      boost::add_edge(ends.first, ends.second, delay_ns, forward_graph_);
+      boost::add_edge(ends.second, ends.first, delay_ns, reverse_graph_);
+    }
+  }
+
+  std::optional<std::int64_t> find_rate_bps() {
+    std::vector<const Candidate*> remaining;
+    for (const auto& [key, candidate] : candidates_) {
+      if (candidate.bytes >= query_.bytes && !candidate.has_parallel_links)
+        remaining.push_back(&candidate);
+    }
+    std::ranges::stable_sort(remaining, std::greater(), &Candidate::rate_bps);
+    while (!remaining.empty()) {
+      const CommonLinkQuery::FlowDelay* flow = find_excluding_flow(*remaining.back());
+      if (flow == nullptr) return remaining.back()->rate_bps;
+      remaining.pop_back();
+      // One flow excludes most candidates, which saves their searches.
+      erase_excluded_candidates(*flow, remaining);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  double bound_delay_ns(Epoch epoch, NodeId sender, NodeId receiver) const {
+    if (std::min(sender, receiver) >= catalog_.get_satellite_count())
+      return catalog_.find_terrestrial_link(sender, receiver)->delay_ns;
+    const TimeNs start_ns = std::max(query_.start_ns, catalog_.get_boundary_ns(epoch));
+    const TimeNs radius_ns =
+        (std::min(query_.end_ns, catalog_.get_boundary_ns(epoch + 1)) - start_ns) / 2;
+    return std::max(0.0, ephemeris_.get_delay_ns(sender, receiver, start_ns + radius_ns) -
+                             std::ceil(kMaxDelayChange * radius_ns) - kMicrosecond);
+  }
+
+  void add_link(Epoch epoch, NodeId sender, NodeId receiver, CellId cell, std::uint64_t bytes) {
+    if (bytes == 0) return;
+    const double delay_ns = bound_delay_ns(epoch, sender, receiver);
+    double& min_delay_ns = link_delays_ns_.try_emplace({sender, receiver}, delay_ns).first->second;
+    min_delay_ns = std::min(min_delay_ns, delay_ns);
+    const std::int64_t rate_bps =
+        get_link_parameters(catalog_, find_link_class(catalog_, sender, receiver)).rate_bps;
+    if (!is_in_rate_range(query_, rate_bps)) return;
+    const auto add_to_candidate = [&](const CandidateKey& key, bool is_shared) {
+      Candidate& candidate = candidates_[key];
+      candidate.rate_bps = rate_bps;
+      candidate.bytes += bytes;
+      candidate.senders.insert(sender);
+      candidate.receivers.insert(receiver);
+      candidate.delay_ns = std::min(candidate.delay_ns, delay_ns);
+      if (!is_shared && std::exchange(candidate.last_epoch, epoch) == epoch)
+        candidate.has_parallel_links = true;
+    };
+    add_to_candidate({sender, receiver, kNoCell}, false);
+    const bool is_from_site = sender >= catalog_.get_satellite_count();
+    const bool is_to_site = receiver >= catalog_.get_satellite_count();
+    if (is_from_site && !is_to_site) add_to_candidate({sender, kNoNode, kNoCell}, false);
+    if (is_to_site && !is_from_site) add_to_candidate({kNoNode, receiver, kNoCell}, false);
+    if (receiver >= catalog_.get_router_count()) add_to_candidate({sender, kNoNode, cell}, true);
+  }
+
+  /// The sources and destinations of the measured packets. Those of ping have both directions.
+  std::vector<std::pair<NodeId, NodeId>> list_directions(FlowId id) const {
+    const Flow& flow = catalog_.flows[id];
+    std::vector directions = {std::pair(flow.source, flow.destination)};
+    if (catalog_.traffic[flow.table].protocol == Protocol::kPing)
+      directions.emplace_back(flow.destination, flow.source);
+    return directions;
+  }
+
+  /// A flow without a path through `candidate`, or null.
+  const CommonLinkQuery::FlowDelay* find_excluding_flow(const Candidate& candidate) {
+    const std::vector before_ns = compute_delays_ns(reverse_graph_, candidate.senders);
+    const std::vector after_ns = compute_delays_ns(forward_graph_, candidate.receivers);
+    for (const CommonLinkQuery::FlowDelay& flow : query_.flows) {
+      const auto has_path = [&](std::pair<NodeId, NodeId> ends) {
+        return before_ns[ends.first] + candidate.delay_ns + after_ns[ends.second] <= flow.delay_ns;
+      };
+      if (std::ranges::none_of(list_directions(flow.flow), has_path)) return &flow;
+    }
+    return nullptr;
+  }
+
+  void erase_excluded_candidates(const CommonLinkQuery::FlowDelay& flow,
+                                 std::vector<const Candidate*>& candidates) {
+    std::set<NodeId> sources;
+    std::set<NodeId> destinations;
+    for (const auto& [source, destination] : list_directions(flow.flow)) {
+      sources.insert(source);
+      destinations.insert(destination);
+    }
+    const std::vector before_ns = compute_delays_ns(forward_graph_, sources);
+    const std::vector after_ns = compute_delays_ns(reverse_graph_, destinations);
+    std::erase_if(candidates, [&](const Candidate* candidate) {
+      return find_min_delay_ns(before_ns, candidate->senders) + candidate->delay_ns +
+                 find_min_delay_ns(after_ns, candidate->receivers) >
+             flow.delay_ns;
+    });
+  }
+
+  const Scenario& catalog_;
+  const CommonLinkQuery& query_;
+  Ephemeris ephemeris_{catalog_};
+  /// By sender and receiver.
+  std::map<std::pair<NodeId, NodeId>, double> link_delays_ns_;
+  std::map<CandidateKey, Candidate> candidates_;
+  DelayGraph forward_graph_{catalog_.get_node_count() + 1};
+  DelayGraph reverse_graph_{catalog_.get_node_count() + 1};
+};
+
+}  // namespace
+
+std::optional<std::int64_t> find_common_link_rate_bps(const RunReader& reader,
+                                                      const CommonLinkQuery& query) {
+  const auto is_in_range = [&](const LinkParameters& link_class) {
+    return is_in_rate_range(query, link_class.rate_bps);
+  };
+  if (std::ranges::none_of(list_link_classes(reader.get_catalog()), is_in_range))
+    return std::nullopt;
+  return CommonLinkSearch(reader, query).find_rate_bps();
+}
+
+}  // namespace orbitwarp

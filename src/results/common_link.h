@@ -1,0 +1,36 @@
+// Decides from a run's link counters whether all packets of some flows can have crossed one link.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "orbitwarp/types.h"
+
+namespace orbitwarp {
+
+class RunReader;
+
+struct CommonLinkQuery {
+  struct FlowDelay {
+    FlowId flow = 0;
+    /// At least one of the flow's packets took no longer.
+    TimeNs delay_ns = 0;
+  };
+
+  std::vector<FlowDelay> flows;
+  std::uint64_t bytes = 0;
+  /// All packets were created and delivered in [start_ns, end_ns].
+  TimeNs start_ns = 0;
+  TimeNs end_ns = 0;
+  /// Only links with a nominal rate in [min_rate_bps, end_rate_bps) are considered.
+  double min_rate_bps = 0;
+  double end_rate_bps = 0;
+};
+
+/// The least nominal rate of a link that sent at least `query.bytes`, and that lies on a path of
+/// every flow. Such a path has only links that sent bytes, and is no longer than the flow's delay.
+/// The successive uplinks or downlinks of a site count as one link, as does a shared downlink.
+std::optional<std::int64_t> find_common_link_rate_bps(const RunReader& reader,
+                                                      const CommonLinkQuery& query);
+
+}  // namespace orbitwarp
