@@ -1,10 +1,15 @@
 #include "scenario/plugin_loader.h"
 
 #include <dlfcn.h>
+#include <link.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <array>
+#include <bit>
 #include <mutex>
 #include <optional>
+#include <span>
 
 #include "base/current_exception.h"
 #include "base/errors.h"
@@ -17,7 +22,7 @@ namespace {
 
 using Registrations = std::vector<SchemeRegistration>;
 
-/// Present while dlopen runs the static initializers of a plugin.
+/// Present while the static initializers of a plugin run.
 thread_local std::optional<Registrations> loading_registrations;
 
 Registrations& get_program_registrations() {
@@ -25,11 +30,28 @@ Registrations& get_program_registrations() {
   return registrations;
 }
 
+/// An exception cannot pass through dlopen, so the initializers run after it has returned.
+void run_initializers(void* handle, const InitializerTable& table) {
+  using Initializer = void (*)(int argument_count, char** arguments, char** environment);
+  link_map* library = nullptr;
+  if (dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&library)) != 0)
+    throw Error("{}", dlerror());
+  const std::span initializers(std::bit_cast<const Initializer*>(library->l_addr + table.offset),
+                               table.entry_count);
+  static std::array<char*, 2> arguments = {program_invocation_name, nullptr};
+  try {
+    for (const Initializer initializer : initializers) initializer(1, arguments.data(), environ);
+  } catch (...) {
+    throw Error("a static initializer failed: {}", describe_current_exception());
+  }
+}
+
 /// Overwriting a file that dlopen has mapped would crash the process, so this maps a copy.
 Registrations open_library(const Bytes& content) {
   // dlopen identifies a library by its path, so the number of a descriptor must not be reused.
   static std::vector<FileDescriptor> files;
-  const Bytes library = localize_defined_symbols(content);
+  Bytes library = localize_defined_symbols(content);
+  const InitializerTable initializers = detach_initializers(library);
   const int descriptor = memfd_create("orbitwarp-plugin", MFD_CLOEXEC);
   if (descriptor < 0) throw_system_error("memfd_create");
   files.emplace_back(descriptor);
@@ -39,11 +61,13 @@ Registrations open_library(const Bytes& content) {
       std::filesystem::canonical("/proc/self") / "fd" / std::to_string(descriptor);
 
   loading_registrations.emplace();
-  if (dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL) == nullptr) {
+  void* const handle = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (handle == nullptr) {
     std::string_view message = dlerror();
     if (message.starts_with(path + ": ")) message.remove_prefix(path.size() + 2);
     throw Error("{}", message);
   }
+  run_initializers(handle, initializers);
   return *std::exchange(loading_registrations, std::nullopt);
 }
 

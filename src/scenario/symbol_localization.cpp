@@ -24,12 +24,13 @@ Record read_record(ByteView library, std::uint64_t table_offset, std::uint64_t i
   return record;
 }
 
-Elf64_Shdr find_dynamic_symbol_table(ByteView library, const Elf64_Ehdr& header) {
+Elf64_Shdr find_section(ByteView library, const Elf64_Ehdr& header, Elf64_Word type,
+                        std::string_view name) {
   for (std::size_t index = 0; index < header.e_shnum; ++index) {
     const auto section = read_record<Elf64_Shdr>(library, header.e_shoff, index);
-    if (section.sh_type == SHT_DYNSYM) return section;
+    if (section.sh_type == type) return section;
   }
-  throw Error("the file has no .dynsym section, expected a shared library with section headers");
+  throw Error("the file has no {} section, expected a shared library with section headers", name);
 }
 
 /// A statically linked C++ runtime must still throw and catch through the program's.
@@ -50,7 +51,7 @@ Bytes localize_defined_symbols(Bytes library) {
     const auto segment = read_record<Elf64_Phdr>(library, header.e_phoff, index);
     validate_range(library, segment.p_offset, segment.p_filesz);
   }
-  const Elf64_Shdr table = find_dynamic_symbol_table(library, header);
+  const Elf64_Shdr table = find_section(library, header, SHT_DYNSYM, ".dynsym");
   const auto names = read_record<Elf64_Shdr>(library, header.e_shoff, table.sh_link);
   for (std::size_t index = 0; index < table.sh_size / sizeof(Elf64_Sym); ++index) {
     const auto symbol = read_record<Elf64_Sym>(library, table.sh_offset, index);
@@ -62,6 +63,22 @@ Bytes localize_defined_symbols(Bytes library) {
         ELF64_ST_INFO(STB_LOCAL, ELF64_ST_TYPE(symbol.st_info));
   }
   return library;
+}
+
+InitializerTable detach_initializers(Bytes& library) {
+  const Elf64_Shdr section =
+      find_section(library, read_record<Elf64_Ehdr>(library, 0), SHT_DYNAMIC, ".dynamic");
+  InitializerTable table;
+  for (std::size_t index = 0; index < section.sh_size / sizeof(Elf64_Dyn); ++index) {
+    const auto entry = read_record<Elf64_Dyn>(library, section.sh_offset, index);
+    if (entry.d_tag == DT_NULL) break;
+    if (entry.d_tag == DT_INIT_ARRAY) table.offset = entry.d_un.d_ptr;
+    if (entry.d_tag != DT_INIT_ARRAYSZ) continue;
+    table.entry_count = entry.d_un.d_val / sizeof(Elf64_Addr);
+    std::memset(&library[section.sh_offset + index * sizeof(Elf64_Dyn) + offsetof(Elf64_Dyn, d_un)],
+                0, sizeof entry.d_un);
+  }
+  return table;
 }
 
 }  // namespace orbitwarp

@@ -20,6 +20,8 @@ void check_fault(std::string_view function) {
   if (function == std::getenv("THROWS_STRUCT")) throw Fault();
 }
 
+const bool kIsInitialized = (check_fault("initializer"), true);
+
 struct Forwarding : ForwardingScheme {
   static SchemeDescription describe_scheme() {
     check_fault("describe_scheme");
@@ -53,6 +55,7 @@ ORBITWARP_REGISTER_SCHEME(Forwarding);
 ORBITWARP_REGISTER_SCHEME(Distributed);
 """
 CASES = [
+    ("initializer", "faulty", 2, r"libfaulty\.so: a static initializer failed"),
     ("describe_scheme", "faulty", 2, r"libfaulty\.so: describe_scheme failed"),
     ("constructor", "faulty", 2, "cannot construct scheme 'faulty'"),
     ("declare_state", "faulty", 1, "routing scheme 'faulty' in declare_state"),
