@@ -13,8 +13,11 @@ and had only the stated options. A policy's default name was the last part of it
 built-in options, marks a queue that follows the cell's rate, and ignores a file's directory. A warning names a table
 whose index differs. A policy's default name is its whole path, which `compare` shortens. `sweep` refuses the harmful
 order of `--vary`. Erasing options that equal their default was rejected, since a varied default would be labelled
-`(unset)`. A stated default of a plugin's option still gives a second variant, because `compare` loads no plugin.
+`(unset)`.
+
+A reader must not execute a stored plugin, so a new run records its plugins' defaults in `input/arguments.toml`. Runs of 0.3.0 have none, and their
+libraries cannot be loaded. A later test found that two action files under one stored policy name were one variant. The files now count if two runs differ in nothing else.
 
 **Cost.** Episodes in `seed1/ppo` and `seed2/ppo` need `name=` to be one variant.
 
-**Tests.** `test_variants.py`.
+**Tests.** `test_variants.py`, `test_plugin_settings.py`.

@@ -9,6 +9,6 @@
 **Fix.** If components remain, a last pass finds the bridges from the biconnected components, and may release any other link. It finds them again after each join.
 The earlier passes are unchanged, so a network that they connect keeps its links.
 
-**Cost.** One more search in an epoch with several components. Every stored run with `mesh` counts as affected, since only planning shows whether it is.
+**Cost.** One more search in an epoch with several components. Only [planning](unaffected-runs-refused.md) shows whether a stored run is affected.
 
 **Tests.** `ReleasesAnyLinkOnACycleWhateverTheSatelliteOrder`.

@@ -11,6 +11,6 @@ the ACK carries the high bits in place of its third SACK block. The header has n
 
 Matching the echo against the sender's own send times was rejected: two of them can be exactly 65,536 ms apart, after an outage as well as on a long path.
 
-**Cost.** Such an ACK has two SACK blocks instead of three. Packets change only with an RTT above 65.5 s, but `rtt_ns` changes with any retransmission, so every stored run with TCP counts as affected.
+**Cost.** Such an ACK has two SACK blocks instead of three. Packets change only with an RTT above 65.5 s, but `rtt_ns` changes with any retransmission, so a stored run with TCP [continues with its own statistics](unaffected-runs-refused.md), and is not compared with new ones.
 
 **Tests.** `timestamp_echo_test.cpp`.

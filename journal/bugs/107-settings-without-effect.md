@@ -15,3 +15,6 @@ override. The bundle stores that in quotes, so reading a stored run still loads 
 **Cost.** None. A plugin's distributed scheme gets no warning about routing keys, since that would need an instance of it.
 
 **Tests.** The last four of `test_overrides.py`.
+
+**Plugins.** The routing keys were checked only for built-in schemes, with default options. The selected scheme is now constructed with its stated options,
+also from a plugin, unless a stored run is only read. `test_routing_keys_without_effect_are_reported` covers it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "network/route_tracing.h"
+#include "network/tcp_version_3.h"
 
 namespace orbitwarp {
 namespace {
@@ -218,6 +219,8 @@ inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeN
     }
   }
   if (records_output_) {
+    if (model_.model_version <= 3) [[unlikely]]
+      convert_to_version_3(tcp_output_);
     for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : tcp_output_.transfers)
       recorder_.record_transfer(transfer);

@@ -31,9 +31,10 @@ bool is_receiver(Protocol protocol, unsigned direction) {
 }  // namespace
 
 NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
-                           const Planner& planner)
+                           const Planner& planner, int model_version)
     : scenario(scenario),
       ephemeris(ephemeris),
+      model_version(model_version),
       forwarder(planner.get_forwarder()),
       unconditional_forwarder(
           forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder),

@@ -24,7 +24,8 @@ struct EndpointInfo {
 
 /// What all workers read and none writes during a run. Built once, before they are forked.
 struct NetworkModel {
-  NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Planner& planner);
+  NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Planner& planner,
+               int model_version);
 
   /// Flow::table without the cache miss.
   std::uint16_t find_traffic_table(FlowId flow) const {
@@ -35,6 +36,8 @@ struct NetworkModel {
 
   const Scenario& scenario;
   const Ephemeris& ephemeris;
+  /// MachineJob::model_version.
+  int model_version;
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* forwarder;
   /// `forwarder`, or null if that decides only at a planned port that is busy.

@@ -79,6 +79,16 @@ class PageStream {
   RowCodec<Row> codec_;
 };
 
+template <typename Row>
+__uint128_t get_merge_key(const Row& row) {
+  return get_row_key(row);
+}
+
+/// The last sample of a transfer can have the time of the one before.
+__uint128_t get_merge_key(const TcpSampleRecord& row) {
+  return get_row_key(row) << 32 | static_cast<std::uint32_t>(row.acked_bytes);
+}
+
 }  // namespace
 
 /// A k-way merge on a binary heap of streams.
@@ -92,7 +102,7 @@ class RowCursor<Row>::Merger {
     auto stream = std::make_unique<PageStream<Row>>(std::move(pages), flows_);
     if (!stream->read_next_row()) return 0;
     const std::size_t memory_bytes = stream->get_memory_bytes();
-    heap_.push_back({get_row_key(stream->get_row()), std::move(stream)});
+    heap_.push_back({get_merge_key(stream->get_row()), std::move(stream)});
     std::ranges::push_heap(heap_, std::greater(), &HeapEntry::key);
     return memory_bytes;
   }
@@ -108,9 +118,9 @@ class RowCursor<Row>::Merger {
       do {
         batch_[row_count++] = stream.get_row();
         has_row = stream.read_next_row();
-      } while (has_row && row_count < batch_.size() && get_row_key(stream.get_row()) <= max_key);
+      } while (has_row && row_count < batch_.size() && get_merge_key(stream.get_row()) <= max_key);
       if (has_row) {
-        heap_.front().key = get_row_key(stream.get_row());
+        heap_.front().key = get_merge_key(stream.get_row());
         sift_down();
       } else {
         std::ranges::pop_heap(heap_, std::greater(), &HeapEntry::key);

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "base/parallel.h"
+#include "plan/mesh_changes.h"
 #include "run/local_generation.h"
 #include "run/run_directory.h"
 #include "run/time_ranges/local_range_host.h"
@@ -66,7 +67,8 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
         "cannot resume {}: it was started with another scenario, --set or input file ({} differs)",
         path, is_new ? requested_input->name : saved_input->name);
   }
-  if (!saved.is_finished()) check_model_unchanged(scenario, saved.model_version, path);
+  if (!saved.is_finished())
+    check_model_unchanged(scenario, saved.model_version, has_changed_mesh_links, path);
   if (saved.committed_ns > 0 && !saved.is_finished() && saved.checkpoints.empty()) {
     throw InputError("cannot resume {}: it was fetched from a cluster and has no checkpoint", path);
   }
@@ -136,6 +138,7 @@ class LocalRun {
     const MachineJob job{.generation = create_generation_name(manifest_.execution.restarts),
                          .machines = {layout_.machine},
                          .options = options_,
+                         .model_version = manifest_.model_version,
                          .input_directory = directory_.get_input_directory(),
                          .object_directory = directory_.get_object_directory(),
                          .action_file = action_file_,

@@ -7,6 +7,8 @@
 
 #include "scenario/limits.h"
 #include "scenario/link_classes.h"
+#include "scenario/plugin_defaults.h"
+#include "scenario/scheme_lookup.h"
 #include "scenario/sections.h"
 #include "scenario/text.h"
 #include "storage/object_file.h"
@@ -24,25 +26,38 @@ struct LoadArguments {
   std::vector<std::string> overrides;
   /// This many of `overrides` name files of a bundle.
   std::size_t stored_override_count = 0;
+  /// False for the reader of a stored run, which executes no code of its plugins.
+  bool loads_plugins = true;
+  /// `KEY=VALUE` for each option of a plugin's scheme.
+  std::vector<std::string> plugin_defaults{};
 };
+
+std::string format_string_list(std::string_view key, const std::vector<std::string>& values) {
+  std::string text = fmt::format("{} = [\n", key);
+  for (const std::string& value : values) text += fmt::format("  {},\n", quote_string(value));
+  return text + "]\n";
+}
 
 Bytes encode_arguments(const LoadArguments& arguments) {
   const std::string file_name = arguments.scenario_file.filename();
   validate_utf8(file_name, "the name of the scenario file");
-  Bytes text = fmt::format("version = {}\nscenario_file = {}\noverrides = [\n", kBundleVersion,
-                           quote_string(file_name));
-  for (const std::string& assignment : arguments.overrides)
-    text += fmt::format("  {},\n", quote_string(assignment));
-  return text + "]\n";
+  Bytes text =
+      fmt::format("version = {}\nscenario_file = {}\n", kBundleVersion, quote_string(file_name));
+  text += format_string_list("overrides", arguments.overrides);
+  if (!arguments.plugin_defaults.empty())
+    text += format_string_list("plugin_defaults", arguments.plugin_defaults);
+  return text;
 }
 
-LoadArguments read_arguments(const std::filesystem::path& path) {
-  const DocumentNode document = parse_document(read_input_file(path, kMaxInputBytes), path);
+LoadArguments decode_arguments(const Bytes& text, const std::filesystem::path& path) {
+  const DocumentNode document = parse_document(text, path);
   LoadedScenario unused;
   ReaderContext context{path, InputFiles({}, InputFiles::Layout::kBundled, unused.bundle), unused};
   const TableReader table(document, "", context);
   table.read_integer("version", {kBundleVersion, kBundleVersion});
-  return {table.read_string("scenario_file").value, table.read_strings("overrides")};
+  return {.scenario_file = table.read_string("scenario_file").value,
+          .overrides = table.read_strings("overrides"),
+          .plugin_defaults = table.read_strings("plugin_defaults")};
 }
 
 void read_general_settings(const TableReader& root, const std::string& default_name,
@@ -110,12 +125,12 @@ void validate_link_class_count(const TableReader& root, const Scenario& scenario
                   class_count, kMaxLinkClasses);
 }
 
-Scenario read_scenario(const TableReader& root, const std::string& default_name) {
+Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) {
   root.allow_keys({"name", "seed", "duration_s", "epoch_s", "plugins", "earth", "shells", "lasers",
                    "gateways", "terminals", "servers", "terrestrial_links", "routing", "handover",
                    "beams", "traffic", "outages", "failures", "output"});
   Scenario scenario;
-  read_general_settings(root, default_name, scenario);
+  read_general_settings(root, arguments.scenario_file.stem(), scenario);
   read_shells(root, scenario);
   read_network_settings(root, scenario);
   const SiteSource gateways = read_site_table(root, NodeKind::kGateway, scenario);
@@ -140,7 +155,9 @@ Scenario read_scenario(const TableReader& root, const std::string& default_name)
   generate_flows(flows, scenario);
   read_traced_flows(root.read_table("output"), scenario);
   warn_about_empty_matrices(root, flows, scenario);
-  warn_about_unused_keys(root, flows, scenario);
+  warn_about_unused_keys(root, flows, scenario,
+                         arguments.loads_plugins ? list_plugin_registrations(scenario)
+                                                 : std::vector<SchemeRegistration>());
   return scenario;
 }
 
@@ -162,13 +179,16 @@ LoadedScenario load_inputs(const std::filesystem::path& path, InputFiles::Layout
   ReaderContext context{arguments.scenario_file,
                         InputFiles(path.parent_path(), layout, loaded.bundle), loaded,
                         arguments.stored_override_count};
-  loaded.scenario =
-      read_scenario(TableReader(document, "", context), arguments.scenario_file.stem());
-  if (!context.derived_overrides.empty()) {
-    LoadArguments stored_arguments = arguments;
-    std::ranges::copy(context.derived_overrides, std::back_inserter(stored_arguments.overrides));
-    loaded.bundle[kBundledArgumentsName] = encode_arguments(stored_arguments);
+  loaded.scenario = read_scenario(TableReader(document, "", context), arguments);
+  LoadArguments stored_arguments = arguments;
+  std::ranges::copy(context.derived_overrides, std::back_inserter(stored_arguments.overrides));
+  if (arguments.loads_plugins) {
+    stored_arguments.plugin_defaults.clear();
+    for (const auto& [key, value] :
+         list_option_defaults(list_plugin_registrations(loaded.scenario)))
+      stored_arguments.plugin_defaults.push_back(fmt::format("{}={}", key, value));
   }
+  loaded.bundle[kBundledArgumentsName] = encode_arguments(stored_arguments);
   return loaded;
 }
 
@@ -184,9 +204,11 @@ void check_input_files(const std::filesystem::path& input_directory) {
 
 LoadedScenario load_bundle(const std::filesystem::path& input_directory,
                            const std::vector<std::string>& bundled_overrides,
-                           const std::vector<std::string>& new_overrides) {
+                           const std::vector<std::string>& new_overrides, bool loads_plugins) {
   check_input_files(input_directory);
-  LoadArguments arguments = read_arguments(input_directory / kBundledArgumentsName);
+  const std::filesystem::path path = input_directory / kBundledArgumentsName;
+  LoadArguments arguments = decode_arguments(read_input_file(path, kMaxInputBytes), path);
+  arguments.loads_plugins = loads_plugins;
   std::ranges::copy(bundled_overrides, std::back_inserter(arguments.overrides));
   arguments.stored_override_count = arguments.overrides.size();
   std::ranges::copy(new_overrides, std::back_inserter(arguments.overrides));
@@ -201,13 +223,24 @@ LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
   std::error_code error;
   if (const auto input_directory = scenario_file / kInputDirectoryName;
       exists(input_directory / kBundledArgumentsName, error))
-    return load_bundle(input_directory, {}, overrides);
+    return load_bundle(input_directory, {}, overrides, /*loads_plugins=*/true);
   return load_inputs(scenario_file, InputFiles::Layout::kOriginal, {scenario_file, overrides});
 }
 
 LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
                                     const std::vector<std::string>& overrides) {
-  return load_bundle(input_directory, overrides, {});
+  return load_bundle(input_directory, overrides, {}, /*loads_plugins=*/false);
+}
+
+std::map<std::string, std::string> read_plugin_defaults(const InputBundle& bundle) {
+  const LoadArguments arguments =
+      decode_arguments(bundle.at(kBundledArgumentsName), kBundledArgumentsName);
+  std::map<std::string, std::string> defaults;
+  for (const std::string& assignment : arguments.plugin_defaults) {
+    const std::size_t separator = assignment.find('=');
+    defaults.emplace(assignment.substr(0, separator), assignment.substr(separator + 1));
+  }
+  return defaults;
 }
 
 }  // namespace orbitwarp

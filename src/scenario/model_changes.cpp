@@ -9,9 +9,9 @@
 #include "base/errors.h"
 #include "base/version.h"
 #include "scenario/link_classes.h"
-#include "scenario/plugin_loader.h"
 #include "scenario/revision_limits.h"
 #include "scenario/revision_use.h"
+#include "scenario/scheme_lookup.h"
 
 namespace orbitwarp {
 namespace {
@@ -40,28 +40,12 @@ std::vector<std::string> list_changes_of_version_2(const Scenario& scenario) {
   return changes;
 }
 
-/// Empty for a plugin's scheme. The library of an earlier release cannot be loaded, so a change
-/// that can affect some scheme counts as affecting it.
-std::optional<SchemeRegistration> find_built_in_scheme(SchemeKind kind, const std::string& name) {
-  for (const SchemeRegistration& registration : get_built_in_registrations()) {
-    if (registration.kind == kind && registration.describe_scheme().name == name)
-      return registration;
-  }
-  return std::nullopt;
-}
-
+/// The library of an earlier release cannot be loaded, so here and below, a change that can affect
+/// some scheme counts as affecting a plugin's.
 bool may_revise_routes(const Scenario& scenario) {
   if (bound_revision_count(scenario) == 0) return false;
-  const std::optional registration =
-      find_built_in_scheme(SchemeKind::kRouting, scenario.routing.scheme.value);
-  if (!registration) return true;
-  SchemeOptions::Values defaults;
-  for (const OptionDescription& option : registration->describe_scheme().options) {
-    // A file has no default with which the scheme could be constructed.
-    if (std::holds_alternative<OptionFile>(option.default_value)) return true;
-    defaults[option.name] = option.default_value;
-  }
-  return uses_route_revisions(*registration->create_scheme(SchemeOptions(defaults)));
+  const std::unique_ptr<Scheme> scheme = try_create_routing_scheme(scenario.routing);
+  return !scheme || uses_route_revisions(*scheme);
 }
 
 /// Describes the stored runs of version 3, which gave a history to only these two schemes.
@@ -94,7 +78,7 @@ bool lacked_history_in_version_3(const Scenario& scenario, const SiteTable& tabl
   }
   const std::string& scheme = table.handover_scheme.value;
   return (&table == &scenario.terminals && scenario.handover.max_terminals_per_satellite) ||
-         !find_built_in_scheme(SchemeKind::kHandover, scheme);
+         !find_registration(SchemeKind::kHandover, scheme);
 }
 
 /// Of the schemes with a history, only hysteresis leaves a satellite that is still a candidate.
@@ -106,7 +90,7 @@ bool had_old_links_in_epoch_0(const Scenario& scenario) {
 
 /// Empty for a plugin's scheme.
 std::optional<bool> reads_link_counters(SchemeKind kind, const std::string& name) {
-  const std::optional registration = find_built_in_scheme(kind, name);
+  const std::optional registration = find_registration(kind, name);
   if (!registration) return std::nullopt;
   return registration->describe_scheme().needs_link_counters;
 }
@@ -130,9 +114,6 @@ bool has_router_restart(const Scenario& scenario) {
 
 std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   std::vector<std::string> changes;
-  if (scenario.has_tcp()) changes.emplace_back("TCP's round-trip times and goodput");
-  if (scenario.lasers.topology.value == "mesh")
-    changes.emplace_back("the links with which mesh joins components");
   const std::string& routing_scheme = scenario.routing.scheme.value;
   if (routing_scheme == "link_state" && has_router_restart(scenario))
     changes.emplace_back("the requests of a restarted link_state router");
@@ -171,14 +152,17 @@ bool has_untraced_late_deliveries(const Scenario& scenario) {
 }
 
 /// One clause for each later version that gives `scenario` other packets.
-std::string describe_packet_changes(const Scenario& scenario, int model_version) {
+std::string describe_packet_changes(const Scenario& scenario, int model_version,
+                                    MeshPredicate has_changed_mesh) {
   if (model_version < 1 || model_version > kModelVersion)
     return fmt::format(", and this program has version {}", kModelVersion);
   constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3,
                                        list_changes_of_version_4};
   std::string text;
   for (int version = model_version + 1; version <= kModelVersion; ++version) {
-    const std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
+    std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
+    if (version == 4 && scenario.lasers.topology.value == "mesh" && has_changed_mesh(scenario))
+      changes.emplace_back("the links with which mesh joins components");
     if (changes.empty()) continue;
     text += fmt::format(", and version {} changed {}", version, fmt::join(changes, ", and "));
   }
@@ -224,16 +208,19 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
   return loaded;
 }
 
-std::string describe_model_changes(const Scenario& scenario, int model_version) {
-  std::string text = describe_packet_changes(scenario, model_version);
+std::string describe_model_changes(const Scenario& scenario, int model_version,
+                                   MeshPredicate has_changed_mesh) {
+  std::string text = describe_packet_changes(scenario, model_version, has_changed_mesh);
+  if (model_version <= 3 && scenario.has_tcp())
+    text += ", and version 4 changed TCP's round-trip times and goodput";
   if (model_version <= 3 && has_untraced_late_deliveries(scenario))
     text += ", and version 4 changed the goodput of traffic with stop_s";
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 
 void check_model_unchanged(const Scenario& scenario, int model_version,
-                           const std::string& subject) {
-  const std::string changes = describe_packet_changes(scenario, model_version);
+                           MeshPredicate has_changed_mesh, const std::string& subject) {
+  const std::string changes = describe_packet_changes(scenario, model_version, has_changed_mesh);
   if (changes.empty()) return;
   throw InputError(
       "cannot resume {}: it has model version {}{}. Its saved output stays readable; start it "

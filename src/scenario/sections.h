@@ -10,6 +10,8 @@
 
 namespace orbitwarp {
 
+struct SchemeRegistration;
+
 std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
                            std::int64_t default_bps);
 /// `rates_bps` are those of the transmitters that the key applies to.
@@ -43,7 +45,8 @@ void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSour
 
 /// Warns about keys that other keys leave without an effect. Needs the whole scenario.
 void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource> sources,
-                            const Scenario& scenario);
+                            const Scenario& scenario,
+                            std::span<const SchemeRegistration> plugin_schemes);
 
 /// The `satellite_fraction` of each table, or 0 for one that lists its nodes.
 struct SatelliteFractions {

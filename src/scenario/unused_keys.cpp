@@ -1,7 +1,8 @@
 #include <algorithm>
 
 #include "orbitwarp/distributed.h"
-#include "scenario/plugin_loader.h"
+#include "scenario/revision_use.h"
+#include "scenario/scheme_lookup.h"
 #include "scenario/sections.h"
 
 namespace orbitwarp {
@@ -33,34 +34,19 @@ void warn_about_laser_keys(const TableReader& root, const Scenario& scenario) {
   }
 }
 
-/// With its default options. Null for a plugin's scheme, and for one that needs a file.
-std::unique_ptr<Scheme> create_built_in_routing_scheme(const std::string& name) {
-  for (const SchemeRegistration& registration : get_built_in_registrations()) {
-    const SchemeDescription scheme = registration.describe_scheme();
-    if (registration.kind != SchemeKind::kRouting || scheme.name != name) continue;
-    SchemeOptions::Values defaults;
-    for (const OptionDescription& option : scheme.options) {
-      if (std::holds_alternative<OptionFile>(option.default_value)) return nullptr;
-      defaults[option.name] = option.default_value;
-    }
-    return registration.create_scheme(SchemeOptions(std::move(defaults)));
-  }
-  return nullptr;
-}
-
-void warn_about_routing_keys(const TableReader& table, const RoutingSettings& routing) {
+void warn_about_routing_keys(const TableReader& table, const RoutingSettings& routing,
+                             std::span<const SchemeRegistration> plugin_schemes) {
   warn_about_unselected_schemes(table, routing.options, {routing.scheme.value});
   if (!table.has_key("update_delay_ms") && !table.has_key("update_jitter_ms") &&
       !table.has_key("replan"))
     return;
-  const std::unique_ptr<Scheme> scheme = create_built_in_routing_scheme(routing.scheme.value);
+  const std::unique_ptr<Scheme> scheme = try_create_routing_scheme(routing, plugin_schemes);
   const auto* distributed = dynamic_cast<const DistributedScheme*>(scheme.get());
   if (distributed == nullptr) return;
   constexpr std::string_view kCondition = "with this routing.scheme";
   if (distributed->get_plan_use() == PlanUse::kNone)
     table.warn_unused({"update_delay_ms", "update_jitter_ms"}, kCondition);
-  if (distributed->get_plan_use() != PlanUse::kRevisedDistances)
-    table.warn_unused({"replan"}, kCondition);
+  if (!uses_route_revisions(*scheme)) table.warn_unused({"replan"}, kCondition);
 }
 
 constexpr std::string_view kAfterEnd =
@@ -76,9 +62,10 @@ void warn_about_late_downtimes(const std::vector<TableReader>& tables,
 }  // namespace
 
 void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource> sources,
-                            const Scenario& scenario) {
+                            const Scenario& scenario,
+                            std::span<const SchemeRegistration> plugin_schemes) {
   warn_about_laser_keys(root, scenario);
-  warn_about_routing_keys(root.read_table("routing"), scenario.routing);
+  warn_about_routing_keys(root.read_table("routing"), scenario.routing, plugin_schemes);
   warn_about_unselected_schemes(
       root.read_table("handover"), scenario.handover.options,
       {scenario.terminals.handover_scheme.value, scenario.gateways.handover_scheme.value});

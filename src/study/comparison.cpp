@@ -168,6 +168,7 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   std::erase_if(runs, [](const RunMetrics& run) { return run.simulated_ns == 0; });
   if (runs.empty()) throw InputError("no run has statistics yet");
   check_model_versions(runs, comparison.warnings);
+  add_plugin_defaults(runs);
   normalize_paths(runs);
   comparison.varied_keys = find_varied_keys(runs);
   for (RunMetrics& run : runs) {

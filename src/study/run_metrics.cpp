@@ -2,7 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "plan/mesh_changes.h"
 #include "scenario/model_changes.h"
+#include "scenario/plugin_defaults.h"
 #include "storage/manifest.h"
 #include "study/variant_settings.h"
 
@@ -45,9 +47,11 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .scenario_name = loaded.scenario.name,
                  .seed = loaded.scenario.seed,
                  .settings = list_variant_settings(loaded),
+                 .plugin_defaults = read_plugin_defaults(loaded.bundle),
                  .traits = get_scenario_traits(loaded.scenario),
                  .model_version = model_version,
-                 .model_changes = describe_model_changes(loaded.scenario, model_version),
+                 .model_changes =
+                     describe_model_changes(loaded.scenario, model_version, has_changed_mesh_links),
                  .duration_ns = loaded.scenario.duration_ns,
                  .traced_flows = loaded.scenario.output.trace_flows,
                  .relay_count = loaded.scenario.get_relay_count()};

@@ -31,6 +31,7 @@ struct RunMetrics {
   std::uint64_t seed = 0;
   /// All that determines the result apart from the seed and the model version.
   Settings settings;
+  Settings plugin_defaults;
   ScenarioTraits traits;
   int model_version = 0;
   /// The result of describe_model_changes: empty if this program gives the same run.

@@ -10,6 +10,7 @@
 #include "scenario/link_classes.h"
 #include "scenario/loader.h"
 #include "scenario/plugin_loader.h"
+#include "scenario/scheme_lookup.h"
 
 namespace orbitwarp {
 namespace {
@@ -21,35 +22,29 @@ void name_replay_by_policy(Settings& settings, const std::string& kind) {
   const auto policy = settings.extract(kind + ".replay.policy");
   if (!policy || policy.mapped().empty()) return;
   std::string& scheme = settings.at(kind + ".scheme");
-  if (scheme == "replay") scheme = std::string(kPolicyPrefix) + policy.mapped();
-  settings.erase(kind + ".replay.actions");
+  if (scheme == "replay") {
+    scheme = std::string(kPolicyPrefix) + policy.mapped();
+  } else {
+    settings.erase(kind + ".replay.actions");
+  }
 }
 
-std::string_view get_table_name(SchemeKind kind) {
-  if (kind == SchemeKind::kTopology) return "lasers";
-  return kind == SchemeKind::kRouting ? "routing" : "handover";
-}
-
-std::string format_default_value(const OptionValue& option) {
-  return std::visit(
-      []<typename Value>(const Value& value) {
-        if constexpr (std::is_same_v<Value, OptionFile>) {
-          return std::string();
-        } else {
-          return fmt::format("{}", value);
-        }
-      },
-      option);
-}
-
-void add_default_options(Settings& settings) {
-  for (const SchemeRegistration& registration : get_built_in_registrations()) {
-    const SchemeDescription scheme = registration.describe_scheme();
-    for (const OptionDescription& option : scheme.options) {
-      settings.emplace(
-          fmt::format("{}.{}.{}", get_table_name(registration.kind), scheme.name, option.name),
-          format_default_value(option.default_value));
-    }
+/// Keeps the action files of a policy if two runs differ in nothing else, not even in their seed.
+void erase_policy_actions(std::span<RunMetrics> runs, const std::string& kind) {
+  const std::string key = kind + ".replay.actions";
+  std::map<std::pair<std::uint64_t, Settings>, std::string> first_actions;
+  std::set<std::string> ambiguous_schemes;
+  for (const RunMetrics& run : runs) {
+    Settings settings = run.settings;
+    const std::string actions = settings.extract(key).mapped();
+    if (first_actions.try_emplace({run.seed, std::move(settings)}, actions).first->second !=
+        actions)
+      ambiguous_schemes.insert(run.settings.at(kind + ".scheme"));
+  }
+  for (RunMetrics& run : runs) {
+    const std::string& scheme = run.settings.at(kind + ".scheme");
+    if (scheme.starts_with(kPolicyPrefix) && !ambiguous_schemes.contains(scheme))
+      run.settings.at(key).clear();
   }
 }
 
@@ -135,7 +130,7 @@ Settings list_variant_settings(const LoadedScenario& loaded) {
   settings.erase("name");
   settings.erase("seed");
   for (const std::string kind : {"handover", "routing"}) name_replay_by_policy(settings, kind);
-  add_default_options(settings);
+  settings.merge(list_option_defaults(get_built_in_registrations()));
   add_table_order(settings, "shells", loaded.scenario.shells);
   add_table_order(settings, "traffic", loaded.scenario.traffic);
   if (has_queues_by_cell_rate(loaded.scenario))
@@ -143,8 +138,21 @@ Settings list_variant_settings(const LoadedScenario& loaded) {
   return settings;
 }
 
+void add_plugin_defaults(std::span<RunMetrics> runs) {
+  std::set<std::string> stated_keys;
+  for (const RunMetrics& run : runs) {
+    for (const auto& [key, value] : run.settings) stated_keys.insert(key);
+  }
+  for (RunMetrics& run : runs) {
+    for (const auto& setting : run.plugin_defaults) {
+      if (stated_keys.contains(setting.first)) run.settings.insert(setting);
+    }
+  }
+}
+
 void normalize_paths(std::span<RunMetrics> runs) {
   unify_file_paths(runs);
+  for (const std::string kind : {"handover", "routing"}) erase_policy_actions(runs, kind);
   shorten_policy_paths(runs);
 }
 

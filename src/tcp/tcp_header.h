@@ -42,6 +42,11 @@ inline constexpr std::int32_t kMaxWindowSegments = (1 << kSackOffsetBits) - 1;
 /// The clock of the timestamp option (RFC 7323). It does not wrap within the longest run.
 constexpr std::int32_t to_timestamp_ms(TimeNs time_ns) { return time_ns / kMillisecond; }
 
+/// True if the low kEchoBits bits of `timestamp_ms` do not identify it at `time_ns`.
+constexpr bool is_long_echo(std::int32_t timestamp_ms, TimeNs time_ns) {
+  return time_ns >= (timestamp_ms + TimeNs{1 << kEchoBits}) * kMillisecond;
+}
+
 /// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long.
 struct [[gnu::packed]] TcpHeader {
   /// Offsets from `segment`. An unused block is empty, or holds the high bits of the echo.
@@ -75,7 +80,7 @@ struct [[gnu::packed]] TcpHeader {
   /// would be ambiguous then, the high bits replace the last block, as offsets in the wrong order.
   void set_echo(std::int32_t timestamp_ms, TimeNs latest_send_ns) {
     echo_ms = timestamp_ms;
-    if (latest_send_ns < (timestamp_ms + TimeNs{1 << kEchoBits}) * kMillisecond) return;
+    if (!is_long_echo(timestamp_ms, latest_send_ns)) return;
     blocks.back().begin_offset = kMaxWindowSegments;
     blocks.back().end_offset = timestamp_ms >> kEchoBits;
   }

@@ -1,6 +1,15 @@
 #include "tcp/tcp_receiver.h"
 
 namespace orbitwarp {
+namespace {
+
+/// Completes the last packet of `output`.
+void echo_timestamp(std::int32_t timestamp_ms, TimeNs latest_send_ns, TcpOutput& output) {
+  output.packets.back().header.set_echo(timestamp_ms, latest_send_ns);
+  if (is_long_echo(timestamp_ms, latest_send_ns)) output.has_long_echo = true;
+}
+
+}  // namespace
 
 void TcpReceiver::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
   ack_policy_.expire_timer();
@@ -20,8 +29,9 @@ void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPa
   if (header.transfer != transfer_) return;
   if (header.kind == TcpPacketKind::kSyn) {
     recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
-    output.append_packet(TcpPacketKind::kSynAck, transfer_)
-        .set_echo(header.get_timestamp_ms(), now_ns + context.get_settings().send_jitter_ns);
+    output.append_packet(TcpPacketKind::kSynAck, transfer_);
+    echo_timestamp(header.get_timestamp_ms(), now_ns + context.get_settings().send_jitter_ns,
+                   output);
     ack_policy_.start_rtt_measurement(now_ns);
   } else {
     receive_segment(context.get_settings(), now_ns, header, output);
@@ -105,7 +115,7 @@ void TcpReceiver::send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput
     }
     if (has_gap()) buffer_->write_sack_blocks(ack);
   }
-  ack.set_echo(recent_timestamp_ms_, now_ns + settings.send_jitter_ns);
+  echo_timestamp(recent_timestamp_ms_, now_ns + settings.send_jitter_ns, output);
 }
 
 }  // namespace orbitwarp

@@ -1,5 +1,7 @@
 #include "tcp/tcp_sender.h"
 
+#include <utility>
+
 #include "base/random.h"
 #include "orbitwarp/math.h"
 
@@ -50,7 +52,7 @@ void TcpSender::schedule_transfer(FlowContext context, TimeNs earliest_ns) {
 
 void TcpSender::observe_transfer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
   timer_ns_ = transfer_->get_timer_ns();
-  if (now_ns > last_sample_ns_) record_sample(context, now_ns, output);
+  if (now_ns >= last_sample_ns_) record_sample(context, now_ns, output);
   if (transfer_->is_finished()) finish_transfer(context, now_ns, output);
 }
 
@@ -58,7 +60,7 @@ void TcpSender::record_sample(FlowContext context, TimeNs now_ns, TcpOutput& out
   const bool is_due = now_ns - last_sample_ns_ >= context.scenario.output.series_interval_ns ||
                       transfer_->is_finished();
   if (!is_due || transfer_->get_smoothed_rtt_ns() == 0) return;
-  last_sample_ns_ = now_ns;
+  output.repeats_sample_time = std::exchange(last_sample_ns_, now_ns) == now_ns;
   output.samples.push_back({.flow = context.flow,
                             .time_ns = now_ns,
                             .cwnd_bytes = transfer_->get_window_bytes(),

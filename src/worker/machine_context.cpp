@@ -1,5 +1,6 @@
 #include "worker/machine_context.h"
 
+#include "plan/mesh_changes.h"
 #include "scenario/loader.h"
 #include "scenario/model_changes.h"
 
@@ -20,7 +21,7 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
 
 Scenario load_job_scenario(const MachineJob& job) {
   Scenario scenario = load_input_directory(job.input_directory).scenario;
-  check_model_unchanged(scenario, job.model_version, "the run");
+  check_model_unchanged(scenario, job.model_version, has_changed_mesh_links, "the run");
   return scenario;
 }
 
@@ -31,7 +32,7 @@ MachineContext::MachineContext(const MachineJob& job)
       settings(job, scenario),
       ephemeris(scenario),
       planner(scenario, ephemeris, settings.core_count),
-      model(scenario, ephemeris, planner),
+      model(scenario, ephemeris, planner, job.model_version),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
       slots(scenario) {}
 

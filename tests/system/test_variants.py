@@ -72,6 +72,19 @@ def test_policies_in_different_directories_are_different_variants(tmp_path):
     assert labels == ["policy ppo/eval", "policy dqn/eval", "policy greedy"]
 
 
+def test_action_files_under_one_policy_name_are_different_variants(tmp_path):
+    scenario, episode = write_scenario(tmp_path), tmp_path / "episode"
+    with Environment(scenario, output=episode, settings={"duration_s": 15}) as environment:
+        for sign in (1, -1):
+            observation, _ = environment.reset(seed=1)
+            scores = observation["mask"] * (100 + sign * observation["elevation_deg"])
+            environment.step(scores.argmax(axis=1))
+    files = [next(run.directory.glob("input/*actions*")) for run in environment.runs]
+    variation = f"--vary=handover.replay.actions={files[0]},{files[1]}"
+    run_orbitwarp("sweep", episode, variation, "--output", tmp_path / "sweep")
+    assert len(compare_as_json(tmp_path / "sweep")["variants"]) == 2
+
+
 def test_varied_table_may_not_discard_a_varied_key(tmp_path):
     variations = ["--vary=beams.per_cell=1,2", "--vary=beams={per_satellite=4},{per_satellite=8}"]
     assert "give --vary beams first" in run_sweep(tmp_path, *variations, expected_status=2).stderr

@@ -9,8 +9,8 @@
 
 #include "base/current_exception.h"
 #include "base/suggestion.h"
-#include "plan/registry/scheme_options.h"
 #include "scenario/plugin_loader.h"
+#include "scenario/scheme_options.h"
 
 namespace orbitwarp {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/parallel.h"
+#include "plan/mesh_changes.h"
 #include "scenario/document.h"
 #include "scenario/model_changes.h"
 #include "scenario/text.h"
@@ -132,7 +133,8 @@ SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
   run.overrides.push_back(fmt::format("seed={}", seed));
   const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
   run.fingerprint = compute_fingerprint(loaded.bundle);
-  run.model_changes = describe_model_changes(loaded.scenario, model_version);
+  run.model_changes =
+      describe_model_changes(loaded.scenario, model_version, has_changed_mesh_links);
   return run;
 }
 

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <set>
 
-#include "plan/registry/scheme_options.h"
+#include "scenario/scheme_options.h"
 
 namespace orbitwarp {
 namespace {

@@ -70,6 +70,14 @@ TEST(TcpEndpoint, SlowStartDoublesTheInitialWindowAfterTheHandshake) {
   EXPECT_THAT(exchange.transfers, ElementsAre(FieldsAre(0, 0, 0, 5 * kRttNs, 100'000, 0)));
 }
 
+TEST(TcpEndpoint, LastSampleFollowsAnotherOfTheSameTime) {
+  TestNetwork network(make_tcp_scenario(make_reno_settings(2)), make_dropping_channel());
+  network.run_until(kSecond);
+  const TcpSampleRecord& sample = network.get_output().samples.back();
+  EXPECT_EQ(sample.time_ns, network.get_output().transfers.at(0).finished_ns);
+  EXPECT_EQ(sample.acked_bytes, 2 * kSegmentBytes);
+}
+
 TEST(TcpEndpoint, ReceiveWindowLimitsTheFlight) {
   TcpSettings settings = make_reno_settings(10);
   settings.receive_window_bytes = 4500;

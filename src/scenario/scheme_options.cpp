@@ -1,4 +1,4 @@
-#include "plan/registry/scheme_options.h"
+#include "scenario/scheme_options.h"
 
 #include <algorithm>
 #include <array>
