@@ -4,6 +4,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/failpoint.h"
 #include "base/files.h"
 
 namespace orbitwarp {
@@ -36,6 +37,12 @@ class DiskProbe {
     return write_error_;
   }
 
+  /// Whether a write has been in progress for longer than `timeout`.
+  bool is_write_overdue(std::chrono::milliseconds timeout) {
+    const std::scoped_lock lock(mutex_);
+    return !collect_write() && std::chrono::steady_clock::now() - start_time_ > timeout;
+  }
+
  private:
   /// Returns false while a write is in progress.
   bool collect_write() {
@@ -52,7 +59,10 @@ class DiskProbe {
 
   void start_write() {
     if (!collect_write()) return;
-    write_ = std::async(std::launch::async, [path = path_] { write_file_durably(path, "probe"); });
+    write_ = std::async(std::launch::async, [path = path_] {
+      pause_at_failpoint("probe_of_" + path.parent_path().filename().string());
+      write_file_durably(path, "probe");
+    });
     start_time_ = std::chrono::steady_clock::now();
   }
 

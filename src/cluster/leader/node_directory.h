@@ -25,6 +25,8 @@ struct NodeState : NodeRecord {
   /// Why the node is down.
   std::string error = "not yet contacted";
   bool is_contacted = false;
+  /// When it last changed from up to down.
+  SteadyClock::time_point down_time;
   /// Of the fastest poll.
   double round_trip_s = std::numeric_limits<double>::infinity();
   /// Until then the node is the last choice for a copy, because another node overtook its write.
@@ -52,6 +54,8 @@ class NodeDirectory {
   /// Increases whenever a node goes down, comes up, restarts, discards an object or changes its
   /// membership. Until then, every copy remains where it was.
   std::uint64_t get_change_count() const { return change_count_; }
+  /// For a change that no poll shows, such as runs that a returning node adds to the history.
+  void record_change() { ++change_count_; }
   /// Asks each node that is up. False if one has changed or fallen silent since its last poll,
   /// which get_change_count does not show yet.
   bool confirm_reports();
