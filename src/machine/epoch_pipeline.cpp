@@ -115,7 +115,7 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
   if (relay_ != nullptr && !context.placement.node_map.has_replicas())
-    exchange_worker_maps(epoch, context.placement, arena);
+    exchange_worker_maps(epoch, graph, context.placement, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   const MachineLayout& layout = machine_.settings.layout;
   const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario_.has_tcp();
@@ -189,9 +189,13 @@ void EpochPipeline::exchange_directive(Epoch epoch, EpochDirective& directive) {
   }
 }
 
-void EpochPipeline::exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena) {
+void EpochPipeline::exchange_worker_maps(Epoch epoch, const RouterGraph& graph,
+                                         Placement& placement, Arena& arena) {
+  TimeNs& lookahead_ns = placement.global_worker_lookahead_ns;
+  lookahead_ns = graph.get_min_cut_delay_ns(placement.node_map.workers);
   for (const auto& [machine, workers] :
        relay_->exchange_values(FrameKind::kWorkerMap, epoch, placement.node_map.workers)) {
+    lookahead_ns = std::min(lookahead_ns, graph.get_min_cut_delay_ns(workers));
     if (!placement.peers[machine].senders.empty())
       placement.peers[machine].workers = arena.copy(workers);
   }

@@ -41,7 +41,8 @@ class EpochPipeline {
   bool decide_segment_end(Epoch epoch);
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(Epoch epoch, EpochDirective& directive);
-  void exchange_worker_maps(Epoch epoch, const Placement& placement, Arena& arena);
+  void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
+                            Arena& arena);
   void report_to_policy(Epoch epoch);
   void retire_epoch(Epoch epoch);
   /// Reads nothing of the slot of `context`, which the next plan overwrites meanwhile.

@@ -45,6 +45,8 @@ struct Placement {
   TimeNs worker_lookahead_ns = kInfiniteTime;
   /// A lower bound of how far the owners of any machine may run ahead of another machine.
   TimeNs machine_lookahead_ns = kInfiniteTime;
+  /// If machines depend on each other, the least `worker_lookahead_ns` of any of them.
+  TimeNs global_worker_lookahead_ns = kInfiniteTime;
   /// Satellites that a local worker owns now, and another worker owned in the previous epoch.
   std::uint32_t migrated_satellites = 0;
 };

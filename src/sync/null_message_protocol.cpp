@@ -1,5 +1,6 @@
 #include "sync/idle_detection.h"
 #include "sync/protocols.h"
+#include "sync/reduction_schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -18,12 +19,12 @@ struct Limit {
   Promise promise = 0;
 };
 
-/// No worker executes an event before `idle_end_ns`.
-Limit find_limit(const SyncContext& context, TimeNs idle_end_ns) {
+/// No worker executes an event before `idle_end_ns`. The result is at most `horizon_ns`.
+Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_ns) {
   const SliceGrid& slices = context.placement.slices;
   const bool is_fed_by_replicas = context.placement.node_map.has_replicas() &&
                                   context.worker < context.bus.get_layout().owner_count;
-  Limit limit{slices.get_end_ns()};
+  Limit limit{horizon_ns};
   for (const Channel& input : context.placement.workers[context.worker].inputs) {
     const Promise promise = context.bus.get_progress(input.sender).promise;
     const bool has_started = promise >= make_running_promise(slices.get_start_ns());
@@ -76,8 +77,9 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
                                            kMinStepNs, kMaxStepNs)
                               : kMaxStepNs,
                unit_ns);
+  ReductionSchedule reductions(context);
   const auto align_time = [&](TimeNs time_ns) {
-    return time_ns == end_ns || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
+    return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
   };
 
   TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
@@ -96,8 +98,14 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
        ++counts.rounds) {
     publish_promise(make_running_promise(clock_ns));
     if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
-    Limit limit = find_limit(context, idle_end_ns);
-    for (; align_time(limit.safe_time_ns) <= clock_ns; limit = find_limit(context, idle_end_ns)) {
+    const TimeNs horizon_ns = reductions.get_horizon_ns();
+    if (clock_ns == horizon_ns) {
+      clock_ns = idle_end_ns = reductions.skip_idle_time();
+      continue;
+    }
+    Limit limit = find_limit(context, idle_end_ns, horizon_ns);
+    for (; align_time(limit.safe_time_ns) <= clock_ns;
+         limit = find_limit(context, idle_end_ns, horizon_ns)) {
       context.waiter.wait_until(get_progress_topic(limit.sender), [&] {
         return bus.get_progress(limit.sender).promise != limit.promise;
       });

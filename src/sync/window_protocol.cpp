@@ -1,9 +1,8 @@
 #include "sync/protocols.h"
+#include "sync/time_reduction.h"
 
 namespace orbitwarp {
-namespace {
 
-/// Returns the minimum of `time_ns` over all workers of the machines that depend on each other.
 TimeNs reduce_time_ns(const SyncContext& context, TimeNs time_ns) {
   WindowReduction& window = context.bus.get_window();
   const MachineLayout& layout = context.bus.get_layout();
@@ -26,8 +25,6 @@ TimeNs reduce_time_ns(const SyncContext& context, TimeNs time_ns) {
   context.waiter.wait_until(kWindowTopic, [&] { return window.global_round != round; });
   return window.global_time_ns;
 }
-
-}  // namespace
 
 SyncCounts run_window_protocol(const SyncContext& context) {
   const SliceGrid& slices = context.placement.slices;
