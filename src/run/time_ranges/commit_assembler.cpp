@@ -12,6 +12,11 @@ constexpr std::size_t kUncopiedSegmentCount = 4;
 constexpr std::size_t kMaxShortSegmentsPerMachine = 4;
 /// Commits slow the front, which a short run has no time to relieve.
 constexpr double kShortIntervalFactor = 6;
+/// The objects in one copy request. It also limits the traces of one holder that a commit waits
+/// for.
+constexpr std::size_t kMaxObjectsPerCopy = 16;
+/// A holder's concurrent copies to its partner. Only the first may be for a later commit.
+constexpr unsigned kMaxPartnerCopyCount = 3;
 
 }  // namespace
 
@@ -62,13 +67,14 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
       job_.options.checkpoint_interval_s * (is_short_ ? kShortIntervalFactor : 1);
   const bool is_due = !last_commit_time_ || get_elapsed_s(*last_commit_time_) >= interval_s;
   if (!is_due && proved_epoch < job_.end_epoch) return {};
+  Epoch limit_epoch = find_commit_limit(slices);
   // Later segments must not postpone a commit in preparation, unless they end the run.
-  if (commit_epoch_ && *commit_epoch_ < proved_epoch && proved_epoch < job_.end_epoch) {
+  if (commit_epoch_ && limit_epoch < job_.end_epoch) limit_epoch = *commit_epoch_;
+  if (limit_epoch < proved_epoch) {
     std::erase_if(slices,
-                  [&](const RangeSlice& slice) { return slice.first_epoch >= commit_epoch_; });
+                  [&](const RangeSlice& slice) { return slice.first_epoch >= limit_epoch; });
     // The range that had this boundary may have been replaced by a sparse one.
-    slices.back().end_epoch =
-        graph_[slices.back().range].segments.lower_bound(*commit_epoch_)->first;
+    slices.back().end_epoch = graph_[slices.back().range].segments.lower_bound(limit_epoch)->first;
   }
   const Epoch end_epoch = commit_epoch_.emplace(slices.back().end_epoch);
   bool is_prepared = true;
@@ -107,6 +113,19 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
   return segments;
 }
 
+Epoch CommitAssembler::find_commit_limit(const std::vector<RangeSlice>& slices) const {
+  std::map<std::string, std::size_t> uncopied_counts;
+  for (const RangeSlice& slice : slices) {
+    for (const SegmentWritten& segment : list_segments(slice)) {
+      const auto copy = copies_.find(segment.trace.name);
+      if (copy != copies_.end() && copy->second) continue;
+      if (++uncopied_counts[graph_[slice.range].node_name] == kMaxObjectsPerCopy)
+        return segment.end_epoch;
+    }
+  }
+  return slices.back().end_epoch;
+}
+
 std::vector<SegmentWritten> CommitAssembler::list_segments(const RangeSlice& slice) const {
   const std::map<Epoch, SegmentWritten>& all_segments = graph_[slice.range].segments;
   std::vector<SegmentWritten> segments;
@@ -124,7 +143,11 @@ bool CommitAssembler::copy_traces(const RangeSlice& slice) {
 
 bool CommitAssembler::copy_objects(const RangeSlice& slice,
                                    const std::vector<ObjectInfo>& objects) {
-  const bool may_wait = is_short_ && slice.end_epoch > commit_epoch_.value_or(0);
+  const std::string& holder = graph_[slice.range].node_name;
+  const unsigned copy_count = partner_copy_counts_[holder];
+  const bool may_use_partner = slice.end_epoch <= commit_epoch_.value_or(0)
+                                   ? copy_count < kMaxPartnerCopyCount
+                                   : copy_count == 0 && !is_short_;
   bool is_complete = true;
   std::vector<ObjectInfo> partner_objects;
   for (const ObjectInfo& object : objects) {
@@ -133,9 +156,9 @@ bool CommitAssembler::copy_objects(const RangeSlice& slice,
       continue;
     }
     is_complete = false;
-    if (const auto target = targets_.acquire_target(graph_[slice.range].node_name)) {
+    if (const auto target = targets_.acquire_target(holder)) {
       start_copy(slice.range, {object}, target);
-    } else if (!may_wait) {
+    } else if (may_use_partner && partner_objects.size() < kMaxObjectsPerCopy) {
       partner_objects.push_back(object);
     }
   }
@@ -146,14 +169,20 @@ bool CommitAssembler::copy_objects(const RangeSlice& slice,
 void CommitAssembler::start_copy(RangeId range, const std::vector<ObjectInfo>& objects,
                                  const std::optional<std::string>& idle_target) {
   for (const ObjectInfo& object : objects) copies_.try_emplace(object.name);
+  const std::string holder = graph_[range].node_name;
+  if (!idle_target) ++partner_copy_counts_[holder];
   // The commit itself makes sure of the second copy, so a failure here costs only time.
-  const auto mark_ended = [this, objects, idle_target](const std::string& copy_node) {
-    if (idle_target) targets_.release_target(*idle_target, copy_node == idle_target);
+  const auto mark_ended = [this, holder, objects, idle_target](const std::string& copy_node) {
+    if (idle_target) {
+      targets_.release_target(*idle_target, copy_node == idle_target);
+    } else {
+      --partner_copy_counts_[holder];
+    }
     for (const ObjectInfo& object : objects) copies_[object.name] = copy_node;
   };
   tasks_.start_operation(
-      [node_name = graph_[range].node_name, objects, idle_target](RangeHost& host) {
-        return host.copy_objects(node_name, objects, idle_target.value_or(""));
+      [holder, objects, idle_target](RangeHost& host) {
+        return host.copy_objects(holder, objects, idle_target.value_or(""));
       },
       mark_ended, [mark_ended](const MachineFailed&) { mark_ended(""); });
 }

@@ -34,6 +34,8 @@ class CommitAssembler {
   std::uint64_t get_packet_event_count() const { return packet_event_count_; }
 
  private:
+  /// The latest end of a commit of `slices` that waits for a bounded number of copies.
+  Epoch find_commit_limit(const std::vector<RangeSlice>& slices) const;
   std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
   /// Without `idle_target`, the copy goes to the partner of the range's machine.
   void start_copy(RangeId range, const std::vector<ObjectInfo>& objects,
@@ -62,6 +64,8 @@ class CommitAssembler {
   /// a failure.
   std::map<std::string, std::optional<std::string>> copies_;
   IdleCopyTargets targets_;
+  /// By holder: the copies in progress that have no idle target.
+  std::map<std::string, unsigned> partner_copy_counts_;
   std::map<RangeSlice, MergedStatistics> merges_;
   /// The end of the commit in preparation.
   std::optional<Epoch> commit_epoch_;
