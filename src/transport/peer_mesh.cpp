@@ -5,12 +5,9 @@
 #include <thread>
 #include <utility>
 
-// Asio 1.22 uses std::exchange without including <utility>.
-#include <asio.hpp>
-#include <asio/ssl.hpp>
-
 #include "base/hash.h"
 #include "transport/tls_context.h"
+#include "transport/tls_stream.h"
 
 namespace orbitwarp {
 namespace {
@@ -19,8 +16,9 @@ using namespace std::chrono_literals;
 using asio::use_awaitable;
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
-using TlsStream = asio::ssl::stream<tcp::socket>;
 
+/// Longer than any pause of a peer that a run survives.
+constexpr auto kHandshakeTimeout = 60s;
 constexpr auto kPingInterval = 400ms;
 /// This many pings follow each other without a pause when a connection opens.
 constexpr unsigned kInitialPingCount = 4;
@@ -53,10 +51,10 @@ class PeerMesh::Implementation {
  public:
   explicit Implementation(MeshSettings mesh_settings)
       : settings(std::move(mesh_settings)),
-        acceptor(context, tcp::v4(), settings.listener_descriptor),
+        listener(settings.listener_descriptor),
         peers(settings.machines.size()) {
     configure_tls_context(tls_context.native_handle(), settings.credentials_directory);
-    spawn(settings.machine, accept_connections());
+    accepting_thread = std::jthread(std::bind_front(&Implementation::accept_connections, this));
     for (std::uint32_t machine = 0; machine < settings.machine; ++machine) {
       spawn(machine, connect_to(machine));
     }
@@ -89,10 +87,14 @@ class PeerMesh::Implementation {
   MeshSettings settings;
   asio::io_context context{1};
   asio::ssl::context tls_context{asio::ssl::context::tls};
-  tcp::acceptor acceptor;
+  /// Without work, `context` would stop before the first connection arrives.
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  FileDescriptor listener;
   asio::steady_timer poll_timer{context};
   std::vector<Peer> peers;
   Clock::time_point next_ping_time;
+  /// Handshakes have their own thread, so that unauthenticated clients cannot delay the frames.
+  std::jthread accepting_thread;
 
  private:
   /// Runs `task`, and reports its network errors as the loss of `machine`.
@@ -124,18 +126,19 @@ class PeerMesh::Implementation {
     co_await read_frames(machine, std::move(stream));
   }
 
-  asio::awaitable<void> accept_connections() {
-    for (;;) {
-      tcp::socket socket = co_await acceptor.async_accept(use_awaitable);
-      // An unauthenticated client must not fail the run, so handshake errors are ignored.
-      asio::co_spawn(context, admit_peer(std::move(socket)), asio::detached);
-    }
+  void accept_connections(const std::stop_token& stop_token) {
+    // All peers may connect at once.
+    const HandshakeLimits limits{kHandshakeTimeout,
+                                 HandshakeLimits::get_default_count() + peers.size()};
+    accept_tls_clients(tls_context.native_handle(), listener.get(), limits, stop_token,
+                       [this](AuthenticatedClient client) {
+                         // A client that is no peer must not fail the run, so errors are ignored.
+                         asio::co_spawn(context, admit_peer(std::move(client)), asio::detached);
+                       });
   }
 
-  asio::awaitable<void> admit_peer(tcp::socket socket) {
-    socket.set_option(tcp::no_delay(true));
-    auto stream = std::make_unique<TlsStream>(std::move(socket), tls_context);
-    co_await stream->async_handshake(TlsStream::server, use_awaitable);
+  asio::awaitable<void> admit_peer(AuthenticatedClient client) {
+    std::unique_ptr<TlsStream> stream = create_tls_stream(context, std::move(client));
     ConnectionHeader header{};
     co_await asio::async_read(*stream, asio::buffer(&header, sizeof header), use_awaitable);
     if (header.generation_hash == hash_bytes(settings.generation) &&

@@ -1,39 +1,37 @@
 #include "cluster/rpc/rpc_server.h"
 
-#include <sys/socket.h>
-
 #include <thread>
+
+#include "transport/tls_acceptor.h"
 
 namespace orbitwarp {
 namespace {
 
+/// Of clients with credentials.
 constexpr unsigned kMaxConnections = 4096;
-constexpr Milliseconds kHandshakeTimeout = 5s;
 constexpr Milliseconds kIdleTimeout = 60s;
 
 }  // namespace
 
 void RpcServer::serve_connections() {
-  while (true) {
-    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (socket.get() < 0 || connection_count_ >= kMaxConnections) {
-      std::this_thread::sleep_for(10ms);
-      continue;
-    }
+  const auto start_thread = [this](AuthenticatedClient client) {
+    if (connection_count_ >= kMaxConnections) return;
     ++connection_count_;
-    std::thread([this, socket = std::move(socket)]() mutable {
+    // It also decrements the count if the thread cannot start.
+    const std::shared_ptr<void> count_guard(nullptr, [this](void*) { --connection_count_; });
+    std::thread([this, count_guard, client = std::move(client)]() mutable {
       try {
-        serve_connection(std::move(socket));
+        serve_connection(std::move(client));
       } catch (const std::exception&) {
-        // The peer has no credentials, or has closed the connection.
+        // The peer has closed the connection.
       }
-      --connection_count_;
     }).detach();
-  }
+  };
+  while (true) accept_tls_clients(context_.get(), listener_.get(), {}, {}, start_thread);
 }
 
-void RpcServer::serve_connection(FileDescriptor socket) const {
-  TlsConnection connection(context_, std::move(socket), kHandshakeTimeout);
+void RpcServer::serve_connection(AuthenticatedClient client) const {
+  TlsConnection connection(std::move(client), kIdleTimeout);
   try {
     while (true) {
       connection.set_timeout(kIdleTimeout);

@@ -43,7 +43,7 @@ class RpcServer {
   [[noreturn]] void serve_connections();
 
  private:
-  void serve_connection(FileDescriptor socket) const;
+  void serve_connection(AuthenticatedClient client) const;
 
   const TlsContext context_;
   const FileDescriptor listener_;

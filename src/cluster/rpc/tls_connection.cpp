@@ -1,12 +1,12 @@
 #include "cluster/rpc/tls_connection.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include <csignal>
-
 #include "transport/openssl_error.h"
+#include "transport/tls_acceptor.h"
 #include "transport/tls_context.h"
 
 namespace orbitwarp {
@@ -56,7 +56,6 @@ int repeat_while_interrupted(const Transfer& transfer) {
 }  // namespace
 
 TlsContext create_tls_context(const std::filesystem::path& credentials_directory) {
-  std::signal(SIGPIPE, SIG_IGN);
   TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   check_openssl(context != nullptr, "create a TLS context");
   configure_tls_context(context.get(), credentials_directory);
@@ -91,23 +90,25 @@ void TlsConnection::connect_to(const TlsContext& context, const Endpoint& server
   set_timeout(timeout);
   const sockaddr address = resolve_endpoint(server);
   if (connect(socket_.get(), &address, sizeof address) != 0) check_transfer(0);
-  perform_handshake(context, SSL_connect);
-}
-
-TlsConnection::TlsConnection(const TlsContext& context, FileDescriptor socket, Milliseconds timeout)
-    : peer_name_("a client"), socket_(std::move(socket)) {
-  set_timeout(timeout);
-  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSocketSendBufferBytes);
-  perform_handshake(context, SSL_accept);
-}
-
-void TlsConnection::perform_handshake(const TlsContext& context, int (*handshake)(SSL*)) {
   set_socket_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   session_.reset(SSL_new(context.get()), SSL_free);
   check_openssl(session_ && SSL_set_fd(session_.get(), socket_.get()) == 1, "create a TLS session");
-  SSL_set_read_ahead(session_.get(), 1);
-  check_transfer(repeat_while_interrupted([&] { return handshake(session_.get()); }));
+  check_transfer(repeat_while_interrupted([&] { return SSL_connect(session_.get()); }));
+  enable_buffering();
+}
 
+TlsConnection::TlsConnection(AuthenticatedClient client, Milliseconds timeout)
+    : peer_name_("a client"),
+      socket_(std::move(client.socket)),
+      session_(std::move(client.session)) {
+  if (fcntl(socket_.get(), F_SETFL, 0) != 0) throw_system_error("cannot make a socket blocking");
+  set_timeout(timeout);
+  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSocketSendBufferBytes);
+  enable_buffering();
+}
+
+void TlsConnection::enable_buffering() {
+  SSL_set_read_ahead(session_.get(), 1);
   std::unique_ptr<BIO, decltype(&BIO_free)> buffer(BIO_new(BIO_f_buffer()), BIO_free);
   BIO* socket = SSL_get_wbio(session_.get());
   check_openssl(buffer && BIO_set_write_buffer_size(buffer.get(), kSendBufferBytes) == 1 &&

@@ -34,9 +34,10 @@ struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 };
 
+struct AuthenticatedClient;
 using TlsContext = std::shared_ptr<SSL_CTX>;
 
-/// Also makes the process ignore SIGPIPE, which OpenSSL would raise on a closed connection.
+/// See configure_tls_context.
 TlsContext create_tls_context(const std::filesystem::path& credentials_directory);
 
 /// Port 0 selects a free port. Throws std::system_error.
@@ -49,8 +50,7 @@ class TlsConnection {
  public:
   /// Not yet connected.
   TlsConnection();
-  /// Authenticates the client of an accepted socket.
-  TlsConnection(const TlsContext& context, FileDescriptor socket, Milliseconds timeout);
+  TlsConnection(AuthenticatedClient client, Milliseconds timeout);
 
   void connect_to(const TlsContext& context, const Endpoint& server, Milliseconds timeout);
   bool is_connected() const { return session_ != nullptr; }
@@ -69,7 +69,7 @@ class TlsConnection {
   void shut_down();
 
  private:
-  void perform_handshake(const TlsContext& context, int (*handshake)(SSL*));
+  void enable_buffering();
   void receive_bytes(char* destination, std::size_t size_bytes);
   void check_transfer(int result) const;
 

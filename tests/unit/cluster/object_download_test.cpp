@@ -1,7 +1,6 @@
 #include "cluster/object_download.h"
 
 #include <gtest/gtest.h>
-#include <sys/socket.h>
 
 #include <random>
 
@@ -10,6 +9,7 @@
 #include "cluster/node/node_store.h"
 #include "metadata/credentials.h"
 #include "storage/object_file.h"
+#include "transport/tls_acceptor.h"
 
 namespace orbitwarp {
 namespace {
@@ -36,9 +36,9 @@ class ObjectDownloadTest : public testing::TestWithParam<std::size_t> {
     return create_tls_context(directory_.get_path() / "credentials");
   }
 
-  void serve_reads(int socket) {
+  void serve_reads(AuthenticatedClient client) {
     try {
-      for (TlsConnection connection(context_, FileDescriptor(socket), kRequestTimeout);;) {
+      for (TlsConnection connection(std::move(client), kRequestTimeout);;) {
         store_.read_object(receive_request(connection).body,
                            [&](ByteView chunk) { connection.send_message(chunk); });
         send_response(connection, {});
@@ -52,11 +52,12 @@ class ObjectDownloadTest : public testing::TestWithParam<std::size_t> {
   const FileDescriptor listener_ = create_listener({kLoopbackAddress});
   TaskGroup connections_;
   const Thread server_{[this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      if (!wait_until_readable(listener_.get(), 10ms)) continue;
-      const int socket = accept(listener_.get(), nullptr, nullptr);
-      connections_.start_task([this, socket] { serve_reads(socket); });
-    }
+    accept_tls_clients(
+        context_.get(), listener_.get(), {}, stop_token, [this](AuthenticatedClient client) {
+          const auto shared_client = std::make_shared<AuthenticatedClient>(std::move(client));
+          connections_.start_task(
+              [this, shared_client] { serve_reads(std::move(*shared_client)); });
+        });
   }};
 };
 

@@ -1,0 +1,89 @@
+"""Connections without credentials to a cluster that the test starts on loopback."""
+
+import contextlib
+import os
+import resource
+import select
+import socket
+import ssl
+
+import pytest
+from loopback_cluster import LONG_RUN, LoopbackCluster
+from program import run_orbitwarp
+from test_cluster_security import PORT_OFFSETS, find_run_port, open_connection
+
+DESCRIPTOR_LIMIT = 1024
+CONNECTION_COUNT = 1100
+
+
+class LimitedCluster(LoopbackCluster):
+    def start_nodes(self):
+        def limit_descriptors():
+            resource.setrlimit(resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT))
+
+        arguments = ["--local", self.node_count, "--data", self.directory, "--slots=2"]
+        run_orbitwarp("cluster", "up", *arguments, preexec_fn=limit_descriptors)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    with LimitedCluster(tmp_path, 2) as started_cluster:
+        yield started_cluster
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def create_client_hello():
+    output = ssl.MemoryBIO()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="node").do_handshake()
+    return output.read()
+
+
+@contextlib.contextmanager
+def hold_connections(port, payload):
+    with contextlib.ExitStack() as stack:
+        for _ in range(CONNECTION_COUNT):
+            connection = stack.enter_context(socket.create_connection(("127.0.0.1", port), 30))
+            connection.sendall(payload)
+        yield
+
+
+def list_node_pids(cluster):
+    return [(node["pid"], node["etcd_pid"]) for node in cluster.get_cluster_status()["nodes"]]
+
+
+@pytest.mark.parametrize("port_offset", [*PORT_OFFSETS, "run"])
+def test_incomplete_handshakes_disturb_no_client_node_or_run(cluster, port_offset):
+    run_id = cluster.submit_run(*LONG_RUN, "--machines=2")
+    cluster.wait_for_commit(run_id)
+    if port_offset == "run":
+        port = find_run_port(cluster.get_run_status(run_id)["workers"][0]["pid"])
+    else:
+        port = cluster.get_node_port(0) + port_offset
+    node_pids = list_node_pids(cluster)
+    for payload in (b"", create_client_hello()):
+        with hold_connections(port, payload):
+            if port_offset in PORT_OFFSETS[1:]:
+                with open_connection(port, cluster.directory) as connection:
+                    connection.sendall(b"GET /version HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+                    assert connection.recv(4096).startswith(b"HTTP/1.1 200")
+            for _ in range(2):
+                cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["committed_ns"])
+            assert len(os.listdir(f"/proc/{node_pids[0][0]}/task")) < 150
+    assert cluster.get_run_status(run_id)["restarts"] == 0
+    assert list_node_pids(cluster) == node_pids
+
+
+def test_slow_handshake_is_closed(tmp_path):
+    with LoopbackCluster(tmp_path, 1) as cluster:
+        with socket.create_connection(("127.0.0.1", cluster.get_node_port(0))) as connection:
+            # The header of a TLS record of 512 bytes. The timeout of a handshake is 5 s.
+            connection.sendall(b"\x16\x03\x01\x02\x00")
+            for _ in range(40):
+                if select.select([connection], [], [], 0.25)[0]:
+                    return
+                connection.sendall(b"\0")
+            pytest.fail("the connection is still open after 10 s")
