@@ -12,4 +12,4 @@ counters, had the same limit, and now travel in parts as a worker's reports do.
 
 **Cost.** Two more copies of a large payload. Checkpoints of model version 4 can have the new record kind.
 
-**Tests.** `test_large_tcp_state.py` and `LargePayloadsAreJoinedFromPartsInAnyOrder`. No test sends a broadcast of more than 12 MiB between machines.
+**Tests.** `test_large_tcp_state.py` and `LargePayloadsAreJoinedFromPartsInAnyOrder`. The `RelayPayload` tests send a broadcast and a snapshot of 26 MiB between two relays.

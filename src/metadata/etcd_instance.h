@@ -8,12 +8,14 @@
 //   tls/, scratch/, etcd.log
 #pragma once
 
+#include <array>
 #include <memory>
 
 #include "base/child_process.h"
 #include "metadata/ballast_file.h"
 #include "metadata/member_state.h"
 #include "metadata/snapshot_edit.h"
+#include "transport/tls_proxy.h"
 
 namespace orbitwarp {
 
@@ -59,7 +61,10 @@ class EtcdInstance {
 
   /// Returns 0 if etcd is not running.
   int get_pid();
-  void kill_process() { process_.reset(); }
+  void kill_process() {
+    proxies_ = {};
+    process_.reset();
+  }
 
   /// Empties the log file once it exceeds its size limit.
   void limit_log_size() const;
@@ -88,6 +93,8 @@ class EtcdInstance {
   const std::filesystem::path log_path_;
   BallastFile ballast_{options_.data_directory / "ballast", incarnations_directory_};
   std::unique_ptr<ChildProcess> process_;
+  /// They serve the client port and the peer port.
+  std::array<std::unique_ptr<TlsProxy>, 2> proxies_;
 };
 
 }  // namespace orbitwarp

@@ -78,6 +78,7 @@ class TlsProxy::Implementation {
   asio::awaitable<void> serve_client(AuthenticatedClient client) {
     const auto connection = std::make_shared<Connection>(
         Connection{create_tls_stream(context_, std::move(client)), UnixProtocol::socket(context_)});
+    connection->client->next_layer().set_option(tcp::socket::keep_alive(true));
     co_await connection->server.async_connect(server_, use_awaitable);
     asio::co_spawn(context_, forward_bytes(connection, connection->server, *connection->client),
                    asio::detached);

@@ -1,11 +1,12 @@
 #include "cluster/client/leader_connection.h"
 
 #include <gtest/gtest.h>
-#include <sys/socket.h>
 
+#include <deque>
 #include <future>
 
 #include "base/temporary_directory.h"
+#include "transport/tls_acceptor.h"
 
 namespace orbitwarp {
 namespace {
@@ -20,6 +21,8 @@ class LeaderConnectionTest : public testing::Test {
     }
     create_cluster(cluster_);
     context_ = create_tls_context(cluster_.get_credentials_directory());
+    for (std::size_t index = 0; index < listeners_.size(); ++index)
+      threads_.emplace_back(std::bind_front(&LeaderConnectionTest::accept_clients, this, index));
   }
 
   auto start_query() {
@@ -32,11 +35,7 @@ class LeaderConnectionTest : public testing::Test {
   TlsConnection accept_request(std::size_t index, const char* probe_error = nullptr) {
     TlsConnection connection;
     retry_while_unavailable([&] {
-      const int listener = listeners_[index].get();
-      // Shorter than the client's timeout for one request.
-      if (!wait_until_readable(listener, kRequestTimeout)) throw Error("no client connected");
-      connection = TlsConnection(context_, FileDescriptor(accept(listener, nullptr, nullptr)),
-                                 kRequestTimeout);
+      connection = take_connection(index);
       receive_request(connection);
       if (probe_error != nullptr) return send_error(connection, Error("{}", probe_error));
       send_response(connection, NodeReport());
@@ -46,10 +45,34 @@ class LeaderConnectionTest : public testing::Test {
   }
 
  private:
+  void accept_clients(std::size_t index, const std::stop_token& stop_token) {
+    accept_tls_clients(context_.get(), listeners_[index].get(), {}, stop_token,
+                       [&](AuthenticatedClient client) {
+                         const std::scoped_lock lock(mutex_);
+                         connections_[index].emplace_back(std::move(client), kRequestTimeout);
+                         client_connected_.notify_all();
+                       });
+  }
+
+  TlsConnection take_connection(std::size_t index) {
+    std::deque<TlsConnection>& connections = connections_[index];
+    std::unique_lock lock(mutex_);
+    // Shorter than the client's timeout for one request.
+    if (!client_connected_.wait_for(lock, kRequestTimeout, [&] { return !connections.empty(); }))
+      throw Error("no client connected");
+    TlsConnection connection = std::move(connections.front());
+    connections.pop_front();
+    return connection;
+  }
+
   const TemporaryDirectory directory_;
   ClusterFile cluster_{.path = directory_.get_path() / kClusterFileName};
   std::vector<FileDescriptor> listeners_;
   TlsContext context_;
+  std::mutex mutex_;
+  ConditionVariable client_connected_;
+  std::array<std::deque<TlsConnection>, 2> connections_;
+  std::deque<Thread> threads_;
 };
 
 TEST_F(LeaderConnectionTest, NodeThatRefusesTheProbeIsSkipped) {
