@@ -12,7 +12,10 @@ each read. A failure to start a thread or to accept a connection was fatal.
 authenticated client gets anything more. The handshakes in progress are limited to an eighth of the descriptors, and to 1,024. Beyond that, the oldest of the
 largest group is closed, where a group is an address together with whether the ClientHello has arrived. So a flood displaces its own connections.
 
-etcd 3.4 has no such limit. It now listens on Unix sockets in its private directory, and a `TlsProxy` in the node serves its two ports with the same certificate.
+etcd 3.4 has no such limit. It now listens only on two free loopback ports, still with mutual TLS, and a `TlsProxy` in the node serves its two public ports.
+
+**Attempt that failed.** Unix sockets would also have excluded other users of a member's own machine, who can still exhaust etcd's loopback ports. But socket files in the data
+directory made programs that copy it fail, and etcd's gateway dials its own socket, so the file cannot be unlinked. Without TLS behind the proxy, etcd's error responses were unreadable.
 
 A flood from a client's own address can still close that client's handshake, if half the limit arrives during it. No server can prevent a flood that fills the network.
 

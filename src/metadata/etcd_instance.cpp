@@ -21,9 +21,6 @@ constexpr auto kToolTimeout = 60s;
 constexpr auto kToolPollInterval = 10ms;
 constexpr std::uintmax_t kMaxLogBytes = 8 << 20;
 constexpr const char* kSoleVoterFileName = "sole-voter";
-// etcd's Unix sockets in the scratch directory. Their names must look like host:port.
-const std::string kClientSocketName = "localhost:1";
-const std::string kPeerSocketName = "localhost:2";
 
 /// Prefers the copy that an installed package bundles to Debian's.
 std::string find_program(const std::string& name) {
@@ -125,16 +122,18 @@ void EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
     copy_log_as_committed(original / "member/wal", copy / "member/wal");
     fs::copy(original / "member/snap", copy / "member/snap");
   }
-  // A private server replays the copy.
-  const std::string client_url = "unix://" + kClientSocketName;
-  const std::string peer_url = "unix://" + kPeerSocketName;
+  // A private server replays the copy. Its Unix sockets, whose names must look like host:port, are
+  // in the scratch directory.
+  const std::string client_socket = "localhost:1";
+  const std::string client_url = "unix://" + client_socket;
+  const std::string peer_url = "unix://localhost:2";
   const std::unique_ptr<ChildProcess> server = spawn_program(append_identity_flags(
       {etcd_program_, "--data-dir=" + copy.string(), "--force-new-cluster", "--logger=zap",
        "--log-level=error", "--heartbeat-interval=10", "--election-timeout=50",
        "--listen-peer-urls=" + peer_url, "--listen-client-urls=" + client_url,
        "--advertise-client-urls=" + client_url},
       peer_url, {peer_url}));
-  wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / kClientSocketName); });
+  wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / client_socket); });
   // etcd accepts requests only after it has applied an entry of its own, and so all earlier ones.
   const std::string endpoint_flag = "--endpoints=" + client_url;
   apply_edit(edit, *server, endpoint_flag);
@@ -250,12 +249,20 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
   const MemberAddress& self = options_.self;
   const fs::path tls_directory = options_.data_directory / kHostCredentialsDirectoryName;
   issue_host_certificate(options_.credentials_directory, self.host, tls_directory);
+  // etcd does not limit incomplete handshakes, so only authenticated clients may reach it.
+  const auto create_proxy = [&](std::uint16_t port) {
+    return std::make_unique<TlsProxy>(TlsProxySettings{
+        options_.listen_address, port, options_.credentials_directory, tls_directory});
+  };
+  proxies_ = {create_proxy(self.etcd_client_port), create_proxy(self.etcd_peer_port)};
+  const auto& [client_proxy, peer_proxy] = proxies_;
   std::vector<std::string> arguments = {
       etcd_program_,
       "--data-dir=" + get_incarnation_directory(incarnation).string(),
       "--initial-cluster-state=existing",
-      "--listen-peer-urls=unix://" + kPeerSocketName,
-      "--listen-client-urls=unix://" + kClientSocketName,
+      "--listen-peer-urls=" + format_url(TlsProxy::kServerAddress, peer_proxy->get_server_port()),
+      "--listen-client-urls=" +
+          format_url(TlsProxy::kServerAddress, client_proxy->get_server_port()),
       "--advertise-client-urls=" + format_url(self.host, self.etcd_client_port),
       "--heartbeat-interval=100",
       // A leader sends no heartbeat during an fsync, so this bounds the stall from its slow disk.
@@ -273,19 +280,16 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
       "--max-wals=2",
       "--logger=zap",
       "--log-level=warn",
-      // For the connections that etcd opens.
-      "--peer-cert-file=" + (tls_directory / kCertificateFileName).string(),
-      "--peer-key-file=" + (tls_directory / kPrivateKeyFileName).string(),
-      "--peer-trusted-ca-file=" + (options_.credentials_directory / kCertificateFileName).string(),
   };
-  // etcd would let clients without credentials use up its descriptors, and then stop listening.
-  const auto create_proxy = [&](std::uint16_t port, const std::string& socket_name) {
-    return std::make_unique<TlsProxy>(
-        TlsProxySettings{options_.listen_address, port, options_.credentials_directory,
-                         tls_directory, scratch_directory_ / socket_name});
-  };
-  proxies_ = {create_proxy(self.etcd_client_port, kClientSocketName),
-              create_proxy(self.etcd_peer_port, kPeerSocketName)};
+  for (const std::string prefix : {"--", "--peer-"}) {
+    const auto add_path_flag = [&](std::string_view name, const fs::path& path) {
+      arguments.push_back(fmt::format("{}{}={}", prefix, name, path.string()));
+    };
+    add_path_flag("cert-file", tls_directory / kCertificateFileName);
+    add_path_flag("key-file", tls_directory / kPrivateKeyFileName);
+    add_path_flag("trusted-ca-file", options_.credentials_directory / kCertificateFileName);
+    arguments.push_back(prefix + "client-cert-auth");
+  }
   process_ = spawn_program(append_identity_flags(arguments, format_peer_url(self), peer_urls));
   ballast_.resume_allocation();
 }

@@ -11,19 +11,18 @@ namespace {
 
 using asio::use_awaitable;
 using asio::ip::tcp;
-using UnixProtocol = asio::local::stream_protocol;
 
 /// The payload of one TLS record.
 constexpr std::size_t kBufferBytes = 16 << 10;
 
 struct Connection {
   std::unique_ptr<TlsStream> client;
-  UnixProtocol::socket server;
+  std::unique_ptr<TlsStream> server;
 
   void close_sockets() {
     std::error_code ignored;
     client->next_layer().close(ignored);  // NOLINT(bugprone-unused-return-value)
-    server.close(ignored);                // NOLINT(bugprone-unused-return-value)
+    server->next_layer().close(ignored);  // NOLINT(bugprone-unused-return-value)
   }
 };
 
@@ -46,10 +45,7 @@ asio::awaitable<void> forward_bytes(std::shared_ptr<Connection> connection, Sour
 
 class TlsProxy::Implementation {
  public:
-  explicit Implementation(const TlsProxySettings& settings)
-      : socket_directory_(open_file(settings.socket_path.parent_path(), O_PATH)),
-        server_(fmt::format("/proc/self/fd/{}/{}", socket_directory_.get(),
-                            settings.socket_path.filename().string())) {
+  explicit Implementation(const TlsProxySettings& settings) {
     configure_tls_context(tls_context_.native_handle(), settings.credentials_directory,
                           settings.identity_directory);
     try {
@@ -60,6 +56,8 @@ class TlsProxy::Implementation {
       throw Error("cannot listen on {}:{}: {}", settings.listen_address, settings.port,
                   error.code().message());
     }
+    reservation_.set_option(tcp::socket::reuse_address(true));
+    server_ = reservation_.local_endpoint();
     accepting_thread_ = std::jthread([this](const std::stop_token& stop_token) {
       accept_tls_clients(tls_context_.native_handle(), listener_.native_handle(), {}, stop_token,
                          [this](AuthenticatedClient client) {
@@ -74,23 +72,28 @@ class TlsProxy::Implementation {
     });
   }
 
+  std::uint16_t get_server_port() const { return server_.port(); }
+
  private:
   asio::awaitable<void> serve_client(AuthenticatedClient client) {
-    const auto connection = std::make_shared<Connection>(
-        Connection{create_tls_stream(context_, std::move(client)), UnixProtocol::socket(context_)});
+    const auto connection = std::make_shared<Connection>();
+    connection->client = create_tls_stream(context_, std::move(client));
     connection->client->next_layer().set_option(tcp::socket::keep_alive(true));
-    co_await connection->server.async_connect(server_, use_awaitable);
-    asio::co_spawn(context_, forward_bytes(connection, connection->server, *connection->client),
+    connection->server = std::make_unique<TlsStream>(context_, tls_context_);
+    co_await connection->server->next_layer().async_connect(server_, use_awaitable);
+    connection->server->next_layer().set_option(tcp::no_delay(true));
+    co_await connection->server->async_handshake(TlsStream::client, use_awaitable);
+    asio::co_spawn(context_, forward_bytes(connection, *connection->server, *connection->client),
                    asio::detached);
-    co_await forward_bytes(connection, *connection->client, connection->server);
+    co_await forward_bytes(connection, *connection->client, *connection->server);
   }
 
-  /// The address of a Unix socket has at most 107 bytes, which the directory's path may exceed.
-  const FileDescriptor socket_directory_;
-  const UnixProtocol::endpoint server_;
+  tcp::endpoint server_;
   asio::ssl::context tls_context_{asio::ssl::context::tls};
   asio::io_context context_{1};
   tcp::acceptor listener_{context_};
+  /// Bound to `server_`, so that the kernel assigns that port to no other socket.
+  tcp::socket reservation_{context_, tcp::endpoint(asio::ip::make_address(kServerAddress), 0)};
   std::jthread accepting_thread_;
   std::jthread forwarding_thread_;
 };
@@ -99,5 +102,7 @@ TlsProxy::TlsProxy(const TlsProxySettings& settings)
     : implementation_(std::make_unique<Implementation>(settings)) {}
 
 TlsProxy::~TlsProxy() = default;
+
+std::uint16_t TlsProxy::get_server_port() const { return implementation_->get_server_port(); }
 
 }  // namespace orbitwarp

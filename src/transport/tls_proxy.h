@@ -13,18 +13,21 @@ struct TlsProxySettings {
   /// The arguments of configure_tls_context.
   std::filesystem::path credentials_directory;
   std::filesystem::path identity_directory;
-  /// The server's Unix socket. Its directory must exist.
-  std::filesystem::path socket_path;
 };
 
-/// Terminates TLS for a server that does not limit its unauthenticated connections, and forwards
+/// Serves a port for a local TLS server that does not limit incomplete handshakes, and forwards
 /// only the clients with valid credentials. It runs on threads of its own, and its destruction
 /// closes the port and all connections.
 class TlsProxy {
  public:
+  static constexpr const char* kServerAddress = "127.0.0.1";
+
   /// Throws Error if it cannot listen.
   explicit TlsProxy(const TlsProxySettings& settings);
   ~TlsProxy();
+
+  /// A port that the proxy has reserved. The server must listen on it, with SO_REUSEADDR.
+  std::uint16_t get_server_port() const;
 
  private:
   class Implementation;
