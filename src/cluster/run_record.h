@@ -28,12 +28,14 @@ struct RunDemand {
   /// Absent if the machines choose the mode.
   std::optional<bool> is_replicated;
   std::optional<TimeRangePlan> time_ranges;
+  /// As in RunEstimate. 0 before format version 4.
+  std::uint64_t checkpoint_bytes = 0;
   /// Set by the scheduler, and not stored.
   std::set<std::string> avoided_nodes;
 
   ORBITWARP_JSON_MEMBERS(RunDemand, process_count, machine_count, useful_process_count, disk_bytes,
                          machine_memory_bytes, process_memory_bytes, event_rate, is_replicated,
-                         time_ranges)
+                         time_ranges, checkpoint_bytes)
 };
 
 struct RunRecord {

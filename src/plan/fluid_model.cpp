@@ -88,14 +88,20 @@ class IntervalSolver {
     Transmitter& bottleneck = transmitters_[std::ranges::min(
         path, {}, [&](std::uint32_t index) { return transmitters_[index].headroom; })];
     rates.sent_pps = std::min(rates.demand_pps, rates.sent_pps * bottleneck.headroom);
-    // NewReno's slow start sends two segments per ACK until a loss. The others react to delay.
+    // NewReno's slow start sends two segments per ACK until a loss. The others react to delay,
+    // and CUBIC then accelerates until it sends three segments per two ACKs.
     const Scenario& scenario = network_.get_scenario();
-    const bool is_new_reno =
-        scenario.traffic[scenario.flows[flow.id].table].tcp.congestion_control ==
-        CongestionAlgorithm::kNewReno;
-    const double growth_pps = rates.sent_pps * (is_new_reno ? 1 : 0.2);
-    bottleneck.window_growth_bps +=
-        std::min<double>(rates.demand_pps - rates.sent_pps, growth_pps) * 8 * flow.packet_bytes;
+    const CongestionAlgorithm algorithm =
+        scenario.traffic[scenario.flows[flow.id].table].tcp.congestion_control;
+    const double time_s = interval_.end_ns / 1e9;
+    const double max_share = algorithm == CongestionAlgorithm::kCubic ? 0.5 : 0.2;
+    const double growth_pps = rates.sent_pps * (algorithm == CongestionAlgorithm::kNewReno
+                                                    ? 1
+                                                    : std::clamp(0.01 * time_s, 0.2, max_share));
+    // The window also grows if the flow has the bottleneck for itself.
+    const double max_growth_pps =
+        std::max<double>(rates.demand_pps - rates.sent_pps, flow.max_backlog_packets / time_s);
+    bottleneck.window_growth_bps += std::min(max_growth_pps, growth_pps) * 8 * flow.packet_bytes;
   }
 
   /// Adds the flow to the offered loads, and returns its packet events per second.

@@ -13,15 +13,20 @@
 namespace orbitwarp {
 namespace {
 
-/// The rate of a TCP flow that has its path for itself.
-double estimate_tcp_demand(const Scenario& scenario, const Flow& flow, double round_trip_s,
-                           double loss_probability, double bottleneck_bps) {
+/// Sets the rate and the backlog of a TCP flow that has its path for itself.
+void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double loss_probability,
+                         double bottleneck_bps, FluidFlow& fluid) {
+  const Flow& flow = scenario.flows[fluid.id];
   const TcpSettings& tcp = scenario.traffic[flow.table].tcp;
   double window_packets = 1.0 * tcp.receive_window_bytes.value_or(INT64_MAX) / flow.packet_bytes;
   // The square-root law of loss-based congestion control.
   if (loss_probability > 0 && tcp.congestion_control != CongestionAlgorithm::kBbr)
     window_packets = std::min(window_packets, std::sqrt(1.5 / loss_probability));
-  return estimate_tcp_rate(
+  if (tcp.congestion_control != CongestionAlgorithm::kBbr) {
+    fluid.max_backlog_packets =
+        std::min(window_packets, 1.0 * tcp.transfer_bytes.value_or(INT64_MAX) / flow.packet_bytes);
+  }
+  fluid.demand_pps = estimate_tcp_rate(
       scenario, flow,
       std::min(bottleneck_bps, 8.0 * flow.packet_bytes * window_packets / round_trip_s));
 }
@@ -107,10 +112,8 @@ FluidFlow FluidNetwork::trace_flow(FlowId id, std::vector<std::uint32_t>& paths)
     const LinkIndex link = plan_.terminal_links[flow.destination - router_count];
     add_hop(get_downlink(link), link);
   }
-  if (fluid.is_tcp) {
-    fluid.demand_pps =
-        estimate_tcp_demand(scenario_, flow, 2 * delay_s, loss_probability, bottleneck_bps);
-  }
+  if (fluid.is_tcp)
+    estimate_tcp_demand(scenario_, 2 * delay_s, loss_probability, bottleneck_bps, fluid);
   return fluid;
 }
 

@@ -16,6 +16,8 @@ struct FluidFlow {
   /// The ACKs or echoes per delivered packet.
   float reply_share = 0;
   double demand_pps = 0;
+  /// What a TCP flow keeps in a queue that never drops a packet.
+  double max_backlog_packets = 0;
   TimeNs start_ns = 0;
   TimeNs stop_ns = 0;
 };

@@ -4,6 +4,7 @@
 
 #include <mutex>
 #include <ranges>
+#include <unordered_map>
 
 #include "base/byte_stream.h"
 #include "base/parallel.h"
@@ -187,6 +188,25 @@ void StatisticsEncoder::add_profile(Epoch epoch, const EpochProfile& profile) {
 
 void StatisticsEncoder::add_flow(FlowId flow, const FlowStatistics& statistics) {
   append_row(sections_[kFlows], flow, statistics);
+  // Ascending flows, as encode_statistics adds them, do not repeat.
+  flow_pass_count_ += flow <= std::exchange(last_flow_, flow) ? 1 : 0;
+  if (++flow_row_count_ >= max_flow_row_count_ && flow_pass_count_ > 1) coalesce_flow_rows();
+}
+
+void StatisticsEncoder::coalesce_flow_rows() {
+  constexpr std::size_t kMaxRowsPerFlow = 4;
+  Bytes page;
+  sections_[kFlows].finish_page(page);
+  ColumnDecoder rows(std::move(page), kFirstWordColumn + kWordCounts[kFlows]);
+  std::unordered_map<std::size_t, FlowStatistics> sums;
+  while (rows.count_remaining_values(kIndexColumn) > 0) {
+    FlowStatistics row;
+    const std::size_t flow = read_row(rows, kWordCounts[kFlows], SIZE_MAX, row);
+    sums[flow].merge(row);
+  }
+  for (const auto& [flow, sum] : sums) append_row(sections_[kFlows], flow, sum);
+  flow_row_count_ = sums.size();
+  max_flow_row_count_ = std::max(max_flow_row_count_, kMaxRowsPerFlow * sums.size());
 }
 
 void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& statistics) {
@@ -214,6 +234,7 @@ void StatisticsEncoder::add_late_delivery(FlowId flow, TimeNs time_ns) {
 }
 
 Bytes StatisticsEncoder::finish_object() {
+  flow_row_count_ = flow_pass_count_ = 0;
   Bytes encoded;
   append_value(encoded, kMagic);
   append_value(encoded, kFormatVersion);

@@ -15,6 +15,7 @@ class StatisticsEncoder {
 
   void add_epoch(Epoch epoch, const EpochStatistics& statistics);
   void add_profile(Epoch epoch, const EpochProfile& profile);
+  /// The memory grows with the distinct flows, and not with the calls.
   void add_flow(FlowId flow, const FlowStatistics& statistics);
   void add_table(std::size_t table, const TableStatistics& statistics);
 
@@ -25,7 +26,15 @@ class StatisticsEncoder {
   Bytes finish_object();
 
  private:
+  /// Replaces the rows of each flow by their sum.
+  void coalesce_flow_rows();
+
   std::vector<ColumnEncoder> sections_;
+  std::size_t flow_row_count_ = 0;
+  /// How often add_flow has received a flow that is not greater than `last_flow_`.
+  std::size_t flow_pass_count_ = 0;
+  FlowId last_flow_ = 0;
+  std::size_t max_flow_row_count_ = 1 << 16;
 };
 
 /// `encoded` is one or more results of finish_object, in the order of time. Throws Error if it is

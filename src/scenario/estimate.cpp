@@ -78,6 +78,11 @@ double estimate_agent_bytes(const Scenario& scenario, const RouteProfile& routes
   return state_bytes * (6.0 * scenario.get_router_count() + 2.3 * (port_count - usual_port_count));
 }
 
+double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& routes) {
+  // The agents have similar states, which compress well.
+  return 24 * routes.queued_packet_count + 0.01 * estimate_agent_bytes(scenario, routes);
+}
+
 double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
                                      const RunEstimate& run) {
   // With `[beams]`, a terminal may have a cell's queue and its rate to itself.
@@ -102,10 +107,12 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double event_bytes = 4 * run.packet_events * kSecond / scenario.duration_ns;
   // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
   const double queue_bytes =
-      (scenario.get_epoch_count() > 1 ? 300 : 80) * routes.queued_packet_count;
+      (scenario.get_epoch_count() > 1 ? 380 : 80) * routes.queued_packet_count;
   const double agent_bytes = estimate_agent_bytes(scenario, routes);
-  return 10e6 + node_bytes + agent_bytes + route_bytes + search_bytes + flow_bytes + event_bytes +
-         queue_bytes;
+  const double terrestrial_bytes =
+      (scenario.get_epoch_count() > 1 ? 1150.0 : 600.0) * scenario.terrestrial_links.size();
+  return 10e6 + node_bytes + terrestrial_bytes + agent_bytes + route_bytes + search_bytes +
+         flow_bytes + event_bytes + queue_bytes;
 }
 
 }  // namespace
@@ -152,15 +159,25 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   estimate.packet_events = routes.packet_events;
   const double traced_row_count =
       count_traced_rows(scenario, routes, estimate.packet_events / std::max(estimate.packets, 1.0));
+  estimate.checkpoint_bytes = convert_to_bytes(estimate_checkpoint_bytes(scenario, routes));
+  const double checkpoint_count = std::min(scenario.get_epoch_count() - 1, kCheckpointsPerCopy);
   estimate.disk_bytes =
       convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
-                       5 * count_series_rows(scenario, routes) + 3 * traced_row_count);
+                       5 * count_series_rows(scenario, routes) + 3 * traced_row_count +
+                       checkpoint_count * estimate.checkpoint_bytes);
   estimate.machine_memory_bytes =
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
   estimate.process_memory_bytes = 4'000'000;
-  const double row_count = traced_row_count +
-                           count_sampled(estimate.packets, scenario.output.packet_sample) +
-                           count_sampled(estimate.packet_events, scenario.output.hop_sample);
+  // A TCP packet has a second row for its header.
+  double tcp_packet_count = 0;
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    if (scenario.traffic[scenario.flows[flow].table].protocol == Protocol::kTcp)
+      tcp_packet_count += routes.packet_counts[flow];
+  }
+  const double row_count =
+      traced_row_count +
+      count_sampled(estimate.packets + tcp_packet_count, scenario.output.packet_sample) +
+      count_sampled(estimate.packet_events, scenario.output.hop_sample);
   // Buffers keep their capacity while flows migrate, so they grow during the first epochs.
   const double bytes_per_row = std::min(70.0 + 10 * scenario.get_epoch_count(), 195.0);
   estimate.row_memory_bytes =

@@ -8,11 +8,17 @@
 
 namespace orbitwarp {
 
+/// A machine holds up to eight uncommitted checkpoints, the committed one and its predecessor, and
+/// its partner the last two. This is the mean of both.
+inline constexpr std::uint32_t kCheckpointsPerCopy = 6;
+
 struct RunEstimate {
   double packets = 0;
   double packet_events = 0;
-  /// One copy of the output and the checkpoints.
+  /// One copy of the output, and the checkpoints that exist at one time.
   std::uint64_t disk_bytes = 0;
+  /// What the queued packets and the agents take in one checkpoint.
+  std::uint64_t checkpoint_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;
   std::uint64_t process_memory_bytes = 0;
   /// The rows of one epoch, if the workers could buffer them all.

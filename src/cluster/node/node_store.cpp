@@ -105,6 +105,10 @@ void NodeStore::read_object(const ReadObjectRequest& request,
 }
 
 void NodeStore::store_object(const StoreObjectRequest& request, ByteView content) {
+  {
+    const std::scoped_lock lock(orphan_mutex_);
+    orphans_.run_ids.erase(request.run_id);
+  }
   const fs::path path =
       create_run_subdirectory(request.run_id, kObjectDirectoryName) / request.object.name;
   const std::scoped_lock lock(object_mutexes_[hash_bytes(path.native()) % object_mutexes_.size()]);
@@ -148,6 +152,32 @@ void NodeStore::remove_objects(const RemoveObjectsRequest& request) const {
   }
   for (const std::string& name : *request.names) {
     fs::remove(get_child_path(directory / kObjectDirectoryName, name));
+  }
+}
+
+OrphanListing NodeStore::list_orphans() {
+  OrphanListing orphans{generate_nonce()};
+  for (const fs::directory_entry& entry : fs::directory_iterator(data_directory_ / "runs")) {
+    const std::string id = entry.path().filename();
+    if (!markers_.find_marker(id) && exists(entry.path() / kObjectDirectoryName) &&
+        has_only_inputs(list_objects({id})))
+      orphans.run_ids.insert(id);
+  }
+  const std::scoped_lock lock(orphan_mutex_);
+  return orphans_ = std::move(orphans);
+}
+
+void NodeStore::remove_orphans(const RemoveOrphansRequest& request) {
+  for (const std::string& id : request.orphans.run_ids) {
+    const std::scoped_lock lock(orphan_mutex_);
+    if (request.orphans.token != orphans_.token || !orphans_.run_ids.contains(id) ||
+        !has_only_inputs(list_objects({id})))
+      continue;
+    const fs::path directory = get_run_directory(id);
+    fs::remove_all(directory / kObjectDirectoryName);
+    // The directory stays if it has other files.
+    std::error_code ignored;
+    fs::remove(directory, ignored);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/node/marker_store.h"
 #include "cluster/node/object_quarantine.h"
 #include "cluster/node/run_log.h"
+#include "cluster/orphan_requests.h"
 
 namespace orbitwarp {
 
@@ -31,6 +32,8 @@ class NodeStore {
   void read_object(const ReadObjectRequest& request, const std::function<void(ByteView)>& consume);
   void store_object(const StoreObjectRequest& request, ByteView content);
   void remove_objects(const RemoveObjectsRequest& request) const;
+  OrphanListing list_orphans();
+  void remove_orphans(const RemoveOrphansRequest& request);
 
   /// If the marker of a deletion finds the disk full, the run's files make room for it.
   void store_marker(const RunRecord& record);
@@ -59,6 +62,10 @@ class NodeStore {
   MarkerStore markers_;
   ObjectQuarantine quarantine_;
   RunLogs logs_;
+  /// Held during a removal of orphans, so that an upload precedes or follows it.
+  std::mutex orphan_mutex_;
+  /// The last listing, without the runs that have received an upload since.
+  OrphanListing orphans_;
   /// What uploads have taken from the disk's reserve since one last fitted above it.
   std::atomic<std::uint64_t> used_allowance_bytes_ = 0;
   /// Held by store_object from its comparison to its write.

@@ -87,6 +87,9 @@ TEST(AdmissionTest, TimeRangesNeedDiskSpaceForTheirOverlapAndCheckpoints) {
   demand.time_ranges = plan;
   EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("MiB of disk"));
   demand.disk_bytes = 0;
+  demand.checkpoint_bytes = 100'000'000;
+  EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("MiB of disk"));
+  demand.checkpoint_bytes = 0;
   demand.time_ranges->statistics_shape.flow_count = 2'000'000;
   EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("MiB of disk"));
 }

@@ -42,6 +42,25 @@ TEST_F(NodeRefusalTest, RemovalFromAnOlderRecordIsRefused) {
   EXPECT_FALSE(exists(path_));
 }
 
+TEST_F(NodeRefusalTest, OrphanStaysIfItHasChangedSinceItsListing) {
+  const auto upload_inputs = [&](const std::string& id) {
+    store_.store_object({id, {kInputBundleName}}, "inputs");
+  };
+  const std::set<std::string> ids = {"marked", "orphan", "started", "uploaded"};
+  std::ranges::for_each(ids, upload_inputs);
+  const OrphanListing listing = store_.list_orphans();
+  EXPECT_EQ(listing.run_ids, ids);
+
+  store_.store_marker({.id = "marked", .sequence = 1});
+  store_.store_object({"started", {"00000001-g1.manifest"}}, "manifest");
+  upload_inputs("uploaded");
+  store_.remove_orphans({listing});
+  // A delayed copy of the request arrives after the next listing.
+  EXPECT_EQ(store_.list_orphans().run_ids, std::set<std::string>{"uploaded"});
+  store_.remove_orphans({listing});
+  for (const std::string& id : ids) EXPECT_EQ(exists(store_.get_run_directory(id)), id != "orphan");
+}
+
 TEST_F(NodeRefusalTest, MarkerWithoutTheStoredEndStateIsRefused) {
   store_.get_markers().store_marker(record_);
   RunRecord restarted = record_;

@@ -34,5 +34,26 @@ TEST(StatisticsMerge, AddsTheJitterBetweenSegmentsInTimeOrderOnAnyThreadCount) {
   }
 }
 
+TEST(StatisticsMerge, RepeatedFlowsDoNotGrowTheObject) {
+  constexpr FlowId kFlowCount = 1000;
+  constexpr std::size_t kRowCount = 1'000'000;
+  std::mt19937 random(1);
+  StatisticsEncoder encoder;
+  std::vector<FlowStatistics> expected_flows(kFlowCount);
+  for (std::size_t index = 0; index < kRowCount; ++index) {
+    const std::uint64_t delay_ns = random();
+    const FlowStatistics row{.delay = {delay_ns, delay_ns, delay_ns}, .packets_delivered = {1, 0}};
+    expected_flows[index % kFlowCount].merge(row);
+    encoder.add_flow(index % kFlowCount, row);
+  }
+  const Bytes object = encoder.finish_object();
+  EXPECT_LT(object.size(), kRowCount);
+
+  Statistics statistics(StatisticsShape{.flow_count = kFlowCount});
+  merge_encoded_statistics(object, statistics);
+  for (FlowId flow = 0; flow < kFlowCount; ++flow)
+    ASSERT_EQ(view_bytes(statistics.flows[flow]), view_bytes(expected_flows[flow])) << flow;
+}
+
 }  // namespace
 }  // namespace orbitwarp

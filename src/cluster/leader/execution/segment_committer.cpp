@@ -7,6 +7,10 @@
 namespace orbitwarp {
 namespace {
 
+/// Bounds the requests while a node refuses all of them. The Replicator removes further objects
+/// after the generation.
+constexpr std::size_t kMaxFailedRemovals = 10'000;
+
 std::uint64_t sum_digests(const Manifest& manifest) {
   std::uint64_t digest = 0;
   for (const Segment& segment : manifest.segments) digest += segment.digest;
@@ -137,7 +141,9 @@ bool SegmentCommitter::has_lost_objects(const Manifest& manifest) const {
 }
 
 void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects) {
-  std::vector<std::string> names;
+  std::unique_lock lock(failed_removals_->mutex);
+  std::vector<std::string> names = std::exchange(failed_removals_->names, {});
+  lock.unlock();
   for (const ObjectInfo& object : std::exchange(superseded_objects_, std::move(objects))) {
     if (leader_.fetch_leases.is_leased(object)) {
       superseded_objects_.push_back(object);
@@ -147,8 +153,12 @@ void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects
   }
   if (names.empty()) return;
   leader_.nodes.start_background_task(
-      [&nodes = leader_.nodes, request = RemoveObjectsRequest{record_.id, record_version_, names}] {
-        nodes.broadcast(request, kHeartbeatTimeout);
+      [&nodes = leader_.nodes, failed = failed_removals_,
+       request = RemoveObjectsRequest{record_.id, record_version_, names}] {
+        if (broadcast_removal(nodes, request, kHeartbeatTimeout)) return;
+        const std::scoped_lock failure_lock(failed->mutex);
+        std::ranges::copy(*request.names, std::back_inserter(failed->names));
+        failed->names.resize(std::min(failed->names.size(), kMaxFailedRemovals));
       });
 }
 

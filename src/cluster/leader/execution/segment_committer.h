@@ -51,6 +51,12 @@ class SegmentCommitter {
   void commit_segments(std::span<const CompleteSegment> segments);
 
  private:
+  /// The objects whose removal the next commit repeats.
+  struct FailedRemovals {
+    std::mutex mutex;
+    std::vector<std::string> names;
+  };
+
   void copy_objects(std::span<const CompleteSegment> segments);
   /// Returns the manifest object that it replaces.
   ObjectInfo publish_manifest(const Manifest& manifest, const std::string& first_node);
@@ -67,6 +73,8 @@ class SegmentCommitter {
   const SteadyClock::time_point start_time_ = SteadyClock::now();
   /// The objects that the last commit superseded, and earlier ones that a fetch has leased.
   std::vector<ObjectInfo> superseded_objects_;
+  /// Shared with the removals, which may outlast this object.
+  const std::shared_ptr<FailedRemovals> failed_removals_ = std::make_shared<FailedRemovals>();
 };
 
 }  // namespace orbitwarp

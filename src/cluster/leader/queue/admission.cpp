@@ -105,7 +105,7 @@ std::int64_t estimate_provisional_bytes(const RunDemand& demand, std::int64_t ma
   const double segment_count = std::max(plan.count_segments(), 1U);
   // Every segment keeps its checkpoint and its statistics until it is committed.
   const double state_bytes = kStateBytesPerFlow * plan.statistics_shape.flow_count +
-                             kStateBytesPerEventRate * demand.event_rate;
+                             kStateBytesPerEventRate * demand.event_rate + demand.checkpoint_bytes;
   // The overlap stays until the generation ends. A surge of traffic lengthens it.
   const double overlap_count = range_count * std::min(2 * kExpectedOverlapSegments, segment_count);
   return std::llround(segment_count / machine_count * state_bytes +

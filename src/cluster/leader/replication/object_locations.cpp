@@ -77,4 +77,10 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
   return object;
 }
 
+bool broadcast_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
+                       Milliseconds timeout) {
+  const std::size_t up_count = std::ranges::count_if(nodes.list_nodes(), &NodeState::is_up);
+  return nodes.broadcast(request, timeout).size() >= up_count;
+}
+
 }  // namespace orbitwarp

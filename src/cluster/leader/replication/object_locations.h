@@ -51,4 +51,8 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
 /// The content of a manifest object.
 Bytes encode_manifest_object(const Manifest& manifest);
 
+/// Sends `request` to the nodes that are up. Returns false if one refuses it or does not answer.
+bool broadcast_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
+                       Milliseconds timeout = kRequestTimeout);
+
 }  // namespace orbitwarp

@@ -68,11 +68,17 @@ ReplicationStatus Replicator::get_status() const {
   for (const auto& [id, check] : archived_checks_) {
     if (!checks_.contains(id)) add_check(check);
   }
+  // In a sweep, some new run is always unchecked.
+  const auto starts_after_drain = [&](const std::string& id) {
+    const auto entry = unstarted_change_counts_.find(id);
+    return is_draining && entry != unstarted_change_counts_.end() && entry->second == change_count;
+  };
   for (const auto& [id, check] : checks_) {
     add_check(check);
-    status.is_checking |= check.change_count != change_count;
+    status.is_checking |= check.change_count != change_count && !starts_after_drain(id);
   }
   for (const RunRecord& record : records) {
+    if (starts_after_drain(record.id)) continue;
     const auto check = checks_.find(record.id);
     status.is_checking |= check == checks_.end() || check->second.has_unchecked_commit(record) ||
                           (is_draining && check->second.generation != record.generation);
@@ -84,6 +90,11 @@ ReplicationStatus Replicator::get_status() const {
 void Replicator::request_check(const std::string& run_id) {
   const std::scoped_lock lock(mutex_);
   requested_ids_.insert(run_id);
+}
+
+void Replicator::record_submission(const std::string& run_id, std::uint64_t change_count) {
+  const std::scoped_lock lock(mutex_);
+  unstarted_change_counts_[run_id] = change_count;
 }
 
 std::vector<std::string> Replicator::take_due_runs() {
@@ -100,11 +111,13 @@ std::vector<std::string> Replicator::take_due_runs() {
   }
   for (auto entry = checks_.begin(); entry != checks_.end();) {
     const auto& [id, check] = *entry;
-    const bool has_defect = check.has_defect();
+    // For a run in the history, the scrub repeats the removal.
+    const bool has_defect = check.has_defect() || (check.has_garbage && resident_ids.contains(id));
     if (check.change_count != change_count ||
         (has_defect && has_elapsed(check.time, kRecheckInterval)))
       due_ids.insert(id);
     const bool is_needed = has_defect || due_ids.contains(id) || resident_ids.contains(id);
+    if (!is_needed) unstarted_change_counts_.erase(id);
     entry = is_needed ? std::next(entry) : checks_.erase(entry);
   }
   return {due_ids.begin(), due_ids.end()};
@@ -144,18 +157,20 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   check.manifest_checksum = record->manifest.checksum;
   if (record->is_deleted) {
     leader_.runs.store_markers(*record);
-    leader_.nodes.broadcast(RemoveObjectsRequest{run_id, get_record_version(*record)});
+    check.has_garbage = !broadcast_removal(leader_.nodes, {run_id, get_record_version(*record)});
     check.loss_time.reset();
     return;
   }
   RunCopies copies(leader_.nodes, *record);
   record_copies(*record, copies, check);
+  if (record->generation == 0 && check.under_replicated_count == 0)
+    record_submission(run_id, check.change_count);
   if (update_loss(*record, copies)) return;
   if (!copies.has_markers()) leader_.runs.store_markers(*record);
   copies.post_markers();
   if (copies.is_complete()) {
     check.loss_time.reset();
-    copies.remove_garbage();
+    check.has_garbage = !copies.remove_garbage();
     if (record->needs_recomputation) set_recomputation(*record, false);
   } else if (!can_recompute(*record, copies)) {
     check.loss_time.reset();

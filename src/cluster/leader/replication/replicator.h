@@ -33,6 +33,9 @@ class Replicator {
   /// Checks the run soon, even if it is in the history.
   void request_check(const std::string& run_id);
 
+  /// `change_count` is NodeDirectory::get_change_count before the upload of the new run's inputs.
+  void record_submission(const std::string& run_id, std::uint64_t change_count);
+
  private:
   /// The result of the last check of a run that is resident, or was requested, or has a defect.
   struct Check {
@@ -45,6 +48,8 @@ class Replicator {
     std::uint64_t under_replicated_count = 0;
     std::uint64_t unrecoverable_count = 0;
     bool has_unrecorded_loss = false;
+    /// A node has not confirmed the removal of objects.
+    bool has_garbage = false;
     /// The kinds of its objects that need a repair.
     std::set<ObjectKind> damaged_kinds;
     SteadyClock::time_point time;
@@ -86,6 +91,9 @@ class Replicator {
   /// By run id.
   std::map<std::string, Check> checks_;
   std::set<std::string> requested_ids_;
+  /// By run id: a NodeDirectory::get_change_count at which the run had not started and had two
+  /// copies of its inputs. While that is current, all copies of the run go to active nodes.
+  std::map<std::string, std::uint64_t> unstarted_change_counts_;
   /// NodeDirectory::get_change_count at the start of a recomputation, by the checksum of the
   /// manifest that it replaces. One that keeps crashing is repeated only after a change of the
   /// nodes.

@@ -140,14 +140,14 @@ void RunCopies::post_markers() {
 
 /// Only corrupt copies and objects of fenced generations are garbage. They can never be committed,
 /// so this is safe even on a leader that has been replaced without knowing it.
-void RunCopies::remove_garbage() {
+bool RunCopies::remove_garbage() {
   // A repair and a starting generation copy objects of fenced ones through temporary files.
   const bool may_be_copying = record_.needs_execution() || needs_repair(ObjectKind::kOutput);
   const bool has_intact_copies = count_under_replicated_objects() == 0;
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations_.get_inventories()) {
     // That node would refuse the removal, but one without the marker would not.
-    if (inventory.marker_version > get_record_version(record_)) return;
+    if (inventory.marker_version > get_record_version(record_)) return false;
     for (const auto& [name, size_bytes] : inventory.object_sizes) {
       if (may_be_copying && name.ends_with(".tmp")) continue;
       if (name.ends_with(kCorruptObjectSuffix)
@@ -157,9 +157,10 @@ void RunCopies::remove_garbage() {
     }
   }
   for (const ObjectInfo& object : objects_) garbage.erase(object.name);
-  if (garbage.empty()) return;
-  nodes_.broadcast(RemoveObjectsRequest{record_.id, get_record_version(record_),
-                                        std::vector(garbage.begin(), garbage.end())});
+  return garbage.empty() ||
+         broadcast_removal(nodes_,
+                           RemoveObjectsRequest{record_.id, get_record_version(record_),
+                                                std::vector(garbage.begin(), garbage.end())});
 }
 
 }  // namespace orbitwarp

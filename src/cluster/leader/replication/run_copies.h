@@ -39,7 +39,8 @@ class RunCopies {
   void repair_objects(ObjectKind kind);
   /// Sends the record to each node that holds an object, so that it survives as long as the data.
   void post_markers();
-  void remove_garbage();
+  /// Returns false if a node has not confirmed the removal.
+  bool remove_garbage();
 
  private:
   bool is_input(const ObjectInfo& object) const;

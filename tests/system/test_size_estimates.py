@@ -1,0 +1,48 @@
+"""The estimates of `check` for scenarios with much state."""
+
+import json
+
+import pytest
+from inspection import read_json
+from program import SCENARIOS, run_orbitwarp
+from reference_comparison import run_with_failpoints
+
+
+def format_arguments(*settings):
+    return [SCENARIOS / "small.toml", *(f"--set={setting}" for setting in settings)]
+
+
+def read_estimate(arguments):
+    return json.loads(run_orbitwarp("check", *arguments, "--json").stdout)
+
+
+@pytest.mark.parametrize(
+    "traffic",
+    ["rate_pps=300", "protocol='tcp'", "protocol='tcp', congestion_control='newreno'"],
+    ids=["udp", "cubic", "newreno"],
+)
+def test_disk_estimate_covers_a_checkpoint_with_deep_queues(tmp_path, traffic):
+    arguments = format_arguments(
+        "duration_s=41",
+        "epoch_s=40",
+        f"traffic=[{{name='bulk', pattern='terminal_pairs', flows=10, {traffic}}}]",
+        "terminals.uplink_mbps=1",
+        "terminals.queue_bytes=30000000",
+        "output.packet_sample=0",
+        "output.hop_sample=0",
+        "output.series_flows=0",
+    )
+    # The run ends at its first commit, and so keeps its only checkpoint.
+    options = ["--processes=1", "--output", tmp_path / "run"]
+    run_with_failpoints(["run_after_commit"], "run", *arguments, *options)
+    checkpoints = read_json(tmp_path / "run/manifest.json")["checkpoints"]
+    checkpoint_bytes = sum(checkpoint["size_bytes"] for checkpoint in checkpoints)
+    assert checkpoint_bytes < read_estimate(arguments)["disk_bytes"] < 4 * checkpoint_bytes
+
+
+def test_memory_estimate_grows_with_terrestrial_links():
+    sites = ["gateways.count=200", "servers={count=500, placement='uniform'}"]
+    sparse = read_estimate(format_arguments(*sites, "terrestrial_links=[{max_distance_km=500}]"))
+    dense = read_estimate(format_arguments(*sites))
+    # By default, all 100,000 pairs are linked. A link takes at least 700 bytes.
+    assert dense["memory_bytes"] - sparse["memory_bytes"] > 100_000 * 700
