@@ -188,9 +188,7 @@ void StatisticsEncoder::add_profile(Epoch epoch, const EpochProfile& profile) {
 
 void StatisticsEncoder::add_flow(FlowId flow, const FlowStatistics& statistics) {
   append_row(sections_[kFlows], flow, statistics);
-  // Ascending flows, as encode_statistics adds them, do not repeat.
-  flow_pass_count_ += flow <= std::exchange(last_flow_, flow) ? 1 : 0;
-  if (++flow_row_count_ >= max_flow_row_count_ && flow_pass_count_ > 1) coalesce_flow_rows();
+  if (++flow_row_count_ >= max_flow_row_count_) coalesce_flow_rows();
 }
 
 void StatisticsEncoder::coalesce_flow_rows() {
@@ -234,7 +232,7 @@ void StatisticsEncoder::add_late_delivery(FlowId flow, TimeNs time_ns) {
 }
 
 Bytes StatisticsEncoder::finish_object() {
-  flow_row_count_ = flow_pass_count_ = 0;
+  flow_row_count_ = 0;
   Bytes encoded;
   append_value(encoded, kMagic);
   append_value(encoded, kFormatVersion);

@@ -31,9 +31,6 @@ class StatisticsEncoder {
 
   std::vector<ColumnEncoder> sections_;
   std::size_t flow_row_count_ = 0;
-  /// How often add_flow has received a flow that is not greater than `last_flow_`.
-  std::size_t flow_pass_count_ = 0;
-  FlowId last_flow_ = 0;
   std::size_t max_flow_row_count_ = 1 << 16;
 };
 

@@ -107,7 +107,7 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double event_bytes = 4 * run.packet_events * kSecond / scenario.duration_ns;
   // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
   const double queue_bytes =
-      (scenario.get_epoch_count() > 1 ? 380 : 80) * routes.queued_packet_count;
+      (scenario.get_epoch_count() > 1 ? 340 : 80) * routes.queued_packet_count;
   const double agent_bytes = estimate_agent_bytes(scenario, routes);
   const double terrestrial_bytes =
       (scenario.get_epoch_count() > 1 ? 1150.0 : 600.0) * scenario.terrestrial_links.size();
@@ -168,16 +168,19 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   estimate.machine_memory_bytes =
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
   estimate.process_memory_bytes = 4'000'000;
-  // A TCP packet has a second row for its header.
+  // A TCP packet has a second row for its header, in a buffer that is flushed sooner.
+  constexpr double kMaxHeaderRowsPerEpoch = 300e3;
   double tcp_packet_count = 0;
   for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
     if (scenario.traffic[scenario.flows[flow].table].protocol == Protocol::kTcp)
       tcp_packet_count += routes.packet_counts[flow];
   }
-  const double row_count =
-      traced_row_count +
-      count_sampled(estimate.packets + tcp_packet_count, scenario.output.packet_sample) +
-      count_sampled(estimate.packet_events, scenario.output.hop_sample);
+  const double header_row_count =
+      std::min(count_sampled(tcp_packet_count, scenario.output.packet_sample),
+               kMaxHeaderRowsPerEpoch * scenario.get_epoch_count());
+  const double row_count = header_row_count + traced_row_count +
+                           count_sampled(estimate.packets, scenario.output.packet_sample) +
+                           count_sampled(estimate.packet_events, scenario.output.hop_sample);
   // Buffers keep their capacity while flows migrate, so they grow during the first epochs.
   const double bytes_per_row = std::min(70.0 + 10 * scenario.get_epoch_count(), 195.0);
   estimate.row_memory_bytes =

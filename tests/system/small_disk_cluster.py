@@ -1,6 +1,7 @@
 """A loopback cluster whose nodes each have a small tmpfs, in a private mount namespace."""
 
 import errno
+import glob
 import os
 import shutil
 import subprocess
@@ -64,4 +65,5 @@ class SmallDiskCluster(LoopbackCluster):
     def list_copies(self, run_id, object_name="*"):
         disks = map(self.get_disk, range(self.node_count))
         pattern = f"runs/{run_id}/objects/{object_name}"
-        return [path for disk in disks for path in disk.glob(pattern)]
+        # Unlike Path.glob, this tolerates a directory that the node removes meanwhile.
+        return [disk / path for disk in disks for path in glob.glob(pattern, root_dir=disk)]

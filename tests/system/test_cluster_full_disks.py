@@ -52,6 +52,8 @@ def test_submissions_leave_the_reserve(tmp_path):
         assert cluster.get_free_bytes(1) >= MIN_FREE_BYTES
         statuses = json.loads(cluster.run_command("status", "--json").stdout)
         assert [status["id"] for status in statuses] == [run_id]
+        wait_until(lambda: cluster.list_copies("*") == cluster.list_copies(run_id))
+        assert len(cluster.list_copies(run_id)) == 4
 
 
 @pytest.mark.parametrize("restarts", [False, True])

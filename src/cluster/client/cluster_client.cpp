@@ -29,7 +29,8 @@ RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
           estimate.process_memory_bytes,
           estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
           options.execution.get_forced_replication(),
-          resolve_time_ranges(scenario, options)};
+          resolve_time_ranges(scenario, options),
+          estimate.checkpoint_bytes};
 }
 
 }  // namespace

@@ -204,7 +204,10 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
                    .is_recomputation = is_recomputation,
                    .is_displaced = !record.is_queued() && !is_cancelled};
   // What a run has already written is no longer in the free space of its nodes.
-  entry.demand.disk_bytes *= get_remaining_share(record);
+  const std::uint64_t checkpoint_bytes =
+      std::min(entry.demand.disk_bytes, kCheckpointsPerCopy * entry.demand.checkpoint_bytes);
+  entry.demand.disk_bytes =
+      checkpoint_bytes + (entry.demand.disk_bytes - checkpoint_bytes) * get_remaining_share(record);
 
   const std::scoped_lock lock(mutex_);
   entry.user_rank = user_ranks_[entry.user];
