@@ -30,6 +30,8 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::list_objects);
   add_handler(&FakeNode::copy_objects);
   add_handler(&FakeNode::remove_objects);
+  add_handler(&FakeNode::list_orphans);
+  add_handler(&FakeNode::remove_orphans);
   add_handler(&FakeNode::store_marker);
   add_handler(&FakeNode::probe_disk);
   add_handler(&FakeNode::list_markers);
@@ -75,6 +77,7 @@ void FakeNode::wait_for_write() {
 }
 
 void FakeNode::store_object(const std::string& run_id, const std::string& name, ByteView content) {
+  orphans_.run_ids.erase(run_id);
   disk_.objects[run_id][name] = content;
   checker_.record_copy(machine_.name, run_id, name, content);
 }
@@ -154,6 +157,25 @@ EmptyMessage FakeNode::remove_objects(const RemoveObjectsRequest& request) {
   }
   check_removal(find_marker(request.run_id), request);
   std::erase_if(disk_.objects[request.run_id], is_selected);
+  return {};
+}
+
+OrphanListing FakeNode::list_orphans(const ListOrphansRequest&) {
+  orphans_ = {std::max(orphans_.token, store_version_) + 1};
+  for (const auto& [id, objects] : disk_.objects) {
+    if (!objects.empty() && has_only_inputs(list_objects({id}))) orphans_.run_ids.insert(id);
+  }
+  return orphans_;
+}
+
+EmptyMessage FakeNode::remove_orphans(const RemoveOrphansRequest& request) {
+  for (const std::string& id : request.orphans.run_ids) {
+    if (request.orphans.token != orphans_.token || !orphans_.run_ids.contains(id) ||
+        !has_only_inputs(list_objects({id})))
+      continue;
+    for (const auto& [name, content] : std::exchange(disk_.objects[id], {}))
+      checker_.check_removal(id, name);
+  }
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/node/history_store.h"
 #include "cluster/node/report_log.h"
+#include "cluster/orphan_requests.h"
 #include "cluster/range_requests.h"
 #include "simulation/storage_checker.h"
 #include "simulation/virtual_time.h"
@@ -91,6 +92,8 @@ class FakeNode {
   RunInventory list_objects(const ListObjectsRequest& request);
   EmptyMessage copy_objects(const CopyObjectsRequest& request);
   EmptyMessage remove_objects(const RemoveObjectsRequest& request);
+  OrphanListing list_orphans(const ListOrphansRequest&);
+  EmptyMessage remove_orphans(const RemoveOrphansRequest& request);
   bool probe_disk(const ProbeDiskRequest&);
   EmptyMessage store_marker(const StoreMarkerRequest& request);
   std::vector<RunRecord> list_markers(const ListMarkersRequest& request);
@@ -114,6 +117,7 @@ class FakeNode {
   const PeerFinder find_peer_;
   const std::uint64_t store_version_ = draw_index(UINT64_MAX);
   bool has_crashed_ = false;
+  OrphanListing orphans_;
   HistoryStore history_{":memory:"};
   std::map<std::string, std::function<nlohmann::json(const RequestEnvelope&)>> handlers_;
   /// By generation.

@@ -5,6 +5,7 @@
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "cluster/leader/records/marker_adoption.h"
+#include "cluster/orphan_requests.h"
 #include "cluster/rpc/queue_full_error.h"
 #include "metadata/member_state.h"
 #include "storage/object_file.h"
@@ -127,14 +128,20 @@ RunRecord Leader::create_run(const std::string& id, const SubmitRunRequest& requ
   scheduler_.check_demand(request.demand);
   const std::shared_ptr<const std::string> reservation = reserve_queue_slot(id);
 
-  std::array<ObjectInfo, 2> inputs = {{{"input.bundle"}, {"initial.manifest"}}};
+  const std::uint64_t change_count = nodes_.get_change_count();
+  std::array<ObjectInfo, 2> inputs = {{{kInputBundleName}, {kInitialManifestName}}};
   const Bytes manifest_content = encode_manifest_object(request.manifest);
   run_concurrently(inputs.size(), [&](std::size_t index) {
     const ByteView content = index == 0 ? input_bundle : ByteView(manifest_content);
     // Submissions with a key that a user chose can have one id and different inputs.
     const std::string prefix = request.deleted_run_count ? compute_checksum(content) + "-" : "";
-    inputs[index] =
-        upload_object(nodes_, host_.self.name, id, prefix + inputs[index].name, content);
+    try {
+      inputs[index] =
+          upload_object(nodes_, host_.self.name, id, prefix + inputs[index].name, content);
+    } catch (const UnavailableError&) {
+      orphan_collector_.request_collection();
+      throw;
+    }
   });
   const RunRecord submitted{.model_version = kModelVersion,
                             .id = id,
@@ -152,7 +159,9 @@ RunRecord Leader::create_run(const std::string& id, const SubmitRunRequest& requ
                             .size_bytes = 0};
   crash_at_failpoint("submit_after_copies");
   RunRecord stored = runs_.update_record(id, [&](RunRecord& record) {
-    if (record.sequence == 0) record = submitted;
+    if (record.sequence > 0) return;
+    record = submitted;
+    replicator_.record_submission(id, change_count);
   });
   runs_.require_markers(stored);
   crash_at_failpoint("submit_before_response");
@@ -178,6 +187,14 @@ std::shared_ptr<const std::string> Leader::reserve_queue_slot(const std::string&
   auto reservation = std::make_shared<const std::string>(run_id);
   pending_run_ids_.push_back(reservation);
   return reservation;
+}
+
+bool Leader::is_submission_pending(const std::string& run_id) {
+  const std::scoped_lock lock(submission_mutex_);
+  return std::ranges::any_of(pending_run_ids_, [&](const auto& pending) {
+    const std::shared_ptr<const std::string> id = pending.lock();
+    return id && *id == run_id;
+  });
 }
 
 std::vector<RunStatus> Leader::list_statuses(const RunStatusRequest& request) {

@@ -3,6 +3,7 @@
 #include "cluster/leader/leader_host.h"
 #include "cluster/leader/queue/scheduler.h"
 #include "cluster/leader/records/node_table.h"
+#include "cluster/leader/replication/orphan_collector.h"
 #include "cluster/leader/replication/replicator.h"
 
 namespace orbitwarp {
@@ -39,6 +40,7 @@ class Leader {
   /// Counts the run toward `max_unfinished_runs` until the result is destroyed. Throws Error if the
   /// queue is full.
   std::shared_ptr<const std::string> reserve_queue_slot(const std::string& run_id);
+  bool is_submission_pending(const std::string& run_id);
   std::vector<RunStatus> list_statuses(const RunStatusRequest& request);
   std::vector<RunStatus> list_status_page(const RunStatusRequest& request);
   SavedOutput locate_output(const LocateOutputRequest& request);
@@ -76,6 +78,8 @@ class Leader {
   std::map<std::string, SteadyClock::time_point> join_start_times_;
   Scheduler scheduler_;
   Replicator replicator_;
+  OrphanCollector orphan_collector_{context_,
+                                    std::bind_front(&Leader::is_submission_pending, this)};
   PeriodicThread history_thread_;
 };
 

@@ -137,6 +137,8 @@ class NodeDaemon {
     server_.add_handler<ListObjectsRequest>(std::bind_front(&NodeStore::list_objects, &store_));
     server_.add_handler<ScrubObjectsRequest>(std::bind_front(&NodeStore::scrub_objects, &store_));
     server_.add_handler<RemoveObjectsRequest>(std::bind_front(&NodeStore::remove_objects, &store_));
+    server_.add_handler<ListOrphansRequest>([this](const auto&) { return store_.list_orphans(); });
+    server_.add_handler<RemoveOrphansRequest>(std::bind_front(&NodeStore::remove_orphans, &store_));
     server_.add_handler<StoreMarkerRequest>(
         [this](const auto& request) { store_.store_marker(request.record); });
     server_.add_handler<ListMarkersRequest>(
