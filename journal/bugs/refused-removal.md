@@ -7,7 +7,7 @@ After that, only the scrub repeated a refused removal.
 
 **Cause.** The leader ignored the responses.
 
-**Fix.** The next commit repeats the removal. After a generation or a deletion, the replicator repeats it every second until the record moves to the history.
+**Fix.** The next commit repeats the removal. After a generation or a deletion, the replicator repeats it every second.
 
 **Cost.** None.
 

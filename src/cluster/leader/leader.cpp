@@ -85,8 +85,11 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   if (method == CollectLogsRequest::kMethod) return collect_logs(request.body);
   if (method == SetMembershipRequest::kMethod) return set_membership(request.body);
   if (method == FindNodeRequest::kMethod) return find_node(request.body);
-  if (method == CheckLayoutRequest::kMethod)
-    return scheduler_.check_layout(request.body.get<CheckLayoutRequest>().demand);
+  if (method == CheckLayoutRequest::kMethod) {
+    const auto check = request.body.get<CheckLayoutRequest>();
+    if (check.requires_fit) scheduler_.check_demand(check.demand);
+    return scheduler_.check_layout(check.demand);
+  }
   return describe_cluster();
 }
 

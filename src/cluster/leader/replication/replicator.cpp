@@ -111,8 +111,7 @@ std::vector<std::string> Replicator::take_due_runs() {
   }
   for (auto entry = checks_.begin(); entry != checks_.end();) {
     const auto& [id, check] = *entry;
-    // For a run in the history, the scrub repeats the removal.
-    const bool has_defect = check.has_defect() || (check.has_garbage && resident_ids.contains(id));
+    const bool has_defect = check.has_defect() || check.has_garbage;
     if (check.change_count != change_count ||
         (has_defect && has_elapsed(check.time, kRecheckInterval)))
       due_ids.insert(id);
