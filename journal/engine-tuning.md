@@ -126,7 +126,7 @@ model changed; those rows compare core-ns per event.
 ## Faults found afterwards
 
 - Each pass over the packet ends adds a row for every active flow to the epoch's statistics, which went to the collector as one frame. With 1.8 million
-  flows in one process, that exceeded the inbox and failed the run. Frames now travel in parts. The rows still accumulate until the epoch ends.
+  flows in one process, that exceeded the inbox and failed the run. Frames now travel in parts. The rows of each flow are now [summed](bugs/080-estimates.md).
 - The faster [event encoder](many-machines.md) predicted the next packet id with a carry into bit 32, and the decoder without. A review found it.
 
 ## TCP

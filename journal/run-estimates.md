@@ -79,6 +79,25 @@ An advertisement of more than 744 links exceeded a control packet, and from abou
 independent advertisements per router, as in IS-IS, would have changed the saved state of every run. Fragments that are joined outside the
 declared state leave every earlier result and checkpoint as it was.
 
+## Checkpoints, terrestrial links and TCP backlogs
+
+A checkpoint took 19 bytes per queued UDP packet and 12 per TCP packet. That of `link_state` took 1% of its agents' declared state on `small.toml`, and 2% on `kuiper`.
+A plugin whose state does not compress is underestimated. A terrestrial link took 1,080 to 1,180 bytes of memory over several epochs.
+
+| one run each | measured memory, MB | estimate over measurement, before and after |
+|---|---|---|
+| `small`, UDP overload, 30 MB queues | 317 | 0.92, 1.01 |
+| `small`, 200 CUBIC flows, 30 MB queues | 146 | 0.46, 1.41 |
+| `small`, 200 NewReno flows, 10 MB queues | 212 | 0.49, 1.65 |
+| `small`, 200 NewReno flows, 0.5% loss per laser | 96 | 0.72, 1.01 |
+| the same on `starlink` | 96 | 0.53, 0.76 |
+| `small`, 225,000 terrestrial links (not fitted) | 289 | 0.11, 1.01 |
+| `starlink`, 1,000 CUBIC flows, 20 MB queues, 3 s | 207 | 1.63, 1.82 |
+| `starlink`, 1,000 BBR flows, 3 s | 242 | 1.34, 1.44 |
+| `tcp-100k`, 1 s (not fitted) | 856 | 1.04, 1.04 |
+
+Counting a row for every TCP header made the two runs of 3 s over 2.1 times too high, so those rows have a limit.
+
 ## The cost of the estimate
 
 `submit` waits for the estimate, and the fluid model took 0.74 CPU seconds of it on one thread. It followed each flow through the 36 MB route table
