@@ -8,6 +8,7 @@
 
 **Fix.** Before it writes `sweep.json`, a sweep asks the leader whether each variant that needs a submission fits. The wait turns that error into a failure.
 
-**Cost.** One request and one estimate per variant.
+**Cost.** One request and one estimate per variant. A sweep with one such variant no longer executes the others.
 
-**Tests.** `test_cluster_exit_statuses.py`.
+**Tests.** `test_cluster_exit_statuses.py`. `test_refused_run_does_not_stop_the_others` asserted the late refusal; its replacement,
+`test_failed_run_does_not_stop_the_others`, makes the same assertions for a run that is cancelled.

@@ -71,8 +71,4 @@ Statistics read_statistics_objects(const std::filesystem::path& directory,
 ObjectInfo merge_statistics_objects(const std::filesystem::path& directory,
                                     const StatisticsMerge& merge);
 
-/// Writes stats/ and run.json from the manifest and the objects of `run_directory`, which may hold
-/// any committed prefix of a run, including the empty one.
-void write_run_summary(const std::filesystem::path& run_directory, const RunInfo& info);
-
 }  // namespace orbitwarp

@@ -176,18 +176,4 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
   return files;
 }
 
-void write_run_summary(const std::filesystem::path& run_directory, const RunInfo& info) {
-  const RunReader reader(run_directory);
-  const Statistics statistics = reader.read_statistics();
-  stream_file_durably(run_directory / "run.json", [&](const ByteSink& sink) {
-    write_run_json(info, std::span(statistics.profiles).first(reader.get_epoch_count()),
-                   statistics.sum_epochs(0, reader.get_epoch_count()).packet_events, sink);
-  });
-  create_directories_durably(run_directory / kStatisticsDirectoryName);
-  // summary.json sorts last, so once it says that the run is finished, the other files are final.
-  for (const auto& [name, content] : format_statistics_files(reader, statistics)) {
-    write_file_durably(run_directory / kStatisticsDirectoryName / name, content);
-  }
-}
-
 }  // namespace orbitwarp

@@ -1,4 +1,4 @@
-// The text of the files that write_run_summary writes. docs/outputs.md describes them.
+// The text of run.json and of the files of stats/. docs/outputs.md describes them.
 #pragma once
 
 #include <array>

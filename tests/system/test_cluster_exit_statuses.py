@@ -15,13 +15,11 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@pytest.mark.xfail(reason="`sweep` does not check first that its runs fit", run=False)
 def test_sweep_with_too_many_machines_is_usage_error(cluster, tmp_path):
     options = ["--machines=9", "--cluster", cluster.file, "--output", tmp_path / "sweep"]
     assert "never fit" in run_orbitwarp("sweep", *SHORT_RUN, *options, expected_status=2).stderr
 
 
-@pytest.mark.xfail(reason="`sweep` does not check first that its runs fit", run=False)
 def test_sweep_submits_nothing_if_a_later_variant_cannot_fit(cluster, tmp_path):
     selection = ["--label=unfit", "--cluster", cluster.file]
     command = ["sweep", *SHORT_RUN, *selection, "--output", tmp_path / "sweep"]

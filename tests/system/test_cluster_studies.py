@@ -2,9 +2,10 @@
 
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from program import PROGRAM, run_orbitwarp
+from program import PROGRAM, run_orbitwarp, wait_until
 from studies import interrupt_sweep, read_summary, run_alone, run_sweep, write_scenario
 
 import orbitwarp
@@ -41,9 +42,15 @@ def test_killed_sweep_resubmits_only_the_cancelled_run(cluster_file, tmp_path):
     assert (tmp_path / "sweep/report.html").is_file()
 
 
-def test_refused_run_does_not_stop_the_others(cluster_file, tmp_path):
-    arguments = ["--vary=traffic.peer.rate_pps=1e9,4", "--cluster", cluster_file]
-    assert "1 of 2 runs failed: 01-1e9" in run_sweep(tmp_path, *arguments, expected_status=1).stderr
+def test_failed_run_does_not_stop_the_others(cluster_file, tmp_path):
+    blocker = orbitwarp.submit(write_scenario(tmp_path), cluster=cluster_file, **BLOCKING_RUN)
+    arguments = ["--vary=traffic.peer.rate_pps=3,4", "--jobs=1", "--cluster", cluster_file]
+    with ThreadPoolExecutor() as executor:
+        sweep = executor.submit(run_sweep, tmp_path, *arguments, expected_status=1)
+        (first_run,) = wait_until(lambda: list_runs(cluster_file)[1:])
+        orbitwarp.Submission(first_run["id"], cluster_file).cancel()
+        blocker.cancel()
+        assert "1 of 2 runs failed: 01-3" in sweep.result().stderr
     assert read_summary(tmp_path / "sweep/02-4-seed1")["finished"]
 
 

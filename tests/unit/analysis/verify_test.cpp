@@ -10,6 +10,7 @@
 #include "results/epoch_recorder.h"
 #include "results/run_statistics.h"
 #include "results/topology_blocks.h"
+#include "run/run_directory.h"
 #include "scenario/loader.h"
 #include "storage/object_file.h"
 
@@ -88,7 +89,7 @@ class VerifyTest : public testing::Test {
     manifest.segments = {{0, 1, digest, {write_object(kObjectDirectoryName, "trace", trace)}}};
     manifest.statistics = {write_object(kObjectDirectoryName, "statistics", statistics)};
     write_manifest(path_, manifest);
-    write_run_summary(path_, {});
+    RunDirectory(path_).write_summary({});
   }
 
   void expect_violation(const char* message) {
