@@ -72,6 +72,7 @@ void GenerationMonitor::record_report(Machine& machine, const WorkersStarted& re
 
 void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report) {
   machine.heartbeat = report;
+  machine.mode = std::max(machine.mode, report.mode);
   machine.simulated_ns = std::max(machine.simulated_ns, report.simulated_ns);
   if (report.packet_events == 0) samples_.clear();
   if (&machine == &machines_.front()) samples_.push_back(sample_progress());
@@ -81,6 +82,7 @@ void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report)
 
 void GenerationMonitor::record_report(Machine& machine, const SegmentWritten& report) {
   machine.simulated_ns = std::max(machine.simulated_ns, report.end_ns);
+  machine.mode = std::max(machine.mode, report.mode);
   machine.segment_packet_events += report.packet_events;
   if (report.end_epoch <= first_epoch_) return;
   machine.shares.push_back(report);
@@ -149,7 +151,7 @@ void GenerationMonitor::update_status(RunStatus& status) const {
   };
   if (std::ranges::any_of(machines_, is_starting) && std::ranges::none_of(machines_, is_silent))
     return;
-  status.mode = std::max(status.mode, machines_.front().heartbeat.mode);
+  status.mode = std::max(status.mode, machines_.front().mode);
   std::vector<std::string> halt_reasons;
   if (failure_) halt_reasons.push_back(failure_->message);
   for (const Machine& machine : machines_) {

@@ -53,6 +53,8 @@ class GenerationMonitor {
     Heartbeat heartbeat;
     /// Its workers have passed this time. A heartbeat can lag behind a segment.
     TimeNs simulated_ns = 0;
+    /// The greatest of its heartbeats and segments.
+    ExecutionMode mode = ExecutionMode::kPartitioned;
     /// In its segments.
     std::uint64_t segment_packet_events = 0;
     std::deque<SegmentWritten> shares;

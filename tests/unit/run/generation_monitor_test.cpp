@@ -27,6 +27,16 @@ TEST_F(GenerationMonitorTest, SegmentNeedsTheShareOfEveryMachine) {
   EXPECT_EQ(manifest.segments.front().digest, 7U);
 }
 
+TEST_F(GenerationMonitorTest, ReportsTheModeOfASegmentThatPrecedesTheHeartbeat) {
+  const SegmentWritten share{.end_epoch = 1, .end_ns = 5, .mode = ExecutionMode::kReplicated};
+  for (const std::size_t machine : {0, 1})
+    monitor_.record_reports(machine, {WorkersStarted{{1}}, share, Heartbeat()});
+  RunStatus status;
+  monitor_.update_status(status);
+  EXPECT_EQ(status.simulated_ns, 5);
+  EXPECT_EQ(status.mode, ExecutionMode::kReplicated);
+}
+
 class InconsistentShareTest : public GenerationMonitorTest,
                               public testing::WithParamInterface<SegmentWritten> {};
 
