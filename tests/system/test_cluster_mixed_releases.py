@@ -32,7 +32,7 @@ def test_node_writes_nothing_to_the_etcd_of_an_earlier_release(tmp_path):
         log_path = tmp_path / "new.log"
         command = [PROGRAM, "node", "--cluster", cluster.file, "--name=new"]
         with log_path.open("w") as log:
-            with subprocess.Popen([*command, "--data", tmp_path / "new"], stderr=log) as node:
+            with subprocess.Popen([*command, "--data", tmp_path / "new"], stdout=log) as node:
                 try:
                     wait_until(lambda: "earlier release" in log_path.read_text())
                 finally:
