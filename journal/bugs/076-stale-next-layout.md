@@ -12,3 +12,6 @@ that have room and that no waiting run of at least its priority has claimed. Run
 **Cost.** A victim may be suspended although its preemptor has started elsewhere.
 
 **Tests.** `WaitingRunLeavesANodeThatHasLostItsRoom`, `PreemptorTakesANodeThatBecomesIdleBeforeALesserPriority`.
+
+**A second attempt.** An independent model-run test of client histories showed that the preemptor still waited once any other run of its priority did. It now goes
+before its user's later runs, and ignores runs that cannot fit: `PreemptorTakesAnIdleNodeBeforeLaterAndUnfitRunsOfItsPriority`.

@@ -10,3 +10,6 @@ Ending it was rejected: `cancel` promises to keep the saved output, which would 
 **Cost.** A preempted recomputation starts again from time 0. That of a cancelled run waits while the cluster is full.
 
 **Tests.** `CancelledRecomputationYieldsItsCoresAndEndsLater`.
+
+**A second attempt.** An independent model-run test of client histories showed that a recomputation still started on the cores of a greater priority, like a run
+whose machine has failed. That of an ended run now waits: `RecomputationOfAFinishedRunWaitsForCores`.

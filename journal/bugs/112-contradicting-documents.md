@@ -19,9 +19,8 @@
 | the limits of `verify` | both statements were true: the check is coarser than the model |
 | the target of a packet | a server is one too |
 | the order of sites | it is seeded with `max_terminals_per_satellite` |
+| `get_planned_distances` | `kRevisedDistances` provides them too |
 | `time_ranges` | Python's `sweep` takes it |
-
-The comments of `SequentialHandoverScheme` (id order) and `get_planned_distances` (only `kDistances`) still omit a case.
 
 Over all 79 boundaries, without traffic, `reference.toml` replaced 40.7% of its links and `storm.toml` 91.9%. Without ground
 sites, the reference replaced none of its 24,000 lasers. Counting removals and additions would double the first share.

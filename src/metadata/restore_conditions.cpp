@@ -23,15 +23,19 @@ std::uint64_t find_served_incarnation(const MemberStates& states) {
   return newest;
 }
 
-/// A member with an old or empty disk cannot know that it is still the only one.
+/// A member with an old or empty disk cannot know that it is still the only one, and any one other
+/// node may hold the second marker of a commit. A process that has served has kept its disk.
 std::string find_missing_confirmation(const RestoreProposal& proposal) {
   const bool is_confirmed = std::ranges::any_of(proposal.reachable, [&](const auto& node) {
     return node.first != proposal.source_name && node.second.has_joined_cluster;
   });
-  if (is_confirmed || proposal.unreachable_names.empty()) return {};
+  const MemberState& source = proposal.stopped.at(proposal.source_name);
+  const bool has_served =
+      source.position.incarnation > 0 && source.leader_silence_ms <= source.uptime_ms;
+  if ((is_confirmed && has_served) || proposal.unreachable_names.empty()) return {};
   return fmt::format(
-      "no quorum; waiting for {} to confirm the members. Start them, or if they are lost for good, "
-      "run `orbitwarp cluster recover {}`",
+      "no quorum; waiting for {} to confirm the members. Start them, or if they are lost or "
+      "removed, run `orbitwarp cluster recover {}`",
       fmt::join(proposal.unreachable_names, ", "), proposal.source_name);
 }
 
@@ -89,7 +93,6 @@ std::string find_restore_obstacle(const RestoreProposal& proposal) {
                        kFailedExportAdvice);
   }
   if (proposal.is_forced) return {};
-  // With one member there are two nodes, each of which has every commit marker.
   return proposal.stopped.size() == 1 ? find_missing_confirmation(proposal)
                                       : find_lost_majority(proposal, !failed_names.empty());
 }

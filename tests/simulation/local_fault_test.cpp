@@ -140,6 +140,30 @@ TEST_F(LocalFaultTest, RunThatNeedsTwoMachinesHaltsUntilTheyCanConnect) {
   EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
 }
 
+TEST_F(LocalFaultTest, RecomputationOfAFinishedRunWaitsForCores) {
+  const std::string id = wait_for_end(cluster_, start_run(20)).id;
+  const std::string urgent_id = cluster_.call_leader(
+      SubmitRunRequest{
+          .idempotency_key = "urgent",
+          .demand = {.process_count = 8 * FakeNode::kCoreCount, .machine_count = 8},
+          .epoch_count = kLongRunEpochs,
+          .manifest = {.model_version = kModelVersion, .duration_ns = kLongRunEpochs * kSecond},
+          .tags = {.priority = 1}},
+      encode_input_bundle({}));
+  restart_nodes([&] {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      cluster_.get_machine(index).slots_per_core = 2;
+      std::erase_if(cluster_.get_machine(index).disk.objects[id],
+                    [](const auto& object) { return object.first.starts_with("00000000-"); });
+    }
+  });
+  wait_until("the loss is noticed", [&] { return cluster_.get_record(id).needs_recomputation; });
+  sleep_for(5s);
+  EXPECT_THAT(list_nodes_of(id), testing::IsEmpty());
+  cluster_.call_leader(CancelRunRequest{urgent_id});
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+}
+
 TEST_F(LocalFaultTest, CancelledRecomputationYieldsItsCoresAndEndsLater) {
   const std::string id = start_run(kLongRunEpochs, 8);
   sleep_for(60s);

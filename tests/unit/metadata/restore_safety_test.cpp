@@ -207,6 +207,22 @@ TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesFollowedThe
   EXPECT_NE(find_restore_obstacle(proposal), "");
 }
 
+TEST(RestoreConditionsTest, RestartedSoleMemberWaitsForEveryNode) {
+  RestoreProposal proposal{.member_set = {.members = {{"a"}}}, .source_name = "a"};
+  MemberState& source = proposal.stopped["a"];
+  source.leader_silence_ms = INT64_MAX;
+  proposal.reachable["b"].has_joined_cluster = true;
+  EXPECT_EQ(find_restore_obstacle(proposal), "");
+  proposal.unreachable_names = {"c"};
+  for (const std::uint64_t incarnation : {0, 1}) {
+    source.position.incarnation = incarnation;
+    EXPECT_THAT(find_restore_obstacle(proposal), testing::HasSubstr("waiting for c"));
+  }
+  // Only its etcd has exited.
+  source.leader_silence_ms = source.uptime_ms;
+  EXPECT_EQ(find_restore_obstacle(proposal), "");
+}
+
 TEST(RestoreConditionsTest, EmptyAndCorruptMembersAreNoMajority) {
   RestoreProposal proposal{.member_set = {.members = {{"a"}, {"b"}, {"c"}}}, .source_name = "c"};
   proposal.stopped = {
