@@ -249,12 +249,20 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
   const MemberAddress& self = options_.self;
   const fs::path tls_directory = options_.data_directory / kHostCredentialsDirectoryName;
   issue_host_certificate(options_.credentials_directory, self.host, tls_directory);
+  // etcd does not limit incomplete handshakes, so only authenticated clients may reach it.
+  const auto create_proxy = [&](std::uint16_t port) {
+    return std::make_unique<TlsProxy>(TlsProxySettings{
+        options_.listen_address, port, options_.credentials_directory, tls_directory});
+  };
+  proxies_ = {create_proxy(self.etcd_client_port), create_proxy(self.etcd_peer_port)};
+  const auto& [client_proxy, peer_proxy] = proxies_;
   std::vector<std::string> arguments = {
       etcd_program_,
       "--data-dir=" + get_incarnation_directory(incarnation).string(),
       "--initial-cluster-state=existing",
-      "--listen-peer-urls=" + format_url(options_.listen_address, self.etcd_peer_port),
-      "--listen-client-urls=" + format_url(options_.listen_address, self.etcd_client_port),
+      "--listen-peer-urls=" + format_url(TlsProxy::kServerAddress, peer_proxy->get_server_port()),
+      "--listen-client-urls=" +
+          format_url(TlsProxy::kServerAddress, client_proxy->get_server_port()),
       "--advertise-client-urls=" + format_url(self.host, self.etcd_client_port),
       "--heartbeat-interval=100",
       // A leader sends no heartbeat during an fsync, so this bounds the stall from its slow disk.
