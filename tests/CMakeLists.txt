@@ -9,6 +9,16 @@ add_executable(orbitwarp_failpoints EXCLUDE_FROM_ALL failpoints/failpoint.cpp)
 target_link_libraries(orbitwarp_failpoints PRIVATE orbitwarp_cli)
 add_dependencies(test_programs orbitwarp_failpoints)
 
+function(add_test_shards name shard_count)
+  foreach(shard RANGE 1 ${shard_count})
+    math(EXPR shard_index "${shard} - 1")
+    add_test(NAME ${name}_${shard} COMMAND test_${name})
+    set(environment RC_PARAMS=seed=1 GTEST_TOTAL_SHARDS=${shard_count}
+                    GTEST_SHARD_INDEX=${shard_index})
+    set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "${environment}")
+  endforeach()
+endfunction()
+
 # One GoogleTest program per directory of tests/unit.
 foreach(module IN LISTS ORBITWARP_MODULES)
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
@@ -24,8 +34,11 @@ foreach(module IN LISTS ORBITWARP_MODULES)
   if(module STREQUAL "plan" OR module STREQUAL "scenario")
     target_link_libraries(test_${module} PRIVATE orbitwarp_schemes)
   endif()
-  add_test(NAME ${module} COMMAND test_${module})
-  set_tests_properties(${module} PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
+  if(module STREQUAL "metadata")
+    add_test_shards(${module} 4)
+  else()
+    add_test_shards(${module} 1)
+  endif()
   add_dependencies(test_programs test_${module})
 endforeach()
 
@@ -34,11 +47,7 @@ file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(test_simulation EXCLUDE_FROM_ALL ${sources})
 target_include_directories(test_simulation PRIVATE .)
 target_link_libraries(test_simulation PRIVATE orbitwarp_cluster GTest::gmock_main)
-foreach(shard RANGE 3)
-  add_test(NAME simulation_${shard} COMMAND test_simulation)
-  set_tests_properties(simulation_${shard}
-                       PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
-endforeach()
+add_test_shards(simulation 4)
 add_dependencies(test_programs test_simulation)
 
 add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.cpp

@@ -9,8 +9,6 @@
 **Fix.** A commit of a draining node stores two further copies. After a change of the nodes, the replicator also checks the next commit, which
 may have chosen its targets earlier. Checking every commit during a drain was rejected: runs on other nodes could keep it from returning.
 
-Still open: a corrupt copy that a read-only disk cannot remove counts as intact.
-
 **Cost.** One more copy per commit of a draining node, and one more check per run after its first commit and after each change of the nodes. Not timed.
 
 **Test.** `OutputOfADrainingNodeHasTwoOtherCopies`.

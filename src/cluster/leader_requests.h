@@ -140,4 +140,10 @@ inline constexpr std::array<std::string_view, 10> kLeaderMethods = {
     SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod, CountDeletedRunsRequest::kMethod,
     FindNodeRequest::kMethod};
 
+/// The leader answers only once two nodes have the attachment. Even a slow, shared network
+/// transfers it faster than this, at 200 kB/s.
+inline std::chrono::milliseconds get_max_upload_duration(const RequestEnvelope& request) {
+  return std::chrono::milliseconds(request.attachment.size() / 200);
+}
+
 }  // namespace orbitwarp

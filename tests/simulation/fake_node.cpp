@@ -60,6 +60,10 @@ nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   }
   const std::string name = body.at("object").at("name");
   if (method == StoreObjectRequest::kMethod) {
+    if (name.ends_with(".bundle") && machine_.upload_duration > 0ms) {
+      ++machine_.upload_count;
+      sleep_for(machine_.upload_duration);
+    }
     wait_for_write();
     store_object(body.at("run_id"), name, attachment);
     return {};
@@ -96,7 +100,7 @@ std::optional<RunRecord> FakeNode::find_marker(const std::string& run_id) {
 NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
   constexpr std::uint64_t kTerabyte = 1ULL << 40;
   return {.etcd_pid = machine_.runs_etcd ? 1 : 0,
-          .slots = kCoreCount,
+          .slots = machine_.slots_per_core * kCoreCount,
           .cores = kCoreCount,
           .memory_bytes = kTerabyte,
           .disk_total_bytes = kTerabyte,

@@ -27,6 +27,10 @@ struct FakeMachine {
   Milliseconds write_duration = 2ms;
   /// How long a copy waits for a source that is unreachable.
   Milliseconds source_timeout = 3s;
+  /// Of each input bundle.
+  Milliseconds upload_duration = 0ms;
+  std::size_t upload_count = 0;
+  std::uint32_t slots_per_core = 1;
   bool is_disk_full = false;
   /// Requests with this method fail as they would because of a defect of the program.
   std::string failing_method;

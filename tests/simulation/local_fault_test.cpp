@@ -1,4 +1,6 @@
 // Faults of one node or link, while every node answers the leader.
+#include <random>
+
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
@@ -162,6 +164,23 @@ TEST_F(LocalFaultTest, RecomputationOfAFinishedRunWaitsForCores) {
   EXPECT_THAT(list_nodes_of(id), testing::IsEmpty());
   cluster_.call_leader(CancelRunRequest{urgent_id});
   EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+}
+
+TEST(SlowNetworkTest, LargeSubmissionIsUploadedOnceThroughAnyNode) {
+  SimulatedCluster cluster(1, 2);
+  cluster.get_machine(1).upload_duration = 25s;
+  std::minstd_rand generator(cluster.get_node_count());
+  Bytes content(5 << 20, '\0');
+  std::ranges::generate(content, [&] { return static_cast<char>(generator()); });
+  const Bytes bundle = encode_input_bundle({{"large.csv", content}});
+  for (std::size_t count = 1; count <= 6; ++count) {
+    cluster.call_leader(
+        SubmitRunRequest{.idempotency_key = std::to_string(count),
+                         .epoch_count = 1,
+                         .manifest = {.model_version = kModelVersion, .duration_ns = kSecond}},
+        bundle);
+    EXPECT_EQ(cluster.get_machine(1).upload_count, count);
+  }
 }
 
 TEST_F(LocalFaultTest, CancelledRecomputationYieldsItsCoresAndEndsLater) {

@@ -224,7 +224,8 @@ nlohmann::json SimulatedCluster::call_any_node(const RequestEnvelope& request) {
       // The real client probes a node first.
       if (find_peer(index, index) == nullptr || machines_[index].drops_connections)
         throw UnavailableError("the node is down");
-      return client.call_envelope(get_endpoint(file_.nodes[index]), request, 2 * kRequestTimeout);
+      return client.call_envelope(get_endpoint(file_.nodes[index]), request,
+                                  2 * kRequestTimeout + get_max_upload_duration(request));
     } catch (const Error& error) {
       if (!is_transient_error(error) || has_elapsed(start_time, kClientTimeout)) throw;
     }

@@ -23,7 +23,13 @@ def sum_file_sizes(directory):
     return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
 
 
-@pytest.mark.parametrize("preset", SATELLITE_COUNTS)
+@pytest.mark.parametrize(
+    "preset",
+    [
+        pytest.param(name, marks=pytest.mark.release_only) if name == "starlink-beams" else name
+        for name in SATELLITE_COUNTS
+    ],
+)
 def test_preset_runs_as_estimated(tmp_path, preset):
     run_orbitwarp("init", preset, cwd=tmp_path)
     duration_s = 1 if SATELLITE_COUNTS[preset] > 10000 else 15

@@ -58,7 +58,7 @@ class NodeCall {
     const NodeReport report = client_.call_method(DescribeNodeRequest{name}, probe_timeout);
     is_reachable_ = true;
     try {
-      return client_.call_envelope(request, 2 * kRequestTimeout);
+      return client_.call_envelope(request, 2 * kRequestTimeout + get_max_upload_duration(request));
     } catch (const UnavailableError& error) {
       throw UnavailableError("{} (etcd: {})", error.what(), report.metadata_status);
     }
@@ -106,7 +106,8 @@ nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
     calls.try_emplace(index, clients, nodes[index], request,
                       std::min(probe_timeout, 2 * kHeartbeatTimeout), end_event);
     // The delay grows, so that an overloaded cluster gets few further requests.
-    end_event.wait_for({}, hedge_delay * std::ssize(calls));
+    end_event.wait_for({},
+                       (hedge_delay + 2 * get_max_upload_duration(request)) * std::ssize(calls));
     for (auto entry = calls.begin(); entry != calls.end();) {
       const auto& [call_index, call] = *entry++;
       if (!call.has_ended()) continue;

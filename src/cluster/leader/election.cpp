@@ -263,7 +263,8 @@ nlohmann::json Election::route_request(const RequestEnvelope& request) {
   try {
     return transport_->call_envelope(
         leader->endpoint, {request.method, request.body, request.attachment, /*is_forwarded=*/true},
-        status_request.run_id ? kStatusTimeout + status_request.get_max_wait() : kRequestTimeout);
+        status_request.run_id ? kStatusTimeout + status_request.get_max_wait()
+                              : kRequestTimeout + get_max_upload_duration(request));
   } catch (const UnavailableError&) {
     if (!status_request.run_id) throw;
     return std::vector{get_status_without_leader(*status_request.run_id, *leader)};

@@ -202,7 +202,7 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
                    .priority = is_cancelled ? INT32_MIN : record.tags.priority,
                    .is_suspendable = !record.end_state && !record.needs_recomputation,
                    .is_recomputation = is_recomputation,
-                   .is_displaced = !record.is_queued() && !is_cancelled};
+                   .is_displaced = !record.is_queued() && !record.end_state};
   // What a run has already written is no longer in the free space of its nodes.
   const std::uint64_t checkpoint_bytes =
       std::min(entry.demand.disk_bytes, kCheckpointsPerCopy * entry.demand.checkpoint_bytes);
@@ -269,11 +269,11 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
   RunStatus recorded = record.get_status();
   if (!record.needs_execution()) return recorded;
   RunStatus status = get_generation_status(record);
-  if (record.needs_recomputation &&
-      (status.state == RunState::kQueued || status.state == RunState::kRunning)) {
+  if (!record.needs_recomputation) return status;
+  if (status.state == RunState::kQueued || status.state == RunState::kRunning)
     status.state = recorded.state;
+  if (status.reason != recorded.reason)
     status.reason = recorded.reason + (status.reason.empty() ? "" : "; ") + status.reason;
-  }
   return status;
 }
 

@@ -30,7 +30,7 @@ Replicator::Replicator(const LeaderContext& leader)
                            std::bind_front(&Replicator::repair_runs, this, ObjectKind::kInput)),
       output_repair_thread_("repair of output", 250ms,
                             std::bind_front(&Replicator::repair_runs, this, ObjectKind::kOutput)),
-      archive_check_thread_("check of the history", 500ms,
+      archive_check_thread_("check of the history", 100ms,
                             std::bind_front(&Replicator::check_archived_runs, this)),
       archive_repair_thread_("repair of the history", 500ms,
                              std::bind_front(&Replicator::repair_archived_runs, this)),
