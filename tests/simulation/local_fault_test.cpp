@@ -1,4 +1,6 @@
 // Faults of one node or link, while every node answers the leader.
+#include <random>
+
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
@@ -138,6 +140,47 @@ TEST_F(LocalFaultTest, RunThatNeedsTwoMachinesHaltsUntilTheyCanConnect) {
   for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
     cluster_.get_machine(index).blocks_run_ports = false;
   EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+}
+
+TEST_F(LocalFaultTest, RecomputationOfAFinishedRunWaitsForCores) {
+  const std::string id = wait_for_end(cluster_, start_run(20)).id;
+  const std::string urgent_id = cluster_.call_leader(
+      SubmitRunRequest{
+          .idempotency_key = "urgent",
+          .demand = {.process_count = 8 * FakeNode::kCoreCount, .machine_count = 8},
+          .epoch_count = kLongRunEpochs,
+          .manifest = {.model_version = kModelVersion, .duration_ns = kLongRunEpochs * kSecond},
+          .tags = {.priority = 1}},
+      encode_input_bundle({}));
+  restart_nodes([&] {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      cluster_.get_machine(index).slots_per_core = 2;
+      std::erase_if(cluster_.get_machine(index).disk.objects[id],
+                    [](const auto& object) { return object.first.starts_with("00000000-"); });
+    }
+  });
+  wait_until("the loss is noticed", [&] { return cluster_.get_record(id).needs_recomputation; });
+  sleep_for(5s);
+  EXPECT_THAT(list_nodes_of(id), testing::IsEmpty());
+  cluster_.call_leader(CancelRunRequest{urgent_id});
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+}
+
+TEST(SlowNetworkTest, LargeSubmissionIsUploadedOnceThroughAnyNode) {
+  SimulatedCluster cluster(1, 2);
+  cluster.get_machine(1).upload_duration = 25s;
+  std::minstd_rand generator(cluster.get_node_count());
+  Bytes content(5 << 20, '\0');
+  std::ranges::generate(content, [&] { return static_cast<char>(generator()); });
+  const Bytes bundle = encode_input_bundle({{"large.csv", content}});
+  for (std::size_t count = 1; count <= 6; ++count) {
+    cluster.call_leader(
+        SubmitRunRequest{.idempotency_key = std::to_string(count),
+                         .epoch_count = 1,
+                         .manifest = {.model_version = kModelVersion, .duration_ns = kSecond}},
+        bundle);
+    EXPECT_EQ(cluster.get_machine(1).upload_count, count);
+  }
 }
 
 TEST_F(LocalFaultTest, CancelledRecomputationYieldsItsCoresAndEndsLater) {
