@@ -90,7 +90,7 @@ class RouterContext {
   /// The next hop of any router in the result of plan_routes, or kNoNode. `target` is that of a
   /// packet.
   virtual NodeId get_planned_next_hop(NodeId router, NodeId target) const = 0;
-  /// Empty unless the scheme declares PlanUse::kDistances.
+  /// Empty unless the scheme declares PlanUse::kDistances or PlanUse::kRevisedDistances.
   virtual TargetDistances get_planned_distances(NodeId target) const = 0;
   /// True if the planned next hops lead from `router` to `target`, and no router before `target` is
   /// among `avoided_routers`.

@@ -92,7 +92,7 @@ class HandoverScheme : public HandoverSchemeBase {
                                  SiteSelection& selection) const = 0;
 };
 
-/// A scheme whose sites choose in id order. Each choice may change the state that later ones read.
+/// Sites choose in turn: by id, or in seeded order with handover.max_terminals_per_satellite.
 class SequentialHandoverScheme : public HandoverSchemeBase {
  public:
   virtual void choose_satellites(const HandoverContext& context, SiteSelection& selection) = 0;

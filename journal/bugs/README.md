@@ -41,6 +41,7 @@ The README lists those that are still open.
 - [`compare` mixed two simulated times](035-stale-statistics.md)
 - [`compare`, `explain` and `run DIR` used corrupt inputs](036-corrupt-inputs.md)
 - [A sweep adopted a foreign run, and `compare` omitted runs](037-foreign-and-omitted-runs.md)
+- [`explain` attributed drops to the wrong failure, to none, or to the wrong transmitter](038-explain-attribution.md)
 - [`plugin test` passed agents that were not deterministic or lost state](039-plugin-test-blind-spots.md)
 - [The report drew a route that no packet takes](040-dashed-path.md)
 - [mesh left a satellite isolated that it could join](041-mesh-isolated-satellite.md)
@@ -50,9 +51,14 @@ The README lists those that are still open.
 - [Numeric options were read as octal, or as 0 when empty](045-octal-and-empty-numbers.md)
 - [The sticky column covered leading digits](046-sticky-column.md)
 - [TCP misses the tolerance of its validation in two cases (open)](047-tcp-against-linux.md)
+- [`verify` rejected intact runs and accepted a changed format version](048-verify-false-verdicts.md)
 - [Reading `np_random` discarded the configured seed](049-np-random-seed.md)
 - [One node with a bad disk attracted every run, and failed or halted it](060-local-faults.md)
+- [Copies and uploads filled disks until `delete` no longer worked](061-full-disks.md)
+- [Connections without credentials ended a node, locked clients out or restarted a run](062-connections-without-credentials.md)
 - [A long exception message blocked the scheduler](063-long-failure-reason.md)
+- [A plugin's `printf` filled every disk](063-unbounded-run-log.md)
+- [A leader whose disk hung, or that nobody could connect to, kept its term](064-leader-keeps-term.md)
 - [A partial or one-way partition failed a run, or restarted it without end](065-partial-partitions.md)
 - [A disk error on the first node failed every command](066-disk-error-on-first-node.md)
 - [A new leader retried an outdated marker without end](067-marker-adoption-hangs.md)
@@ -62,11 +68,14 @@ The README lists those that are still open.
 - [A run failed at a checkpoint once a site had 48 MiB of state](071-large-snapshots.md)
 - [A run with many epochs hung while it computed stats/](072-index-cache.md)
 - [A run failed if one machine loaded the scenario later than another](073-slow-start.md)
+- [Time ranges started copies until healthy nodes seemed down](074-unbounded-range-copies.md)
 - [A frozen worker, or one that exited with status 0, left its run `running`](075-frozen-worker.md)
 - [A waiting run stayed bound to one node](076-stale-next-layout.md)
+- [A link of 1 µs between two machines stalled a run](077-lookahead-collapse.md)
 - [Python hung if its standard error was not writable](078-python-broken-stderr.md)
 - [A plugin that always crashed restarted once per epoch](079-crash-restart-count.md)
 - [`throw "text"` in a plugin aborted the program](079-plugin-exception-types.md)
+- [Disk and memory estimates were far too low](080-estimates.md)
 - [`run` failed in a directory whose name is not UTF-8](081-path-not-utf8.md)
 - [Starved etcd members made `status` fail and changed the leader](082-starved-etcd.md)
 - [New addresses ended the quorum, and a second process took a node's name](083-addresses-and-duplicate-names.md)
@@ -81,20 +90,47 @@ The README lists those that are still open.
 - [A plugin's standard output corrupted the results of commands](105-plugin-standard-output.md)
 - [One unusual TLE refused the whole catalog](106-unusual-tle.md)
 - [Settings without an effect gave no warning, and two forms of `--set` were refused](107-settings-without-effect.md)
+- [Two exit statuses were swapped](108-exit-statuses.md)
 - [The Python package raised undocumented exception types](108-python-error-types.md)
 - [A temporary file stayed in `stats/`](109-temporary-file-in-stats.md)
 - [A report had 39 MB, and three faults in its charts](110-report-size-and-charts.md)
 - [pandas 3 and setuptools 84 changed results or warned](111-newer-python-packages.md)
 - [Documents contradicted the program](112-contradicting-documents.md)
 - [Two of three nodes do not restart a cluster by themselves](113-restart-needs-three-members.md)
+- [Three checks could pass without checking](114-weak-tests.md)
+- [The timestamps of a ping flow's capture decreased](115-pcap-order.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
+- [Commits stall without a fault on a saturated network](commit-stalls.md)
+- [`compare` failed on an earlier run without `objects/`](compare-without-objects.md)
 - [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
+- [The names `=x` and `'=x` had the same CSV field](csv-apostrophe.md)
+- [A category in an unread first column was refused as a summary row](csv-false-summary-row.md)
+- [A title was taken for the CSV header, and an imported name for a summary row](csv-title-as-header.md)
 - [A confirmed deletion was on one disk only](deletion-on-one-disk.md)
+- [A deleted run returned from a copy of the history that had diverged](diverged-history.md)
+- [`cluster drain` waited for a gap in a sweep](drain-starves-under-sweep.md)
+- [Different runs of 0.2.0 were one variant](duplicate-table-labels.md)
+- [An episode replaced the working directory](episode-replaces-working-directory.md)
+- [A fenced writer still wrote `stats/`, and a fenced sweep continued](fenced-writer-continues.md)
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
 - [A follower reported an earlier time from a restored etcd](follower-trusts-restored-etcd.md)
+- [A transfer lacked its last `tcp` row](last-tcp-row.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
+- [`status` reported a replicated run as partitioned at its start](mode-lags-simulated-time.md)
+- [A new node of another release stopped the cluster](node-of-another-release.md)
+- [A list of only commas took the next argument, and `--json=false` printed JSON](option-values.md)
+- [A failed submission left inputs that no command removed](orphaned-inputs.md)
+- [`plugin test` named a packet instead of the link that differed](plugin-test-queued-hop.md)
+- [Python returned the statistics of an earlier stop](python-stale-statistics.md)
 - [One node's error in a recomputation made a finished run lost for good](recomputation-error-is-permanent.md)
+- [`cluster recover` dropped running nodes that the survivor did not know](recover-forgets-nodes.md)
+- [A refused removal was not repeated](refused-removal.md)
 - [A removal dropped healthy etcd members, or waited for a dead successor](removal-chooses-wrong-members.md)
+- [`cluster remove` and the history waited for each other](remove-waits-for-history.md)
 - [`replace-credentials` could leave no key, or one that the nodes cannot read](replaced-credentials-unreadable.md)
 - [Short terms of the leader never scrubbed the oldest runs](scrub-restarts-with-newest-run.md)
+- [One empty disk lost a run if three nodes had one etcd member](sole-member-confirmation.md)
+- [`cluster remove` waited for a successor that could not run etcd](successor-fails-to-join.md)
+- [Stored runs with TCP or `mesh` could not be resumed or recomputed](unaffected-runs-refused.md)
+- [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)
