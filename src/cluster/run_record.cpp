@@ -16,6 +16,8 @@ RunRecord decode_run_record(std::string_view text) {
     stored.insert(defaults.begin(), defaults.end());
     stored["demand"].insert(defaults["demand"].begin(), defaults["demand"].end());
   }
+  // This member is optional in version 4.
+  stored["demand"].emplace("checkpoint_bytes", 0);
   return stored;
 }
 
