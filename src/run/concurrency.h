@@ -110,8 +110,10 @@ class TaskGroup {
  private:
   struct Task {
     explicit Task(std::function<void()> body)
-        : thread([this, body = std::move(body)](const std::stop_token&) {
+        : thread([this, body = std::move(body)](const std::stop_token&) mutable {
             body();
+            // start_task joins with the mutex held, and the destructor of a capture may wait.
+            body = nullptr;
             has_ended = true;
           }) {}
     std::atomic<bool> has_ended = false;

@@ -69,13 +69,14 @@ TEST_F(NodeRefusalTest, MarkerWithoutTheStoredEndStateIsRefused) {
   EXPECT_THROW(store_.get_markers().store_marker(restarted), Error);
 }
 
-TEST_F(NodeRefusalTest, BatchWithAUsedNumberAndOtherRecordsIsNotAcknowledged) {
+TEST_F(NodeRefusalTest, BatchWithAUsedNumberAndOtherRecordsIsStored) {
   store_.store_history({0, 1, {record_}});
   EXPECT_NO_THROW(store_.store_history({0, 1, {record_}}));
   RunRecord other = record_;
   other.id = "other";
   store_.get_markers().store_marker(other);
-  EXPECT_THROW(store_.store_history({0, 1, {other}}), UnavailableError);
+  store_.store_history({0, 1, {other}});
+  EXPECT_EQ(store_.get_history().query_records({1, {record_.id, other.id}}).size(), 2U);
   EXPECT_TRUE(store_.get_markers().find_marker(other.id).has_value());
 }
 
