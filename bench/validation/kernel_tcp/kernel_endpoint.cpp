@@ -42,11 +42,19 @@ std::size_t check_transfer(ssize_t result, std::string_view operation) {
   return result < 0 && errno == EAGAIN ? 0 : check_result(result, operation);
 }
 
+/// In the calling thread's network namespace. The scenario's receive window is unlimited, whereas
+/// a buffer that grows from the default of 128 KiB limits the first loss recovery.
+void enlarge_receive_buffers() {
+  const FileDescriptor file = open_file("/proc/sys/net/ipv4/tcp_rmem", O_WRONLY);
+  write_all(file.get(), "4096 33554432 33554432", "tcp_rmem");
+}
+
 }  // namespace
 
 KernelEndpoint::KernelEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
     : direction_(direction) {
   check_result(unshare(CLONE_NEWNET), "creating a network namespace, which needs root");
+  enlarge_receive_buffers();
   counter_file_ = open_file("/proc/thread-self/net/netstat", O_RDONLY);
   socket_ = FileDescriptor(check_result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"));
   // Segments then have the same payload as in the model.

@@ -11,8 +11,9 @@
 
 namespace orbitwarp {
 
-/// One end of an unlimited transfer in the running kernel's TCP, with default settings. It lives in
-/// a network namespace of its own, whose only device is a TUN device.
+/// One end of an unlimited transfer in the running kernel's TCP, with default settings apart from
+/// the receive buffer. It lives in a network namespace of its own, whose only device is a TUN
+/// device.
 class KernelEndpoint {
  public:
   struct Packet {
