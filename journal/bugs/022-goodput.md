@@ -33,7 +33,7 @@ the epoch, which can exceed the link by the change of the bytes in flight.
 A first repair required that some transmitter was busy for long enough, which any other traffic satisfied. `common_link.cpp` now looks for the link itself: by its counters it
 sent the bytes, and every flow has a path through it, over links that sent bytes, within the flow's delay. It reads the links again only if a rate lies between the two bounds.
 
-**Open.** A link still passes if other traffic fills it and a whole path through it is no longer than the flow's own, as under `min_hop`. Counters do not say whose bytes they count.
+**Open.** A link still passes if other traffic fills it and a whole path through it is no longer than the flow's delay, as under `min_hop` or behind a long queue. Counters do not say whose bytes they count.
 Counting by table would cost every hop a lookup, and the hop trace is a sample, on which no statistic may depend. `test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path` is expected to fail.
 
 **Cost.** Statistics objects and `stats/` have version 4. A flow's statistics grow from 144 to 160 bytes. A delivery after `stop_s` and a segment behind a gap

@@ -34,7 +34,7 @@ struct Candidate {
   std::optional<Epoch> last_epoch;
 };
 
-/// By node: the least delay from any of `origins`. The last vertex of `graph` is no node.
+/// By vertex: the least delay from any of `origins`. The last vertex of `graph` is no node.
 std::vector<double> compute_delays_ns(DelayGraph& graph, const std::set<NodeId>& origins) {
   std::vector<double> delays_ns(boost::num_vertices(graph));
   const std::size_t root = delays_ns.size() - 1;
@@ -56,11 +56,10 @@ class CommonLinkSearch {
  public:
   CommonLinkSearch(const RunReader& reader, const CommonLinkQuery& query)
       : catalog_(reader.get_catalog()), query_(query) {
-    // A terminal forwards no packets.
     std::vector<bool> is_usable(catalog_.get_router_count(), true);
     is_usable.resize(catalog_.get_node_count());
-    for (const auto& [flow, delay_ns] : query.flows)
-      is_usable[catalog_.flows[flow].source] = is_usable[catalog_.flows[flow].destination] = true;
+    for (const CommonLinkQuery::FlowDelay& flow : query.flows)
+      is_usable[flow.source] = is_usable[flow.destination] = true;
     const Epoch end_epoch =
         std::min<TimeNs>(query.end_ns / catalog_.epoch_ns + 1, reader.get_epoch_count());
     for (Epoch epoch = query.start_ns / catalog_.epoch_ns; epoch < end_epoch; ++epoch) {
@@ -94,6 +93,11 @@ class CommonLinkSearch {
   }
 
  private:
+  /// A terminal forwards no packets, so it receives them at a second vertex.
+  NodeId get_receiving_vertex(NodeId node) const {
+    return node < catalog_.get_router_count() ? node : node + catalog_.terminals.sites.size();
+  }
+
   double bound_delay_ns(Epoch epoch, NodeId sender, NodeId receiver) const {
     if (std::min(sender, receiver) >= catalog_.get_satellite_count())
       return catalog_.find_terrestrial_link(sender, receiver)->delay_ns;
@@ -107,7 +111,9 @@ class CommonLinkSearch {
   void add_link(Epoch epoch, NodeId sender, NodeId receiver, CellId cell, std::uint64_t bytes) {
     if (bytes == 0) return;
     const double delay_ns = bound_delay_ns(epoch, sender, receiver);
-    double& min_delay_ns = link_delays_ns_.try_emplace({sender, receiver}, delay_ns).first->second;
+    double& min_delay_ns =
+        link_delays_ns_.try_emplace({sender, get_receiving_vertex(receiver)}, delay_ns)
+            .first->second;
     min_delay_ns = std::min(min_delay_ns, delay_ns);
     const std::int64_t rate_bps =
         get_link_parameters(catalog_, find_link_class(catalog_, sender, receiver)).rate_bps;
@@ -117,7 +123,7 @@ class CommonLinkSearch {
       candidate.rate_bps = rate_bps;
       candidate.bytes += bytes;
       candidate.senders.insert(sender);
-      candidate.receivers.insert(receiver);
+      candidate.receivers.insert(get_receiving_vertex(receiver));
       candidate.delay_ns = std::min(candidate.delay_ns, delay_ns);
       if (!is_shared && std::exchange(candidate.last_epoch, epoch) == epoch)
         candidate.has_parallel_links = true;
@@ -130,38 +136,25 @@ class CommonLinkSearch {
     if (receiver >= catalog_.get_router_count()) add_to_candidate({sender, kNoNode, cell}, true);
   }
 
-  /// The sources and destinations of the measured packets. Those of ping have both directions.
-  std::vector<std::pair<NodeId, NodeId>> list_directions(FlowId id) const {
-    const Flow& flow = catalog_.flows[id];
-    std::vector directions = {std::pair(flow.source, flow.destination)};
-    if (catalog_.traffic[flow.table].protocol == Protocol::kPing)
-      directions.emplace_back(flow.destination, flow.source);
-    return directions;
-  }
-
   /// A flow without a path through `candidate`, or null.
   const CommonLinkQuery::FlowDelay* find_excluding_flow(const Candidate& candidate) {
     const std::vector before_ns = compute_delays_ns(reverse_graph_, candidate.senders);
     const std::vector after_ns = compute_delays_ns(forward_graph_, candidate.receivers);
     for (const CommonLinkQuery::FlowDelay& flow : query_.flows) {
-      const auto has_path = [&](std::pair<NodeId, NodeId> ends) {
-        return before_ns[ends.first] + candidate.delay_ns + after_ns[ends.second] <= flow.delay_ns;
-      };
-      if (std::ranges::none_of(list_directions(flow.flow), has_path)) return &flow;
+      if (candidate.senders.contains(flow.destination) ||
+          before_ns[flow.source] + candidate.delay_ns +
+                  after_ns[get_receiving_vertex(flow.destination)] >
+              flow.delay_ns)
+        return &flow;
     }
     return nullptr;
   }
 
   void erase_excluded_candidates(const CommonLinkQuery::FlowDelay& flow,
                                  std::vector<const Candidate*>& candidates) {
-    std::set<NodeId> sources;
-    std::set<NodeId> destinations;
-    for (const auto& [source, destination] : list_directions(flow.flow)) {
-      sources.insert(source);
-      destinations.insert(destination);
-    }
-    const std::vector before_ns = compute_delays_ns(forward_graph_, sources);
-    const std::vector after_ns = compute_delays_ns(reverse_graph_, destinations);
+    const std::vector before_ns = compute_delays_ns(forward_graph_, {flow.source});
+    const std::vector after_ns =
+        compute_delays_ns(reverse_graph_, {get_receiving_vertex(flow.destination)});
     std::erase_if(candidates, [&](const Candidate* candidate) {
       return find_min_delay_ns(before_ns, candidate->senders) + candidate->delay_ns +
                  find_min_delay_ns(after_ns, candidate->receivers) >
@@ -175,8 +168,8 @@ class CommonLinkSearch {
   /// By sender and receiver.
   std::map<std::pair<NodeId, NodeId>, double> link_delays_ns_;
   std::map<CandidateKey, Candidate> candidates_;
-  DelayGraph forward_graph_{catalog_.get_node_count() + 1};
-  DelayGraph reverse_graph_{catalog_.get_node_count() + 1};
+  DelayGraph forward_graph_{catalog_.get_node_count() + catalog_.terminals.sites.size() + 1};
+  DelayGraph reverse_graph_{catalog_.get_node_count() + catalog_.terminals.sites.size() + 1};
 };
 
 }  // namespace

@@ -11,9 +11,11 @@ namespace orbitwarp {
 class RunReader;
 
 struct CommonLinkQuery {
+  /// One direction of a flow.
   struct FlowDelay {
-    FlowId flow = 0;
-    /// At least one of the flow's packets took no longer.
+    NodeId source = 0;
+    NodeId destination = 0;
+    /// At least one of its packets took no longer.
     TimeNs delay_ns = 0;
   };
 

@@ -43,10 +43,13 @@ void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, 
     if (bytes == 0) continue;
     measured_bytes += bytes;
     all_bytes += statistics.flows[id].get_goodput_bytes(table.protocol);
-    // The fastest packet of a TCP flow can be a SYN or a duplicate, which is no goodput.
-    const DurationSummary& delay = statistics.flows[id].delay;
-    flows.push_back(
-        {id, static_cast<TimeNs>(table.protocol == Protocol::kTcp ? delay.max_ns : delay.min_ns)});
+    // The fastest packet of TCP can be a SYN or a duplicate, and that of ping has one direction.
+    const FlowStatistics& row = statistics.flows[id];
+    const TimeNs delay_ns = table.protocol == Protocol::kUdp ? row.delay.min_ns : row.delay.max_ns;
+    if (row.packets_delivered[0] > row.unmeasured_deliveries[0])
+      flows.push_back({flow.source, flow.destination, delay_ns});
+    if (is_ping && row.packets_delivered[1] > row.unmeasured_deliveries[1])
+      flows.push_back({flow.destination, flow.source, delay_ns});
   }
 
   const TableStatistics& totals = statistics.tables[index];

@@ -233,3 +233,20 @@ def test_goodput_does_not_depend_on_busy_lasers_that_only_some_flows_cross(tmp_p
         for traffic in ([burst], [burst, other])
     ]
     assert goodputs_bps[1] == goodputs_bps[0] > 5e6
+
+
+def test_goodput_of_requests_and_replies_can_exceed_one_uplink(tmp_path):
+    probe = {"name": "probe", "protocol": "ping", "pattern": "to_gateway", "flows": 1}
+    probe["packet_bytes"] = 1200
+    settings = {
+        "duration_s": 4,
+        "epoch_s": 1,
+        "shells": [SHELL],
+        "gateways": {"count": SITE_COUNT, "min_elevation_deg": 10},
+        "terminals": {"count": 1, "uplink_mbps": 1, "queue_bytes": 10**7, "min_elevation_deg": 10},
+        "traffic": [
+            probe | {"rate_pps": 2000, "stop_s": 0.001, "arrivals": "periodic"},
+            {"name": "other", "pattern": "to_gateway", "flows": 1, "rate_pps": 500, "start_s": 0.5},
+        ],
+    }
+    assert run_scenario(tmp_path / "run", settings)["traffic"][0]["goodput_bps"] > 1e6
