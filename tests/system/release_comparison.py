@@ -27,6 +27,10 @@ def avoid_model_changes(settings):
     for table, key in ((handover, "scheme"), (settings["gateways"], "handover")):
         if table.get(key) in CHANGED_HANDOVER_SCHEMES:
             table[key] = "nearest"
+    if settings["routing"]["scheme"] == "load_aware":
+        del settings["gateways"]["rate_by_elevation"][1:]
+    if "servers" in settings and settings["gateways"].get("handover") == "least_loaded":
+        settings["gateways"]["handover"] = "nearest"
     if handover.get("max_terminals_per_satellite"):
         settings["terminals"].pop("antennas", None)
 
