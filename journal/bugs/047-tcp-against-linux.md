@@ -1,10 +1,43 @@
-# TCP misses the tolerance of its validation in two cases (open)
+# TCP missed the tolerance of its validation in two cases (one is open)
 
 **Found by** the validation against Linux.
 
-**Symptom.** CUBIC with random handovers has 31.3 Mbit/s, 14.7% above the 27.3 measured with Linux on a busy machine. BBR with `least_loaded` and two-way traffic is 10.9% below.
+**Symptom.** CUBIC with random handovers was 14.7% above Linux. BBR with `least_loaded` and two-way traffic was 10.9% below.
 
-**State.** No fix was attempted, and the cause is unknown. The kernel's flows run in real time, and no quiet machine was available to repeat them.
-The fix of [the timestamps](043-tcp-timestamps.md) leaves the first figure unchanged.
+The figures are Mbit/s per flow, as the mean and the standard deviation over runs of all six pairs. Linux 6.18 ran on an idle machine.
 
-**Tests.** `test_cubic_with_random_handovers_agrees_with_linux` is expected to fail.
+## CUBIC: the two sides had different receive windows
+
+**Cause.** Traces of the window at every ACK agree until the first recovery. Linux's receive window has then grown to only about 970 segments, and blocks new data.
+In about a third of the traced connections a second reduction follows at once, and handovers keep the window at that level. The scenario's window is unlimited.
+
+| side | runs | goodput |
+|---|---|---|
+| Linux, default buffer | 8 | 29.03 ± 1.15 |
+| Linux, 32 MiB from the start | 8 | 31.17 ± 0.49 |
+| OrbitWarp | 20 seeds | 31.51 ± 1.50 |
+
+**Fix.** The relay gives Linux the large buffer, and all 72 cases were measured again, once. The model is unchanged, and still has no growing buffer.
+
+## BBR: open
+
+Linux has 11.24 ± 0.04. The validation's seed gives 9.96, and 20 seeds give 10.51 ± 0.34. The reverse flow's ACKs cross a full queue, and about half are dropped on both sides.
+In one trace that share varies from 0 to 99% per quarter second in the model, and far less in Linux. The model's flow retransmits twice as much, and can spend
+tens of seconds in repeated timeouts. These differences from Linux 6.12's source were tried, and none was kept:
+
+| experiment | goodput |
+|---|---|
+| pacing in bursts of the send quantum | 10.63 ± 0.13 |
+| pacing credit after a late transmission | 10.65 ± 0.21 |
+| both, and deferring until a quantum fits the window | 10.54 ± 0.21 |
+| Linux's maximum filter of three samples | 10.56 ± 0.21 |
+| an application-limited sample resets the policer's interval | 10.61 ± 0.22 |
+| all of these | 10.49 ± 0.26 |
+| Linux, with a relay that never sleeps | 11.17 ± 0.03 |
+| a send jitter of 0.5 ms | 10.80 ± 0.19 |
+| a send jitter of 1 ms | 11.01 ± 0.06 |
+
+Only the jitter closes the gap. That suggests a phase effect between two links of equal rate, whose packets take 0.38 ms. What breaks that phase in Linux is unknown,
+and a larger default would be a fitted constant. The shares of single flows and the counts of timeouts still differ too.
+
+**Tests.** `test_goodput_agrees_with_linux`. Its BBR case is expected to fail.

@@ -9,23 +9,30 @@ from program import REPOSITORY
 
 import orbitwarp
 
-# From docs/validation.md. It was measured on a busy machine.
-LINUX_GOODPUT_MBPS = 27.30
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="with random handovers, CUBIC's goodput is more than 10% above that measured with Linux",
+BBR_MISMATCH = pytest.mark.xfail(
+    reason="with data in both directions, BBR's goodput can be more than 10% below that of Linux",
     raises=AssertionError,
     strict=True,
 )
-def test_cubic_with_random_handovers_agrees_with_linux(tmp_path, monkeypatch):
+
+
+# The rates are those of docs/validation.md.
+@pytest.mark.release_only
+@pytest.mark.parametrize(
+    "case, linux_mbps",
+    [
+        (("random", "cubic", "alone"), 32.78),
+        pytest.param(("least_loaded", "bbr", "two_way"), 11.26, marks=BBR_MISMATCH),
+    ],
+)
+def test_goodput_agrees_with_linux(tmp_path, monkeypatch, case, linux_mbps):
     monkeypatch.syspath_prepend(REPOSITORY / "bench/validation")
     validation = importlib.import_module("validate_linux_tcp")
     scenarios = validation.write_scenarios(
         Namespace(constellation="walker", output=tmp_path),
-        validation.Case("random", "cubic", "alone"),
+        validation.Case(*case),
     )
     runs = [orbitwarp.run(path, path.with_suffix(""), processes=1) for path in scenarios]
-    goodput_mbps = mean(run.read_summary()["total"]["goodput_bps"] for run in runs) / 1e6
-    assert goodput_mbps == pytest.approx(LINUX_GOODPUT_MBPS, rel=validation.TOLERANCE)
+    totals = [run.read_summary()["total"] for run in runs]
+    goodput_mbps = mean(total["goodput_bps"] / total["flows"] for total in totals) / 1e6
+    assert goodput_mbps == pytest.approx(linux_mbps, rel=validation.TOLERANCE)
