@@ -30,6 +30,8 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::list_objects);
   add_handler(&FakeNode::copy_objects);
   add_handler(&FakeNode::remove_objects);
+  add_handler(&FakeNode::list_orphans);
+  add_handler(&FakeNode::remove_orphans);
   add_handler(&FakeNode::store_marker);
   add_handler(&FakeNode::probe_disk);
   add_handler(&FakeNode::list_markers);
@@ -58,6 +60,10 @@ nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   }
   const std::string name = body.at("object").at("name");
   if (method == StoreObjectRequest::kMethod) {
+    if (name.ends_with(".bundle") && machine_.upload_duration > 0ms) {
+      ++machine_.upload_count;
+      sleep_for(machine_.upload_duration);
+    }
     wait_for_write();
     store_object(body.at("run_id"), name, attachment);
     return {};
@@ -75,6 +81,7 @@ void FakeNode::wait_for_write() {
 }
 
 void FakeNode::store_object(const std::string& run_id, const std::string& name, ByteView content) {
+  orphans_.run_ids.erase(run_id);
   disk_.objects[run_id][name] = content;
   checker_.record_copy(machine_.name, run_id, name, content);
 }
@@ -93,7 +100,7 @@ std::optional<RunRecord> FakeNode::find_marker(const std::string& run_id) {
 NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
   constexpr std::uint64_t kTerabyte = 1ULL << 40;
   return {.etcd_pid = machine_.runs_etcd ? 1 : 0,
-          .slots = kCoreCount,
+          .slots = machine_.slots_per_core * kCoreCount,
           .cores = kCoreCount,
           .memory_bytes = kTerabyte,
           .disk_total_bytes = kTerabyte,
@@ -154,6 +161,25 @@ EmptyMessage FakeNode::remove_objects(const RemoveObjectsRequest& request) {
   }
   check_removal(find_marker(request.run_id), request);
   std::erase_if(disk_.objects[request.run_id], is_selected);
+  return {};
+}
+
+OrphanListing FakeNode::list_orphans(const ListOrphansRequest&) {
+  orphans_ = {std::max(orphans_.token, store_version_) + 1};
+  for (const auto& [id, objects] : disk_.objects) {
+    if (!objects.empty() && has_only_inputs(list_objects({id}))) orphans_.run_ids.insert(id);
+  }
+  return orphans_;
+}
+
+EmptyMessage FakeNode::remove_orphans(const RemoveOrphansRequest& request) {
+  for (const std::string& id : request.orphans.run_ids) {
+    if (request.orphans.token != orphans_.token || !orphans_.run_ids.contains(id) ||
+        !has_only_inputs(list_objects({id})))
+      continue;
+    for (const auto& [name, content] : std::exchange(disk_.objects[id], {}))
+      checker_.check_removal(id, name);
+  }
   return {};
 }
 
