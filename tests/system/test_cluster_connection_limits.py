@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import re
 import resource
 import select
 import socket
 import ssl
+from pathlib import Path
 
 import pytest
 from loopback_cluster import LONG_RUN, LoopbackCluster
@@ -55,6 +57,12 @@ def list_node_pids(cluster):
     return [(node["pid"], node["etcd_pid"]) for node in cluster.get_cluster_status()["nodes"]]
 
 
+def check_etcd_answers(cluster, port, timeout_s=30):
+    with open_connection(port, cluster.directory, timeout_s) as connection:
+        connection.sendall(b"GET /version HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200")
+
+
 @pytest.mark.parametrize("port_offset", [*PORT_OFFSETS, "run"])
 def test_incomplete_handshakes_disturb_no_client_node_or_run(cluster, port_offset):
     run_id = cluster.submit_run(*LONG_RUN, "--machines=2")
@@ -67,14 +75,24 @@ def test_incomplete_handshakes_disturb_no_client_node_or_run(cluster, port_offse
     for payload in (b"", create_client_hello()):
         with hold_connections(port, payload):
             if port_offset in PORT_OFFSETS[1:]:
-                with open_connection(port, cluster.directory) as connection:
-                    connection.sendall(b"GET /version HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
-                    assert connection.recv(4096).startswith(b"HTTP/1.1 200")
+                check_etcd_answers(cluster, port)
             for _ in range(2):
                 cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["committed_ns"])
             assert len(os.listdir(f"/proc/{node_pids[0][0]}/task")) < 150
     assert cluster.get_run_status(run_id)["restarts"] == 0
     assert list_node_pids(cluster) == node_pids
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(
+    reason="a program on a member's own machine can use up etcd's connections through loopback",
+    raises=TimeoutError,
+)
+def test_etcd_answers_despite_idle_connections_to_its_loopback_port(cluster):
+    command_line = Path(f"/proc/{list_node_pids(cluster)[0][1]}/cmdline").read_text()
+    port = int(re.search(r"--listen-client-urls=https://127.0.0.1:(\d+)", command_line)[1])
+    with hold_connections(port, b""):
+        check_etcd_answers(cluster, cluster.get_node_port(0) + 1, timeout_s=5)
 
 
 def test_slow_handshake_is_closed(tmp_path):

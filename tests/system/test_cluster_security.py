@@ -20,14 +20,14 @@ def cluster(tmp_path_factory):
         yield started_cluster
 
 
-def open_connection(port, cluster_directory):
+def open_connection(port, cluster_directory, timeout_s=30):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     if cluster_directory:
         credentials = cluster_directory / "credentials"
         context.load_cert_chain(credentials / "certificate.pem", credentials / "private-key.pem")
-    return context.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=30))
+    return context.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout_s))
 
 
 def exchange_bytes(cluster, request):
