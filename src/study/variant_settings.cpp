@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <set>
+#include <utility>
 
 #include "scenario/link_classes.h"
 #include "scenario/loader.h"
@@ -32,19 +33,23 @@ void name_replay_by_policy(Settings& settings, const std::string& kind) {
 /// Keeps the action files of a policy if two runs differ in nothing else, not even in their seed.
 void erase_policy_actions(std::span<RunMetrics> runs, const std::string& kind) {
   const std::string key = kind + ".replay.actions";
+  const auto has_policy = [&](const RunMetrics& run) {
+    const auto scheme = run.settings.find(kind + ".scheme");
+    return scheme != run.settings.end() && scheme->second.starts_with(kPolicyPrefix);
+  };
   std::map<std::pair<std::uint64_t, Settings>, std::string> first_actions;
   std::set<std::string> ambiguous_schemes;
   for (const RunMetrics& run : runs) {
+    if (!has_policy(run)) continue;
     Settings settings = run.settings;
-    const std::string actions = settings.extract(key).mapped();
+    const std::string actions = std::exchange(settings[key], "");
     if (first_actions.try_emplace({run.seed, std::move(settings)}, actions).first->second !=
         actions)
       ambiguous_schemes.insert(run.settings.at(kind + ".scheme"));
   }
   for (RunMetrics& run : runs) {
-    const std::string& scheme = run.settings.at(kind + ".scheme");
-    if (scheme.starts_with(kPolicyPrefix) && !ambiguous_schemes.contains(scheme))
-      run.settings.at(key).clear();
+    if (has_policy(run) && !ambiguous_schemes.contains(run.settings.at(kind + ".scheme")))
+      run.settings[key].clear();
   }
 }
 
