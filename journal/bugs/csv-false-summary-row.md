@@ -1,15 +1,12 @@
-# A category in an unread first column was refused as a summary row
+# A category `Average`, or a title that names columns, makes a CSV file be refused
 
-**Found by** an independent model-run test of the CSV fixes.
+**Found by** independent model-run tests of the CSV fixes and of the clients.
 
-**Symptom.** `demand,lat,lon` with a row `Average,41.9,12.5` was refused, and `lat,lon,demand` accepted.
+**Symptom.** A file without names is refused if its unread first column has the value `Average`. So is one with the title `Sites with name, latitude, longitude`.
 
-**Cause.** Any unread first field counted as the label of its row.
+**Attempts that failed.** One took such a row for a summary only if its numbers were the statistic of the other rows. The other let a later line replace a header that had no valid row below it.
+An independent model-run test of those fixes showed that the first turned group averages into gateways, and that the second dropped invalid rows above a repeated header.
 
-**Fix.** There, `Average`, `Avg`, `Minimum` and `Maximum` mark a summary only if all rows with that label have that statistic of the other rows or
-of their group. If the label occurs only at the end of the file, numbers within the range of the others suffice, because a weighted mean cannot be told
-from data. The message names the first column and both remedies.
+**Decision.** Both are undone. These files are ambiguous, and a refusal that names the line is better than wrong sites.
 
-**Cost.** A summary row is read as data if rows of data have the same label. `Total`, `Sum`, `Mean` and `Median` are always refused there.
-
-**Tests.** `test_csv_labels.py`.
+**Tests.** `test_group_averages_and_invalid_rows_above_a_second_header_are_refused`.

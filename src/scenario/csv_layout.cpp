@@ -143,15 +143,6 @@ Header find_best_match(const InputFile& file, const CsvSchema& schema,
   return best;
 }
 
-/// True if `header` has numbers below it, and every column that the earlier line `title` mentions.
-bool is_title_of(const Header& title, const Header& header, const InputFile& file,
-                 const CsvSchema& schema) {
-  std::vector<std::string> columns = title.layout.columns;
-  std::erase(columns, "");
-  return count_matches(columns, header.layout.columns) == std::ssize(columns) &&
-         find_data_line(file, schema, header.layout, kHeaderSearchLines) > header.line;
-}
-
 /// Like find_best_match(), but the search ends at the first row of data below a complete header. A
 /// comment, as numpy.savetxt writes, is the header only if no other line is, and no data precedes
 /// it.
@@ -162,9 +153,10 @@ Header find_header(const InputFile& file, const CsvSchema& schema) {
   // matches.
   std::tuple<bool, bool, std::ptrdiff_t> best_rank{false, false, -1};
   std::string_view text = remove_byte_order_mark(file.content.substr(0, kHeaderSearchBytes));
-  const std::tuple max_rank(true, true, std::ssize(schema.required_columns));
-  for (std::size_t line = 0; line < kHeaderSearchLines; ++line) {
-    if (best_rank == max_rank && find_data_line(file, schema, best.layout, line) != 0) break;
+  for (std::size_t line = 0;
+       line < kHeaderSearchLines &&
+       best_rank < std::tuple(true, true, std::ssize(schema.required_columns));
+       ++line) {
     const bool is_comment = is_csv_comment(remove_first_line(text));
     Header header = read_header_line(file, schema, line, match_columns);
     const bool is_complete =
@@ -175,8 +167,7 @@ Header find_header(const InputFile& file, const CsvSchema& schema) {
     }
     const std::tuple rank(is_complete, is_complete && !is_comment, header.match_count);
     // Of several comments, the last one is nearest to the data.
-    if (rank > best_rank || (rank == best_rank && is_complete &&
-                             (is_comment || is_title_of(best, header, file, schema)))) {
+    if (rank > best_rank || (rank == best_rank && is_complete && is_comment)) {
       best_rank = rank;
       best = std::move(header);
     }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cctype>
 
 #include "scenario/limits.h"
 
@@ -17,6 +19,19 @@ bool can_be_thousands_separator(std::string_view text, std::size_t separator_ind
   return first_digit < separator_index && separator_index - first_digit <= 3 &&
          text[first_digit] != '0' && fraction.size() == 3 &&
          fraction.find_first_not_of(kDigits) == std::string_view::npos;
+}
+
+/// Ignores letter case, punctuation, a plural and a remark in parentheses.
+bool is_summary_label(std::string_view label) {
+  constexpr std::array<std::string_view, 10> kLabels = {
+      "total", "grandtotal", "subtotal", "sum",     "average",
+      "avg",   "mean",       "median",   "minimum", "maximum"};
+  std::string word;
+  for (const unsigned char character : label.substr(0, label.find('(', 1))) {
+    if (std::ispunct(character) == 0 && character != ' ') word += std::tolower(character);
+  }
+  if (word.ends_with('s')) word.pop_back();
+  return std::ranges::count(kLabels, word) > 0;
 }
 
 }  // namespace
@@ -42,8 +57,6 @@ bool CsvReader::read_row() {
     }
     if (status == CsvTokenizer::Status::kEnd) {
       validate_separators();
-      if (const auto row = summary_rows_ ? summary_rows_->find_summary_row() : std::nullopt)
-        reject_first_field(row->text, row->line);
       return false;
     }
     while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
@@ -84,29 +97,15 @@ double CsvReader::parse_number(std::string_view column, ValueRange<double> range
                      locate_field(column), range.min, range.max, text, *value);
   }
   record_separator(column, text);
-  if (summary_rows_ && !default_value) summary_rows_->add_number(*value, text);
   return *value;
 }
 
-void CsvReader::reject_summary_row() {
-  if (is_stored_) return;
-  const std::string_view name = get_text("name");
-  if (is_summary_label(name)) {
-    throw InputError("{}: \"{:.80}\" looks like a summary row; delete the row or rename it",
-                     locate_field("name"), name);
-  }
-  if (!layout_.columns.front().empty()) return;
-  const std::string_view label = name.empty() ? fields_.front() : std::string_view();
-  if (is_summary_label(label) && !is_category_label(label)) reject_first_field(label, get_line());
-  if (!summary_rows_) summary_rows_.emplace();
-  summary_rows_->begin_row(label, get_line());
-}
-
-void CsvReader::reject_first_field(std::string_view label, std::size_t line) const {
-  throw InputError(
-      "{}:{}: first column: \"{:.80}\" looks like a summary row; delete the row or, if it is data, "
-      "move that column",
-      file_name_, line, label);
+void CsvReader::reject_summary_row() const {
+  std::string_view label = get_text("name");
+  if (label.empty() && layout_.columns.front().empty()) label = fields_.front();
+  if (is_stored_ || !is_summary_label(label)) return;
+  throw InputError("{}: \"{:.80}\" looks like a summary row; delete the row or rename it",
+                   locate_field("name"), label);
 }
 
 std::string CsvReader::locate_field(std::string_view column) const {

@@ -8,7 +8,6 @@
 
 #include "scenario/csv_layout.h"
 #include "scenario/csv_tokenizer.h"
-#include "scenario/summary_rows.h"
 #include "scenario/table_reader.h"
 
 namespace orbitwarp {
@@ -31,9 +30,8 @@ class CsvReader {
                       std::optional<double> default_value = {});
 
   /// Throws InputError if the row is labeled like the sums and means that a spreadsheet appends,
-  /// which can be valid values. The label is the name, or else an unused first field. If that
-  /// field can be a category, read_row decides at the end of the file. Call it before parse_number.
-  void reject_summary_row();
+  /// which can be valid values. The label is the name, or else an unused first field.
+  void reject_summary_row() const;
 
   std::size_t get_line() const { return tokenizer_.get_line(); }
   /// "FILE:LINE: COLUMN".
@@ -48,7 +46,6 @@ class CsvReader {
     bool is_decimal = false;
   };
 
-  [[noreturn]] void reject_first_field(std::string_view label, std::size_t line) const;
   void record_separator(std::string_view column, std::string_view text);
   void validate_separators() const;
 
@@ -59,7 +56,6 @@ class CsvReader {
   std::vector<std::string> fields_;
   SeparatorUsage point_usage_;
   SeparatorUsage comma_usage_;
-  std::optional<SummaryRowDetector> summary_rows_;
 };
 
 }  // namespace orbitwarp

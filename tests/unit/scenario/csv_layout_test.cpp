@@ -96,8 +96,7 @@ TEST_F(CsvLayoutTest, SummaryRowIsRefusedWithItsLine) {
     for (const std::string title : {"name", "country"}) {
       write_input("sites.csv", fmt::format("{},lat,lon\nA,10,20\n{},10,20\n", title, label));
       EXPECT_THAT(get_load_error({"gateways.file=sites.csv"}),
-                  HasSubstr(fmt::format("sites.csv:3: {}: \"{}\" looks like a summary row",
-                                        title == "name" ? "name" : "first column", label)));
+                  HasSubstr("sites.csv:3: name: \"" + label + "\" looks like a summary row"));
     }
   }
   write_input("sites.csv", "name,lat,lon\nSumy,10,20\nTotal 2,10,20\nSumé,10,20\n");
