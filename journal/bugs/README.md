@@ -50,7 +50,7 @@ The README lists those that are still open.
 - [A visible secondary satellite moved a terminal forward in the order of choice](044-terminal-order.md)
 - [Numeric options were read as octal, or as 0 when empty](045-octal-and-empty-numbers.md)
 - [The sticky column covered leading digits](046-sticky-column.md)
-- [TCP misses the tolerance of its validation in two cases (open)](047-tcp-against-linux.md)
+- [TCP missed the tolerance of its validation in two cases (one is open)](047-tcp-against-linux.md)
 - [`verify` rejected intact runs and accepted a changed format version](048-verify-false-verdicts.md)
 - [Reading `np_random` discarded the configured seed](049-np-random-seed.md)
 - [One node with a bad disk attracted every run, and failed or halted it](060-local-faults.md)
@@ -104,7 +104,7 @@ The README lists those that are still open.
 - [`compare` failed on an earlier run without `objects/`](compare-without-objects.md)
 - [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
 - [The names `=x` and `'=x` had the same CSV field](csv-apostrophe.md)
-- [A category in an unread first column was refused as a summary row](csv-false-summary-row.md)
+- [A category `Average`, or a title that names columns, makes a CSV file be refused](csv-false-summary-row.md)
 - [A title was taken for the CSV header, and an imported name for a summary row](csv-title-as-header.md)
 - [A confirmed deletion was on one disk only](deletion-on-one-disk.md)
 - [A deleted run returned from a copy of the history that had diverged](diverged-history.md)
@@ -114,6 +114,7 @@ The README lists those that are still open.
 - [A fenced writer still wrote `stats/`, and a fenced sweep continued](fenced-writer-continues.md)
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
 - [A follower reported an earlier time from a restored etcd](follower-trusts-restored-etcd.md)
+- [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
 - [A transfer lacked its last `tcp` row](last-tcp-row.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
 - [`status` reported a replicated run as partitioned at its start](mode-lags-simulated-time.md)

@@ -1,5 +1,6 @@
 // Copies of the history that have other records under the same batch numbers. All times are
 // virtual.
+#include "metadata/member_state.h"
 #include "simulation/simulation_checks.h"
 
 namespace orbitwarp {
@@ -84,6 +85,32 @@ TEST_P(HistoryMergeTest, DeletedRunStaysDeletedAndEveryCopyGetsAllOtherRuns) {
     EXPECT_THAT(list_stored_ids(index), testing::UnorderedElementsAreArray(expected_ids));
   wait_for_replication(cluster_);
   for (const std::string& id : expected_ids) EXPECT_GE(count_output_copies(cluster_, id), 2U);
+}
+
+TEST(KeyAfterRecoveryTest, DeletionOnAnExcludedNodeDoesNotReachTheNewRunOfItsKey) {
+  SimulatedCluster cluster(1, 3);
+  const std::string kept_id = wait_for_end(cluster, cluster.submit_run("kept", 2)).id;
+  auto old_entries = cluster.get_etcd().entries;
+  const std::array old_disks = {cluster.get_machine(1).disk, cluster.get_machine(2).disk};
+  const std::string deleted_id = cluster.submit_run("key", 2);
+  cluster.call_leader(CancelRunRequest{.run_id = deleted_id, .deletes_data = true});
+  sleep_for(30s);
+  for (const std::size_t index : {0, 1, 2}) cluster.crash_node(index);
+  old_entries[kMemberSetKey] = {
+      {kMemberSetKey,
+       encode_member_set({.members = cluster.get_file().nodes, .recovery_lineage = {3, 1}}), 1}};
+  cluster.get_etcd().entries = old_entries;
+  for (const std::size_t index : {1, 2}) {
+    cluster.get_machine(index).disk = old_disks.at(index - 1);
+    cluster.start_node(index);
+  }
+  EXPECT_EQ(cluster.submit_run("kept", 2), kept_id);
+  const std::string new_id = cluster.submit_run("key", 2);
+  ASSERT_NE(new_id, deleted_id);
+  cluster.start_node(0);
+  sleep_for(60s);
+  EXPECT_EQ(cluster.submit_run("key", 2), new_id);
+  EXPECT_GE(count_output_copies(cluster, new_id), 2U);
 }
 
 INSTANTIATE_TEST_SUITE_P(BatchCounts, HistoryMergeTest,

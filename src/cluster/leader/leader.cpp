@@ -20,8 +20,15 @@ constexpr std::size_t kMaxTagBytes = 128 << 10;
 constexpr Milliseconds kJoinTimeout = 30s;
 
 /// The id follows from the key, so a repeated request finds its run.
-std::string derive_run_id(const std::string& idempotency_key, std::uint64_t deleted_run_count) {
-  return fmt::format("run-{:016x}", hash_bytes(idempotency_key, deleted_run_count));
+std::string derive_run_id(const std::string& idempotency_key, std::uint64_t deleted_run_count,
+                          std::uint64_t recovery_incarnation) {
+  return fmt::format("run-{:016x}",
+                     hash_bytes(idempotency_key, (recovery_incarnation << 32) + deleted_run_count));
+}
+
+std::uint64_t read_recovery_incarnation(MetadataStore& store) {
+  const std::optional<MetadataEntry> entry = store.get_entry(kMemberSetKey);
+  return entry ? decode_member_set(entry->value).recovery_lineage.incarnation : 0;
 }
 
 MemberAddress get_member_address(const NodeRecord& node) {
@@ -32,6 +39,7 @@ MemberAddress get_member_address(const NodeRecord& node) {
 
 Leader::Leader(const LeaderHost& host, Revision revision, const NodeNames& unreachable_nodes)
     : host_(host),
+      recovery_incarnation_(read_recovery_incarnation(host.metadata.get_store())),
       nodes_(host.create_transport(), revision),
       store_(host.metadata.get_store(), revision, nodes_, host.self.name),
       links_(nodes_),
@@ -93,17 +101,28 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   return describe_cluster();
 }
 
+std::optional<RunRecord> Leader::find_record_by_key(const std::string& idempotency_key,
+                                                    std::uint64_t deleted_run_count) const {
+  for (std::uint64_t incarnation = recovery_incarnation_;; --incarnation) {
+    auto record = runs_.find_record(derive_run_id(idempotency_key, deleted_run_count, incarnation));
+    if (record || incarnation == 0) return record;
+  }
+}
+
 std::uint64_t Leader::count_deleted_runs(const CountDeletedRunsRequest& request) {
   for (std::uint64_t count = 0;; ++count) {
-    const auto record = runs_.find_record(derive_run_id(request.idempotency_key, count));
+    const auto record = find_record_by_key(request.idempotency_key, count);
     if (!record || !record->is_deleted) return count;
     runs_.require_markers(*record);
   }
 }
 
 std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_bundle) {
-  std::string id = derive_run_id(request.idempotency_key, request.deleted_run_count.value_or(0));
-  std::optional<RunRecord> record = runs_.find_record(id);
+  const std::uint64_t deleted_run_count = request.deleted_run_count.value_or(0);
+  std::optional<RunRecord> record = find_record_by_key(request.idempotency_key, deleted_run_count);
+  std::string id =
+      record ? record->id
+             : derive_run_id(request.idempotency_key, deleted_run_count, recovery_incarnation_);
   if (!record) {
     try {
       record = create_run(id, request, input_bundle);

@@ -32,6 +32,9 @@ class Leader {
   /// Contacts every node, restores the records from their markers, and returns `context_`.
   const LeaderContext& recover_state(const NodeNames& unreachable_nodes);
   void maintain_history(const std::stop_token& stop_token);
+  /// A run that was submitted after a later recovery takes precedence.
+  std::optional<RunRecord> find_record_by_key(const std::string& idempotency_key,
+                                              std::uint64_t deleted_run_count) const;
   std::uint64_t count_deleted_runs(const CountDeletedRunsRequest& request);
   std::string submit_run(const SubmitRunRequest& request, ByteView input_bundle);
   /// Returns the record of `id`, which is that of a concurrent submission if that was first.
@@ -60,6 +63,9 @@ class Leader {
   std::vector<MemberAddress> select_metadata_members(const MetadataStatus& metadata) const;
 
   const LeaderHost& host_;
+  /// Of the last `cluster recover`, or 0. It is part of each new run's id, since the nodes that the
+  /// recovery excluded may have another run with the same key.
+  const std::uint64_t recovery_incarnation_;
   NodeDirectory nodes_;
   FencedStore store_;
   NodeTable node_table_{store_, nodes_};

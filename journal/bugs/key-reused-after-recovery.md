@@ -1,0 +1,14 @@
+# A merge of histories deleted a run whose key had been used before a recovery
+
+**Found by** an independent model-run test of [the merge](diverged-history.md).
+
+**Symptom.** After `cluster recover`, a key that only the excluded nodes knew created a new run. When such a node returned, its record deleted that run, or replaced its output.
+
+**Cause.** The id followed from the key alone, so two submissions had one id.
+
+**Fix.** The id also depends on the incarnation of the last recovery. A key is looked up under that and every earlier incarnation, so it still finds a run from before the recovery.
+Ordering such records by their submission time was rejected: one of the two runs would still be lost.
+
+**Cost.** After a recovery, a submission queries the history once for each restore of etcd that preceded it.
+
+**Tests.** `DeletionOnAnExcludedNodeDoesNotReachTheNewRunOfItsKey`.
