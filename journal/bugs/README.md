@@ -100,12 +100,12 @@ The README lists those that are still open.
 - [Three checks could pass without checking](114-weak-tests.md)
 - [The timestamps of a ping flow's capture decreased](115-pcap-order.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
+- [An imported satellite's name was taken for a summary row](catalog-name-as-summary.md)
 - [Commits stall without a fault on a saturated network](commit-stalls.md)
 - [`compare` failed on an earlier run without `objects/`](compare-without-objects.md)
 - [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
 - [The names `=x` and `'=x` had the same CSV field](csv-apostrophe.md)
 - [A category `Average`, or a title that names columns, makes a CSV file be refused](csv-false-summary-row.md)
-- [A title was taken for the CSV header, and an imported name for a summary row](csv-title-as-header.md)
 - [A confirmed deletion was on one disk only](deletion-on-one-disk.md)
 - [A deleted run returned from a copy of the history that had diverged](diverged-history.md)
 - [`cluster drain` waited for a gap in a sweep](drain-starves-under-sweep.md)
@@ -115,6 +115,7 @@ The README lists those that are still open.
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
 - [A follower reported an earlier time from a restored etcd](follower-trusts-restored-etcd.md)
 - [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
+- [Large submissions failed on a slow network](large-submission-times-out.md)
 - [A transfer lacked its last `tcp` row](last-tcp-row.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
 - [`status` reported a replicated run as partitioned at its start](mode-lags-simulated-time.md)

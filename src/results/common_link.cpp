@@ -104,7 +104,8 @@ class CommonLinkSearch {
     const TimeNs start_ns = std::max(query_.start_ns, catalog_.get_boundary_ns(epoch));
     const TimeNs radius_ns =
         (std::min(query_.end_ns, catalog_.get_boundary_ns(epoch + 1)) - start_ns) / 2;
-    return std::max(0.0, ephemeris_.get_delay_ns(sender, receiver, start_ns + radius_ns) -
+    return catalog_.get_access_delay_ns(std::max(sender, receiver)) +
+           std::max(0.0, ephemeris_.get_delay_ns(sender, receiver, start_ns + radius_ns) -
                              std::ceil(kMaxDelayChange * radius_ns) - kMicrosecond);
   }
 

@@ -19,8 +19,11 @@ def test_verify_and_explain_accept_running_run(tmp_path):
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as writer:
         try:
             wait_until(lambda: manifest_path.exists() and read_json(manifest_path)["committed_ns"])
+            overlap_count = 0
             for reader in 3 * ["verify", "verify", "explain"]:
                 run_orbitwarp(reader, tmp_path / "run")
+                overlap_count += writer.poll() is None
+            assert overlap_count > 0
         finally:
             writer.terminate()
 

@@ -57,10 +57,23 @@ class NodeCall {
                            Milliseconds probe_timeout) {
     const NodeReport report = client_.call_method(DescribeNodeRequest{name}, probe_timeout);
     is_reachable_ = true;
+    std::jthread watchdog;
+    if (get_max_upload_duration(request) > kHeartbeatTimeout)
+      watchdog = std::jthread(std::bind_front(&NodeCall::cancel_if_silent, this, name));
     try {
       return client_.call_envelope(request, 2 * kRequestTimeout + get_max_upload_duration(request));
     } catch (const UnavailableError& error) {
       throw UnavailableError("{} (etcd: {})", error.what(), report.metadata_status);
+    }
+  }
+
+  /// The timeout of a large upload is too long to detect a lost node.
+  void cancel_if_silent(const std::string& name, const std::stop_token& stop_token) {
+    try {
+      while (sleep_unless_stopped(stop_token, kHeartbeatTimeout))
+        client_.call_method(DescribeNodeRequest{name}, 2 * kRequestTimeout);
+    } catch (const std::exception&) {
+      client_.cancel_calls();
     }
   }
 

@@ -144,6 +144,7 @@ TEST(QueuePolicyTest, PreemptorTakesAnIdleNodeBeforeLaterAndUnfitRunsOfItsPriori
   const RunDemand demand{.process_count = 8};
   for (const QueueEntry& rival :
        {QueueEntry{.demand = demand, .priority = 1},
+        {.demand = {.process_count = 2, .machine_count = 2}, .user = "bob", .priority = 1},
         {.demand = {.process_count = 3, .machine_count = 3}, .user = "bob", .priority = 1}}) {
     const std::vector<QueueEntry> queue = {
         {.demand = demand, .layout = {{"a", node}}, .is_suspending = true, .elapsed_s = 100},

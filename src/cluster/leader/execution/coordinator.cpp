@@ -75,8 +75,8 @@ void Coordinator::reclassify_failure() {
 }
 
 bool Coordinator::is_recomputation_impossible() const {
-  return record_.needs_recomputation && record_.model_version != kModelVersion &&
-         failure_origin_ == FailureOrigin::kLoading;
+  return record_.needs_recomputation && record_.model_version != kModelVersion && failure_ &&
+         failure_->kind == FailureKind::kFatal;
 }
 
 void Coordinator::start_generation() {

@@ -111,7 +111,9 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
             (rival.priority == run.priority && rival.user == run.user && other >= index);
         if (is_behind || !rival.layout.empty() || !decisions[other].layout.empty()) continue;
         // A blocked run has no target, but may have reserved any of them if it can fit at all.
+        // A later one gets the victims' nodes instead.
         if (targets[other].layout.empty() &&
+            (other < index || rival.priority > run.priority || rival.is_overdue()) &&
             !choose_layout(rival.demand, capacities, capacities).layout.empty()) {
           unclaimed.clear();
           break;

@@ -84,13 +84,8 @@ void Scheduler::check_demand(const RunDemand& demand) const {
   for (const NodeState& node : nodes) {
     // A node that has not been up is taken to be like the others.
     const NodeReport report = node.report.value_or(*known_node->report);
-    // A file system that shares a pool, as in ZFS, reports less than the reserve as its size while
-    // the pool is full. A run that fits that size waits for the pool.
-    const std::uint64_t size_bytes =
-        report.disk_total_bytes +
-        (report.disk_total_bytes < kDiskReserveBytes ? kDiskReserveBytes : 0);
     if (node.membership == Membership::kActive)
-      capacities[node.name] = get_capacity(report, size_bytes);
+      capacities[node.name] = get_capacity(report, report.disk_total_bytes);
   }
   if (capacities.size() < kCopyCount) {
     throw InputError(
@@ -208,6 +203,10 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
       std::min(entry.demand.disk_bytes, kCheckpointsPerCopy * entry.demand.checkpoint_bytes);
   entry.demand.disk_bytes =
       checkpoint_bytes + (entry.demand.disk_bytes - checkpoint_bytes) * get_remaining_share(record);
+  if (record.committed_ns > 0 && !record.needs_recomputation) {
+    // The committed checkpoint and its predecessor.
+    entry.demand.disk_bytes -= std::min(checkpoint_bytes, 2 * entry.demand.checkpoint_bytes);
+  }
 
   const std::scoped_lock lock(mutex_);
   entry.user_rank = user_ranks_[entry.user];
