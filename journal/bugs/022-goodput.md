@@ -40,3 +40,6 @@ Counting by table would cost every hop a lookup, and the hop trace is a sample, 
 each cost a map lookup. Earlier runs get the new value from their traces.
 
 **Tests.** `test_goodput_properties.py`. Two tests of `test_statistics.py` stated the old definition, and now compute the new one exactly from the sequence numbers of the packet capture.
+
+An independent model-run test showed that the paths' delays omitted `access_delay_ms`, so a detour over a slower link seemed to fit. They now include it:
+`test_access_delay_leaves_no_time_for_a_detour_over_a_slower_link`.

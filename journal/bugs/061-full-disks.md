@@ -23,3 +23,5 @@ A larger constant reserve was not built: etcd's data has no small bound, and fre
 A run halts 64 MiB earlier. A user's disk quota is invisible to the reserve, unless the file system reports it as its size.
 
 **Tests.** `test_cluster_full_disks.py`, `EtcdQuotaTest`, `BallastFileTest`, `OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode`.
+
+A first version accepted runs for a disk smaller than the reserve. An independent model-run test showed that they could never start, so they are refused.

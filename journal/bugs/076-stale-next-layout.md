@@ -15,3 +15,5 @@ that have room and that no waiting run of at least its priority has claimed. Run
 
 **A second attempt.** An independent model-run test of client histories showed that the preemptor still waited once any other run of its priority did. It now goes
 before its user's later runs, and ignores runs that cannot fit: `PreemptorTakesAnIdleNodeBeforeLaterAndUnfitRunsOfItsPriority`.
+
+A third such test showed the same behind another user's later, blocked run. That now counts only once it is overdue.

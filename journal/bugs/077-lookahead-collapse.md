@@ -30,3 +30,5 @@ A short link between two workers of one of those machines had the same effect.
 microsecond apart still cost a round each.
 
 **Tests.** `ReductionScheduleTest` compares 30 seeded networks with a sequential execution, and bounds their rounds. `test_cluster_short_links.py` does both on a cluster.
+
+**Still open.** An independent model-run test showed that a link of 22 µs within each machine is above the threshold, and takes 30,500 local rounds for one idle second.

@@ -15,3 +15,6 @@ once it has four per flow, and at least 65,536.
 [the measurements](../run-estimates.md#checkpoints-terrestrial-links-and-tcp-backlogs).
 
 **Tests.** `test_size_estimates.py`, `RepeatedFlowsDoNotGrowTheObject`, `TimeRangesNeedDiskSpaceForTheirOverlapAndCheckpoints`.
+
+**A test of the fix.** An independent model-run test showed that a run's stored checkpoints counted twice, so that it could not replay on a nearly full disk. They are now subtracted:
+`OwnCheckpointsDoNotKeepARunFromReplaying`. Still open: packets in propagation are not counted, which made the peak 37 times the estimate of 0.2 MB.

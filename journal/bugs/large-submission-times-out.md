@@ -10,4 +10,4 @@
 
 **Cost.** One thread per large submission.
 
-**Tests.** `LargeSubmissionIsUploadedOnceThroughAnyNode`.
+**Tests.** `LargeSubmissionIsUploadedOnceThroughAnyNode`, `LargeUploadLeavesANodeThatFallsSilent`.

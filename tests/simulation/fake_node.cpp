@@ -104,7 +104,7 @@ NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
           .cores = kCoreCount,
           .memory_bytes = kTerabyte,
           .disk_total_bytes = kTerabyte,
-          .disk_free_bytes = machine_.is_disk_full ? 0 : kTerabyte,
+          .disk_free_bytes = machine_.is_disk_full ? 0 : kTerabyte - machine_.used_disk_bytes,
           .store_version = store_version_,
           .disk_error = machine_.disk_error};
 }

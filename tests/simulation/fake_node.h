@@ -31,6 +31,7 @@ struct FakeMachine {
   Milliseconds upload_duration = 0ms;
   std::size_t upload_count = 0;
   std::uint32_t slots_per_core = 1;
+  std::uint64_t used_disk_bytes = 0;
   bool is_disk_full = false;
   /// Requests with this method fail as they would because of a defect of the program.
   std::string failing_method;

@@ -166,6 +166,25 @@ TEST_F(LocalFaultTest, RecomputationOfAFinishedRunWaitsForCores) {
   EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
 }
 
+TEST_F(LocalFaultTest, OwnCheckpointsDoNotKeepARunFromReplaying) {
+  // Both copies then need 15/16 of a disk.
+  constexpr std::uint64_t kCheckpointBytes = 80ULL << 30;
+  const std::string id = cluster_.call_leader(
+      SubmitRunRequest{.idempotency_key = "key",
+                       .demand = {.machine_count = 1,
+                                  .disk_bytes = 6 * kCheckpointBytes,
+                                  .checkpoint_bytes = kCheckpointBytes},
+                       .epoch_count = 30,
+                       .manifest = {.model_version = kModelVersion, .duration_ns = 30 * kSecond}},
+      encode_input_bundle({}));
+  wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > 0; });
+  restart_nodes([&] {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).used_disk_bytes = 2 * kCheckpointBytes;
+  });
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+}
+
 TEST(SlowNetworkTest, LargeSubmissionIsUploadedOnceThroughAnyNode) {
   SimulatedCluster cluster(1, 2);
   cluster.get_machine(1).upload_duration = 25s;

@@ -57,7 +57,11 @@ class SmallDiskCluster(LoopbackCluster):
         with (self.get_disk(node_index) / "filler").open("ab") as file:
             while (size_bytes := self.get_free_bytes(node_index) - free_bytes) > 0:
                 try:
-                    return os.posix_fallocate(file.fileno(), file.tell(), size_bytes)
+                    # A failed allocation is undone, so a large one could repeat without end.
+                    offset = file.seek(0, os.SEEK_END)
+                    os.posix_fallocate(file.fileno(), offset, min(size_bytes, 1 << 20))
+                    if size_bytes <= 1 << 20:
+                        return
                 except OSError as error:
                     # The node may have just written.
                     assert error.errno == errno.ENOSPC

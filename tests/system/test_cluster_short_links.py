@@ -61,6 +61,16 @@ def test_idle_time_takes_few_rounds_within_each_machine(cluster, tmp_path):
     assert compare_with_one_process(cluster, tmp_path, *layout)["rounds"] < 10_000
 
 
+@pytest.mark.xfail(
+    reason="above 16 µs between two workers, idle time costs rounds on several machines",
+    raises=AssertionError,
+)
+def test_idle_time_takes_few_rounds_with_a_longer_link_within_each_machine(cluster, tmp_path):
+    write_scenario(tmp_path, [0, 0.05, 10, 10.05], 0.2, 'rate_pps = 10, arrivals = "periodic"')
+    layout = ["--machines=2", "--processes=4", "--partition=by-id"]
+    assert compare_with_one_process(cluster, tmp_path, *layout)["rounds"] < 1000
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_skipped_time_changes_no_result(cluster, tmp_path, seed):
     generator = random.Random(seed)

@@ -219,6 +219,27 @@ def test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path(tmp_path):
     assert goodput_bps == pytest.approx(12e6, rel=1e-3)
 
 
+def test_access_delay_leaves_no_time_for_a_detour_over_a_slower_link(tmp_path):
+    (tmp_path / "gateways.csv").write_text("lat,lon\n30,20\n30,21\n")
+    (tmp_path / "terminals.csv").write_text("lat,lon\n31,20\n")
+    pair = ["gateway-0", "gateway-1"]
+    load = {"pattern": "pairs", "arrivals": "periodic"}
+    burst = {"pairs": [["gateway-0", "terminal-0"]], "rate_pps": 1250, "stop_s": 0.1}
+    settings = {
+        "duration_s": 4,
+        "shells": [SHELL],
+        "gateways": {"file": str(tmp_path / "gateways.csv")},
+        "terminals": {"file": str(tmp_path / "terminals.csv"), "access_delay_ms": 50},
+        "terrestrial_links": [{"pairs": [pair], "rate_mbps": 9, "delay_ms": 10}],
+        "traffic": [
+            load | burst,
+            load | {"pairs": [pair, pair[::-1]], "rate_pps": 300, "start_s": 2},
+        ],
+    }
+    goodput_bps = run_scenario(tmp_path / "run", settings)["traffic"][0]["goodput_bps"]
+    assert goodput_bps == pytest.approx(12e6, rel=1e-3)
+
+
 def test_goodput_does_not_depend_on_busy_lasers_that_only_some_flows_cross(tmp_path):
     ground = {"count": 20, "uplink_mbps": 1000, "downlink_mbps": 1000, "min_elevation_deg": 10}
     load = {"pattern": "terminal_pairs", "arrivals": "periodic"}

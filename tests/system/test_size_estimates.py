@@ -40,6 +40,21 @@ def test_disk_estimate_covers_a_checkpoint_with_deep_queues(tmp_path, traffic):
     assert checkpoint_bytes < read_estimate(arguments)["disk_bytes"] < 4 * checkpoint_bytes
 
 
+@pytest.mark.xfail(
+    reason="the disk estimate omits the packets that are in propagation at a checkpoint",
+    raises=AssertionError,
+    strict=True,
+)
+def test_disk_estimate_covers_packets_in_propagation():
+    traffic = "traffic=[{pattern='terminal_pairs', flows=100, rate_pps=100}]"
+    near, far = (
+        read_estimate(format_arguments(traffic, f"terminals.access_delay_ms={delay_ms}"))
+        for delay_ms in (0, 1000)
+    )
+    # 20,000 further packets are in each checkpoint.
+    assert far["disk_bytes"] > near["disk_bytes"] + 20_000
+
+
 def test_memory_estimate_grows_with_terrestrial_links():
     sites = ["gateways.count=200", "servers={count=500, placement='uniform'}"]
     sparse = read_estimate(format_arguments(*sites, "terrestrial_links=[{max_distance_km=500}]"))

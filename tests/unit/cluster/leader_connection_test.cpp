@@ -30,6 +30,13 @@ class LeaderConnectionTest : public testing::Test {
                       [this] { return LeaderConnection(cluster_.path).query_statuses({"run"}); });
   }
 
+  auto start_upload(std::size_t size_bytes) {
+    return std::async(std::launch::async, [this, size_bytes] {
+      return LeaderConnection(cluster_.path)
+          .call_leader(SubmitRunRequest(), Bytes(size_bytes, 'x'));
+    });
+  }
+
   /// Answers the probe of the next client with `probe_error`, if given. Otherwise it also reads the
   /// request that follows.
   TlsConnection accept_request(std::size_t index, const char* probe_error = nullptr) {
@@ -91,6 +98,16 @@ TEST_F(LeaderConnectionTest, StatusQueryDoesNotWaitForANodeThatIsCutOff) {
   send_response(healthy, std::vector{RunStatus{.state = RunState::kHalted}});
   ASSERT_EQ(statuses.wait_for(kRequestTimeout), std::future_status::ready);
   EXPECT_EQ(statuses.get().at(0).state, RunState::kHalted);
+}
+
+TEST_F(LeaderConnectionTest, LargeUploadLeavesANodeThatFallsSilent) {
+  auto id = start_upload(16 << 20);
+  const TlsConnection silent = accept_request(0);
+  // The timeout of the client's probe.
+  std::this_thread::sleep_for(2 * kRequestTimeout);
+  TlsConnection second = accept_request(1);
+  send_response(second, "run");
+  EXPECT_EQ(id.get(), "run");
 }
 
 }  // namespace
