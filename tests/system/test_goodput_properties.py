@@ -232,8 +232,8 @@ def test_access_delay_leaves_no_time_for_a_detour_over_a_slower_link(tmp_path):
         "terminals": {"file": str(tmp_path / "terminals.csv"), "access_delay_ms": 50},
         "terrestrial_links": [{"pairs": [pair], "rate_mbps": 9, "delay_ms": 10}],
         "traffic": [
-            load | burst,
-            load | {"pairs": [pair, pair[::-1]], "rate_pps": 300, "start_s": 2},
+            load | burst | {"name": "burst"},
+            load | {"name": "other", "pairs": [pair, pair[::-1]], "rate_pps": 300, "start_s": 2},
         ],
     }
     goodput_bps = run_scenario(tmp_path / "run", settings)["traffic"][0]["goodput_bps"]

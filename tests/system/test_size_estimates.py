@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from inspection import read_json
 from program import SCENARIOS, run_orbitwarp
 from reference_comparison import run_with_failpoints
 
@@ -35,8 +34,8 @@ def test_disk_estimate_covers_a_checkpoint_with_deep_queues(tmp_path, traffic):
     # The run ends at its first commit, and so keeps its only checkpoint.
     options = ["--processes=1", "--output", tmp_path / "run"]
     run_with_failpoints(["run_after_commit"], "run", *arguments, *options)
-    checkpoints = read_json(tmp_path / "run/manifest.json")["checkpoints"]
-    checkpoint_bytes = sum(checkpoint["size_bytes"] for checkpoint in checkpoints)
+    (checkpoint,) = tmp_path.glob("run/objects/*.checkpoint")
+    checkpoint_bytes = checkpoint.stat().st_size
     assert checkpoint_bytes < read_estimate(arguments)["disk_bytes"] < 4 * checkpoint_bytes
 
 
