@@ -6,9 +6,10 @@
 
 **Cause.** The id followed from the key alone, so two submissions had one id.
 
-**Fix.** The id also depends on the incarnation of the last recovery. A key is looked up under that and every earlier incarnation, so it still finds a run from before the recovery.
+**Fix.** The id also depends on the random id of the last recovery. etcd lists the earlier ones, so a key still finds a run from before a recovery.
+A first version used the incarnation, but an independent model-run review showed that two recoveries on different members choose the same one.
 Ordering such records by their submission time was rejected: one of the two runs would still be lost.
 
-**Cost.** After a recovery, a submission queries the history once for each restore of etcd that preceded it.
+**Cost.** After a recovery, a submission queries the history once more for each recovery.
 
 **Tests.** `DeletionOnAnExcludedNodeDoesNotReachTheNewRunOfItsKey`.

@@ -69,12 +69,17 @@ class NodeCall {
 
   /// The timeout of a large upload is too long to detect a lost node.
   void cancel_if_silent(const std::string& name, const std::stop_token& stop_token) {
-    try {
-      while (sleep_unless_stopped(stop_token, kHeartbeatTimeout))
+    SteadyClock::time_point answer_time = SteadyClock::now();
+    // The first probe opens its connection before the upload fills the network's queues.
+    do {
+      try {
         client_.call_method(DescribeNodeRequest{name}, 2 * kRequestTimeout);
-    } catch (const std::exception&) {
-      client_.cancel_calls();
-    }
+        answer_time = SteadyClock::now();
+      } catch (const std::exception&) {
+        if (has_elapsed(answer_time, 2 * kRequestTimeout - kHeartbeatTimeout))
+          return client_.cancel_calls();
+      }
+    } while (sleep_unless_stopped(stop_token, kHeartbeatTimeout));
   }
 
   RpcClient& client_;

@@ -21,14 +21,22 @@ constexpr Milliseconds kJoinTimeout = 30s;
 
 /// The id follows from the key, so a repeated request finds its run.
 std::string derive_run_id(const std::string& idempotency_key, std::uint64_t deleted_run_count,
-                          std::uint64_t recovery_incarnation) {
-  return fmt::format("run-{:016x}",
-                     hash_bytes(idempotency_key, (recovery_incarnation << 32) + deleted_run_count));
+                          std::uint64_t recovery_id) {
+  return fmt::format("run-{:016x}", hash_bytes(idempotency_key, recovery_id + deleted_run_count));
 }
 
-std::uint64_t read_recovery_incarnation(MetadataStore& store) {
-  const std::optional<MetadataEntry> entry = store.get_entry(kMemberSetKey);
-  return entry ? decode_member_set(entry->value).recovery_lineage.incarnation : 0;
+/// Adds the last recovery to the list in etcd, and returns that list.
+std::vector<std::uint64_t> update_recovery_ids(FencedStore& store) {
+  constexpr const char* kRecoveriesKey = "recoveries";
+  const MetadataEntry entry =
+      store.get_store().get_entry(kRecoveriesKey).value_or(MetadataEntry{kRecoveriesKey, "[0]"});
+  std::vector<std::uint64_t> ids = nlohmann::json::parse(entry.value);
+  const std::optional<MetadataEntry> members = store.get_store().get_entry(kMemberSetKey);
+  const std::uint64_t id = members ? decode_member_set(members->value).recovery_lineage.id : 0;
+  if (std::ranges::count(ids, id) > 0) return ids;
+  ids.insert(ids.begin(), id);
+  store.write_entry(kRecoveriesKey, encode_json(ids), entry.revision);
+  return ids;
 }
 
 MemberAddress get_member_address(const NodeRecord& node) {
@@ -39,9 +47,9 @@ MemberAddress get_member_address(const NodeRecord& node) {
 
 Leader::Leader(const LeaderHost& host, Revision revision, const NodeNames& unreachable_nodes)
     : host_(host),
-      recovery_incarnation_(read_recovery_incarnation(host.metadata.get_store())),
       nodes_(host.create_transport(), revision),
       store_(host.metadata.get_store(), revision, nodes_, host.self.name),
+      recovery_ids_(update_recovery_ids(store_)),
       links_(nodes_),
       history_(store_, nodes_),
       runs_(store_, nodes_, history_),
@@ -103,10 +111,11 @@ nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
 
 std::optional<RunRecord> Leader::find_record_by_key(const std::string& idempotency_key,
                                                     std::uint64_t deleted_run_count) const {
-  for (std::uint64_t incarnation = recovery_incarnation_;; --incarnation) {
-    auto record = runs_.find_record(derive_run_id(idempotency_key, deleted_run_count, incarnation));
-    if (record || incarnation == 0) return record;
+  for (const std::uint64_t recovery_id : recovery_ids_) {
+    auto record = runs_.find_record(derive_run_id(idempotency_key, deleted_run_count, recovery_id));
+    if (record) return record;
   }
+  return std::nullopt;
 }
 
 std::uint64_t Leader::count_deleted_runs(const CountDeletedRunsRequest& request) {
@@ -122,7 +131,7 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   std::optional<RunRecord> record = find_record_by_key(request.idempotency_key, deleted_run_count);
   std::string id =
       record ? record->id
-             : derive_run_id(request.idempotency_key, deleted_run_count, recovery_incarnation_);
+             : derive_run_id(request.idempotency_key, deleted_run_count, recovery_ids_.front());
   if (!record) {
     try {
       record = create_run(id, request, input_bundle);

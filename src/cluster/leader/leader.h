@@ -63,11 +63,11 @@ class Leader {
   std::vector<MemberAddress> select_metadata_members(const MetadataStatus& metadata) const;
 
   const LeaderHost& host_;
-  /// Of the last `cluster recover`, or 0. It is part of each new run's id, since the nodes that the
-  /// recovery excluded may have another run with the same key.
-  const std::uint64_t recovery_incarnation_;
   NodeDirectory nodes_;
   FencedStore store_;
+  /// The Lineage::id of each `cluster recover`, the last first, and then 0. A new run's id depends
+  /// on the first, since the nodes that a recovery excluded may have another run with the same key.
+  const std::vector<std::uint64_t> recovery_ids_;
   NodeTable node_table_{store_, nodes_};
   LinkMonitor links_;
   RunHistory history_;
