@@ -25,3 +25,4 @@ A run halts 64 MiB earlier. A user's disk quota is invisible to the reserve, unl
 **Tests.** `test_cluster_full_disks.py`, `EtcdQuotaTest`, `BallastFileTest`, `OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode`.
 
 A first version accepted runs for a disk smaller than the reserve. An independent model-run test showed that they could never start, so they are refused.
+At first the ballast also grew again as soon as etcd was spawned. On a busy machine that preceded the allocation of etcd's log, and etcd exited at each start. It now waits until etcd serves.

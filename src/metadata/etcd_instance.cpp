@@ -291,7 +291,6 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
     arguments.push_back(prefix + "client-cert-auth");
   }
   process_ = spawn_program(append_identity_flags(arguments, format_peer_url(self), peer_urls));
-  ballast_.resume_allocation();
 }
 
 }  // namespace orbitwarp

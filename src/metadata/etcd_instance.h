@@ -47,6 +47,8 @@ class EtcdInstance {
 
   /// Frees the disk space that the next two methods and the snapshot file need.
   void release_restore_space();
+  /// Call only once etcd serves, since its start allocates space faster than the ballast yields it.
+  void reclaim_restore_space() { ballast_.resume_allocation(); }
 
   /// Writes the snapshot file, with the effect of every log entry and then of `edit`. The data is
   /// not modified. Throws Error if it is corrupt.

@@ -346,6 +346,7 @@ void MemberSupervisor::supervise_voter() {
       throw Error("stopped etcd, since another node knows a newer store");
     }
     if (member_set) maintenance_.scrub_values();
+    if (member_set && !has_served) etcd_.reclaim_restore_space();
     has_served |= member_set.has_value();
     report_status(member_set   ? "voter"
                   : has_served ? "voter without a quorum"
