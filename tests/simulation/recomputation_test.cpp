@@ -1,4 +1,5 @@
 // What a recomputation and a drain do to saved runs. All times are virtual.
+#include "base/version.h"
 #include "simulation/eight_node_fixture.h"
 
 namespace orbitwarp {
@@ -101,6 +102,59 @@ TEST_F(RecomputationTest, RunThatLosesItsInputsMeanwhileReturnsWithThem) {
   cluster_.get_machine(0).disk.objects[id][bundle.name] = content;
   wait_until("the run is back",
              [&] { return cluster_.get_status(id).state == RunState::kFinished; });
+}
+
+TEST_F(RecomputationTest, DeletionOfUnfinishedRunsSparesAnEndedOne) {
+  const std::string id = wait_for_end(cluster_, start_run(30)).id;
+  erase_traces(id);
+  wait_until("the recomputation", [&] { return !cluster_.get_status(id).has_ended(); });
+  RunFilter filter{
+      .states = {RunState::kQueued, RunState::kRunning, RunState::kHalted, RunState::kRecovering}};
+  ASSERT_FALSE(cluster_.call_leader(CancelRunRequest{id, /*deletes_data=*/true, filter}));
+  filter.states.push_back(RunState::kFinished);
+  EXPECT_TRUE(cluster_.call_leader(CancelRunRequest{id, /*deletes_data=*/true, filter}));
+}
+
+TEST_F(RecomputationTest, CancellationDoesNotRestartIt) {
+  for (const RunState state : {RunState::kFinished, RunState::kCancelled}) {
+    const std::string id = start_run(state == RunState::kFinished ? 20 : kLongRunEpochs);
+    sleep_for(25s);
+    erase_traces(id);
+    wait_until("the recomputation", [&] { return cluster_.get_record(id).needs_recomputation; });
+    sleep_for(5s);
+    const std::uint32_t restart_count = cluster_.get_status(id).restarts;
+    ASSERT_EQ(restart_count, 1U);
+    cluster_.call_leader(CancelRunRequest{id});
+    EXPECT_EQ(wait_for_end(cluster_, id).state, state);
+    EXPECT_EQ(cluster_.get_status(id).restarts, restart_count);
+    EXPECT_GE(count_output_copies(cluster_, id), 2U);
+  }
+}
+
+TEST_F(RecomputationTest, FatalErrorOfAWorkerIsPermanentOnlyWithAnEarlierModel) {
+  const auto set_process_failure = [&](const std::optional<MachineFailed>& failure) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).process_failure = failure;
+  };
+  for (const bool has_earlier_model : {false, true}) {
+    const std::string id = wait_for_end(cluster_, start_run(3)).id;
+    restart_nodes([&] {
+      RunRecord record = cluster_.get_record(id);
+      record.model_version = kModelVersion - has_earlier_model;
+      ++record.sequence;
+      for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+        cluster_.get_machine(index).disk.markers[id] = record;
+    });
+    set_process_failure(MachineFailed{MachineFailed::Kind::kFatal, "invalid port"});
+    erase_traces(id);
+    wait_until("the run is lost", [&] { return cluster_.get_status(id).is_output_lost; });
+    set_process_failure({});
+    restart_last_node();
+    sleep_for(60s);
+    const RunStatus status = cluster_.get_status(id);
+    EXPECT_EQ(status.state, has_earlier_model ? RunState::kFailed : RunState::kFinished);
+    EXPECT_EQ(status.reason.ends_with("invalid port"), has_earlier_model) << status.reason;
+  }
 }
 
 class ScrubTest : public EightNodeFixture {};

@@ -12,19 +12,27 @@ constexpr Milliseconds kFailoverTimeout = 30s;
 constexpr Milliseconds kFirstProbeTimeout = 500ms;
 constexpr Milliseconds kStatusHedgeDelay = 250ms;
 constexpr Milliseconds kRetryInterval = 100ms;
+constexpr Milliseconds kRetryReportInterval = 5s;
 
 /// The failed attempts of one operation.
 class FailureHistory {
  public:
+  explicit FailureHistory(RetryObserver observer = {}) : observer_(std::move(observer)) {}
+
   /// Throws UnavailableError once failures have lasted longer than a failover. Its message is that
   /// of the last reachable node, if any, since such a node knows the cause.
   void record_failure(const std::string& message, bool is_reachable = true) {
     if (!first_failure_time_) first_failure_time_ = SteadyClock::now();
     if (is_reachable || message_.empty()) message_ = message;
     if (has_elapsed(*first_failure_time_, kFailoverTimeout)) throw UnavailableError("{}", message_);
+    if (!observer_ || !has_elapsed(report_time_, kRetryReportInterval)) return;
+    report_time_ = SteadyClock::now();
+    observer_(message_);
   }
 
  private:
+  const RetryObserver observer_;
+  SteadyClock::time_point report_time_ = SteadyClock::now();
   std::optional<SteadyClock::time_point> first_failure_time_;
   std::string message_;
 };
@@ -111,12 +119,13 @@ std::vector<RunStatus> LeaderConnection::query_statuses(const RunStatusRequest& 
 
 nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
                                                const RequestEnvelope& request,
-                                               Milliseconds hedge_delay) {
+                                               Milliseconds hedge_delay,
+                                               const RetryObserver& observer) {
   const std::vector<MemberAddress>& nodes = cluster_.nodes;
   const std::size_t first_index = node_index_;
   WakeupEvent end_event;
   std::map<std::size_t, NodeCall> calls;
-  FailureHistory failures;
+  FailureHistory failures(observer);
   std::set<std::size_t> refusing_indices;
   for (std::size_t attempt = 0;; ++attempt) {
     const std::size_t index = (first_index + attempt) % nodes.size();

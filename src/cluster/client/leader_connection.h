@@ -11,6 +11,9 @@ namespace orbitwarp {
 /// Repeats `attempt` while it throws UnavailableError, for as long as a failover may take.
 void retry_while_unavailable(const std::function<void()>& attempt);
 
+/// Receives the last failure's message every few seconds while a request is being repeated.
+using RetryObserver = std::function<void(const std::string&)>;
+
 /// Sends the requests of leader_requests.h through whichever node answers. Thread-safe.
 class LeaderConnection {
  public:
@@ -20,8 +23,9 @@ class LeaderConnection {
   RpcClientPool& get_clients() { return clients_; }
 
   template <typename Request>
-  typename Request::Response call_leader(const Request& request, ByteView attachment = {}) {
-    return call_envelope(clients_, wrap_request(request, attachment), 2 * kRequestTimeout)
+  typename Request::Response call_leader(const Request& request, ByteView attachment = {},
+                                         const RetryObserver& observer = {}) {
+    return call_envelope(clients_, wrap_request(request, attachment), 2 * kRequestTimeout, observer)
         .template get<typename Request::Response>();
   }
 
@@ -33,7 +37,7 @@ class LeaderConnection {
   /// Calls the next node after each failure, and whenever `hedge_delay` per pending call passes
   /// without an answer.
   nlohmann::json call_envelope(RpcClientPool& clients, const RequestEnvelope& request,
-                               Milliseconds hedge_delay);
+                               Milliseconds hedge_delay, const RetryObserver& observer = {});
 
   const ClusterFile cluster_;
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());

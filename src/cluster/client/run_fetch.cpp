@@ -1,5 +1,6 @@
 #include "cluster/client/run_fetch.h"
 
+#include <iostream>
 #include <set>
 
 #include "base/parallel.h"
@@ -43,7 +44,9 @@ class RunFetch {
 
  private:
   void download_output() {
-    output_ = leader_.call_leader(LocateOutputRequest{run_id_});
+    output_ = leader_.call_leader(LocateOutputRequest{run_id_}, {}, [](const std::string& reason) {
+      std::cerr << "waiting to fetch: " + reason + "\n";
+    });
     if (!is_directory_prepared_) prepare_directory();
     is_directory_prepared_ = true;
     // The next commits of a running run supersede its statistics, so nothing may delay them.

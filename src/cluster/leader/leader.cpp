@@ -271,10 +271,11 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
     locations.require_objects(manifest.list_objects());
     return {manifest, locations.locate_object(record.input_bundle),
             locations.locate_objects(manifest.list_objects())};
-  } catch (const MissingObjectError&) {
+  } catch (const MissingObjectError& error) {
     replicator_.request_check(record.id);
     if (record.is_lost()) throw Error("run {}: {}", record.id, record.loss_reason);
-    throw;
+    if (!record.needs_recomputation) throw;
+    throw MissingObjectError("{}; {}", error.what(), scheduler_.get_status(record).reason);
   }
 }
 
@@ -288,13 +289,17 @@ bool Leader::cancel_run(const CancelRunRequest& request) {
     // A request that is repeated after a lost response must succeed again.
     const bool is_repeated =
         request.deletes_data ? record.is_deleted : record.end_state == RunState::kCancelled;
-    is_matched = is_repeated || request.filter.matches_status(scheduler_.get_status(record));
+    // During a recomputation, an ended run shows the state of an unfinished one.
+    const bool is_protected = record.needs_recomputation && record.end_state &&
+                              !request.filter.matches_state(*record.end_state);
+    is_matched = is_repeated ||
+                 (!is_protected && request.filter.matches_status(scheduler_.get_status(record)));
     if (!is_matched) return;
-    if (!record.end_state) {
-      record.end_state = RunState::kCancelled;
-    }
+    // A fenced recomputation would only start again.
+    if (request.deletes_data || (!record.end_state && !record.needs_recomputation))
+      ++record.generation;
+    record.end_state = record.end_state.value_or(RunState::kCancelled);
     record.is_deleted |= request.deletes_data;
-    ++record.generation;
   });
   // This throws unless two nodes have the deletion.
   if (request.deletes_data && is_matched) runs_.find_reported_records({request.run_id});
