@@ -91,6 +91,7 @@ def select_scheme(kind, name, action_file):
 
 
 @pytest.mark.long_running
+@pytest.mark.release_only
 def test_copy_of_each_built_in_scheme_gives_its_digest(tmp_path):
     copy, edited = tmp_path / "copy.so", tmp_path / "edited.so"
     compile_libraries(
