@@ -1,6 +1,7 @@
 """`orbitwarp sweep` and the Python package on a local cluster."""
 
 import json
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -52,6 +53,21 @@ def test_failed_run_does_not_stop_the_others(cluster_file, tmp_path):
         blocker.cancel()
         assert "1 of 2 runs failed: 01-3" in sweep.result().stderr
     assert read_summary(tmp_path / "sweep/02-4-seed1")["finished"]
+
+
+def test_refused_submission_does_not_stop_the_others(cluster_file, tmp_path):
+    sweep = tmp_path / "sweep"
+    arguments = ["--vary=traffic.peer.rate_pps=3,4", "--jobs=1"]
+    run_sweep(tmp_path, *arguments)
+    plan = json.loads((sweep / "sweep.json").read_text())
+    for run in plan["runs"]:
+        shutil.rmtree(sweep / run["name"])
+    # The cluster refuses the first run, since its key belongs to other inputs.
+    key = f"--key={plan['id']}-{plan['runs'][0]['fingerprint']}-"
+    run_orbitwarp("submit", write_scenario(tmp_path), key, "--cluster", cluster_file)
+    stderr = run_sweep(tmp_path, *arguments, "--cluster", cluster_file, expected_status=1).stderr
+    assert "has other inputs" in stderr and "1 of 2 runs failed: 01-3" in stderr
+    assert read_summary(sweep / "02-4-seed1")["finished"]
 
 
 def test_submit_wait_and_fetch_from_python(cluster_file, tmp_path):
