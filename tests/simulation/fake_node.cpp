@@ -27,6 +27,7 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   for (const HistoryBatch& batch : disk_.history_batches) history_.store_batch(batch);
   add_handler(&FakeNode::describe_node);
   add_handler(&FakeNode::probe_node);
+  add_handler(&FakeNode::probe_bandwidth);
   add_handler(&FakeNode::list_objects);
   add_handler(&FakeNode::copy_objects);
   add_handler(&FakeNode::remove_objects);
@@ -119,6 +120,22 @@ bool FakeNode::probe_node(const ProbeNodeRequest& request) {
   return is_reachable();
 }
 
+Milliseconds FakeNode::get_transfer_duration(const FakeNode& source,
+                                             std::uint64_t size_bytes) const {
+  const double bytes_per_s =
+      std::min(source.machine_.send_bytes_per_s, machine_.receive_bytes_per_s);
+  return Milliseconds(static_cast<std::int64_t>(1000 * size_bytes / bytes_per_s));
+}
+
+bool FakeNode::probe_bandwidth(const ProbeBandwidthRequest& request) {
+  const FakeNode* source = find_peer_(request.source.host);
+  const Milliseconds timeout(request.timeout_ms);
+  const Milliseconds duration =
+      source == nullptr ? Milliseconds::max() : get_transfer_duration(*source, request.size_bytes);
+  sleep_for(std::min(duration, timeout));
+  return duration <= timeout;
+}
+
 RunInventory FakeNode::list_objects(const ListObjectsRequest& request) {
   RunInventory inventory;
   for (const auto& [name, content] : disk_.objects[request.run_id])
@@ -135,6 +152,13 @@ Bytes FakeNode::download_object(const std::string& run_id, const LocatedObject& 
     if (source == sources.end()) throw UnavailableError("cannot read object {}", object.name);
     if (FakeNode* peer = find_peer_(source->host)) {
       content = peer->find_object(run_id, object.name);
+      if (content == nullptr) continue;
+      // The source may remove the object, or crash, during the transfer.
+      Bytes copy = *content;
+      peer->machine_.sent_bytes += copy.size();
+      if (const Milliseconds duration = get_transfer_duration(*peer, copy.size()); duration > 0ms)
+        sleep_for(duration);
+      return copy;
     } else {
       sleep_for(machine_.source_timeout);
     }
@@ -341,6 +365,7 @@ std::vector<std::uint32_t> FakeNode::find_silent_peers(const MachineJob& job) co
 }
 
 void FakeNode::write_segment(Process& process) {
+  if (machine_.blocks_segment_writes) return;
   report_added_.notify_all();
   if (machine_.process_failure) return process.reports.add_report(*machine_.process_failure);
   if (machine_.is_disk_full)
@@ -352,7 +377,8 @@ void FakeNode::write_segment(Process& process) {
   const auto write_object = [&](const std::string& kind) {
     const std::string name =
         fmt::format("{:08}-{}-{}.{}", epoch, job.generation, job.machine_index, kind);
-    const Bytes content = kind == "checkpoint" ? std::to_string(process.wrong_epoch_count) : kind;
+    Bytes content = kind == "checkpoint" ? std::to_string(process.wrong_epoch_count) : kind;
+    content.resize(std::max(content.size(), machine_.object_sizes[kind]), ' ');
     store_object(process.run_id, name, content);
     return ObjectInfo{name, content.size()};
   };

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/bandwidth_probe.h"
 #include "cluster/node/history_store.h"
 #include "cluster/node/report_log.h"
 #include "cluster/orphan_requests.h"
@@ -30,6 +31,15 @@ struct FakeMachine {
   /// Of each input bundle.
   Milliseconds upload_duration = 0ms;
   std::size_t upload_count = 0;
+  /// The rates of each copy from and to this node.
+  double send_bytes_per_s = std::numeric_limits<double>::infinity();
+  double receive_bytes_per_s = std::numeric_limits<double>::infinity();
+  /// In copies to other nodes.
+  std::uint64_t sent_bytes = 0;
+  /// By suffix, such as "trace": the size to which its machine processes pad their objects.
+  std::map<std::string, std::size_t> object_sizes;
+  /// Its machine processes send heartbeats, but complete no segment.
+  bool blocks_segment_writes = false;
   std::uint32_t slots_per_core = 1;
   std::uint64_t used_disk_bytes = 0;
   bool is_disk_full = false;
@@ -90,10 +100,12 @@ class FakeNode {
   void store_object(const std::string& run_id, const std::string& name, ByteView content);
   const Bytes* find_object(const std::string& run_id, const std::string& name);
   std::optional<RunRecord> find_marker(const std::string& run_id);
+  Milliseconds get_transfer_duration(const FakeNode& source, std::uint64_t size_bytes) const;
   Bytes download_object(const std::string& run_id, const LocatedObject& located);
 
   NodeReport describe_node(const DescribeNodeRequest& request);
   bool probe_node(const ProbeNodeRequest& request);
+  bool probe_bandwidth(const ProbeBandwidthRequest& request);
   RunInventory list_objects(const ListObjectsRequest& request);
   EmptyMessage copy_objects(const CopyObjectsRequest& request);
   EmptyMessage remove_objects(const RemoveObjectsRequest& request);

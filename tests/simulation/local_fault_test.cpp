@@ -96,6 +96,8 @@ TEST_F(LocalFaultTest, RunLeavesANodeThatIsDownAlthoughItsProcessesAnswer) {
   const std::string id = start_run(kLongRunEpochs);
   const std::size_t index = list_nodes_of(id).at(0);
   cluster_.get_machine(index).failing_method = DescribeNodeRequest::kMethod;
+  // As on a disk that hangs. Otherwise a failed commit would end the generation.
+  cluster_.get_machine(index).blocks_segment_writes = true;
   sleep_for(20s);
   EXPECT_NE(list_nodes_of(id).at(0), index);
   EXPECT_EQ(cluster_.get_status(id).restarts, 1U);
