@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/nonce.h"
 
 namespace orbitwarp {
 namespace {
@@ -25,7 +26,9 @@ constexpr int kPaddingShift = 56;
 
 enum RecordType : std::uint8_t { kMetadata = 1, kEntry, kHardState, kChecksumSeed, kSnapshot };
 
-// Field numbers of walpb.Record, raftpb.Entry, raftpb.HardState and walpb.Snapshot.
+// Field numbers of etcdserverpb.Metadata, walpb.Record, raftpb.Entry, raftpb.HardState and
+// walpb.Snapshot.
+enum MetadataField : std::uint8_t { kMetadataMemberId = 1 };
 enum RecordField : std::uint8_t { kRecordType = 1, kRecordChecksum, kRecordData };
 enum EntryField : std::uint8_t { kEntryTerm = 2, kEntryIndex };
 enum HardStateField : std::uint8_t { kHardStateTerm = 1, kHardStateCommit = 3 };
@@ -94,22 +97,27 @@ std::optional<Record> decode_frame(ByteView bytes) {
                 get_bytes_field(message, kRecordData), frame_bytes};
 }
 
-Bytes encode_commit_frame(const LogSummary& summary) {
-  Bytes hard_state;
-  protozero::pbf_writer state_writer(hard_state);
-  state_writer.add_uint64(kHardStateTerm, summary.last_position.term);
-  state_writer.add_uint64(kHardStateCommit, summary.last_position.index);
-
+/// Extends `checksum`, which is that of the previous record.
+Bytes encode_frame(std::uint64_t type, ByteView data, std::uint32_t& checksum) {
+  checksum = extend_crc32c(checksum, data);
   Bytes record;
   protozero::pbf_writer record_writer(record);
-  record_writer.add_uint64(kRecordType, kHardState);
-  record_writer.add_uint32(kRecordChecksum, extend_crc32c(summary.checksum, hard_state));
-  record_writer.add_bytes(kRecordData, hard_state);
+  record_writer.add_uint64(kRecordType, type);
+  record_writer.add_uint32(kRecordChecksum, checksum);
+  record_writer.add_bytes(kRecordData, Bytes(data));
 
   const std::uint64_t padding_bytes = get_padding_bytes(record.size());
   const std::uint64_t header =
       record.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << kPaddingShift);
   return Bytes(view_bytes(header)) + record + Bytes(padding_bytes, '\0');
+}
+
+Bytes encode_hard_state(const LogPosition& committed) {
+  Bytes hard_state;
+  protozero::pbf_writer writer(hard_state);
+  writer.add_uint64(kHardStateTerm, committed.term);
+  writer.add_uint64(kHardStateCommit, committed.index);
+  return hard_state;
 }
 
 /// Returns false if the record is corrupt.
@@ -179,10 +187,22 @@ void copy_log_as_committed(const fs::path& wal_directory, const fs::path& output
   const LogSummary summary = scan_log(wal_directory);
   if (summary.files.empty()) throw Error("{} holds no valid record", wal_directory.string());
   fs::create_directories(output_directory);
+  const std::uint64_t member_id = generate_nonce();
+  std::uint32_t checksum = 0;
   for (const LogSummary::File& file : summary.files) {
-    Bytes content = read_file(file.path);
-    content.resize(file.valid_bytes);
-    if (&file == &summary.files.back()) content += encode_commit_frame(summary);
+    const Bytes original = read_file(file.path);
+    Bytes content;
+    for (std::size_t offset = 0; offset < file.valid_bytes;) {
+      const Record record = decode_frame(ByteView(original).substr(offset)).value();
+      offset += record.frame_bytes;
+      Bytes data(record.data);
+      // Of a field that occurs twice in a message, the last value holds.
+      if (record.type == kMetadata)
+        protozero::pbf_writer(data).add_uint64(kMetadataMemberId, member_id);
+      content += encode_frame(record.type, data, checksum);
+    }
+    if (&file == &summary.files.back())
+      content += encode_frame(kHardState, encode_hard_state(summary.last_position), checksum);
     write_file_durably(output_directory / file.path.filename(), content, 0600);
   }
 }

@@ -25,7 +25,8 @@ LogPosition read_last_log_position(const std::filesystem::path& wal_directory);
 /// Frees the space that etcd has allocated for future records. A torn or corrupt record stays.
 void release_preallocated_space(const std::filesystem::path& wal_directory);
 
-/// Copies the log up to that entry, and marks all of its entries as committed.
+/// Copies the log up to that entry, and marks all of its entries as committed. The copy belongs to
+/// a new member, since `--force-new-cluster` cannot make a removed one or a learner the only voter.
 void copy_log_as_committed(const std::filesystem::path& wal_directory,
                            const std::filesystem::path& output_directory);
 
