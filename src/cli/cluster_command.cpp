@@ -8,7 +8,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/node/node_daemon.h"
 #include "metadata/credentials.h"
-#include "metadata/member_state.h"
+#include "metadata/member_exchange.h"
 
 namespace orbitwarp {
 namespace {
@@ -58,13 +58,32 @@ void print_cluster_status(const nlohmann::json& status) {
 
 void change_membership(const ClusterArguments& arguments, Membership membership) {
   LeaderConnection connection(arguments.cluster_file);
-  while (!connection.call_leader(SetMembershipRequest{arguments.node_name, membership})) {
+  SetMembershipRequest request{arguments.node_name, membership};
+  if (contains_member(connection.get_cluster().nodes, request.name))
+    request.endpoint = get_endpoint(connection.get_cluster().find_node(request.name));
+  while (!connection.call_leader(request)) {
     fmt::print(stderr, "waiting until {} is no longer needed\n", arguments.node_name);
     std::this_thread::sleep_for(1s);
   }
 }
 
+/// Asks the leader only about a name that the cluster file lists as removed.
+bool needs_readmission(const ClusterArguments& arguments) {
+  const std::string& name = arguments.node_name;
+  if (std::ranges::count(read_cluster_file(arguments.cluster_file).removed_names, name) == 0)
+    return false;
+  try {
+    return LeaderConnection(arguments.cluster_file).call_leader(FindNodeRequest{name}).has_value();
+  } catch (const UnavailableError& error) {
+    throw UnavailableError(
+        "{} was removed, so adding it needs a leader; start the cluster, or choose another name: "
+        "{}",
+        name, error.what());
+  }
+}
+
 void add_node(const ClusterArguments& arguments) {
+  const bool was_removed = needs_readmission(arguments);
   update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
     const bool is_local = file.listen_address == kLoopbackAddress;
     const std::string host =
@@ -76,6 +95,7 @@ void add_node(const ClusterArguments& arguments) {
       port += kPortsPerNode;
     file.add_node(arguments.node_name, host, port);
   });
+  if (was_removed) change_membership(arguments, Membership::kActive);
 }
 
 void undrain_node(const ClusterArguments& arguments) {
@@ -94,14 +114,12 @@ void undrain_node(const ClusterArguments& arguments) {
 }
 
 void remove_node(const ClusterArguments& arguments) {
-  LeaderConnection connection(arguments.cluster_file);
-  // The leader does not know a node that was added but never started.
-  if (!contains_member(connection.get_cluster().nodes, arguments.node_name) ||
-      connection.call_leader(FindNodeRequest{arguments.node_name}))
-    change_membership(arguments, Membership::kRemoved);
+  change_membership(arguments, Membership::kRemoved);
   update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
-    std::erase_if(file.nodes,
-                  [&](const MemberAddress& node) { return node.name == arguments.node_name; });
+    const auto has_name = [&](const MemberAddress& node) {
+      return node.name == arguments.node_name;
+    };
+    if (std::erase_if(file.nodes, has_name) > 0) file.removed_names.push_back(arguments.node_name);
   });
 }
 
@@ -128,7 +146,8 @@ void force_recovery(const ClusterArguments& arguments) {
   const MemberAddress& node = connection.get_cluster().find_node(arguments.node_name);
   connection.get_clients()
       .get_client(get_endpoint(node))
-      .call_method(ForceRecoveryRequest(), 3 * kRequestTimeout);
+      .call_method(ForceRecoveryRequest{encode_addresses(connection.get_cluster().nodes)},
+                   kForcedRecoveryDuration + 3 * kRequestTimeout);
 }
 
 void add_slots_option(CLI::App& command, const Arguments& arguments) {

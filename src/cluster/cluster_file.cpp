@@ -69,6 +69,7 @@ void ClusterFile::add_node(const std::string& name, const std::string& host, std
     }
   }
   nodes.push_back(make_member_address(name, host, port));
+  std::erase(removed_names, name);
 }
 
 ClusterFile read_cluster_file(const std::filesystem::path& path) {
@@ -91,6 +92,13 @@ ClusterFile read_cluster_file(const std::filesystem::path& path) {
   if (root.contains("max_unfinished_runs")) {
     cluster.max_unfinished_runs = read_key<std::uint32_t>(root, "max_unfinished_runs");
   }
+  if (const toml::array* names = root["removed_names"].as_array()) {
+    for (const toml::node& name : *names) {
+      if (!name.is_string())
+        throw InputError("{}: removed_names must be a list of strings", path.string());
+      cluster.removed_names.push_back(name.as_string()->get());
+    }
+  }
   return cluster;
 }
 
@@ -99,14 +107,17 @@ void write_cluster_file(const ClusterFile& cluster) {
   for (const MemberAddress& node : cluster.nodes) {
     nodes.push_back(toml::table{{"name", node.name}, {"host", node.host}, {"port", node.rpc_port}});
   }
+  toml::table root{{"format_version", kFormatVersion},
+                   {"listen_address", cluster.listen_address},
+                   {"first_run_port", cluster.first_run_port},
+                   {"initial_member_count", static_cast<int>(cluster.initial_member_count)},
+                   {"max_unfinished_runs", cluster.max_unfinished_runs},
+                   {"nodes", nodes}};
+  toml::array removed_names;
+  for (const std::string& name : cluster.removed_names) removed_names.push_back(name);
+  if (!removed_names.empty()) root.insert("removed_names", removed_names);
   std::ostringstream text;
-  text << toml::table{{"format_version", kFormatVersion},
-                      {"listen_address", cluster.listen_address},
-                      {"first_run_port", cluster.first_run_port},
-                      {"initial_member_count", static_cast<int>(cluster.initial_member_count)},
-                      {"max_unfinished_runs", cluster.max_unfinished_runs},
-                      {"nodes", nodes}}
-       << '\n';
+  text << root << '\n';
   write_file_durably(cluster.path, text.view());
 }
 

@@ -39,6 +39,9 @@ struct ClusterFile {
   std::size_t initial_member_count = 0;
   /// A further submission is refused.
   std::uint32_t max_unfinished_runs = 2000;
+  /// The names that `cluster remove` took from `nodes`. The cluster refuses them until they are
+  /// admitted again.
+  std::vector<std::string> removed_names;
 
   std::filesystem::path get_credentials_directory() const {
     return path.parent_path() / "credentials";

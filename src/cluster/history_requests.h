@@ -19,6 +19,20 @@ inline RunPosition get_run_position(const RunRecord& record) {
   return {record.submission_index, record.id};
 }
 
+/// The members that tell apart two records of one version, which the two sides of a recovery can
+/// write. The generation is first, since a record treats the objects of lower ones as garbage.
+inline auto get_record_outcome(const RunRecord& record) {
+  return std::tie(record.generation, record.end_state, record.manifest.checksum,
+                  record.failure_reason, record.loss_reason, record.recomputation_error);
+}
+
+/// The order in which all copies of the history select the same record of a run.
+inline bool replaces_archived_record(const RunRecord& record, const RunRecord& archived) {
+  return record.is_newer_than(archived) ||
+         (!archived.is_newer_than(record) &&
+          get_record_outcome(record) > get_record_outcome(archived));
+}
+
 /// Selects the last `max_count` runs before `end_position` that match `filter` and are not deleted.
 struct RunPageQuery {
   RunFilter filter;
@@ -54,7 +68,9 @@ struct SalvagedRecords {
   std::vector<RunRecord> records;
   /// Absent at the end of the file.
   std::optional<std::uint64_t> next_page_index;
-  ORBITWARP_JSON_MEMBERS(SalvagedRecords, records, next_page_index)
+  /// From the index of the ids, so they include runs whose record is destroyed.
+  std::vector<std::string> indexed_ids;
+  ORBITWARP_JSON_MEMBERS(SalvagedRecords, records, next_page_index, indexed_ids)
 };
 
 /// Returns the intact records of some pages of a quarantined file.

@@ -122,7 +122,9 @@ struct SetMembershipRequest {
   using Response = bool;
   std::string name;
   Membership membership = Membership::kActive;
-  ORBITWARP_JSON_MEMBERS(SetMembershipRequest, name, membership)
+  /// From the caller's cluster file. With it, a node that the leader does not know can be removed.
+  std::optional<Endpoint> endpoint;
+  ORBITWARP_JSON_MEMBERS(SetMembershipRequest, name, membership, endpoint)
 };
 
 /// The response is the address with which the node last ran, even if it is removed. It is absent if

@@ -21,6 +21,8 @@ inline const std::string kLeaderReadyKey = "leader-ready";
 inline const std::string kLeaderChallengeKey = "leader-challenge";
 /// The value is a RunHistory::State.
 inline const std::string kHistoryKey = "history";
+/// The value is Leader::recovery_ids_.
+inline const std::string kRecoveriesKey = "recoveries";
 
 struct NodeRecord {
   std::string name;

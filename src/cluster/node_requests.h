@@ -62,9 +62,12 @@ struct ProbeDiskRequest : EmptyMessage {
   using Response = bool;
 };
 
-struct ForceRecoveryRequest : EmptyMessage {
+struct ForceRecoveryRequest {
   static constexpr const char* kMethod = "force_recovery";
   using Response = EmptyMessage;
+  /// encode_addresses of the nodes in the caller's cluster file.
+  std::string nodes;
+  ORBITWARP_JSON_MEMBERS(ForceRecoveryRequest, nodes)
 };
 
 /// Orders the records of one run, as RunRecord::is_newer_than does.

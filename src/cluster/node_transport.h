@@ -25,6 +25,15 @@ class NodeTransport {
     }
   }
 
+  std::vector<RunRecord> read_markers(const Endpoint& node) {
+    std::vector<RunRecord> markers;
+    for (ListMarkersRequest request;; request.previous_id = markers.back().id) {
+      const std::vector<RunRecord> page = call_method(node, request, kRequestTimeout);
+      markers.insert(markers.end(), page.begin(), page.end());
+      if (page.size() < ListMarkersRequest::kMaxCount) return markers;
+    }
+  }
+
   /// `timeout` limits each period without progress.
   virtual nlohmann::json call_envelope(const Endpoint& node, const RequestEnvelope& request,
                                        Milliseconds timeout) = 0;

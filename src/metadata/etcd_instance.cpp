@@ -83,7 +83,7 @@ EtcdInstance::EtcdInstance(const MemberOptions& options)
     : options_(options),
       etcd_program_(find_program("etcd")),
       etcdctl_program_(find_program("etcdctl")),
-      incarnations_directory_(options.data_directory / "etcd"),
+      incarnations_directory_(options.data_directory / kIncarnationsDirectoryName),
       scratch_directory_(options.data_directory / "scratch"),
       snapshot_path_(options.data_directory / "snapshot.db"),
       log_path_(options.data_directory / "etcd.log") {
@@ -114,7 +114,7 @@ void EtcdInstance::release_restore_space() {
     release_preallocated_space(get_incarnation_directory(incarnation) / "member/wal");
 }
 
-void EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
+std::int64_t EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
   reset_scratch_directory();
   const fs::path copy = scratch_directory_ / "copy";
   if (const std::uint64_t incarnation = find_incarnation(); incarnation != 0) {
@@ -136,12 +136,13 @@ void EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
   wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / client_socket); });
   // etcd accepts requests only after it has applied an entry of its own, and so all earlier ones.
   const std::string endpoint_flag = "--endpoints=" + client_url;
-  apply_edit(edit, *server, endpoint_flag);
+  const std::int64_t revision = apply_edit(edit, *server, endpoint_flag);
   run_etcdctl({"snapshot", "save", snapshot_path_, endpoint_flag}, server.get());
+  return revision;
 }
 
-void EtcdInstance::apply_edit(const SnapshotEdit& edit, ChildProcess& server,
-                              const std::string& endpoint_flag) const {
+std::int64_t EtcdInstance::apply_edit(const SnapshotEdit& edit, ChildProcess& server,
+                                      const std::string& endpoint_flag) const {
   const std::string timeout_flag = fmt::format("--command-timeout={}s", kToolTimeout.count());
   const fs::path listing_path = scratch_directory_ / "listing.json";
   const FileDescriptor listing = open_file(listing_path, O_WRONLY | O_CREAT, 0600);
@@ -149,11 +150,13 @@ void EtcdInstance::apply_edit(const SnapshotEdit& edit, ChildProcess& server,
               {{STDOUT_FILENO, listing.get()}});
   const fs::path input_path = scratch_directory_ / "transaction.txt";
   const SyncSuspension sync_suspension;
-  for (const std::string& input : plan_snapshot_transactions(read_file(listing_path), edit)) {
+  const Bytes content = read_file(listing_path);
+  for (const std::string& input : plan_snapshot_transactions(content, edit)) {
     write_file_durably(input_path, input, 0600);
     run_etcdctl({"txn", endpoint_flag}, &server,
                 {{STDIN_FILENO, open_file(input_path, O_RDONLY).get()}});
   }
+  return parse_listing_revision(content);
 }
 
 void EtcdInstance::start_from_snapshot(const RestorePlan& plan) {

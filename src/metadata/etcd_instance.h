@@ -19,6 +19,9 @@
 
 namespace orbitwarp {
 
+/// In MemberOptions::data_directory. It is empty on a node that has never been a member.
+inline constexpr const char* kIncarnationsDirectoryName = "etcd";
+
 inline constexpr const char* kHostCredentialsDirectoryName = "tls";
 
 std::string format_peer_url(const MemberAddress& member);
@@ -52,7 +55,8 @@ class EtcdInstance {
 
   /// Writes the snapshot file, with the effect of every log entry and then of `edit`. The data is
   /// not modified. Throws Error if it is corrupt.
-  void export_snapshot(const SnapshotEdit& edit);
+  /// Returns the last revision before `edit`.
+  std::int64_t export_snapshot(const SnapshotEdit& edit);
 
   /// Atomically replaces the data with the snapshot file, and starts etcd as a voter of `plan`.
   void start_from_snapshot(const RestorePlan& plan);
@@ -82,8 +86,8 @@ class EtcdInstance {
   /// Throws Error if etcdctl fails, or if `server` is not null and exits first.
   void run_etcdctl(std::vector<std::string> arguments, ChildProcess* server = nullptr,
                    std::map<int, int> descriptors = {}) const;
-  void apply_edit(const SnapshotEdit& edit, ChildProcess& server,
-                  const std::string& endpoint_flag) const;
+  std::int64_t apply_edit(const SnapshotEdit& edit, ChildProcess& server,
+                          const std::string& endpoint_flag) const;
   void start_server(std::uint64_t incarnation, const std::vector<std::string>& peer_urls);
 
   const MemberOptions& options_;

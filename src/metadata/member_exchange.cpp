@@ -20,9 +20,9 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kGetState = "get_state";
 constexpr const char* kReadSnapshot = "read_snapshot";
 constexpr const char* kForceRecovery = "force_recovery";
+constexpr const char* kWithdrawRecovery = "withdraw_recovery";
 
 constexpr std::size_t kSnapshotChunkBytes = 256 << 10;
-constexpr std::chrono::seconds kForcedRecoveryDuration{60};
 constexpr std::chrono::seconds kSurveyInterval{2};
 
 /// Returns the stored set, with the addresses that its members have in `nodes`.
@@ -60,6 +60,8 @@ MemberState MemberExchange::get_state() const {
   state.uptime_ms = (Clock::now() - start_time_) / std::chrono::milliseconds(1);
   state.process_nonce = process_nonce_;
   state.has_joined_cluster = has_started_with_member_set_ || state.leader_term != LeaderTerm();
+  state.restore_lease = lease_holder_.get_lease();
+  state.address = options_.self;
   return state;
 }
 
@@ -186,10 +188,14 @@ void MemberExchange::download_snapshot(const MemberAddress& source,
   }
 }
 
-std::size_t MemberExchange::broadcast_forced_recovery() {
-  return broadcast_request(list_participants(get_member_set()),
-                           json{{"method", kForceRecovery}}.dump())
-      .size();
+std::size_t MemberExchange::broadcast_forced_recovery(const std::vector<MemberAddress>& nodes) {
+  const json request = {{"method", kForceRecovery}, {"nodes", encode_addresses(nodes)}};
+  return broadcast_request(list_participants(get_member_set()), request.dump()).size();
+}
+
+void MemberExchange::withdraw_forced_recovery() {
+  broadcast_request(list_participants(get_member_set()),
+                    json{{"method", kWithdrawRecovery}}.dump());
 }
 
 bool MemberExchange::is_recovery_forced() const {
@@ -208,8 +214,14 @@ Bytes MemberExchange::handle_request(ByteView request) {
   if (method == kGetState)
     return answer_state_request(decode_state_request(fields.at("request").get<std::string>()));
   if (method == kReadSnapshot) return read_snapshot_chunk(fields.at("token"), fields.at("offset"));
+  if (method == kWithdrawRecovery) {
+    end_forced_recovery();
+    return {};
+  }
   if (method != kForceRecovery) throw Error("unknown metadata method {}", method);
   const std::lock_guard lock(mutex_);
+  for (const MemberAddress& node : decode_addresses(fields.at("nodes").get<std::string>()))
+    callers_.emplace(node.name, node);
   forced_recovery_deadline_ = Clock::now() + kForcedRecoveryDuration;
   return {};
 }

@@ -12,6 +12,8 @@
 
 namespace orbitwarp {
 
+inline constexpr std::chrono::seconds kForcedRecoveryDuration{60};
+
 /// Thread-safe.
 class MemberExchange {
  public:
@@ -44,11 +46,15 @@ class MemberExchange {
   /// Copies the snapshot of the plan with `token` from `source` to this node's snapshot file.
   void download_snapshot(const MemberAddress& source, const std::string& token) const;
 
-  /// Lets every participant that answers restore without the others, for a limited time. Returns
-  /// their count.
-  std::size_t broadcast_forced_recovery();
+  /// Lets every participant that answers restore without the others, for kForcedRecoveryDuration,
+  /// and adds `nodes` to its surveys. Returns the count of those participants.
+  std::size_t broadcast_forced_recovery(const std::vector<MemberAddress>& nodes);
+  /// Calls end_forced_recovery on every participant that answers.
+  void withdraw_forced_recovery();
   bool is_recovery_forced() const;
   void end_forced_recovery();
+
+  RestoreLeaseHolder& get_lease_holder() { return lease_holder_; }
 
   Bytes handle_request(ByteView request);
 
@@ -70,6 +76,7 @@ class MemberExchange {
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   const std::uint64_t process_nonce_ = generate_nonce();
 
+  RestoreLeaseHolder lease_holder_;
   /// Serializes adopt_member_set, whose disk write must not block readers of the state.
   std::mutex adoption_mutex_;
   mutable std::mutex mutex_;

@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorePlan, token, lineage, voters, sessions
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, member_set, phase, session, position, lineage_id,
                                    is_sole_voter, has_export_failed, plan, restore_obstacle,
                                    node_name, leader_term, leader_silence_ms, uptime_ms,
-                                   process_nonce, has_joined_cluster)
+                                   process_nonce, has_joined_cluster, restore_lease, address,
+                                   failure_count, last_failure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateRequest, caller, member_set)
 
 namespace {
@@ -96,6 +97,10 @@ std::optional<std::string> select_restore_source(const MemberStates& stopped) {
 
 std::string encode_state_request(const StateRequest& request) { return encode_document(request); }
 StateRequest decode_state_request(ByteView bytes) { return decode_document(bytes); }
+std::string encode_addresses(const std::vector<MemberAddress>& addresses) {
+  return encode_document(addresses);
+}
+std::vector<MemberAddress> decode_addresses(ByteView bytes) { return decode_document(bytes); }
 std::string encode_member_set(const MemberSet& member_set) { return encode_document(member_set); }
 MemberSet decode_member_set(ByteView bytes) { return decode_document(bytes); }
 std::string encode_member_state(const MemberState& state) { return encode_document(state); }

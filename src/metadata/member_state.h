@@ -8,11 +8,15 @@
 #include "metadata/etcd_wal.h"
 #include "metadata/leader_term.h"
 #include "metadata/member_options.h"
+#include "metadata/restore_lease.h"
 
 namespace orbitwarp {
 
 /// The key of the MemberSet in the store. It is absent until the members change.
 inline constexpr const char* kMemberSetKey = "metadata/members";
+/// The key of the addresses of the nodes that were up at the last restore. The restored data may
+/// lack their registrations.
+inline constexpr const char* kSurveyedNodesKey = "metadata/surveyed-nodes";
 /// In a node's data directory.
 inline constexpr const char* kMemberSetFileName = "members.json";
 
@@ -82,6 +86,9 @@ struct MemberState {
   RestorePlan plan;
   /// Why this member, as the source of a restore, makes no plan.
   std::string restore_obstacle;
+  /// The number of sessions of this process that ended with an error, and the last such error.
+  std::uint64_t failure_count = 0;
+  std::string last_failure;
 
   std::string node_name;
   /// The newest leader that has called the node.
@@ -95,6 +102,9 @@ struct MemberState {
   /// The node knows the members from its time in the cluster, and not only from the cluster file
   /// or from the node that asks.
   bool has_joined_cluster = false;
+  std::optional<RestoreLease> restore_lease;
+  /// As in the node's own cluster file.
+  MemberAddress address;
 
   Lineage get_lineage() const { return {position.incarnation, lineage_id}; }
 };
@@ -123,6 +133,8 @@ struct StateRequest {
 
 std::string encode_state_request(const StateRequest& request);
 StateRequest decode_state_request(ByteView bytes);
+std::string encode_addresses(const std::vector<MemberAddress>& addresses);
+std::vector<MemberAddress> decode_addresses(ByteView bytes);
 std::string encode_member_set(const MemberSet& member_set);
 MemberSet decode_member_set(ByteView bytes);
 /// Throws Error, which says what the operator can do.

@@ -68,6 +68,22 @@ bool contains_peer_url(const std::vector<MemberAddress>& members, const std::str
   return std::ranges::find(members, peer_url, format_peer_url) != members.end();
 }
 
+SnapshotEdit create_snapshot_edit(const RestoreProposal& proposal, const Lineage& lineage) {
+  SnapshotEdit edit;
+  if (const auto lease = find_applicable_lease(proposal)) edit.written_values = lease->values;
+  edit.written_values[kLineageKey] = nlohmann::json(lineage).dump();
+  std::vector<MemberAddress> addresses;
+  addresses.reserve(proposal.reachable.size());
+  for (const auto& [name, state] : proposal.reachable) addresses.push_back(state.address);
+  edit.written_values[kSurveyedNodesKey] = encode_addresses(addresses);
+  // The data may be older than the member set.
+  MemberSet restored_set = proposal.member_set;
+  if (proposal.is_forced) restored_set.recovery_lineage = lineage;
+  if (restored_set.is_newer_than({}))
+    edit.written_values[kMemberSetKey] = encode_member_set(restored_set);
+  return edit;
+}
+
 }  // namespace
 
 MemberSupervisor::MemberSupervisor(const MemberOptions& options, EtcdInstance& etcd,
@@ -105,8 +121,12 @@ void MemberSupervisor::run_sessions() {
       failure = error.what();
     }
     etcd_.kill_process();
-    exchange_.update_state([](MemberState& state) {
-      state = {.member_set = state.member_set, .has_export_failed = state.has_export_failed};
+    exchange_.update_state([&](MemberState& state) {
+      state = {.member_set = state.member_set,
+               .has_export_failed = state.has_export_failed,
+               .failure_count = state.failure_count + !failure.empty(),
+               // The message may quote a path that is not UTF-8.
+               .last_failure = nlohmann::json::parse(encode_json(failure))};
     });
     report_status(failure.empty() ? "stopped" : failure);
     delay = failure.empty() ? 0s : kRetryInterval;
@@ -125,6 +145,7 @@ void MemberSupervisor::run_session() {
     report_status(refresh_member_set());
     if (!sleep_for(kHealthPollInterval)) return;
   }
+  exported_revision_.reset();
   etcd_.limit_log_size();
   const DataPosition position = etcd_.read_position();
   const bool is_sole_voter = etcd_.is_sole_voter();
@@ -254,10 +275,12 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
       export_snapshot(stopped, {});
     return false;
   }
-  const std::optional<Lineage> lineage = confirm_restore({.member_set = member_set,
-                                                          .source_name = self_.name,
-                                                          .stopped = stopped,
-                                                          .is_forced = is_forced});
+  RestoreProposal proposal{.member_set = member_set,
+                           .source_name = self_.name,
+                           .stopped = stopped,
+                           .is_forced = is_forced,
+                           .source_revision = exported_revision_};
+  const std::optional<Lineage> lineage = confirm_restore(proposal);
   if (!lineage) return false;
 
   RestorePlan plan{.token = fmt::format("orbitwarp-{:016x}", generate_nonce()),
@@ -265,13 +288,12 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
                    .voters = list_participants(member_set),
                    .sessions = list_sessions(stopped)};
   std::erase_if(plan.voters, [&](const auto& member) { return !stopped.contains(member.name); });
-  SnapshotEdit edit{.written_values = {{kLineageKey, nlohmann::json(*lineage).dump()}}};
-  // The data may be older than the member set.
-  MemberSet restored_set = member_set;
-  if (is_forced) restored_set.recovery_lineage = *lineage;
-  if (restored_set.is_newer_than({}))
-    edit.written_values[kMemberSetKey] = encode_member_set(restored_set);
-  export_snapshot(stopped, std::move(edit));
+  export_snapshot(stopped, create_snapshot_edit(proposal, *lineage));
+  // The next attempt reports an obstacle, or applies a lease, that follows from the revision.
+  const std::optional<RestoreLeaseContent> applied_lease = find_applicable_lease(proposal);
+  proposal.source_revision = exported_revision_;
+  if (!find_restore_obstacle(proposal).empty() || find_applicable_lease(proposal) != applied_lease)
+    return false;
   // Equal sessions in a second round prove that all were stopped at one instant.
   if (list_sessions(select_stopped(exchange_.collect_states(), member_set)) != plan.sessions) {
     return false;
@@ -282,7 +304,7 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
   return true;
 }
 
-std::optional<Lineage> MemberSupervisor::confirm_restore(RestoreProposal proposal) {
+std::optional<Lineage> MemberSupervisor::confirm_restore(RestoreProposal& proposal) {
   proposal.reachable = exchange_.survey_nodes();
   if (exchange_.get_member_set().is_newer_than(proposal.member_set)) return std::nullopt;
   for (const MemberAddress& node : nodes_) {
@@ -315,7 +337,7 @@ void MemberSupervisor::export_snapshot(const MemberStates& stopped, SnapshotEdit
   };
   try {
     etcd_.release_restore_space();
-    etcd_.export_snapshot(edit);
+    exported_revision_ = etcd_.export_snapshot(edit);
   } catch (const std::exception& error) {
     publish_result(true);
     throw Error("{} cannot export etcd's data: {}. {}", self_.name, error.what(),

@@ -39,8 +39,9 @@ class MemberSupervisor {
 
   void join_as_learner(const std::vector<MemberAddress>& voters, const Lineage& lineage);
   void wait_for_promotion(const MemberAddress& contact, const std::string& learner_id);
-  /// Asks all nodes whether this one may restore etcd. Returns the new lineage if so.
-  std::optional<Lineage> confirm_restore(RestoreProposal proposal);
+  /// Asks all nodes whether this one may restore etcd. Returns the new lineage if so. Adds their
+  /// answers to `proposal`.
+  std::optional<Lineage> confirm_restore(RestoreProposal& proposal);
   void export_snapshot(const MemberStates& stopped, SnapshotEdit edit);
 
   void supervise_voter();
@@ -63,6 +64,8 @@ class MemberSupervisor {
   EtcdGateway& gateway_;
   MetadataStore& store_;
   EtcdMaintenance maintenance_;
+  /// RestoreProposal::source_revision in this session.
+  std::optional<std::int64_t> exported_revision_;
 
   std::atomic<bool> is_address_confirmed_ = false;
   mutable std::mutex mutex_;

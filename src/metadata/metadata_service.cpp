@@ -9,6 +9,10 @@
 namespace orbitwarp {
 namespace {
 
+/// A member whose sessions fail this often during a forced recovery prevents it.
+constexpr std::uint64_t kMaxSessionFailures = 5;
+constexpr std::chrono::milliseconds kQuorumPollInterval{200};
+
 void check_member_count(const std::vector<MemberAddress>& members) {
   if (members.size() != 1 && members.size() != 3) {
     throw Error("the metadata store needs 1 or 3 members, not {}", members.size());
@@ -42,6 +46,37 @@ struct MetadataService::Implementation {
                 endpoints.end());
     return endpoints;
   }
+
+  bool has_quorum() {
+    std::vector<std::future<bool>> probes;
+    for (const MemberAddress& member : list_endpoints()) {
+      probes.push_back(std::async(std::launch::async, &EtcdMembership::has_quorum,
+                                  EtcdMembership(gateway, member)));
+    }
+    return std::ranges::any_of(probes, [](std::future<bool>& probe) { return probe.get(); });
+  }
+
+  /// `initial_states` precede the forced recovery. Withdraws it, and throws Error, if it fails.
+  void wait_for_recovery(MemberStates initial_states) {
+    const auto deadline = std::chrono::steady_clock::now() + kForcedRecoveryDuration;
+    for (; !has_quorum(); std::this_thread::sleep_for(kQuorumPollInterval)) {
+      bool has_failed = std::chrono::steady_clock::now() > deadline;
+      std::vector<std::string> descriptions;
+      for (const auto& [name, state] : exchange.collect_states()) {
+        const std::uint64_t initial_count = initial_states[name].failure_count;
+        has_failed |= state.failure_count >= initial_count + kMaxSessionFailures;
+        const std::string& cause =
+            state.failure_count > initial_count ? state.last_failure : state.restore_obstacle;
+        descriptions.push_back(cause.empty() ? name : fmt::format("{} ({})", name, cause));
+      }
+      if (!has_failed) continue;
+      exchange.withdraw_forced_recovery();
+      throw Error(
+          "etcd has no quorum yet. The restore needs each member that answers: {}. Stop the node "
+          "of any whose disk has failed, and repeat the command",
+          fmt::join(descriptions, ", "));
+    }
+  }
 };
 
 MetadataService::MetadataService(MemberOptions options)
@@ -63,6 +98,10 @@ void MetadataService::admit_leader(const LeaderTerm& term) {
 }
 
 void MetadataService::store_leader_term() { implementation_->fence.store_term(); }
+
+RestoreLeaseHolder& MetadataService::get_lease_holder() {
+  return implementation_->exchange.get_lease_holder();
+}
 
 MetadataStatus MetadataService::get_status() const {
   return implementation_->supervisor.get_status();
@@ -92,19 +131,15 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members,
   }
 }
 
-void MetadataService::force_recovery() {
-  implementation_->exchange.survey_nodes();
-  std::vector<std::future<bool>> probes;
-  for (const MemberAddress& member : implementation_->list_endpoints()) {
-    probes.push_back(std::async(std::launch::async, &EtcdMembership::has_quorum,
-                                EtcdMembership(implementation_->gateway, member)));
-  }
-  if (std::ranges::any_of(probes, [](std::future<bool>& probe) { return probe.get(); })) {
+void MetadataService::force_recovery(const std::vector<MemberAddress>& nodes) {
+  MemberStates initial_states = implementation_->exchange.survey_nodes();
+  if (implementation_->has_quorum()) {
     throw Error("the metadata store has a quorum and needs no recovery");
   }
-  if (implementation_->exchange.broadcast_forced_recovery() == 0) {
+  if (implementation_->exchange.broadcast_forced_recovery(nodes) == 0) {
     throw Error("no metadata member answers; start at least one");
   }
+  implementation_->wait_for_recovery(std::move(initial_states));
 }
 
 }  // namespace orbitwarp

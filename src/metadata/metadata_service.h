@@ -18,6 +18,8 @@
 
 namespace orbitwarp {
 
+class RestoreLeaseHolder;
+
 struct MetadataStatus {
   std::vector<MemberAddress> members;
   /// The members before an unfinished change, or none.
@@ -70,12 +72,14 @@ class MetadataService final : public MetadataCluster {
   void admit_leader(const LeaderTerm& term);
   /// Call after admit_leader if the request changes the disk. See TermFence::store_term.
   void store_leader_term();
+  RestoreLeaseHolder& get_lease_holder();
 
   /// The operator's command for a quorum that is lost for good: restores from the newest of the
   /// members that answer, without waiting for the others. Writes that only those held are lost, and
-  /// their revisions are reused. Does not wait for the restore. Throws Error if a quorum exists or
-  /// no member answers.
-  void force_recovery();
+  /// their revisions are reused. `nodes` are those of the operator's cluster file, which may be
+  /// newer than that of the members. Returns once a quorum exists. Throws Error if one existed
+  /// before, if no member answers, or if the restore fails.
+  void force_recovery(const std::vector<MemberAddress>& nodes = {});
 
  private:
   struct Implementation;

@@ -8,10 +8,6 @@
 namespace orbitwarp {
 namespace {
 
-constexpr std::size_t kMinSurvivingNodeCount = 3;
-/// A leader that is cut off from the nodes that are no members can commit without their markers.
-constexpr std::int64_t kMaxUnobservedTimeMs = 10'000;
-
 /// The newest incarnation that may have acknowledged a write.
 std::uint64_t find_served_incarnation(const MemberStates& states) {
   std::uint64_t newest = 0;
@@ -39,29 +35,25 @@ std::string find_missing_confirmation(const RestoreProposal& proposal) {
       fmt::join(proposal.unreachable_names, ", "), proposal.source_name);
 }
 
-/// True if every node is up, and those that are no members received the leader's commit markers
-/// until one of `lost_names` restarted. A write that only those hold precedes that restart.
-bool do_markers_replace_lost_writes(const RestoreProposal& proposal,
-                                    const std::vector<std::string>& lost_names) {
-  std::int64_t uptime_ms = 0;
-  for (const std::string& name : lost_names)
-    uptime_ms = std::max(uptime_ms, proposal.stopped.at(name).uptime_ms);
-  std::size_t surviving_count = 0;
-  for (const auto& [name, state] : proposal.reachable) {
-    if (proposal.stopped.contains(name)) continue;
-    if (state.leader_silence_ms > uptime_ms + kMaxUnobservedTimeMs) return false;
-    ++surviving_count;
-  }
-  return proposal.unreachable_names.empty() && surviving_count >= kMinSurvivingNodeCount;
+/// An old disk looks intact, unless a node knows of an election that the newest disk lacks.
+bool lacks_known_election(const RestoreProposal& proposal) {
+  const std::uint64_t incarnation = proposal.stopped.at(proposal.source_name).position.incarnation;
+  return proposal.source_revision && std::ranges::any_of(proposal.reachable, [&](const auto& node) {
+           const LeaderTerm& term = node.second.leader_term;
+           return term.lineage.incarnation == incarnation &&
+                  term.revision > *proposal.source_revision;
+         });
 }
 
 /// Each acknowledged write is on a majority, so only a majority of intact members has them all.
-std::string find_lost_majority(const RestoreProposal& proposal, bool has_failed_export) {
+/// Returns no names if there is one, and otherwise those of the members that are not intact.
+std::vector<std::string> list_lost_majority(const RestoreProposal& proposal) {
   const std::uint64_t incarnation = find_served_incarnation(proposal.reachable);
+  const bool are_all_outdated = lacks_known_election(proposal);
   MemberStates intact;
   std::vector<std::string> lost_names;
   for (const auto& [name, state] : proposal.stopped) {
-    if (state.has_export_failed || state.position.incarnation < incarnation) {
+    if (are_all_outdated || state.has_export_failed || state.position.incarnation < incarnation) {
       lost_names.push_back(name);
     } else {
       intact.emplace(name, state);
@@ -71,7 +63,12 @@ std::string find_lost_majority(const RestoreProposal& proposal, bool has_failed_
       has_majority(proposal.member_set.previous_members, intact) ||
       std::ranges::any_of(intact | std::views::values, &MemberState::is_sole_voter))
     return {};
-  if (!has_failed_export && do_markers_replace_lost_writes(proposal, lost_names)) return {};
+  return lost_names;
+}
+
+std::string find_lost_majority(const RestoreProposal& proposal) {
+  const std::vector<std::string> lost_names = list_lost_majority(proposal);
+  if (lost_names.empty() || find_applicable_lease(proposal)) return {};
   return fmt::format(
       "no quorum; the etcd data of {} is empty, outdated or unreadable, so runs and commits may be "
       "lost. Start them with their current disks, or accept the loss with `orbitwarp cluster "
@@ -80,6 +77,31 @@ std::string find_lost_majority(const RestoreProposal& proposal, bool has_failed_
 }
 
 }  // namespace
+
+std::optional<RestoreLeaseContent> find_applicable_lease(const RestoreProposal& proposal) {
+  const std::vector<std::string> lost_names = list_lost_majority(proposal);
+  if (lost_names.size() < 2 || !proposal.unreachable_names.empty() ||
+      std::ranges::any_of(proposal.stopped | std::views::values, &MemberState::has_export_failed))
+    return std::nullopt;
+  std::vector<std::int64_t> uptimes_ms(lost_names.size());
+  std::ranges::transform(lost_names, uptimes_ms.begin(), [&](const std::string& name) {
+    return proposal.stopped.at(name).uptime_ms;
+  });
+  // Two members need each other for a quorum. Of three, one may have been the sole voter.
+  const std::int64_t time_without_quorum_ms =
+      uptimes_ms.size() == 2 ? std::ranges::max(uptimes_ms) : std::ranges::min(uptimes_ms);
+  const std::int64_t max_age_ms = time_without_quorum_ms + kRestoreLeaseDuration.count();
+  std::vector<RestoreLeaseContent> contents;
+  for (const auto& [name, state] : proposal.reachable) {
+    if (proposal.stopped.contains(name)) continue;
+    if (!state.restore_lease || state.restore_lease->age_ms > max_age_ms) return std::nullopt;
+    contents.push_back(state.restore_lease->content);
+  }
+  if (contents.empty() || contents.size() != contents.front().holder_count ||
+      std::ranges::count(contents, contents.front()) != std::ssize(contents))
+    return std::nullopt;
+  return contents.front();
+}
 
 std::string find_restore_obstacle(const RestoreProposal& proposal) {
   std::vector<std::string> failed_names;
@@ -94,7 +116,7 @@ std::string find_restore_obstacle(const RestoreProposal& proposal) {
   }
   if (proposal.is_forced) return {};
   return proposal.stopped.size() == 1 ? find_missing_confirmation(proposal)
-                                      : find_lost_majority(proposal, !failed_names.empty());
+                                      : find_lost_majority(proposal);
 }
 
 }  // namespace orbitwarp

@@ -21,9 +21,14 @@ struct RestoreProposal {
   std::vector<std::string> unreachable_names;
   /// The operator accepts the loss of writes.
   bool is_forced = false;
+  /// The last revision in the source's data, which is known once that has been exported.
+  std::optional<std::int64_t> source_revision;
 };
 
 /// Returns why the restore must wait and what the operator can do, or an empty string.
 std::string find_restore_obstacle(const RestoreProposal& proposal);
+
+/// Returns the content of the restore lease if the restore needs that lease and may rely on it.
+std::optional<RestoreLeaseContent> find_applicable_lease(const RestoreProposal& proposal);
 
 }  // namespace orbitwarp

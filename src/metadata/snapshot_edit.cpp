@@ -68,4 +68,8 @@ std::vector<std::string> plan_snapshot_transactions(ByteView listing, const Snap
   return transactions;
 }
 
+std::int64_t parse_listing_revision(ByteView listing) {
+  return nlohmann::json::parse(listing).at("header").at("revision");
+}
+
 }  // namespace orbitwarp

@@ -21,4 +21,7 @@ struct SnapshotEdit {
 /// keys that have a lease, since the leader that wrote those has not checked the restored records.
 std::vector<std::string> plan_snapshot_transactions(ByteView listing, const SnapshotEdit& edit);
 
+/// Returns the revision of the store at which the same `listing` was read.
+std::int64_t parse_listing_revision(ByteView listing);
+
 }  // namespace orbitwarp

@@ -4,6 +4,7 @@
 
 #include "base/disk_probe.h"
 #include "cluster/node/record_checks.h"
+#include "cluster/restore_lease_requests.h"
 #include "run/timing.h"
 
 namespace orbitwarp {
@@ -54,6 +55,16 @@ nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   if (method == ReadHistoryRequest::kMethod)
     return history_.read_batches(body.at("previous_number"));
   if (method == QueryHistoryRequest::kMethod) return history_.query_records(body);
+  if (method == BeginLeaseRenewalRequest::kMethod) return 0;
+  if (method == FinishLeaseRenewalRequest::kMethod) {
+    machine_.lease_renewal_time = SteadyClock::now();
+    machine_.lease_values = body.get<FinishLeaseRenewalRequest>().content.values;
+    return {};
+  }
+  if (method == RevokeLeaseRequest::kMethod) {
+    machine_.lease_renewal_time.reset();
+    return {};
+  }
   if (method == ScrubObjectsRequest::kMethod) {
     machine_.scrubbed_run_ids.insert(body.at("run_id"));
     return {};

@@ -48,6 +48,9 @@ struct FakeMachine {
   /// No other node and no client can connect to it.
   bool drops_connections = false;
   std::set<std::string> scrubbed_run_ids;
+  /// Of its restore lease.
+  std::optional<SteadyClock::time_point> lease_renewal_time;
+  std::map<std::string, std::string> lease_values;
   /// Of the checkpoints of two time ranges.
   std::size_t equal_comparison_count = 0;
 };

@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import subprocess
 import tomllib
+from contextlib import contextmanager
 
 from inspection import is_running, read_files, read_json
 from process_signals import send_signal
@@ -45,6 +47,19 @@ class LoopbackCluster:
 
     def stop_nodes(self):
         run_orbitwarp("cluster", "down", "--data", self.directory, program=self.program)
+
+    @contextmanager
+    def run_node(self, name, cluster_file=None):
+        """Runs one node, and yields the path of its log once it listens or waits for others."""
+        log_path = self.directory / f"{name}.log"
+        options = ["--cluster", cluster_file or self.file, "--data", self.directory / name]
+        command = [self.program, "node", "--name", name, *options]
+        with log_path.open("w") as log, subprocess.Popen(command, stdout=log) as process:
+            try:
+                wait_until(lambda: any(map(log_path.read_text().count, ("listens", "waiting"))))
+                yield log_path
+            finally:
+                process.kill()
 
     def run_command(self, *arguments, **options):
         options = {"program": self.program} | options

@@ -1,5 +1,6 @@
 """Adding, draining and removing nodes, and recovery from the loss of two etcd members."""
 
+import shutil
 import socket
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -68,6 +69,65 @@ def test_cluster_recovers_from_two_lost_members(tmp_path):
         cluster.stop_nodes()
         cluster.start_nodes()
         cluster.submit_run(*SHORT_RUN, "--wait")
+
+
+def test_recovery_fails_while_a_member_with_an_unreadable_disk_answers(tmp_path):
+    with LoopbackCluster(tmp_path, 3) as cluster:
+        cluster.stop_nodes()
+        (tmp_path / "local-1/metadata/etcd/9").symlink_to("9")
+        with cluster.run_node("local-0"):
+            with cluster.run_node("local-1"):
+                failure = cluster.run_command("cluster", "recover", "local-0", expected_status=1)
+            assert "local-1 (" in failure.stderr and "metadata/etcd/9" in failure.stderr
+            cluster.run_command("cluster", "recover", "local-0")
+
+
+def test_first_answer_after_a_recovery_has_the_runs_of_nodes_that_etcd_does_not_know(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+        cluster.stop_nodes()
+        old_file = shutil.copy(cluster.file, cluster.file.with_name("old.toml"))
+        cluster.add_node("local-3")
+        run_id = cluster.submit_run(*SHORT_RUN, "--wait")
+        marker = cluster.directory / f"local-3/markers/{run_id}.json"
+        wait_until(lambda: marker.exists() and read_json(marker)["record"]["end_state"])
+        cluster.stop_nodes()
+        for name in ("local-0", "local-1"):
+            shutil.rmtree(cluster.directory / name)
+        # With this file, local-3 answers but cannot reach etcd, and so does not register.
+        isolated_file = cluster.file.with_name("isolated.toml")
+        isolated_file.write_text(
+            cluster.file.read_text().replace("host = '127.0.0.1'", "host = '127.0.0.2'", 3)
+        )
+        with (
+            cluster.run_node("local-0", old_file),
+            cluster.run_node("local-1", old_file),
+            cluster.run_node("local-3", isolated_file),
+        ):
+            cluster.run_command("cluster", "recover", "local-0")
+            assert cluster.get_run_status(run_id)["committed_ns"] == 4 * 10**9
+
+
+def test_added_name_of_a_removed_node_joins(tmp_path):
+    with LoopbackCluster(tmp_path, 3) as cluster:
+        cluster.remove_node("local-2")
+        cluster.run_command("cluster", "add", "local-2")
+        assert len(cluster.get_cluster_status()["nodes"]) == 3
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+        cluster.stop_nodes()
+        cluster.node_count += 1
+        cluster.start_nodes()
+
+
+def test_node_that_is_removed_before_its_start_stays_removed_under_an_old_file(tmp_path):
+    with LoopbackCluster(tmp_path, 2) as cluster:
+        cluster.run_command("cluster", "add", "local-2")
+        old_file = shutil.copy(cluster.file, tmp_path / "old.toml")
+        cluster.run_command("cluster", "remove", "local-2")
+        cluster.kill_nodes("local-0")
+        with cluster.run_node("local-0", old_file):
+            cluster.run_command("cluster", "recover", "local-0")
+            assert len(cluster.get_cluster_status()["nodes"]) == 2
 
 
 def test_removed_node_leaves_two_copies_on_the_others(tmp_path):

@@ -66,6 +66,38 @@ def test_history_survives_corruption_of_one_and_then_of_all_copies(tmp_path):
         assert len(list(cluster.directory.glob("*/history.db.*.salvaged"))) == 1
 
 
+@pytest.mark.parametrize("flipped_bit_count", [1, 8])
+def test_corrupt_record_in_the_last_copy_is_repaired_or_reported(tmp_path, flipped_bit_count):
+    with LoopbackCluster(tmp_path / "cluster", 2) as cluster:
+        run = SavedRun(cluster, tmp_path, cluster.submit_run(*SHORT_RUN, "--key=key", "--wait"))
+        paths = [cluster.directory / f"local-{index}/history.db" for index in range(2)]
+        # Once the next batch is stored, the first has left etcd.
+        for is_first_batch in (True, False):
+            wait_until(lambda: not list(cluster.directory.glob("*/markers/*")))
+            if is_first_batch:
+                cluster.run_command("delete", cluster.submit_run(*SHORT_RUN, "--wait"))
+        cluster.stop_nodes()
+        copies = cluster.list_copies(run.id)
+        (record,) = query_history(paths[0], "SELECT record FROM runs ORDER BY submission_index")[0]
+        content = bytearray(paths[0].read_bytes())
+        content[content.index(record) + len(record) // 2] ^= 2**flipped_bit_count - 1
+        paths[0].write_bytes(content)
+        paths[1].unlink()
+        cluster.start_nodes()
+        (status,) = json.loads(cluster.run_command("status", "--all", "--json").stdout)
+        assert (status["id"], status["is_output_lost"]) == (run.id, flipped_bit_count > 1)
+        if flipped_bit_count == 1:
+            run.check_output()
+            return
+        for command in (["status", run.id], ["submit", *SHORT_RUN, "--key=key"]):
+            assert "its record is lost" in cluster.run_command(*command, expected_status=1).stderr
+        wait_until(lambda: cluster.get_cluster_status()["under_replicated_objects"] == 0)
+        assert cluster.list_copies(run.id) == copies
+        assert run.id in cluster.run_command("status").stdout
+        cluster.run_command("delete", run.id)
+        wait_until(lambda: not cluster.list_copies(run.id))
+
+
 @pytest.mark.parametrize("fault", ["unreadable", "not_renamable"])
 def test_bad_copy_that_cannot_be_removed_does_not_count(tmp_path, fault):
     with LoopbackCluster(tmp_path / "cluster", 2) as cluster:

@@ -16,11 +16,11 @@ def create_stopped_cluster(directory):
         return cluster
 
 
-def get_refusal(cluster, data_directory, expected_status=2):
-    """Starts local-0, which must exit without a change of `data_directory`."""
+def get_refusal(cluster, data_directory, expected_status=2, name="local-0"):
+    """Starts the node, which must exit without a change of `data_directory`."""
     (data_directory / "node.lock").touch()
     files = read_files(data_directory)
-    arguments = ["node", "--name=local-0", "--data", data_directory]
+    arguments = ["node", "--name", name, "--data", data_directory]
     result = cluster.run_command(*arguments, expected_status=expected_status, timeout_s=30)
     assert read_files(data_directory) == files
     return result.stderr
@@ -47,6 +47,24 @@ def test_member_without_a_cluster_id_is_recognized_by_its_certificate(tmp_path):
     assert "belongs to OrbitWarp cluster" in get_refusal(cluster, tmp_path / "other/local-0")
     with cluster:
         cluster.submit_run(*SHORT_RUN, "--wait")
+
+
+def test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs(tmp_path):
+    samples = REPOSITORY / "tests/samples"
+    cluster = LoopbackCluster(shutil.copytree(samples / "nodes-v1", tmp_path / "own"), 2)
+    shutil.unpack_archive(samples / "cluster-v3.tar.xz", tmp_path / "other")
+    shutil.rmtree(tmp_path / "other/local-1/metadata")
+    for name in ("own", "other"):
+        (tmp_path / name / "local-1/metadata/etcd").mkdir(parents=True)
+    with cluster:
+        cluster.kill_nodes("local-1")
+        refusal = get_refusal(cluster, tmp_path / "other/local-1", name="local-1")
+        assert "belongs to another cluster" in refusal
+        cluster.stop_nodes()
+        shutil.copy(samples / "nodes-v1/local-1/node.json", tmp_path / "own/local-1")
+        with cluster.run_node("local-1") as log_path:
+            assert "waiting for local-0 to confirm" in log_path.read_text()
+            cluster.start_nodes()
 
 
 @pytest.mark.parametrize("name", ["node.json", "metadata/members.json"])

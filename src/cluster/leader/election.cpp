@@ -67,7 +67,6 @@ bool Election::register_node() {
 
 void Election::campaign(const std::stop_token& stop_token) {
   if (host_.metadata.get_status().has_unconfirmed_address) return;
-  if (!registered_revision_ && register_node()) registered_revision_ = kAbsentRevision;
   const bool is_voter =
       host_.metadata.get_status().is_voter && SteadyClock::now() >= next_candidacy_time_.load();
   // The probe is first, so that it overlaps etcd's own election if that node also led etcd.
@@ -76,8 +75,10 @@ void Election::campaign(const std::stop_token& stop_token) {
   if (is_voter && probed && !transport_->is_node_reachable(probed->name, probed->endpoint))
     unreachable_nodes.insert(probed->name);
   const std::optional<MetadataEntry> entry = refresh_known_leader();
-  if ((!entry || registered_revision_ != entry->revision) && register_node())
+  if (!entry || registered_revision_ != entry->revision) {
+    if (!register_node()) return;
     registered_revision_ = entry ? entry->revision : kAbsentRevision;
+  }
   if (!entry) {
     if (is_voter) serve_term(stop_token, {{kLeaderKey, kAbsentRevision}}, unreachable_nodes);
     return;
@@ -305,13 +306,16 @@ RunStatus Election::get_status_without_leader(const std::string& run_id, const N
   std::vector<NodeRecord> targets = read_node_records(store_);
   std::erase_if(targets, [&](const NodeRecord& node) { return node.name == leader.name; });
   std::ranges::rotate(targets, std::ranges::find(targets, host_.self.name, &NodeRecord::name));
+  // A restore lease needs an external marker, and at most two of the targets are etcd members.
+  const std::size_t required_count =
+      kCopyCount + (targets.size() + 1 >= RestoreLeaseIssuer::kMinNodeCount);
   std::size_t marker_count = 0;
   if (targets.size() < kCopyCount) {
     targets.push_back(leader);
     record = read_previous_commit(record, targets);
     marker_count = kCopyCount;
   }
-  for (auto node = targets.begin(); marker_count < kCopyCount; ++node) {
+  for (auto node = targets.begin(); marker_count < required_count; ++node) {
     if (node == targets.end()) throw_without_leader();
     try {
       transport_->call_method(node->endpoint, StoreMarkerRequest{record}, kStatusTimeout);

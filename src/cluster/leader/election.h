@@ -66,7 +66,7 @@ class Election {
   const LeaderHost leader_host_ = create_leader_host();
   /// The revision of kLeaderKey at the last registration. A restore of etcd can lose the node's
   /// record, and always changes that revision.
-  std::optional<Revision> registered_revision_;
+  Revision registered_revision_ = kAbsentRevision;
   std::atomic<std::shared_ptr<Leader>> leader_;
   /// The last value of kLeaderKey. It may be outdated, since a leader confirms its term before it
   /// answers.

@@ -3,6 +3,7 @@
 #include "cluster/leader/leader_host.h"
 #include "cluster/leader/queue/scheduler.h"
 #include "cluster/leader/records/node_table.h"
+#include "cluster/leader/records/restore_lease_issuer.h"
 #include "cluster/leader/replication/orphan_collector.h"
 #include "cluster/leader/replication/replicator.h"
 
@@ -31,6 +32,7 @@ class Leader {
  private:
   /// Contacts every node, restores the records from their markers, and returns `context_`.
   const LeaderContext& recover_state(const NodeNames& unreachable_nodes);
+  nlohmann::json dispatch_request(const RequestEnvelope& request);
   void maintain_history(const std::stop_token& stop_token);
   /// A run that was submitted after a later recovery takes precedence.
   std::optional<RunRecord> find_record_by_key(const std::string& idempotency_key,
@@ -86,6 +88,7 @@ class Leader {
   Replicator replicator_;
   OrphanCollector orphan_collector_{context_,
                                     std::bind_front(&Leader::is_submission_pending, this)};
+  RestoreLeaseIssuer lease_issuer_{context_, store_, host_.metadata};
   PeriodicThread history_thread_;
 };
 

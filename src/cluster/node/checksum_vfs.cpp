@@ -76,6 +76,18 @@ bool is_page_intact(ByteView content, std::uint64_t offset) {
   return page.checksum == page.compute_checksum(offset);
 }
 
+bool repair_flipped_bit(Bytes& page, std::uint64_t offset) {
+  for (char& byte : page) {
+    const char original = byte;
+    for (int bit_index = 0; bit_index < 8; ++bit_index) {
+      byte = static_cast<char>(original ^ (1 << bit_index));
+      if (is_page_intact(page, offset)) return true;
+    }
+    byte = original;
+  }
+  return false;
+}
+
 const char* register_checksum_vfs() {
   static sqlite3_vfs vfs;
   static std::once_flag registration;

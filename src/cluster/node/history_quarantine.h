@@ -6,6 +6,10 @@
 
 namespace orbitwarp {
 
+/// Reads some pages of a database file of any format version, corrupt or not, without changing it.
+SalvagedRecords scan_history_file(const std::filesystem::path& path,
+                                  std::uint64_t first_page_index);
+
 /// The corrupt copies of the history that a node keeps beside its database, until the history has
 /// their intact records. Thread-safe.
 class HistoryQuarantine {

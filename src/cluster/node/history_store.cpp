@@ -95,8 +95,9 @@ void migrate_from_version_1(const std::filesystem::path& path) {
 
 /// The digest is the XOR of these. It has 63 bits, since SQLite's integers are signed.
 std::uint64_t hash_record_version(const RunRecord& record) {
-  const std::string version = fmt::format("{} {:d} {} {}", record.id, record.is_deleted,
-                                          record.committed_ns, record.sequence);
+  const std::string version =
+      fmt::format("{} {:d} {} {} {}", record.id, record.is_deleted, record.committed_ns,
+                  record.sequence, encode_json(get_record_outcome(record)));
   return hash_bytes(version, 0) >> 1;
 }
 
@@ -215,7 +216,7 @@ void HistoryStore::store_batch(const HistoryBatch& batch) {
     database_->execute_statement("BEGIN");
     for (const RunRecord& record : batch.records) {
       const std::optional<RunRecord> stored = read_record(record.id);
-      if (!stored || record.is_newer_than(*stored)) {
+      if (!stored || replaces_archived_record(record, *stored)) {
         write_record(record, batch.number);
         digest ^= hash_record_version(record) ^ (stored ? hash_record_version(*stored) : 0);
       } else if (batch.number > batch_number_) {

@@ -16,20 +16,26 @@ constexpr int kMarkerFormatVersion = 1;
 
 }  // namespace
 
-MarkerStore::MarkerStore(fs::path directory, HistoryStore& history)
-    : directory_(std::move(directory)), history_(history) {
-  create_directories_durably(directory_);
-  QueryHistoryRequest query;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+std::map<std::string, RunRecord> read_marker_files(const fs::path& directory) {
+  std::map<std::string, RunRecord> markers;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (entry.path().extension() != ".json") continue;
     try {
-      markers_[entry.path().stem()] =
+      markers[entry.path().stem()] =
           decode_run_record(read_json_file(entry, kMarkerFormatVersion).at("record").dump());
-      query.run_ids.push_back(entry.path().stem());
     } catch (const Error& error) {
       spdlog::warn("ignoring a commit marker: {}", error.what());
     }
   }
+  return markers;
+}
+
+MarkerStore::MarkerStore(fs::path directory, HistoryStore& history)
+    : directory_(std::move(directory)), history_(history) {
+  create_directories_durably(directory_);
+  markers_ = read_marker_files(directory_);
+  QueryHistoryRequest query;
+  for (const auto& [id, marker] : markers_) query.run_ids.push_back(id);
   try {
     for (const RunRecord& archived : history_.query_records(query)) remove_marker(archived);
   } catch (const UnavailableError&) {

@@ -8,6 +8,9 @@
 
 namespace orbitwarp {
 
+/// Returns the intact markers in `directory`, by run id.
+std::map<std::string, RunRecord> read_marker_files(const std::filesystem::path& directory);
+
 /// The commit markers of a node: one file per run, until the history has its record. Thread-safe.
 class MarkerStore {
  public:

@@ -9,13 +9,16 @@
 #include "base/parallel.h"
 #include "cluster/leader/election.h"
 #include "cluster/leader/periodic_thread.h"
+#include "cluster/node/directory_confirmation.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/node/node_identity.h"
 #include "cluster/node/run_log_queue.h"
 #include "cluster/object_download.h"
 #include "cluster/range_requests.h"
+#include "cluster/restore_lease_requests.h"
 #include "cluster/rpc/rpc_server.h"
 #include "metadata/credentials.h"
+#include "metadata/member_state.h"
 #include "results/run_statistics.h"
 #include "storage/disk_reserve.h"
 #include "storage/object_file.h"
@@ -30,12 +33,16 @@ constexpr unsigned kParallelDownloads = 4;
 constexpr std::chrono::seconds kDiskTimeout = 30s;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
-constexpr std::array<std::string_view, 14> kVolatileMethods = {
-    DescribeNodeRequest::kMethod,      ProbeNodeRequest::kMethod,     ProbeDiskRequest::kMethod,
-    ListObjectsRequest::kMethod,       ListMarkersRequest::kMethod,   ReadLogRequest::kMethod,
-    GetHistoryStatusRequest::kMethod,  ReadHistoryRequest::kMethod,   QueryHistoryRequest::kMethod,
-    PollMachineRequest::kMethod,       StopMachineRequest::kMethod,   ClaimMachinesRequest::kMethod,
-    AcknowledgeCommitRequest::kMethod, SalvageHistoryRequest::kMethod};
+constexpr std::array<std::string_view, 17> kVolatileMethods = {
+    DescribeNodeRequest::kMethod,      ProbeNodeRequest::kMethod,
+    ProbeDiskRequest::kMethod,         ListObjectsRequest::kMethod,
+    ListMarkersRequest::kMethod,       ReadLogRequest::kMethod,
+    GetHistoryStatusRequest::kMethod,  ReadHistoryRequest::kMethod,
+    QueryHistoryRequest::kMethod,      PollMachineRequest::kMethod,
+    StopMachineRequest::kMethod,       ClaimMachinesRequest::kMethod,
+    AcknowledgeCommitRequest::kMethod, SalvageHistoryRequest::kMethod,
+    RevokeLeaseRequest::kMethod,       BeginLeaseRenewalRequest::kMethod,
+    FinishLeaseRenewalRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -44,6 +51,7 @@ class NodeDaemon {
   [[noreturn]] void serve_requests() {
     server_.set_term_check(std::bind_front(&NodeDaemon::check_leader_term, this));
     add_node_handlers();
+    add_lease_handlers();
     add_store_handlers();
     add_history_handlers();
     add_machine_handlers();
@@ -105,7 +113,8 @@ class NodeDaemon {
 
   void add_node_handlers() {
     server_.add_handler<DescribeNodeRequest>(std::bind_front(&NodeDaemon::describe_node, this));
-    server_.add_handler<ForceRecoveryRequest>([this](const auto&) { metadata_.force_recovery(); });
+    server_.add_handler<ForceRecoveryRequest>(
+        [this](const auto& request) { metadata_.force_recovery(decode_addresses(request.nodes)); });
     server_.add_handler<ProbeDiskRequest>(
         [this](const auto&) { return disk_probe_.is_disk_slow(); });
     server_.add_handler<ProbeNodeRequest>([this](const auto& request) {
@@ -116,6 +125,15 @@ class NodeDaemon {
       connection.send_message(metadata_.handle_peer_request(envelope.attachment));
       return nlohmann::json();
     });
+  }
+
+  void add_lease_handlers() {
+    RestoreLeaseHolder& holder = metadata_.get_lease_holder();
+    server_.add_handler<BeginLeaseRenewalRequest>(
+        [&](const auto&) { return holder.begin_renewal(); });
+    server_.add_handler<FinishLeaseRenewalRequest>(
+        [&](const auto& request) { holder.finish_renewal(request.token, request.content); });
+    server_.add_handler<RevokeLeaseRequest>([&](const auto&) { holder.revoke_lease(); });
   }
 
   void add_history_handlers() {
@@ -224,6 +242,8 @@ void run_node_daemon(const NodeOptions& options) {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   enable_disk_reserve();
+  confirm_data_directory(options.data_directory, options.name,
+                         read_cluster_file(options.cluster_file));
   NodeDaemon(options).serve_requests();
 }
 

@@ -7,6 +7,7 @@
 #include "metadata/credentials.h"
 #include "metadata/etcd_instance.h"
 #include "storage/json_file.h"
+#include "transport/credential_files.h"
 
 namespace orbitwarp {
 namespace {
@@ -74,6 +75,20 @@ void claim_node_identity(const fs::path& data_directory, const std::string& node
   if (identity.format_version == kNodeFormatVersion) return;
   write_json_file(data_directory / kIdentityFileName, kNodeFormatVersion,
                   {{"name", node_name}, {"cluster_id", cluster_id}});
+}
+
+bool lacks_cluster_id(const fs::path& data_directory, const std::string& node_name,
+                      const std::string& cluster_id) {
+  const NodeIdentity identity = read_identity(data_directory);
+  // The operator has deleted metadata/ or a member's certificate, so it may well be a member that
+  // the other nodes wait for.
+  const fs::path metadata_directory = data_directory / kMetadataDirectoryName;
+  const fs::path etcd_directory = metadata_directory / kIncarnationsDirectoryName;
+  const bool may_be_member =
+      !exists(metadata_directory / kHostCredentialsDirectoryName / kCertificateFileName) &&
+      !(exists(etcd_directory) && fs::is_empty(etcd_directory));
+  return identity.predates_cluster_ids() && identity.cluster_id.empty() &&
+         identity.name == node_name && !is_new_cluster_id(cluster_id) && !may_be_member;
 }
 
 std::string choose_cluster_id(const std::vector<fs::path>& data_directories) {

@@ -45,8 +45,8 @@ NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_nam
     : data_directory_(absolute(data_directory)),
       lock_(claim_directory(data_directory_, node_name, cluster_id)),
       version_(generate_nonce()),
-      history_(data_directory_ / "history.db"),
-      markers_(data_directory_ / "markers", history_) {}
+      history_(data_directory_ / kHistoryFileName),
+      markers_(data_directory_ / kMarkerDirectoryName, history_) {}
 
 fs::path NodeStore::get_run_directory(const std::string& run_id) const {
   return get_child_path(data_directory_ / "runs", run_id);

@@ -105,6 +105,25 @@ TEST_F(HistoryStoreTest, CopiesWithOtherRecordsInOneBatchConverge) {
   EXPECT_THAT(list_indices({}), ElementsAre(2, 0));
 }
 
+TEST_F(HistoryStoreTest, DifferentRecordsOfOneVersionConvergeToTheLaterGeneration) {
+  for (const std::uint32_t generation : {0, 1}) {
+    RunRecord finished = create_record(1);
+    RunRecord cancelled = finished;
+    cancelled.end_state = RunState::kCancelled;
+    finished.generation = generation;
+    HistoryStore first(":memory:");
+    HistoryStore second(":memory:");
+    first.store_batch({0, 1, {finished}});
+    second.store_batch({0, 1, {cancelled}});
+    EXPECT_NE(first.get_status().digest, second.get_status().digest);
+    first.store_batch({0, 1, {cancelled}});
+    second.store_batch({0, 1, {finished}});
+    EXPECT_EQ(first.get_status().digest, second.get_status().digest);
+    EXPECT_EQ(encode_json(first.read_batches(0)), encode_json(second.read_batches(0)));
+    EXPECT_EQ(second.read_batches(0).records.at(0).generation, generation);
+  }
+}
+
 TEST_F(HistoryStoreTest, RefusesRequestsUntilItHasCaughtUp) {
   for (const std::uint64_t first_index : {0, 600, 1200})
     store_records(first_index, first_index + 600);
@@ -174,7 +193,8 @@ TEST_F(HistoryStoreTest, ScrubFindsEachCorruptPageAndOnlyTouchedRecordsAreLost) 
   for (std::size_t offset = 0; offset < original.size(); offset += kDatabasePageBytes) {
     for (const int offset_in_page : {0, 4, 9, kDatabasePageBytes / 2, kDatabasePageBytes - 1}) {
       Bytes content = original;
-      content[offset + offset_in_page] ^= 1;
+      // A single bit would be repaired.
+      content[offset + offset_in_page] ^= 3;
       write_file_durably(path_, content);
       store_.emplace(path_);
       scrub_file();
@@ -186,6 +206,17 @@ TEST_F(HistoryStoreTest, ScrubFindsEachCorruptPageAndOnlyTouchedRecordsAreLost) 
   }
   // The last byte of a page belongs to no record.
   EXPECT_EQ(complete_count, original.size() / kDatabasePageBytes);
+}
+
+TEST_F(HistoryStoreTest, SalvageRepairsOneFlippedBitInEachPage) {
+  store_records(0, 40);
+  Bytes content = read_file(path_);
+  for (std::size_t offset = kDatabasePageBytes - 200; offset < content.size();
+       offset += kDatabasePageBytes)
+    content[offset] ^= 16;
+  write_file_durably(path_, content);
+  store_.emplace(path_);
+  EXPECT_EQ(salvage_ids().size(), 40U);
 }
 
 TEST_F(HistoryStoreTest, ScrubAndSalvageReachTheEndOfALargeFile) {

@@ -104,6 +104,38 @@ TEST_F(RestoreSafetyTest, TwoEmptyDisksNeedAForcedRecovery) {
   EXPECT_EQ(read_value(0, "key"), "value");
 }
 
+TEST_F(RestoreSafetyTest, OldDisksNeedAForcedRecoveryIfANodeKnowsALaterElection) {
+  start_voters({0, 1, 2});
+  const Lineage lineage = nlohmann::json::parse(read_value(0, kLineageKey));
+  signal_etcd({0, 1, 2}, SIGSTOP);
+  for (const int index : {0, 1}) {
+    fs::copy(get_data_directory(index) / "etcd", get_path(std::to_string(index)),
+             fs::copy_options::recursive);
+  }
+  signal_etcd({0, 1}, SIGCONT);
+  write_value(0, "leader", "node0");
+  get_service(2).admit_leader({lineage, get_store(0).get_entry("leader")->revision});
+  get_service(2).store_leader_term();
+  stop_nodes({0, 1, 2});
+  for (const int index : {0, 1}) {
+    fs::remove_all(get_data_directory(index) / "etcd");
+    fs::rename(get_path(std::to_string(index)), get_data_directory(index) / "etcd");
+  }
+  start_nodes({0, 1, 2});
+  ASSERT_THAT(wait_for_decision(0), testing::HasSubstr("is empty, outdated or unreadable"));
+  get_service(0).force_recovery();
+  EXPECT_EQ(read_value(0, "leader"), "absent");
+}
+
+TEST_F(RestoreSafetyTest, ForcedRecoveryRecordsTheNodesOfTheOperatorsFileThatAreUp) {
+  start_nodes({0});
+  // It does not call node 0, which has no other source of its address.
+  initial_members_ = {2};
+  start_nodes({3});
+  get_service(0).force_recovery(get_addresses({0, 1, 2, 3}));
+  EXPECT_EQ(decode_addresses(read_value(0, kSurveyedNodesKey)), get_addresses({0, 3}));
+}
+
 TEST_F(RestoreSafetyTest, RestoreSkipsAMemberWithAFlippedBit) {
   start_voters({0, 1, 2});
   write_value(2, "key", "intact value");
@@ -191,20 +223,39 @@ TEST(TermFenceTest, FailedWriteIsAnErrorOnlyForStoring) {
   EXPECT_FALSE(fence.admit_term({{1, 1}, 1}));
 }
 
-TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesFollowedTheLeader) {
+TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesHaveOneLease) {
   RestoreProposal proposal{.member_set = {.members = {{"a"}, {"b"}, {"c"}}}, .source_name = "c"};
   proposal.stopped = {{"a", {.uptime_ms = 60'000}}, {"b", {}}, {"c", {.position = {1, {2, 9}}}}};
   proposal.reachable = proposal.stopped;
+  const RestoreLease lease{61'000, {3, {{"key", "value"}}}};
   for (const char* name : {"d", "e", "f"}) {
     EXPECT_NE(find_restore_obstacle(proposal), "");
-    proposal.reachable[name].leader_silence_ms = 61'000;
+    proposal.reachable[name].restore_lease = lease;
   }
   EXPECT_EQ(find_restore_obstacle(proposal), "");
+  EXPECT_EQ(find_applicable_lease(proposal), lease.content);
   proposal.unreachable_names = {"g"};
   EXPECT_NE(find_restore_obstacle(proposal), "");
   proposal.unreachable_names.clear();
-  proposal.reachable["d"].leader_silence_ms = 80'000;
-  EXPECT_NE(find_restore_obstacle(proposal), "");
+  for (const std::optional<RestoreLease>& other :
+       {std::optional<RestoreLease>(), std::optional(RestoreLease{80'000, lease.content}),
+        std::optional(RestoreLease{61'000, {3}})}) {
+    proposal.reachable["d"].restore_lease = other;
+    EXPECT_NE(find_restore_obstacle(proposal), "");
+  }
+}
+
+TEST(RestoreLeaseHolderTest, DelayedRenewalHasNoEffect) {
+  RestoreLeaseHolder holder;
+  const std::uint64_t old_token = holder.begin_renewal();
+  const std::uint64_t token = holder.begin_renewal();
+  holder.finish_renewal(old_token, {});
+  EXPECT_FALSE(holder.get_lease());
+  holder.finish_renewal(token, {});
+  EXPECT_TRUE(holder.get_lease());
+  holder.revoke_lease();
+  holder.finish_renewal(token, {});
+  EXPECT_FALSE(holder.get_lease());
 }
 
 TEST(RestoreConditionsTest, RestartedSoleMemberWaitsForEveryNode) {

@@ -9,7 +9,7 @@ std::vector<RunRecord> merge_responses(const std::vector<std::vector<RunRecord>>
   for (const std::vector<RunRecord>& response : responses) {
     for (const RunRecord& record : response) {
       const RunRecord*& newest = newest_by_id[record.id];
-      if (newest == nullptr || record.is_newer_than(*newest)) newest = &record;
+      if (newest == nullptr || replaces_archived_record(record, *newest)) newest = &record;
     }
   }
   std::vector<RunRecord> records;

@@ -5,6 +5,9 @@
 namespace orbitwarp {
 namespace {
 
+/// Of etcd.
+constexpr std::size_t kMaxMemberCount = 3;
+
 using RecordsById = std::map<std::string, RunRecord>;
 
 bool covers_record(const RunRecord& record, const RunRecord& other) {
@@ -37,15 +40,6 @@ void adopt_record(RunTable& runs, const RunRecord& newest) {
   });
 }
 
-std::vector<RunRecord> read_markers(NodeDirectory& nodes, const NodeState& node) {
-  std::vector<RunRecord> markers;
-  for (ListMarkersRequest request;; request.previous_id = markers.back().id) {
-    const std::vector<RunRecord> page = nodes.call_node(node.endpoint, request);
-    markers.insert(markers.end(), page.begin(), page.end());
-    if (page.size() < ListMarkersRequest::kMaxCount) return markers;
-  }
-}
-
 std::vector<std::string> list_ids(const RecordsById& records) {
   std::vector<std::string> ids;
   ids.reserve(records.size());
@@ -72,16 +66,17 @@ bool adopt_markers(const LeaderContext& leader) {
 
   std::vector<std::vector<RunRecord>> markers(nodes.size());
   run_concurrently(nodes.size(), [&](std::size_t index) {
-    markers[index] = read_markers(leader.nodes, nodes[index]);
+    markers[index] = leader.nodes.get_transport().read_markers(nodes[index].endpoint);
   });
   std::map<std::string, std::size_t> current_marker_counts;
   for (const std::vector<RunRecord>& node_markers : markers) {
     for (const RunRecord& marker : node_markers) {
       add_record(marker);
       const auto resident = resident_records.find(marker.id);
-      if (resident != resident_records.end() && covers_record(marker, resident->second) &&
-          ++current_marker_counts[marker.id] == kCopyCount)
-        leader.runs.acknowledge_markers(resident->second);
+      if (resident == resident_records.end() || !covers_record(marker, resident->second)) continue;
+      const std::size_t marker_count = ++current_marker_counts[marker.id];
+      if (marker_count == kCopyCount) leader.runs.acknowledge_markers(resident->second);
+      if (marker_count > kMaxMemberCount) leader.runs.acknowledge_external_marker(resident->second);
     }
   }
 

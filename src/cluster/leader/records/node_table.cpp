@@ -1,5 +1,7 @@
 #include "cluster/leader/records/node_table.h"
 
+#include "metadata/member_state.h"
+
 namespace orbitwarp {
 
 std::vector<NodeRecord> read_node_records(MetadataStore& store) {
@@ -9,6 +11,16 @@ std::vector<NodeRecord> read_node_records(MetadataStore& store) {
     if (record.membership != Membership::kRemoved) records.push_back(std::move(record));
   }
   return records;
+}
+
+NodeTable::NodeTable(FencedStore& store, NodeDirectory& nodes) : store_(store), nodes_(nodes) {
+  const std::optional<MetadataEntry> entry = store_.get_store().get_entry(kSurveyedNodesKey);
+  if (!entry) return;
+  refresh_nodes();
+  for (const MemberAddress& node : decode_addresses(entry->value)) {
+    // A node's own record has its current address and its membership.
+    if (!revisions_.contains(node.name)) nodes_.register_node({node.name, get_endpoint(node)});
+  }
 }
 
 void NodeTable::refresh_nodes() {
@@ -45,6 +57,13 @@ void NodeTable::store_membership(const std::string& name, Membership membership)
   const NodeRecord record{name, node.endpoint, membership};
   register_node(record, store_.write_entry_once(kNodeKeyPrefix + name, encode_json(record),
                                                 std::move(conditions)));
+}
+
+void NodeTable::remove_unregistered_node(const std::string& name, const Endpoint& endpoint) {
+  const std::string key = kNodeKeyPrefix + name;
+  const NodeRecord record{name, endpoint, Membership::kRemoved};
+  register_node(record,
+                store_.write_entry_once(key, encode_json(record), {{key, kAbsentRevision}}));
 }
 
 }  // namespace orbitwarp

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/records/placeholder_record.h"
+
 namespace orbitwarp {
 
 RunHistory::RunHistory(FencedStore& store, NodeDirectory& nodes) : store_(store), nodes_(nodes) {
@@ -183,15 +185,17 @@ bool RunHistory::salvage_quarantined_files() {
 
 bool RunHistory::salvage_file(const NodeState& node, const std::string& file_name) {
   bool has_added = false;
+  std::vector<std::string> indexed_ids;
   for (std::optional<std::uint64_t> page_index = 0; page_index;) {
     SalvagedRecords salvaged =
         nodes_.call_node(node.endpoint, SalvageHistoryRequest{file_name, *page_index});
     page_index = salvaged.next_page_index;
+    if (is_incomplete_) std::ranges::move(salvaged.indexed_ids, std::back_inserter(indexed_ids));
     QueryHistoryRequest query{committed_number_};
     for (const RunRecord& record : salvaged.records) query.run_ids.push_back(record.id);
     for (const RunRecord& stored : reader_.query_records(query)) {
       std::erase_if(salvaged.records, [&](const RunRecord& record) {
-        return record.id == stored.id && !record.is_newer_than(stored);
+        return record.id == stored.id && !replaces_archived_record(record, stored);
       });
     }
     if (salvaged.records.empty()) continue;
@@ -200,7 +204,24 @@ bool RunHistory::salvage_file(const NodeState& node, const std::string& file_nam
     append_batch(std::move(salvaged.records));
     has_added = true;
   }
+  append_placeholders(indexed_ids);
   return has_added;
+}
+
+void RunHistory::append_placeholders(const std::vector<std::string>& run_ids) {
+  constexpr std::ptrdiff_t kIdsPerQuery = 1000;
+  for (auto next_id = run_ids.begin(); next_id != run_ids.end();) {
+    const auto first_id = next_id;
+    std::ranges::advance(next_id, kIdsPerQuery, run_ids.end());
+    std::vector<std::string> missing_ids(first_id, next_id);
+    for (const RunRecord& stored : reader_.query_records({committed_number_, missing_ids}))
+      std::erase(missing_ids, stored.id);
+    if (missing_ids.empty()) continue;
+    spdlog::error("no intact record of {} is left", fmt::join(missing_ids, ", "));
+    std::vector<RunRecord> placeholders(missing_ids.size());
+    std::ranges::transform(missing_ids, placeholders.begin(), create_placeholder_record);
+    append_batch(std::move(placeholders));
+  }
 }
 
 void RunHistory::append_batch(std::vector<RunRecord> records) {

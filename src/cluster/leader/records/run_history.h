@@ -67,6 +67,8 @@ class RunHistory {
   bool salvage_quarantined_files();
   /// Returns whether the history lacked any record of the file.
   bool salvage_file(const NodeState& node, const std::string& file_name);
+  /// Appends a placeholder for each of `run_ids` that has no record.
+  void append_placeholders(const std::vector<std::string>& run_ids);
   void write_state(std::vector<std::string> deleted_keys = {});
 
   FencedStore& store_;

@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "cluster/leader/records/node_table.h"
+#include "cluster/leader/records/placeholder_record.h"
 
 namespace orbitwarp {
 namespace {
@@ -110,6 +111,7 @@ std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::st
 RunRecord RunTable::get_record(const std::string& id) {
   const std::vector<RunRecord> records = find_reported_records({id});
   if (records.empty()) throw_unknown_run(id);
+  reject_placeholder_record(records.front());
   return records.front();
 }
 
@@ -325,6 +327,23 @@ void RunTable::acknowledge_markers(const RunRecord& record) {
   const auto entry = entries_.find(record.id);
   if (entry != entries_.end() && record.sequence >= entry->second.unmarked_sequence)
     entry->second.unmarked_sequence = 0;
+}
+
+std::vector<RunRecord> RunTable::list_records_without_external_marker() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RunRecord> records;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.external_marker_sequence < entry.record.sequence) records.push_back(entry.record);
+  }
+  return records;
+}
+
+void RunTable::acknowledge_external_marker(const RunRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(record.id);
+  if (entry == entries_.end()) return;
+  std::uint64_t& sequence = entry->second.external_marker_sequence;
+  sequence = std::max(sequence, record.sequence);
 }
 
 void RunTable::post_markers(const RunRecord& record, std::size_t max_count) {

@@ -22,7 +22,7 @@ class RunTable {
   // show a time or a failure that lacks its markers. While one node of a two-node cluster is down,
   // they show the output before an unfinished commit, so they must not guide a deletion of objects.
 
-  /// Throws InputError for an unknown run.
+  /// Throws InputError for an unknown run, and Error for one whose record is lost.
   RunRecord get_record(const std::string& id);
   /// The records of those runs that exist, in the order of submission.
   std::vector<RunRecord> find_reported_records(const std::vector<std::string>& ids);
@@ -58,6 +58,10 @@ class RunTable {
   void require_markers(const RunRecord& record);
   /// Notes that two nodes have `record` as their marker.
   void acknowledge_markers(const RunRecord& record);
+  /// The resident records, as in etcd, for which acknowledge_external_marker has not been called.
+  std::vector<RunRecord> list_records_without_external_marker() const;
+  /// Notes that a node that is no etcd member has `record` as its marker.
+  void acknowledge_external_marker(const RunRecord& record);
 
   /// Moves a batch of ended runs to the history. Returns false if none was due. It uses the
   /// methods of RunHistory that are not thread-safe.
@@ -72,6 +76,8 @@ class RunTable {
     RunRecord confirmed;
     /// If not 0: the sequence of an inherited, restored or failed record that may lack its markers.
     std::uint64_t unmarked_sequence = 0;
+    /// The greatest sequence that acknowledge_external_marker has received.
+    std::uint64_t external_marker_sequence = 0;
     /// The first choice for the markers. Empty for the leader.
     std::string manifest_node;
     /// The cluster had more than two nodes at the last commit.

@@ -1,0 +1,109 @@
+#include "cluster/leader/records/restore_lease_issuer.h"
+
+#include "cluster/restore_lease_requests.h"
+#include "metadata/member_state.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr Milliseconds kRenewalInterval = 1s;
+constexpr std::size_t kConcurrentWriteCount = 8;
+
+/// For a lease that has started by now. The margin covers the different rates of the clocks.
+SteadyClock::time_point compute_expiry_time() {
+  return SteadyClock::now() + kRestoreLeaseDuration + 1s;
+}
+
+/// Returns once one of `targets` has executed `request`.
+template <typename Request>
+void call_any_node(NodeDirectory& nodes, const std::vector<NodeRecord>& targets,
+                   const Request& request) {
+  try {
+    nodes.store_copies(targets, 1, kWriteHedgeDelay, [&nodes, request](const NodeRecord& node) {
+      nodes.call_node(node.endpoint, request);
+    });
+  } catch (const Error& error) {
+    throw UnavailableError("only etcd members have the latest changes: {}", error.what());
+  }
+}
+
+}  // namespace
+
+RestoreLeaseIssuer::RestoreLeaseIssuer(const LeaderContext& leader, FencedStore& store,
+                                       const MetadataCluster& metadata)
+    : leader_(leader),
+      store_(store),
+      metadata_(metadata),
+      expiry_time_(leader.nodes.list_nodes().size() < kMinNodeCount ? SteadyClock::time_point()
+                                                                    : compute_expiry_time()),
+      thread_("restore lease", kRenewalInterval,
+              [this](const std::stop_token&) { renew_lease(); }) {}
+
+std::vector<NodeState> RestoreLeaseIssuer::list_holders() const {
+  const MetadataStatus metadata = metadata_.get_status();
+  std::vector<NodeState> nodes = leader_.nodes.list_nodes();
+  std::erase_if(nodes, [&](const NodeState& node) {
+    return contains_member(metadata.members, node.name) ||
+           contains_member(metadata.previous_members, node.name);
+  });
+  return nodes;
+}
+
+std::vector<NodeRecord> RestoreLeaseIssuer::rank_holders() const {
+  std::vector<NodeState> nodes = list_holders();
+  std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+  std::ranges::stable_sort(nodes, {}, &NodeState::slow_until_time);
+  return {nodes.begin(), nodes.end()};
+}
+
+void RestoreLeaseIssuer::store_external_markers() {
+  const std::vector<RunRecord> records = leader_.runs.list_records_without_external_marker();
+  if (records.empty()) return;
+  std::atomic<std::size_t> next_index = 0;
+  run_concurrently(std::min(kConcurrentWriteCount, records.size()), [&](std::size_t) {
+    for (std::size_t index = next_index++; index < records.size(); index = next_index++) {
+      call_any_node(leader_.nodes, rank_holders(), StoreMarkerRequest{records[index]});
+      leader_.runs.acknowledge_external_marker(records[index]);
+    }
+  });
+}
+
+void RestoreLeaseIssuer::confirm_writes(bool has_changed_nodes) {
+  const SteadyClock::time_point expiry_time = expiry_time_;
+  if (expiry_time == SteadyClock::time_point()) return;
+  // If the quorum has outlasted the lease, no restore can rely on that lease.
+  if (SteadyClock::now() > expiry_time) return store_.confirm_leadership();
+  store_external_markers();
+  // A restore needs the lease of every holder, and the next renewal has the new memberships.
+  if (has_changed_nodes) call_any_node(leader_.nodes, rank_holders(), RevokeLeaseRequest());
+}
+
+void RestoreLeaseIssuer::renew_lease() {
+  NodeDirectory& nodes = leader_.nodes;
+  const std::vector<NodeState> holders = list_holders();
+  if (nodes.list_nodes().size() < kMinNodeCount || !std::ranges::all_of(holders, &NodeState::is_up))
+    return;
+  // If this fails, the lease must expire, so that clients get answers again.
+  store_external_markers();
+  std::vector<std::uint64_t> tokens(holders.size());
+  run_concurrently(holders.size(), [&](std::size_t index) {
+    tokens[index] =
+        nodes.call_node(holders[index].endpoint, BeginLeaseRenewalRequest(), kHeartbeatTimeout);
+  });
+  // The lease has then started before the term of the next leader.
+  store_.confirm_leadership();
+  expiry_time_ = compute_expiry_time();
+  // These are the changes that clients may have seen while the previous lease had expired.
+  store_external_markers();
+  RestoreLeaseContent content{holders.size()};
+  for (const std::string& prefix : {kNodeKeyPrefix, kRecoveriesKey}) {
+    for (const MetadataEntry& entry : store_.get_store().get_range(prefix))
+      content.values[entry.key] = entry.value;
+  }
+  run_concurrently(holders.size(), [&](std::size_t index) {
+    nodes.call_node(holders[index].endpoint, FinishLeaseRenewalRequest{tokens[index], content},
+                    kHeartbeatTimeout);
+  });
+}
+
+}  // namespace orbitwarp

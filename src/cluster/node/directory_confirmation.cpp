@@ -1,0 +1,91 @@
+#include "cluster/node/directory_confirmation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cluster/metadata_keys.h"
+#include "cluster/node/marker_store.h"
+#include "cluster/node/node_identity.h"
+#include "cluster/node/node_lock.h"
+#include "cluster/node_transport.h"
+#include "metadata/credentials.h"
+
+namespace orbitwarp {
+namespace {
+
+namespace fs = std::filesystem;
+using RecordsById = std::map<std::string, RunRecord>;
+
+constexpr Milliseconds kRetryInterval = 200ms;
+constexpr const char* kAdvice = "If it does belong to this cluster, delete node.json in it";
+
+/// The markers, and the records in the first pages of the history.
+RecordsById read_sample_records(const fs::path& data_directory) {
+  RecordsById records;
+  if (const fs::path path = data_directory / kMarkerDirectoryName; exists(path))
+    records = read_marker_files(path);
+  if (const fs::path path = data_directory / kHistoryFileName; exists(path)) {
+    for (const RunRecord& record : scan_history_file(path, 0).records)
+      records.emplace(record.id, record);
+  }
+  return records;
+}
+
+/// One key gives a run the same id in every cluster.
+bool is_same_submission(const RunRecord& left, const RunRecord& right) {
+  return std::tie(left.submission_time_s, left.submission_index, left.input_bundle) ==
+         std::tie(right.submission_time_s, right.submission_index, right.input_bundle);
+}
+
+bool knows_any_run(NodeTransport& transport, const Endpoint& node, const RecordsById& records) {
+  const auto is_known = [&](const RunRecord& record) {
+    return records.contains(record.id) && is_same_submission(record, records.at(record.id));
+  };
+  QueryHistoryRequest query;
+  for (const auto& [id, record] : records) query.run_ids.push_back(id);
+  // In this order, since a node removes a marker once its history has the record.
+  return std::ranges::any_of(transport.read_markers(node), is_known) ||
+         std::ranges::any_of(transport.call_method(node, query, kRequestTimeout), is_known);
+}
+
+}  // namespace
+
+void confirm_data_directory(const fs::path& data_directory, const std::string& node_name,
+                            const ClusterFile& cluster) {
+  const fs::path credentials_directory = cluster.get_credentials_directory();
+  if (!lacks_cluster_id(data_directory, cluster.find_node(node_name).name,
+                        read_cluster_id(credentials_directory)))
+    return;
+  const FileDescriptor lock = lock_node_directory(data_directory);
+  const RecordsById records = read_sample_records(data_directory);
+  if (records.empty()) return;
+  TlsNodeTransport transport(create_tls_context(credentials_directory));
+  for (std::vector<std::string> logged_names;; std::this_thread::sleep_for(kRetryInterval)) {
+    std::vector<std::string> unreachable_names;
+    for (const MemberAddress& node : cluster.nodes) {
+      if (node.name == node_name) continue;
+      try {
+        transport.call_method(get_endpoint(node), DescribeNodeRequest{node.name},
+                              kHeartbeatTimeout);
+        if (knows_any_run(transport, get_endpoint(node), records)) return;
+      } catch (const Error&) {
+        unreachable_names.push_back(node.name);
+      }
+    }
+    if (unreachable_names.empty()) {
+      throw InputError(
+          "{} belongs to another cluster, since no other node knows any of its runs; check --data "
+          "and --cluster. {}",
+          data_directory.string(), kAdvice);
+    }
+    if (std::exchange(logged_names, unreachable_names) != unreachable_names) {
+      spdlog::warn(
+          "waiting for {} to confirm the runs in {}, which has no cluster id. {}, and restart the "
+          "node",
+          fmt::join(unreachable_names, ", "), data_directory.string(), kAdvice);
+    }
+  }
+}
+
+}  // namespace orbitwarp
