@@ -15,7 +15,7 @@ The records are found by their zstd frames, including those that continue in ove
 page checksums was rejected: one bit in the schema or in an interior page would hide all rows. Offering the records as commit markers was
 rejected too: all of them would pass through etcd, and `status` would deny the runs meanwhile.
 
-**Cost.** The scrub's reads. The one record that contains the flipped bit is still lost if no other copy exists. Nodes have three new requests.
+**Cost.** The scrub's reads. The record that contains the flipped bit needed [a further fix](corrupt-last-record.md). Nodes have three new requests.
 
 **Tests.** `test_history_survives_corruption_of_one_and_then_of_all_copies`, `ScrubFindsEachCorruptPageAndOnlyTouchedRecordsAreLost`,
 `ScrubAndSalvageReachTheEndOfALargeFile`.

@@ -11,7 +11,7 @@ the same key.
 before it opens or migrates anything. A directory of an earlier release has no id. It is refused if the certificate of its etcd member has
 another issuer, or if the id shows that the cluster was created after ids were introduced.
 
-**Limit.** A node that is no etcd member stored nothing that names its cluster, so at its first start it cannot tell two upgraded clusters apart.
+A node that is no etcd member stored nothing that names its cluster, and needed [a further fix](foreign-directory-without-etcd.md).
 
 **Cost.** Node data version 3. Data is refused with credentials that `cluster init` created anew, and the error says how to accept them.
 

@@ -9,13 +9,12 @@ answered that the run did not exist, or reported an earlier time.
 
 **Fix.** A restore needs a majority of members that have readable data of the newest lineage that served a leader. Otherwise commands fail, name
 the members, and name `cluster recover`. There is one exception, in which [the markers](012-markers-lost-with-etcd.md) replace the lost writes:
-all nodes are up, at least three are no members, and a leader called each of those at most 10 s before an empty member restarted.
+all nodes are up, at least three are no members, and each of those had a [restore lease](restore-loses-confirmed-writes.md) when an empty member restarted.
 
 **Attempts that failed.** The exception first needed only three nodes that had not restarted. A leader that was cut off from them could have
 committed for any time without their knowledge.
 
-**Limit.** Under the exception, a write of those 10 s whose only markers were on the two lost disks is lost without notice. A disk that was rolled
-back within one lineage counts as intact, so two such disks are not detected.
+**Limit.** [Two old disks](two-old-disks.md) are not always detected.
 
 **Cost.** After two lost disks, the cluster normally waits for the operator.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A node registered once per process, and the restored etcd lacked its record.
 
-**Fix.** A node checks its record whenever the leader changes, as it does at each restore. The new leader can answer before that, so such a run can be unknown for a moment.
+**Fix.** A node checks its record whenever the leader changes, as it does at each restore. The new leader [reads their markers](unknown-run-after-recovery.md) even before that.
 
 **Cost.** Two reads of etcd per node and change of the leader.
 

@@ -5,6 +5,7 @@
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "cluster/leader/records/marker_adoption.h"
+#include "cluster/leader/records/placeholder_record.h"
 #include "cluster/orphan_requests.h"
 #include "cluster/rpc/queue_full_error.h"
 #include "metadata/member_state.h"
@@ -27,7 +28,6 @@ std::string derive_run_id(const std::string& idempotency_key, std::uint64_t dele
 
 /// Adds the last recovery to the list in etcd, and returns that list.
 std::vector<std::uint64_t> update_recovery_ids(FencedStore& store) {
-  constexpr const char* kRecoveriesKey = "recoveries";
   const MetadataEntry entry =
       store.get_store().get_entry(kRecoveriesKey).value_or(MetadataEntry{kRecoveriesKey, "[0]"});
   std::vector<std::uint64_t> ids = nlohmann::json::parse(entry.value);
@@ -92,6 +92,19 @@ bool Leader::has_lost_leadership() const {
 
 nlohmann::json Leader::handle_request(const RequestEnvelope& request) {
   store_.confirm_leadership();
+  const bool may_change_nodes = request.method == SetMembershipRequest::kMethod;
+  try {
+    nlohmann::json response = dispatch_request(request);
+    lease_issuer_.confirm_writes(may_change_nodes);
+    return response;
+  } catch (const InputError&) {
+    // It may reveal a deletion.
+    lease_issuer_.confirm_writes(may_change_nodes);
+    throw;
+  }
+}
+
+nlohmann::json Leader::dispatch_request(const RequestEnvelope& request) {
   const std::string& method = request.method;
   if (method == SubmitRunRequest::kMethod) return submit_run(request.body, request.attachment);
   if (method == CountDeletedRunsRequest::kMethod) return count_deleted_runs(request.body);
@@ -142,6 +155,7 @@ std::string Leader::submit_run(const SubmitRunRequest& request, ByteView input_b
   } else if (record->needs_execution()) {
     runs_.require_markers(*record);
   }
+  reject_placeholder_record(*record);
   if (record->input_bundle.checksum != compute_checksum(input_bundle)) {
     throw InputError("key \"{}\" belongs to {}, which has other inputs", request.idempotency_key,
                      id);
@@ -345,7 +359,11 @@ bool Leader::are_losses_recorded() const {
 }
 
 bool Leader::set_membership(const SetMembershipRequest& request) {
-  refresh_nodes();
+  if (!find_node({request.name}) && request.membership == Membership::kRemoved &&
+      request.endpoint) {
+    node_table_.remove_unregistered_node(request.name, *request.endpoint);
+    return true;
+  }
   const NodeState node = nodes_.get_node(request.name);
   if (request.membership != Membership::kRemoved) {
     const std::scoped_lock lock(members_mutex_);

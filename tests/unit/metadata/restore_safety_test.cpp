@@ -104,6 +104,19 @@ TEST_F(RestoreSafetyTest, TwoEmptyDisksNeedAForcedRecovery) {
   EXPECT_EQ(read_value(0, "key"), "value");
 }
 
+TEST_F(RestoreSafetyTest, RestoreUnderALeaseWritesItsValues) {
+  listed_nodes_ = {0, 1, 2, 3};
+  start_voters({0, 1, 2});
+  write_value(2, "key", "old");
+  stop_nodes({0, 1, 2});
+  for (const int index : {0, 1}) fs::remove_all(get_data_directory(index));
+  start_nodes({0, 1, 2, 3});
+  RestoreLeaseHolder& holder = get_service(3).get_lease_holder();
+  holder.finish_renewal(holder.begin_renewal(), {1, {{"key", "new"}}});
+  wait_for_description({0, 1, 2}, "voter");
+  EXPECT_EQ(read_value(0, "key"), "new");
+}
+
 TEST_F(RestoreSafetyTest, OldDisksNeedAForcedRecoveryIfANodeKnowsALaterElection) {
   start_voters({0, 1, 2});
   const Lineage lineage = nlohmann::json::parse(read_value(0, kLineageKey));
