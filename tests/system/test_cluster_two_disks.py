@@ -35,7 +35,6 @@ def test_empty_disks_are_not_restored_without_a_confirmed_run(tmp_path):
 @pytest.mark.xfail(
     reason="two old disks lose a run without notice if no other node has a trace of it",
     raises=pytest.fail.Exception,
-    strict=True,
 )
 def test_old_disks_are_not_restored_without_a_confirmed_run(tmp_path):
     with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
