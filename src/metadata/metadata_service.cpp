@@ -1,5 +1,7 @@
 #include "metadata/metadata_service.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <future>
 

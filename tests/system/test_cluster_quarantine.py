@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
 from program import wait_until
+from test_cluster_mixed_releases import call_etcd
 
 PAGE_BYTES = 4096
 
@@ -71,11 +72,8 @@ def test_corrupt_record_in_the_last_copy_is_repaired_or_reported(tmp_path, flipp
     with LoopbackCluster(tmp_path / "cluster", 2) as cluster:
         run = SavedRun(cluster, tmp_path, cluster.submit_run(*SHORT_RUN, "--key=key", "--wait"))
         paths = [cluster.directory / f"local-{index}/history.db" for index in range(2)]
-        # Once the next batch is stored, the first has left etcd.
-        for is_first_batch in (True, False):
-            wait_until(lambda: not list(cluster.directory.glob("*/markers/*")))
-            if is_first_batch:
-                cluster.run_command("delete", cluster.submit_run(*SHORT_RUN, "--wait"))
+        wait_until(lambda: all(map(list_archived_ids, paths)))
+        wait_until(lambda: "kvs" not in call_etcd(cluster, "range", key=f"runs/{run.id}"))
         cluster.stop_nodes()
         copies = cluster.list_copies(run.id)
         (record,) = query_history(paths[0], "SELECT record FROM runs ORDER BY submission_index")[0]
