@@ -71,6 +71,13 @@ TEST(AdmissionTest, OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode) {
               HasSubstr("needs 100 MiB of disk but has 60 free on other nodes"));
 }
 
+TEST(AdmissionTest, NodeWithLessMemoryTakesTheMachineWithFewerProcesses) {
+  NodeResources nodes = create_nodes(2, 8);
+  nodes["1"].memory_bytes *= 2;
+  const RunDemand demand{.process_count = 3, .machine_count = 2, .process_memory_bytes = 1 << 30};
+  EXPECT_THAT(list_process_counts(demand, nodes), ElementsAre(1, 2));
+}
+
 TEST(AdmissionTest, PartitionedRunReservesNoCoresForReplicas) {
   const NodeResources nodes = create_nodes(2, 1024);
   RunDemand demand{.process_count = 2, .machine_count = 2, .useful_process_count = 26};

@@ -37,6 +37,13 @@ class SimulatedQueue {
     }
   }
 
+  void set_node_memory(int node_index, std::int64_t memory_bytes) {
+    capacities_.at(std::to_string(node_index)).memory_bytes = memory_bytes;
+  }
+  bool can_fit(const RunDemand& demand) const {
+    return !choose_layout(demand, capacities_, capacities_).layout.empty();
+  }
+
   void end_run(const std::string& id) { work_s_.at(id) = 0; }
 
   void advance_time(double duration_s = 30) {
@@ -71,6 +78,7 @@ class SimulatedQueue {
   }
 
   bool chooses_machine_counts = false;
+  double checkpoint_interval_s = kStepS;
 
  private:
   static constexpr double kStepS = 0.5;
@@ -84,6 +92,7 @@ class SimulatedQueue {
     const double speedup = core_count / (0.9 + 0.1 * core_count);
     run.remaining_s = (work_s_.at(run.id) -= kStepS * speedup) / speedup;
     if (run.remaining_s <= 0) user_ranks_[run.user] = ++last_user_rank_;
+    if (std::fmod(run.elapsed_s, checkpoint_interval_s) > 0) return;
     if (std::exchange(run.is_suspending, false)) run.layout.clear();
   }
 
@@ -154,6 +163,22 @@ TEST(QueuePolicyTest, PreemptorTakesAnIdleNodeBeforeLaterAndUnfitRunsOfItsPriori
   }
 }
 
+TEST(QueuePolicyTest, PreemptorTakesNoIdleNodeWithoutRoomForTheSecondCopy) {
+  const Resources machine{.slots = 8, .cores = 8, .disk_bytes = 80};
+  const RunDemand demand{.process_count = 8, .disk_bytes = 40};
+  for (const std::int64_t other_disk_bytes : {0, 100}) {
+    const std::vector<QueueEntry> queue = {
+        {.demand = demand, .layout = {{"a", machine}}, .is_suspending = true, .elapsed_s = 100},
+        {.demand = demand, .layout = {{"b", machine}}, .elapsed_s = 100},
+        {.demand = demand, .priority = 1, .next_layout = {{"a", machine}}}};
+    const NodeResources capacities = {
+        {"a", {.slots = 8, .cores = 8, .disk_bytes = 100}},
+        {"b", {.slots = 16, .cores = 16, .disk_bytes = 1000}},
+        {"c", {.slots = 1, .cores = 1, .disk_bytes = other_disk_bytes}}};
+    EXPECT_EQ(schedule_runs(queue, capacities)[2].layout.contains("b"), other_disk_bytes > 0);
+  }
+}
+
 TEST(QueuePolicyTest, BacklogIsPackedEvenlyAlthoughItArrivesGradually) {
   SimulatedQueue queue(8);
   for (int batch = 0; batch < 6; ++batch) {
@@ -191,6 +216,43 @@ TEST(QueuePolicyTest, MigrationsCeaseBesideRunsThatCannotShrink) {
   const int suspension_count = queue.get_suspension_count();
   queue.advance_time();
   EXPECT_EQ(queue.get_suspension_count(), suspension_count);
+}
+
+TEST(QueuePolicyTest, SuspensionsCeaseIfMemoryLimitsTheCores) {
+  struct Batch {
+    int run_count;
+    std::string user;
+    std::int32_t priority;
+    std::uint32_t useful_process_count;
+    std::uint64_t machine_memory_bytes;
+    std::uint64_t process_memory_bytes;
+  };
+  const std::vector<std::pair<std::array<int, 3>, std::vector<Batch>>> cases = {
+      {{8, 32, 16}, {{2, "ada", 1, 12, 2, 2}, {4, "bob", 0, 6, 3, 1}}},
+      {{4, 8, 16}, {{3, "ada", 1, 6, 0, 1}, {3, "ada", 0, 12, 2, 0}}},
+      {{8, 4, 32}, {{3, "ada", 0, 10, 1, 0}, {4, "ada", 0, 8, 5, 1}}},
+      {{16, 32, 8}, {{3, "cyd", 0, 10, 7, 0}, {1, "bob", 0, 5, 6, 3}, {2, "ada", 0, 2, 2, 3}}}};
+  for (const auto& [memory_bytes, batches] : cases) {
+    for (const auto& [gap_s, interval_s] :
+         {std::pair(0, 0.5), {1, 0.5}, {3, 0.5}, {1, 2}, {3, 2}}) {
+      SimulatedQueue queue(3);
+      queue.checkpoint_interval_s = interval_s;
+      for (int index = 0; index < 3; ++index) queue.set_node_memory(index, memory_bytes[index]);
+      for (const Batch& batch : batches) {
+        const RunDemand demand{.useful_process_count = batch.useful_process_count,
+                               .machine_memory_bytes = batch.machine_memory_bytes,
+                               .process_memory_bytes = batch.process_memory_bytes};
+        queue.submit_runs(batch.run_count,
+                          {.demand = demand, .user = batch.user, .priority = batch.priority});
+        queue.advance_time(gap_s);
+      }
+      queue.advance_time();
+      const int suspension_count = queue.get_suspension_count();
+      queue.advance_time();
+      EXPECT_EQ(queue.get_suspension_count(), suspension_count)
+          << testing::PrintToString(std::tuple(memory_bytes, gap_s, interval_s));
+    }
+  }
 }
 
 TEST(QueuePolicyTest, RunNearItsEndIsNotWidened) {
@@ -308,6 +370,27 @@ TEST(QueuePolicyTest, DisplacedRunSharesCoresInsteadOfWaiting) {
   EXPECT_EQ(count_cores(schedule_runs(queue, node)[1].layout), 1);
 }
 
+TEST(QueuePolicyTest, DisplacedRunLeavesTheNodeOfAWaitingPreemptor) {
+  const NodeResources half = {{"a", {.slots = 4, .cores = 4}}};
+  const NodeResources node = {{"a", {.slots = 8, .cores = 8}}};
+  const std::vector<QueueEntry> queue = {
+      {.demand = {4}, .is_displaced = true},
+      {.demand = {4}, .layout = half, .is_suspending = true, .elapsed_s = 100},
+      {.demand = {8}, .priority = 1, .next_layout = node}};
+  EXPECT_TRUE(schedule_runs(queue, node)[0].layout.empty());
+}
+
+TEST(QueuePolicyTest, ReservationDoesNotWaitForARunThatGivesNoPrediction) {
+  const Resources core{.slots = 1, .cores = 1};
+  const Resources node{.slots = 8, .cores = 8};
+  const std::vector<QueueEntry> queue = {
+      {.demand = {1}, .layout = {{"a", core}}, .start_index = 1, .elapsed_s = 20},
+      {.demand = {1}, .layout = {{"b", core}}, .start_index = 2, .elapsed_s = 5, .remaining_s = 5},
+      {.demand = {8}, .pass_count = kMaxPassCount},
+      {.demand = {1}}};
+  EXPECT_TRUE(schedule_runs(queue, {{"a", node}, {"b", node}})[3].layout.contains("a"));
+}
+
 TEST(QueuePolicyTest, RunThatCannotShrinkDoesNotWidenIntoAReservation) {
   SimulatedQueue queue(1);
   for (const std::uint32_t count : {3, 6}) queue.submit_runs(1, {.demand = {count}});
@@ -411,6 +494,40 @@ RC_GTEST_PROP(QueuePolicyTest, EveryRunEndsWithoutSharingCores, ()) {
 RC_GTEST_PROP(QueuePolicyTest, SuspensionsCeaseWhileNoRunArrivesOrEnds, ()) {
   SimulatedQueue queue(3);
   submit_random_runs(queue, true);
+  queue.advance_time();
+  const int suspension_count = queue.get_suspension_count();
+  queue.advance_time(10);
+  RC_ASSERT(queue.get_suspension_count() == suspension_count);
+}
+
+/// Returns the queue after submissions of runs that each fit the idle cluster.
+SimulatedQueue create_queue_with_unequal_memory(bool are_endless) {
+  SimulatedQueue queue(3);
+  for (int index = 0; index < 3; ++index) queue.set_node_memory(index, 4 << draw_index(4));
+  for (std::uint32_t batch = 1 + draw_index(7); batch > 0; --batch) {
+    RunDemand demand{.useful_process_count = 1 + draw_index(12),
+                     .machine_memory_bytes = draw_index(8),
+                     .process_memory_bytes = draw_index(4)};
+    if (draw_index(3) == 0) demand.process_count = 2 + draw_index(10);
+    if (draw_index(5) == 0) demand.machine_count = 2;
+    if (!queue.can_fit(demand)) continue;
+    const QueueEntry run{
+        .demand = demand, .user = std::to_string(draw_index(3)), .priority = draw_index(4) == 0};
+    const double work_s = are_endless ? kEndless : 1 + draw_index(60);
+    queue.submit_runs(1 + draw_index(4), run, work_s);
+    queue.advance_time(draw_index(4));
+  }
+  return queue;
+}
+
+RC_GTEST_PROP(QueuePolicyTest, EveryRunEndsOnNodesWithUnequalMemory, ()) {
+  SimulatedQueue queue = create_queue_with_unequal_memory(false);
+  queue.advance_time(2000);
+  RC_ASSERT(queue.is_empty());
+}
+
+RC_GTEST_PROP(QueuePolicyTest, SuspensionsCeaseOnNodesWithUnequalMemory, ()) {
+  SimulatedQueue queue = create_queue_with_unequal_memory(true);
   queue.advance_time();
   const int suspension_count = queue.get_suspension_count();
   queue.advance_time(10);

@@ -78,7 +78,9 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
   NodeResources layout;
   std::string shortage = fmt::format("{} are available", capacities.size());
   std::string copy_shortage;
-  for (const auto& [name, node_free] : candidates) {
+  for (auto candidate = candidates.begin(); candidate != candidates.end();) {
+    const auto& [name, node_free] = *candidate++;
+    if (layout.contains(name)) continue;
     const Resources needed =
         get_machine_demand(demand, machine_count, layout.size(), capacities.at(name));
     std::string node_shortage =
@@ -93,6 +95,9 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
     if (!copy_shortage.empty()) continue;
     layout[name] = needed;
     if (layout.size() == machine_count) return {layout};
+    // The remaining machines have one process fewer, so they may fit the skipped nodes.
+    if (layout.size() == demand.process_count.value_or(0) % machine_count)
+      candidate = candidates.begin();
   }
   return {.reason = fmt::format("{} of the {} nodes needed have room: {}", layout.size(),
                                 machine_count, copy_shortage.empty() ? shortage : copy_shortage)};
@@ -205,14 +210,15 @@ Admission choose_layout(const RunDemand& demand, const NodeResources& capacities
 }
 
 NodeResources relocate_layout(const NodeResources& layout, const RunDemand& demand,
-                              const NodeResources& free) {
+                              const NodeResources& capacities, const NodeResources& free) {
   NodeResources relocated;
   for (const auto& machine : layout) {
     const auto node = std::ranges::find_if(free, [&](const auto& candidate) {
       const auto& [name, node_free] = candidate;
       return !relocated.contains(name) &&
              describe_exclusion(demand, layout.size(), name, node_free).empty() &&
-             describe_shortage(machine.second, node_free).empty();
+             describe_shortage(machine.second, node_free).empty() &&
+             (layout.size() > 1 || describe_copy_shortage(demand, name, capacities, free).empty());
     });
     if (node == free.end()) return {};
     relocated[node->first] = machine.second;

@@ -69,7 +69,7 @@ Admission choose_layout(const RunDemand& demand, const NodeResources& capacities
 
 /// Moves the machines of `layout` to nodes that have room for them. Empty if there are too few.
 NodeResources relocate_layout(const NodeResources& layout, const RunDemand& demand,
-                              const NodeResources& free);
+                              const NodeResources& capacities, const NodeResources& free);
 
 /// The demand of a run that has started, reduced to the nodes that remain.
 RunDemand shrink_demand(RunDemand demand, const NodeResources& capacities);

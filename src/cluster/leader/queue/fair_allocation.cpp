@@ -56,10 +56,14 @@ struct Reservation {
 };
 
 /// The order of magnitude of the run's remaining time, coarse enough for a prediction's errors to
-/// rarely change it. Without a prediction, a run is taken to be at half of its time.
+/// rarely change it. Without a prediction, a run is taken to be at half of its time, and to be
+/// short only while it may still be starting.
 int classify_remaining_time(const QueueEntry& entry) {
   constexpr double kShortRunS = 60;
-  const double remaining_s = std::isinf(entry.remaining_s) ? entry.elapsed_s : entry.remaining_s;
+  constexpr double kMaxStartupS = 10;
+  double remaining_s = entry.remaining_s;
+  if (std::isinf(remaining_s))
+    remaining_s = entry.elapsed_s + (entry.elapsed_s > kMaxStartupS ? kShortRunS : 0);
   return static_cast<int>(std::ceil(std::log10(std::max(remaining_s / kShortRunS, 1.0))));
 }
 
@@ -94,9 +98,12 @@ class Allocator {
     return targets;
   }
 
-  /// Such a run would wait, start on the contended node again, and so never settle.
-  bool has_migration_displaced_a_run() const {
-    return has_migrated_ && std::ranges::any_of(runs_, [](const PlannedRun& run) {
+  /// The estimate of a migration ignores memory, so the run may gain no core. A run that it
+  /// displaces would wait, start on the contended node again, and so never settle.
+  bool has_migration_failed() const {
+    if (migrated_run_ == nullptr) return false;
+    return count_cores(migrated_run_->target.layout) <= count_cores(migrated_run_->entry->layout) ||
+           std::ranges::any_of(runs_, [](const PlannedRun& run) {
              return run.entry->is_running() && run.target.layout.empty();
            });
   }
@@ -384,7 +391,7 @@ class Allocator {
 
   /// False if `run` is so near its end that it would not restart for `layout`.
   static bool is_worth_preempting(const PlannedRun& run, const NodeResources& layout) {
-    return !run.entry->is_running() ||
+    return !run.entry->is_running() || count_cores(layout) <= count_cores(run.entry->layout) ||
            is_widening_profitable(*run.entry, static_cast<double>(count_cores(layout)) /
                                                   count_cores(run.entry->layout));
   }
@@ -436,21 +443,24 @@ class Allocator {
   }
 
   /// Moves at most one elastic run to a less contended node, unless a waiting run could go there.
+  /// That includes a run that is being resized.
   void migrate_run() {
     const auto can_start = [&](const PlannedRun& run) {
-      return !run.entry->is_running() &&
+      return (!run.entry->is_running() || !run.entry->next_layout.empty()) &&
              !choose_layout(run.entry->demand, capacities_, capacities_).layout.empty();
     };
     if (std::ranges::any_of(runs_, can_start)) return;
     for (PlannedRun& run : runs_) {
-      if (!run.is_elastic) continue;
+      if (!run.is_elastic || run.entry->elapsed_s < kMinResizeAgeS) continue;
       const double old_count =
           std::max<double>(estimate_core_count(run), count_cores(run.entry->layout));
       const NodeResources old_layout = set_layout(run, {});
       set_layout(run, choose_uncontended_layout(run).layout);
       const double ratio = run.target.layout.empty() ? 0 : estimate_core_count(run) / old_count;
-      has_migrated_ = ratio >= kMinMigrationRatio && is_widening_profitable(*run.entry, ratio);
-      if (has_migrated_) return;
+      if (ratio >= kMinMigrationRatio && is_widening_profitable(*run.entry, ratio)) {
+        migrated_run_ = &run;
+        return;
+      }
       set_layout(run, old_layout);
     }
   }
@@ -461,7 +471,7 @@ class Allocator {
   std::vector<PlannedRun> runs_;
   std::map<std::pair<std::int32_t, std::string>, Group> groups_;
   std::vector<Reservation> reservations_;
-  bool has_migrated_ = false;
+  const PlannedRun* migrated_run_ = nullptr;
 };
 
 }  // namespace
@@ -470,7 +480,7 @@ std::vector<Allocation> allocate_layouts(std::span<const QueueEntry> queue,
                                          const NodeResources& capacities) {
   Allocator allocator(queue, capacities);
   std::vector<Allocation> targets = allocator.allocate_layouts(/*allows_migration=*/true);
-  if (!allocator.has_migration_displaced_a_run()) return targets;
+  if (!allocator.has_migration_failed()) return targets;
   return Allocator(queue, capacities).allocate_layouts(/*allows_migration=*/false);
 }
 

@@ -7,6 +7,9 @@
 
 namespace orbitwarp {
 
+/// A younger generation is not resized, so that a burst of submissions costs it one restart.
+inline constexpr double kMinResizeAgeS = 2;
+
 struct Allocation {
   NodeResources layout;
   /// Why `layout` is empty.

@@ -9,9 +9,6 @@
 namespace orbitwarp {
 namespace {
 
-/// A younger generation is not resized, so that a burst of submissions costs it one restart.
-constexpr double kMinResizeAgeS = 2;
-
 /// Such a run counts as running with its next layout. Otherwise the finished suspensions could lead
 /// to another allocation than the one that caused them, and repeat without end.
 bool has_next_layout(const QueueEntry& run, std::span<const QueueEntry> queue,
@@ -98,7 +95,14 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
     const auto& [target, reason, pass_count] = targets[index];
     QueueDecision& decision = decisions[index];
     if (target.empty() && run.is_displaced) {
-      decision.layout = choose_shared_layout(run.demand, capacities, free);
+      RunDemand demand = run.demand;
+      // A greater priority that waits for a node would have to preempt it there again.
+      for (const std::size_t other : indices) {
+        if (queue[other].priority <= run.priority) break;
+        for (const auto& [name, resources] : decisions[other].next_layout)
+          demand.avoided_nodes.insert(name);
+      }
+      decision.layout = choose_shared_layout(demand, capacities, free);
     } else if (has_room(free, target)) {
       decision.layout = target;
     } else {
@@ -106,9 +110,9 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
       NodeResources unclaimed = free;
       for (const std::size_t other : indices) {
         const QueueEntry& rival = queue[other];
-        const bool is_behind =
-            rival.priority < run.priority ||
-            (rival.priority == run.priority && rival.user == run.user && other >= index);
+        const bool is_behind = other == index || rival.priority < run.priority ||
+                               (rival.priority == run.priority && rival.user == run.user &&
+                                other > index && rival.next_layout.empty());
         if (is_behind || !rival.layout.empty() || !decisions[other].layout.empty()) continue;
         // A blocked run has no target, but may have reserved any of them if it can fit at all.
         // A later one gets the victims' nodes instead.
@@ -120,7 +124,7 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
         }
         acquire_layout(unclaimed, targets[other].layout);
       }
-      decision.layout = relocate_layout(target, run.demand, unclaimed);
+      decision.layout = relocate_layout(target, run.demand, capacities, unclaimed);
     }
     if (decision.layout.empty())
       decision.reason = target.empty() ? reason : "waiting for other runs to reach a checkpoint";

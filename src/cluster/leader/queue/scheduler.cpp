@@ -71,6 +71,7 @@ void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
                                   std::optional<MachineJob> adopted_job) {
   run.start_time = SteadyClock::now();
   run.is_progress_recorded = false;
+  run.is_preempted = false;
   run.coordinator = std::make_unique<Coordinator>(
       leader_, run_id, layout, [this] { notify_change(); }, std::move(adopted_job));
 }
@@ -213,6 +214,7 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   const ActiveRun& run = runs_[record.id];
   entry.demand = fault_avoidance_.restrict_demand(entry.demand, run.failures, record.generation > 0,
                                                   capacities);
+  entry.is_displaced &= !run.is_preempted;
   entry.next_layout = run.next_layout;
   entry.start_index = run.start_index;
   entry.pass_count = run.pass_count;
@@ -247,7 +249,10 @@ void Scheduler::apply_queue_policy() {
     if (decision.suspends) leader_.append_log(id, "suspending: " + decision.reason);
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
-    if (decision.suspends) run.coordinator->request_suspension();
+    if (decision.suspends) {
+      run.coordinator->request_suspension();
+      run.is_preempted = decision.next_layout.empty();
+    }
     if (!run.coordinator && run.next_layout.empty()) run.start_index = ++start_count_;
     run.next_layout = decision.next_layout;
     run.pass_count = decision.pass_count;

@@ -33,6 +33,9 @@ class Scheduler {
     std::optional<MachineFailed> last_failure;
     /// As Coordinator::is_blocked, for `last_failure`.
     bool is_blocked = false;
+    /// The last generation was to give its cores to another run, so its failure does not displace
+    /// it.
+    bool is_preempted = false;
     SteadyClock::time_point next_start_time;
     /// Why the run has no layout.
     std::string waiting_reason;

@@ -1,0 +1,13 @@
+# A preempted run that crashed shared the cores of its preemptor
+
+**Found by** a reading of the code, and by an independent model-run test of the queue.
+
+**Symptom.** If a run failed between its preemption and its next checkpoint, it replayed on the cores that it was to give away.
+
+**Cause.** Every failure made a run displaced, and a displaced run shares cores instead of waiting.
+
+**Fix.** A preempted run waits, however its generation ends. Any other displaced run avoids the nodes for which a greater priority waits.
+
+**Cost.** None.
+
+**Tests.** `VictimThatCrashesBeforeItsCheckpointWaitsForThePreemptor`, `DisplacedRunLeavesTheNodeOfAWaitingPreemptor`.
