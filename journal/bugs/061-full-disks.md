@@ -9,8 +9,8 @@ space, and every command failed. If the last write was a commit marker, `status`
 
 **Fix.**
 
-- `check_disk_reserve` precedes every write of an object, an upload, an unpacked input or a log, in the daemon and in its machine processes. Uploads may take
-  256 KiB of the reserve in total, so that a manifest completes its commit and a few small submissions still wait in the queue. Further submissions fail after their 30 s of retries, and a sweep waits.
+- `check_disk_reserve` precedes every write of an object, an upload, an unpacked input or a log, in the daemon and in its machine processes.
+  Submissions fail after their 30 s of retries, and a sweep waits.
 - A run on one machine starts only if the other nodes have room for its copy, and for those of the runs beside it. Repairs skip full nodes.
 - `metadata/ballast` holds 4 MiB plus what a restore copies. It gives 1 MiB back whenever the disk is full, which covers another program's files too.
   A restore removes it, and frees the preallocated part of the stopped member's log.
@@ -25,4 +25,5 @@ A run halts 64 MiB earlier. A user's disk quota is invisible to the reserve, unl
 **Tests.** `test_cluster_full_disks.py`, `EtcdQuotaTest`, `BallastFileTest`, `OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode`.
 
 A first version accepted runs for a disk smaller than the reserve. An independent model-run test showed that they could never start, so they are refused.
+It also let uploads take 256 KiB of the reserve. That was never refunded, and `status`, `cancel` and `delete` upload nothing, so it is gone.
 At first the ballast also grew again as soon as etcd was spawned. On a busy machine that preceded the allocation of etcd's log, and etcd exited at each start. It now waits until etcd serves.

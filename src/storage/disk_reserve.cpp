@@ -19,12 +19,8 @@ std::atomic<bool> is_reserve_enabled = false;
 
 void enable_disk_reserve() { is_reserve_enabled = true; }
 
-bool fits_above_reserve(const std::filesystem::path& path, std::uint64_t size_bytes) {
-  return !is_reserve_enabled || space(path).available >= kDiskReserveBytes + size_bytes;
-}
-
 void check_disk_reserve(const std::filesystem::path& path, std::uint64_t size_bytes) {
-  if (fits_above_reserve(path, size_bytes)) return;
+  if (!is_reserve_enabled || space(path).available >= kDiskReserveBytes + size_bytes) return;
   throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
                           fmt::format("cannot write {} bytes to {} and keep {} MiB of disk free",
                                       size_bytes, path.string(), kDiskReserveBytes >> 20));

@@ -15,10 +15,8 @@ inline constexpr std::int64_t kDiskReserveBytes = 64 << 20;
 /// Makes the functions below apply the reserve in this process, and so ObjectWriter too.
 void enable_disk_reserve();
 
-/// Whether the file system of `path`, which must exist, takes `size_bytes` without the reserve.
-bool fits_above_reserve(const std::filesystem::path& path, std::uint64_t size_bytes);
-
-/// Throws std::system_error with ENOSPC unless fits_above_reserve.
+/// Throws std::system_error with ENOSPC unless the file system of `path`, which must exist, takes
+/// `size_bytes` without the reserve.
 void check_disk_reserve(const std::filesystem::path& path, std::uint64_t size_bytes);
 
 /// write_file_durably with check_disk_reserve.

@@ -11,7 +11,7 @@ from small_disk_cluster import SmallDiskCluster
 
 MEBIBYTE = 1 << 20
 RESERVE_BYTES = 64 * MEBIBYTE
-# etcd, the markers and the first small uploads may use the reserve.
+# etcd and the markers may use the reserve.
 MIN_FREE_BYTES = RESERVE_BYTES - 2 * MEBIBYTE
 
 
@@ -42,18 +42,16 @@ def test_output_and_its_copies_leave_the_reserve(tmp_path, is_executing_node):
 
 
 def test_submissions_leave_the_reserve(tmp_path):
-    with SmallDiskCluster(tmp_path / "cluster", [220, 100]) as cluster:
-        cluster.fill_disk(1, RESERVE_BYTES)
-        scenario = tmp_path / "scenario.toml"
-        scenario.write_text(SHORT_RUN[0].read_text() + f"# {'x' * 150_000}\n")
-        run_id = cluster.submit_run(scenario)
-        result = cluster.run_command("submit", scenario, expected_status=1)
+    with SmallDiskCluster(tmp_path / "cluster", [400, 200]) as cluster:
+        run_id = cluster.submit_run(*SHORT_RUN, "--wait")
+        cluster.fill_disk(1, RESERVE_BYTES - MEBIBYTE)
+        result = cluster.run_command("submit", *SHORT_RUN, expected_status=1)
         assert "disks are full" in result.stderr
         assert cluster.get_free_bytes(1) >= MIN_FREE_BYTES
         statuses = json.loads(cluster.run_command("status", "--json").stdout)
         assert [status["id"] for status in statuses] == [run_id]
         wait_until(lambda: cluster.list_copies("*") == cluster.list_copies(run_id))
-        assert len(cluster.list_copies(run_id)) == 4
+        assert len(cluster.list_copies(run_id, "in*")) == 4
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -18,12 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The part of the disk's reserve that uploads may use in total. It lets the manifest complete a
-/// commit whose other objects are stored, and lets a few small submissions wait in the queue.
-constexpr std::uint64_t kUploadAllowanceBytes = 256 << 10;
-/// For the last block of an upload, its directories and the run's marker.
-constexpr std::uint64_t kUploadOverheadBytes = 12 << 10;
-
 /// `directory / name`, for a name that came over the network.
 fs::path get_child_path(const fs::path& directory, const std::string& name) {
   if (!is_plain_file_name(name)) throw InputError("\"{}\" is not a plain file name", name);
@@ -115,22 +109,7 @@ void NodeStore::store_object(const StoreObjectRequest& request, ByteView content
   if (exists(path) && read_file(path) != content)
     throw Error("object {} of run {} exists with other content", request.object.name,
                 request.run_id);
-  if (claim_upload_allowance(content.size())) return write_file_durably(path, content);
   write_file_above_reserve(path, content);
-}
-
-bool NodeStore::claim_upload_allowance(std::uint64_t size_bytes) {
-  if (fits_above_reserve(data_directory_, size_bytes)) {
-    used_allowance_bytes_ = 0;
-    return false;
-  }
-  const std::uint64_t added_bytes = size_bytes + kUploadOverheadBytes;
-  for (std::uint64_t used_bytes = used_allowance_bytes_;
-       used_bytes + added_bytes <= kUploadAllowanceBytes;) {
-    if (used_allowance_bytes_.compare_exchange_weak(used_bytes, used_bytes + added_bytes))
-      return true;
-  }
-  return false;
 }
 
 void NodeStore::store_marker(const RunRecord& record) {

@@ -52,8 +52,6 @@ class NodeStore {
 
  private:
   void check_copy(const std::filesystem::path& directory, const ObjectInfo& object);
-  /// Whether an upload that would use the disk's reserve may do so.
-  bool claim_upload_allowance(std::uint64_t size_bytes);
 
   const std::filesystem::path data_directory_;
   FileDescriptor lock_;
@@ -66,8 +64,6 @@ class NodeStore {
   std::mutex orphan_mutex_;
   /// The last listing, without the runs that have received an upload since.
   OrphanListing orphans_;
-  /// What uploads have taken from the disk's reserve since one last fitted above it.
-  std::atomic<std::uint64_t> used_allowance_bytes_ = 0;
   /// Held by store_object from its comparison to its write.
   std::array<std::mutex, 64> object_mutexes_;
 };
