@@ -7,7 +7,7 @@
 **Cause.** Null messages advance by one lookahead per round. Both ways to skip idle time, windows and idle detection, were off once a machine depended on another.
 A short link between two workers of one of those machines had the same effect.
 
-**Fix.** `ReductionSchedule` adds reductions to the null-message protocol, in the epochs whose step is below 0.5 ms: see
+**Fix.** `ReductionSchedule` adds reductions to the null-message protocol, in the epochs whose least lookahead is below 0.5 ms: see
 [Short links](../../docs/synchronization.md#short-links). The case now takes 1.1 s.
 
 **Safety.**
@@ -31,4 +31,5 @@ microsecond apart still cost a round each.
 
 **Tests.** `ReductionScheduleTest` compares 30 seeded networks with a sequential execution, and bounds their rounds. `test_cluster_short_links.py` does both on a cluster.
 
-**Still open.** An independent model-run test showed that a link of 22 µs within each machine is above the threshold, and takes 30,500 local rounds for one idle second.
+**A threshold that failed.** At first the step, which counts 32 local lookaheads, was compared with 0.5 ms. An independent model-run test showed that a link of 22 µs within each machine
+then took 30,500 local rounds for one idle second. With the lookahead itself as the criterion, it takes 183. The reference keeps [1.2 ms](../partitioning.md) on 1,000 workers, so it has no reductions.

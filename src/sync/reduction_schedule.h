@@ -14,8 +14,8 @@ class ReductionSchedule {
   explicit ReductionSchedule(const SyncContext& context)
       : context_(context),
         step_ns_(get_step_ns(context.placement)),
-        horizon_ns_(step_ns_ < kSufficientStepNs ? context.placement.slices.get_start_ns()
-                                                 : context.placement.slices.get_end_ns()) {}
+        horizon_ns_(step_ns_ != kInfiniteTime ? context.placement.slices.get_start_ns()
+                                              : context.placement.slices.get_end_ns()) {}
 
   /// The time of the next reduction, or the end of the epoch.
   TimeNs get_horizon_ns() const { return horizon_ns_; }
@@ -35,19 +35,21 @@ class ReductionSchedule {
   }
 
  private:
-  /// With steps of this length, null messages alone advance fast enough.
-  static constexpr TimeNs kSufficientStepNs = 500 * kMicrosecond;
+  /// With this lookahead between all workers, null messages alone advance fast enough.
+  static constexpr TimeNs kSufficientLookaheadNs = 500 * kMicrosecond;
   /// The rounds in shared memory that take as long as one between machines.
   static constexpr TimeNs kLocalRoundsPerStep = 32;
   /// Bounds the idle steps that follow a burst of events.
   static constexpr TimeNs kMaxStepCount = 256;
 
-  /// How far null messages advance during one round between machines.
+  /// How far null messages advance during one round between machines, or kInfiniteTime if the epoch
+  /// needs no reductions.
   static TimeNs get_step_ns(const Placement& placement) {
-    if (placement.machine_lookahead_ns == kInfiniteTime) return kInfiniteTime;
-    return std::min(
-        placement.machine_lookahead_ns,
-        kLocalRoundsPerStep * std::min(placement.global_worker_lookahead_ns, kSufficientStepNs));
+    const TimeNs lookahead_ns =
+        std::min(placement.machine_lookahead_ns, placement.global_worker_lookahead_ns);
+    if (placement.machine_lookahead_ns == kInfiniteTime || lookahead_ns >= kSufficientLookaheadNs)
+      return kInfiniteTime;
+    return std::min(placement.machine_lookahead_ns, kLocalRoundsPerStep * lookahead_ns);
   }
 
   TimeNs reduce_earliest_time_ns() const {

@@ -1,4 +1,4 @@
-"""Links of about 1 µs between the workers of a run on several machines."""
+"""Links of 1 to 100 µs between the workers of a run on several machines."""
 
 import random
 
@@ -61,12 +61,12 @@ def test_idle_time_takes_few_rounds_within_each_machine(cluster, tmp_path):
     assert compare_with_one_process(cluster, tmp_path, *layout)["rounds"] < 10_000
 
 
-@pytest.mark.xfail(
-    reason="above 16 µs between two workers, idle time costs rounds on several machines",
-    raises=AssertionError,
-)
-def test_idle_time_takes_few_rounds_with_a_longer_link_within_each_machine(cluster, tmp_path):
-    write_scenario(tmp_path, [0, 0.05, 10, 10.05], 0.2, 'rate_pps = 10, arrivals = "periodic"')
+@pytest.mark.parametrize("spacing_deg", [0.05, 0.2])
+def test_idle_time_takes_few_rounds_with_a_longer_link_within_each_machine(
+    cluster, tmp_path, spacing_deg
+):
+    anomalies_deg = [0, spacing_deg, 10, 10 + spacing_deg]
+    write_scenario(tmp_path, anomalies_deg, 0.2, 'rate_pps = 10, arrivals = "periodic"')
     layout = ["--machines=2", "--processes=4", "--partition=by-id"]
     assert compare_with_one_process(cluster, tmp_path, *layout)["rounds"] < 1000
 
