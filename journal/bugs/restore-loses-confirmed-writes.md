@@ -9,13 +9,14 @@ returned with empty disks, and etcd was restored without the run and without the
 and both could be on the lost disks. A cancellation needs none. A drain, a removal and the list of recoveries have no markers at all, so they were lost at any age.
 
 **Fix.** The restore needs a *restore lease* on every node without etcd. The leader renews it each second, and until it expires after 10 s, answers a client only once
-one of those nodes has the marker of every record in etcd. The lease carries the entries that have no markers, and a change of a membership revokes it.
+one of those nodes has the marker of every record in etcd. The lease carries the entries that have no markers, and the leader revokes it after a change of a membership or if no marker can be stored.
 A lease starts before the leader confirms its term, so neither a delayed request nor a replaced leader extends it. A follower that reports a time stores three markers.
 
+A first version waited for the expiry instead of revoking, which delayed `cancel` while the disks refused markers.
 Removing the automatic restore was rejected: a cluster that has all its data would wait for the operator. Three markers for every commit were rejected, since two members
 could then not continue alone.
 
 **Cost.** With six or more nodes: two requests per second to each node without etcd, and one more synced write before an answer for each run that has changed. Not timed.
-If no such node stores markers, commands wait for up to 11 s, while commits continue.
+If no such node answers, commands wait for up to 11 s, while commits continue.
 
 **Tests.** `test_empty_disks_are_not_restored_without_a_confirmed_run`, `RestoreLeaseTest`, `RestoreUnderALeaseWritesItsValues`, `RestoreLeaseHolderTest`.

@@ -61,6 +61,15 @@ TEST_F(RestoreLeaseTest, TwoIsolatedMembersReportNewCommitsOnlyAfterItsExpiry) {
   EXPECT_FALSE(has_lease());
 }
 
+TEST_F(RestoreLeaseTest, FailedExternalMarkerRevokesIt) {
+  for (const std::size_t index : kHolders)
+    cluster_.get_machine(index).failing_method = StoreMarkerRequest::kMethod;
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  cluster_.submit_run("key", 1000);
+  EXPECT_FALSE(has_elapsed(start_time, 2s));
+  for (int sample = 0; sample < 10; ++sample, sleep_for(500ms)) EXPECT_FALSE(has_lease());
+}
+
 TEST_F(RestoreLeaseTest, ChangeOfAMembershipRevokesItUntilTheNextRenewal) {
   cluster_.call_leader(SetMembershipRequest{"node5", Membership::kDraining});
   wait_until("all holders have a lease", [&] { return has_lease(); });

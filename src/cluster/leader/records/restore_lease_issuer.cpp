@@ -73,9 +73,16 @@ void RestoreLeaseIssuer::confirm_writes(bool has_changed_nodes) {
   if (expiry_time == SteadyClock::time_point()) return;
   // If the quorum has outlasted the lease, no restore can rely on that lease.
   if (SteadyClock::now() > expiry_time) return store_.confirm_leadership();
-  store_external_markers();
-  // A restore needs the lease of every holder, and the next renewal has the new memberships.
-  if (has_changed_nodes) call_any_node(leader_.nodes, rank_holders(), RevokeLeaseRequest());
+  // The first attempt fails if a later record of a run has reached the holders meanwhile.
+  for (int attempt = 0; attempt < 2 && !has_changed_nodes; ++attempt) {
+    try {
+      return store_external_markers();
+    } catch (const UnavailableError&) {
+      // A revocation needs no disk.
+    }
+  }
+  // A restore needs the lease of every holder, and the next renewal covers all earlier writes.
+  call_any_node(leader_.nodes, rank_holders(), RevokeLeaseRequest());
 }
 
 void RestoreLeaseIssuer::renew_lease() {
