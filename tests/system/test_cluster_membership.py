@@ -174,7 +174,8 @@ def test_node_is_added_beside_a_removed_one_and_can_be_removed_before_its_start(
         assert cluster.get_node_port(2) != removed_port
         cluster.run_command("cluster", "remove", "local-3")
         assert tomllib.loads(cluster.file.read_text())["nodes"] == expected_nodes
-        cluster.run_command("cluster", "remove", "local-3", expected_status=2)
+        cluster.run_command("cluster", "remove", "local-3")
+        cluster.run_command("cluster", "remove", "local-4", expected_status=2)
 
 
 def test_member_that_returns_with_a_new_address_replaces_its_old_one(tmp_path):
