@@ -36,6 +36,15 @@ sent the bytes, and every flow has a path through it, over links that sent bytes
 **Open.** A link still passes if other traffic fills it and a whole path through it is no longer than the flow's delay, as under `min_hop` or behind a long queue. Counters do not say whose bytes they count.
 Counting by table would cost every hop a lookup, and the hop trace is a sample, on which no statistic may depend. `test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path` is expected to fail.
 
+A further attempt looked for an exact definition, and found none that is better:
+
+| definition | outcome |
+|---|---|
+| any function of the packets' creation and delivery times | Two bursts of 6 Mbit/s for 0.1 s, with 300 ms before and after a common link of 10, never meet there. Their times are those of two disjoint paths, where 12 is right. So the bound needs the paths, or must lower both results |
+| take off no delay, which needs no search for a link | The test's lossless burst of 12 Mbit/s would get 9.2 instead of today's wrong 10.5, as would every such burst |
+| count each table's bytes at each link | A prototype took 90 s of `reference.toml` from 19.5 CPU seconds to 28.9 with an array, and to 41.0 with a hash table, as medians of three runs on a busy machine. Every table with `stop_s` or a warm-up would pay that per hop. Stored runs lack the counts, so the search would stay |
+| count only a sample of the packets | Not exact, and the search would stay too |
+
 **Cost.** Statistics objects and `stats/` have version 4. A flow's statistics grow from 144 to 160 bytes. A delivery after `stop_s` and a segment behind a gap
 each cost a map lookup. Earlier runs get the new value from their traces.
 

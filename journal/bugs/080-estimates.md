@@ -17,4 +17,8 @@ once it has four per flow, and at least 65,536.
 **Tests.** `test_size_estimates.py`, `RepeatedFlowsDoNotGrowTheObject`, `TimeRangesNeedDiskSpaceForTheirOverlapAndCheckpoints`.
 
 **A test of the fix.** An independent model-run test showed that a run's stored checkpoints counted twice, so that it could not replay on a nearly full disk. They are now subtracted:
-`OwnCheckpointsDoNotKeepARunFromReplaying`. Still open: packets in propagation are not counted, which made the peak 37 times the estimate of 0.2 MB.
+`OwnCheckpointsDoNotKeepARunFromReplaying`.
+
+The same test showed that packets in propagation were not counted: with an access delay of 250 ms, the peak was 37 times the disk estimate. The memory estimate had
+the same omission, and the checkpoint's lacked the state of TCP flows. The fluid model now sums rate times delay over all hops, with the replies.
+`test_disk_estimate_covers_packets_in_propagation` and `test_memory_estimate_covers_packets_in_propagation` show it.

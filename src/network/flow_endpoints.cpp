@@ -158,8 +158,11 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
     Responder& responder = responders_[tcp_indices_[endpoint_id]];
     responder.endpoint->receive_packet(packet.time_ns, segment, tcp_output_, jitter_bits);
     if (records_output_) {
-      recorder_.record_tcp_goodput(responder.traffic_table, packet.time_ns,
-                                   tcp_output_.goodput_bytes);
+      // Version 3 stored the time of the last delivery, even that of a duplicate.
+      const bool counts_any_delivery = model_.model_version <= 3 && id % 2 == 0;
+      recorder_.record_tcp_goodput(
+          responder.traffic_table, packet.time_ns,
+          counts_any_delivery ? segment.size_bytes : tcp_output_.goodput_bytes);
     }
     consume_tcp_output(responder);
   } else if (id % 2 == 0) {

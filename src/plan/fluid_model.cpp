@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/parallel.h"
@@ -31,6 +32,7 @@ class IntervalSolver {
     for (std::size_t index = 0; index < transmitters_.size(); ++index) {
       transmitters_[index].intact_share =
           static_cast<float>(1 - network.get_parameters(index).loss_probability);
+      transmitters_[index].delay_s = network.get_delay_s(index);
     }
     rates_.reserve(network.get_scenario().flows.size());
     for (const FlowBatch& batch : network.get_batches()) {
@@ -57,6 +59,7 @@ class IntervalSolver {
     RouteProfile profile;
     profile.packet_events = event_rate * length_s;
     profile.queued_packet_count = count_queued_packets(interval_.end_ns / 1e9);
+    profile.propagating_packet_count = propagating_packet_count_;
     profile.packet_counts.reserve(rates_.size());
     for (const FlowRates& rates : rates_)
       profile.packet_counts.push_back((rates.sent_pps + rates.reply_pps) * length_s);
@@ -75,6 +78,7 @@ class IntervalSolver {
     float accepted_share = 1;
     /// The share of packets that the link does not lose.
     float intact_share = 1;
+    float delay_s = 0;
   };
 
   struct FlowRates {
@@ -113,6 +117,7 @@ class IntervalSolver {
     const float min_accepted_share = flow.is_tcp ? 1 : 0;
     double rate_pps = rates.sent_pps;
     double event_rate = 0;
+    double delay_s = 0;
     for (const std::uint32_t index : path) {
       Transmitter& transmitter = transmitters_[index];
       transmitter.offered_pps += rate_pps;
@@ -120,8 +125,11 @@ class IntervalSolver {
       rate_pps *=
           transmitter.intact_share * std::max(transmitter.accepted_share, min_accepted_share);
       event_rate += rate_pps;
+      delay_s += transmitter.delay_s;
+      propagating_packet_count_ += rate_pps * transmitter.delay_s;
     }
     rates.reply_pps = flow.is_routed ? static_cast<float>(rate_pps) * flow.reply_share : 0;
+    propagating_packet_count_ += rates.reply_pps * delay_s;
     return event_rate + rates.reply_pps * static_cast<double>(path.size());
   }
 
@@ -129,6 +137,7 @@ class IntervalSolver {
   double iterate_rates() {
     for (Transmitter& transmitter : transmitters_)
       transmitter.offered_bps = transmitter.offered_pps = transmitter.window_growth_bps = 0;
+    propagating_packet_count_ = 0;
     double event_rate = 0;
     auto rates = rates_.begin();
     for (const FlowBatch& batch : network_.get_batches()) {
@@ -168,6 +177,7 @@ class IntervalSolver {
   std::vector<Transmitter> transmitters_;
   /// In the order of the batches.
   std::vector<FlowRates> rates_;
+  double propagating_packet_count_ = 0;
   double tolerance_ = kTolerance;
 };
 
@@ -210,11 +220,17 @@ RouteProfile solve_fluid_model(const Scenario& scenario, const EpochPlan& plan) 
     profile.packet_events += solution.packet_events;
     profile.queued_packet_count =
         std::max(profile.queued_packet_count, solution.queued_packet_count);
+    profile.propagating_packet_count =
+        std::max(profile.propagating_packet_count, solution.propagating_packet_count);
     auto packet_count = solution.packet_counts.begin();
     for (const FlowBatch& batch : network.get_batches()) {
       for (const FluidFlow& flow : batch.flows) profile.packet_counts[flow.id] += *packet_count++;
     }
   }
+  // A burst can be shorter than its delay.
+  profile.propagating_packet_count =
+      std::min(profile.propagating_packet_count,
+               std::reduce(profile.packet_counts.begin(), profile.packet_counts.end()));
   return profile;
 }
 

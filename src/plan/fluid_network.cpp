@@ -37,8 +37,9 @@ FluidNetwork::FluidNetwork(const Scenario& scenario, const EpochPlan& plan)
     : scenario_(scenario),
       plan_(plan),
       first_downlink_(plan.ports.size() + plan.terminal_links.size()),
-      classes_(first_downlink_ + plan.get_downlink_index_limit()) {
-  find_link_classes();
+      classes_(first_downlink_ + plan.get_downlink_index_limit()),
+      delays_s_(classes_.size()) {
+  find_link_properties();
   const std::size_t batch_count = get_max_route_batches(plan);
   const auto flow_ids = group_values<FlowId>(batch_count, [&](auto emit) {
     for (FlowId id = 0; id < scenario.flows.size(); ++id) {
@@ -51,15 +52,19 @@ FluidNetwork::FluidNetwork(const Scenario& scenario, const EpochPlan& plan)
   });
 }
 
-void FluidNetwork::find_link_classes() {
+void FluidNetwork::find_link_properties() {
+  const auto set_properties = [&](std::uint32_t transmitter, const Link& link, NodeId sender) {
+    classes_[transmitter] = link.get_class(sender);
+    delays_s_[transmitter] = static_cast<float>(link.midpoint_delay_ns / 1e9);
+  };
   for (NodeId router = 0; router < scenario_.get_router_count(); ++router) {
     for (const Port& port : plan_.get_ports(router))
-      classes_[&port - plan_.ports.data()] = plan_.links[port.link].get_class(router);
+      set_properties(&port - plan_.ports.data(), plan_.links[port.link], router);
   }
   for (const Link& link : plan_.links) {
     if (link.node_b < scenario_.get_router_count() || link.is_secondary) continue;
-    classes_[get_uplink(link.node_b)] = link.get_class(link.node_b);
-    classes_[get_downlink(&link - plan_.links.data())] = link.get_class(link.node_a);
+    set_properties(get_uplink(link.node_b), link, link.node_b);
+    set_properties(get_downlink(&link - plan_.links.data()), link, link.node_a);
   }
 }
 

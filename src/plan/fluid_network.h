@@ -44,6 +44,7 @@ class FluidNetwork {
     return apply_cell_rate(parameters, plan_.cell_downlinks[transmitter - first_downlink_].rate_bps,
                            plan_.cell_queue_bytes);
   }
+  float get_delay_s(std::size_t transmitter) const { return delays_s_[transmitter]; }
 
  private:
   std::uint32_t get_uplink(NodeId terminal) const {
@@ -53,7 +54,7 @@ class FluidNetwork {
     return first_downlink_ + plan_.get_downlink_index(link);
   }
 
-  void find_link_classes();
+  void find_link_properties();
   FlowBatch trace_flows(std::span<const FlowId> ids) const;
   FluidFlow trace_flow(FlowId id, std::vector<std::uint32_t>& paths) const;
 
@@ -62,6 +63,7 @@ class FluidNetwork {
   std::uint32_t first_downlink_;
   /// By transmitter.
   std::vector<LinkClassIndex> classes_;
+  std::vector<float> delays_s_;
   std::vector<FlowBatch> batches_;
 };
 

@@ -153,6 +153,9 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
 
 void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statistics) {
   const Scenario& catalog = reader.get_catalog();
+  // A run of an earlier version has them only for the epochs that a later release executed, and
+  // its result must not depend on which those are.
+  const bool uses_last_deliveries = reader.get_manifest().model_version == 3;
   for (std::size_t index = 0; index < catalog.traffic.size(); ++index) {
     const TrafficTable& table = catalog.traffic[index];
     const TimeNs stop_ns = find_table_stop_ns(catalog, table);
@@ -160,8 +163,9 @@ void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statist
     // A resumed run has counted its later epochs.
     TableStatistics& totals = statistics.tables[index];
     TimeNs last_ns = 0;
-    for (const auto& [key, bucket] : std::exchange(totals.late_goodput, {}))
-      last_ns = std::max(last_ns, bucket.last_ns);
+    for (const auto& [key, bucket] : std::exchange(totals.late_goodput, {})) {
+      if (uses_last_deliveries) last_ns = std::max(last_ns, bucket.last_ns);
+    }
 
     const FlowRange flows{table.first_flow, table.first_flow + table.flow_count};
     const Epoch first_epoch =
@@ -181,7 +185,7 @@ void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statist
     std::uint64_t bytes = 0;
     for (FlowId flow = flows.first; flow < flows.end; ++flow) {
       bytes += statistics.flows[flow].count_measured_goodput_bytes(table.protocol);
-      if (!statistics.late_deliveries_ns.empty())
+      if (uses_last_deliveries && !statistics.late_deliveries_ns.empty())
         last_ns = std::max(last_ns, statistics.late_deliveries_ns[flow]);
     }
     totals.late_goodput.clear();

@@ -79,8 +79,13 @@ double estimate_agent_bytes(const Scenario& scenario, const RouteProfile& routes
 }
 
 double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& routes) {
+  double tcp_flow_count = 0;
+  for (const TrafficTable& table : scenario.traffic) {
+    if (table.protocol == Protocol::kTcp) tcp_flow_count += table.flow_count;
+  }
   // The agents have similar states, which compress well.
-  return 24 * routes.queued_packet_count + 0.01 * estimate_agent_bytes(scenario, routes);
+  return 24 * (routes.queued_packet_count + routes.propagating_packet_count) + 90 * tcp_flow_count +
+         0.01 * estimate_agent_bytes(scenario, routes);
 }
 
 double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
@@ -104,7 +109,10 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   double flow_bytes = 0;
   for (const TrafficTable& table : scenario.traffic)
     flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
-  const double event_bytes = 4 * run.packet_events * kSecond / scenario.duration_ns;
+  // The first term includes the packets in propagation if hops take a few milliseconds.
+  const double event_bytes =
+      std::max(4 * run.packet_events * kSecond / scenario.duration_ns,
+               (scenario.get_epoch_count() > 1 ? 450 : 160) * routes.propagating_packet_count);
   // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
   const double queue_bytes =
       (scenario.get_epoch_count() > 1 ? 340 : 80) * routes.queued_packet_count;

@@ -17,7 +17,7 @@ struct RunEstimate {
   double packet_events = 0;
   /// One copy of the output, and the checkpoints that exist at one time.
   std::uint64_t disk_bytes = 0;
-  /// What the queued packets and the agents take in one checkpoint.
+  /// What the packets in flight, TCP flows and the agents take in one checkpoint.
   std::uint64_t checkpoint_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;
   std::uint64_t process_memory_bytes = 0;
@@ -35,6 +35,8 @@ struct RouteProfile {
   double packet_events = 0;
   /// The most packets that wait in transmitters at one time.
   double queued_packet_count = 0;
+  /// The most packets that are on links at one time.
+  double propagating_packet_count = 0;
   /// The sum of the lengths of the flows' routes.
   std::size_t path_hop_count = 0;
   /// The routing scheme reads distances per packet.

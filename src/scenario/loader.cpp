@@ -198,8 +198,16 @@ void check_input_files(const std::filesystem::path& input_directory) {
   if (input_directory.filename() != kInputDirectoryName ||
       !exists(run_directory / kManifestFileName))
     return;
-  for (const ObjectInfo& input : read_manifest(run_directory).inputs)
+  const Manifest manifest = read_manifest(run_directory);
+  for (const ObjectInfo& input : manifest.inputs) {
+    if (manifest.committed_ns == 0 && !exists(input_directory / input.name)) {
+      throw Error(
+          "{} has no results or complete inputs yet; if the command that writes it has ended, "
+          "repeat that command, with --resume for `run`",
+          run_directory.string());
+    }
     check_object(input_directory, input);
+  }
 }
 
 LoadedScenario load_bundle(const std::filesystem::path& input_directory,
@@ -222,7 +230,8 @@ LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
                              const std::vector<std::string>& overrides) {
   std::error_code error;
   if (const auto input_directory = scenario_file / kInputDirectoryName;
-      exists(input_directory / kBundledArgumentsName, error))
+      exists(input_directory / kBundledArgumentsName, error) ||
+      exists(scenario_file / kManifestFileName, error))
     return load_bundle(input_directory, {}, overrides, /*loads_plugins=*/true);
   return load_inputs(scenario_file, InputFiles::Layout::kOriginal, {scenario_file, overrides});
 }

@@ -40,6 +40,8 @@ void read_summary(const nlohmann::json& summary, RunMetrics& run) {
 
 RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
   const Manifest manifest = read_manifest(run_directory);
+  // Such a run may not have saved its inputs yet.
+  if (manifest.committed_ns == 0) return {.directory = run_directory};
   const int model_version = manifest.model_version;
   const LoadedScenario loaded =
       load_stored_inputs(run_directory / kInputDirectoryName, model_version);
@@ -55,11 +57,9 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .duration_ns = loaded.scenario.duration_ns,
                  .traced_flows = loaded.scenario.output.trace_flows,
                  .relay_count = loaded.scenario.get_relay_count()};
-  if (manifest.committed_ns > 0) {
-    run.files.emplace(run_directory).visit_summary([&](const nlohmann::json& summary) {
-      read_summary(summary, run);
-    });
-  }
+  run.files.emplace(run_directory).visit_summary([&](const nlohmann::json& summary) {
+    read_summary(summary, run);
+  });
   return run;
 }
 

@@ -15,6 +15,15 @@ def read_estimate(arguments):
     return json.loads(run_orbitwarp("check", *arguments, "--json").stdout)
 
 
+def check_checkpoint_estimate(arguments, directory):
+    # The run ends at its first commit, and so keeps its only checkpoint.
+    options = ["--processes=1", "--output", directory / "run"]
+    run_with_failpoints(["run_after_commit"], "run", *arguments, *options)
+    (checkpoint,) = directory.glob("run/objects/*.checkpoint")
+    checkpoint_bytes = checkpoint.stat().st_size
+    assert checkpoint_bytes < read_estimate(arguments)["disk_bytes"] < 4 * checkpoint_bytes
+
+
 @pytest.mark.parametrize(
     "traffic",
     ["rate_pps=300", "protocol='tcp'", "protocol='tcp', congestion_control='newreno'"],
@@ -31,27 +40,29 @@ def test_disk_estimate_covers_a_checkpoint_with_deep_queues(tmp_path, traffic):
         "output.hop_sample=0",
         "output.series_flows=0",
     )
-    # The run ends at its first commit, and so keeps its only checkpoint.
-    options = ["--processes=1", "--output", tmp_path / "run"]
-    run_with_failpoints(["run_after_commit"], "run", *arguments, *options)
-    (checkpoint,) = tmp_path.glob("run/objects/*.checkpoint")
-    checkpoint_bytes = checkpoint.stat().st_size
-    assert checkpoint_bytes < read_estimate(arguments)["disk_bytes"] < 4 * checkpoint_bytes
+    check_checkpoint_estimate(arguments, tmp_path)
 
 
-@pytest.mark.xfail(
-    reason="the disk estimate omits the packets that are in propagation at a checkpoint",
-    raises=AssertionError,
-    strict=True,
-)
-def test_disk_estimate_covers_packets_in_propagation():
-    traffic = "traffic=[{pattern='terminal_pairs', flows=100, rate_pps=100}]"
-    near, far = (
-        read_estimate(format_arguments(traffic, f"terminals.access_delay_ms={delay_ms}"))
-        for delay_ms in (0, 1000)
+def format_delayed_arguments(delay_ms, protocol="udp"):
+    return format_arguments(
+        "duration_s=6",
+        "epoch_s=5",
+        f"traffic=[{{name='far', pattern='terminal_pairs', flows=20, protocol='{protocol}'}}]",
+        "traffic.far.rate_pps=500",
+        f"terminals.access_delay_ms={delay_ms}",
+        "output={packet_sample=0, hop_sample=0, series_flows=0}",
     )
-    # 20,000 further packets are in each checkpoint.
-    assert far["disk_bytes"] > near["disk_bytes"] + 20_000
+
+
+@pytest.mark.parametrize("protocol", ["udp", "ping"])
+def test_disk_estimate_covers_packets_in_propagation(tmp_path, protocol):
+    check_checkpoint_estimate(format_delayed_arguments(1000, protocol), tmp_path)
+
+
+def test_memory_estimate_covers_packets_in_propagation():
+    near, far = (read_estimate(format_delayed_arguments(delay_ms)) for delay_ms in (0, 1000))
+    # Each of 20,000 further packets is an event of 64 bytes.
+    assert far["memory_bytes"] > near["memory_bytes"] + 20_000 * 64
 
 
 def test_memory_estimate_grows_with_terrestrial_links():

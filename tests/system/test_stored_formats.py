@@ -90,6 +90,14 @@ def test_unaffected_sweep_continues_with_the_current_metrics(tmp_path):
     assert continued["results"] == new["results"]
 
 
+def test_sweep_without_setup_time_continues_repeatedly(tmp_path):
+    output = shutil.copytree(SAMPLES / "sweep-v1", tmp_path / "sweep")
+    for schemes in ("least_loaded,random", "least_loaded,random,nearest"):
+        arguments = [f"--vary=handover.scheme={schemes}", "--seeds=2", "--output", output]
+        run_orbitwarp("sweep", UDP_SCENARIO, *arguments)
+    assert read_summary(output / "03-nearest-seed2")["finished"]
+
+
 def test_affected_sweep_opens_but_does_not_continue(tmp_path):
     output = shutil.copytree(TCP_RUN.parent, tmp_path / "sweep")
     command = ["sweep", UDP_SCENARIO, *TCP_OVERRIDES, "--output", output]

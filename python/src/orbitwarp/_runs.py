@@ -52,8 +52,9 @@ class Run:
 
     def read_statistics(self, name: StatisticsName) -> pandas.DataFrame:
         """Returns ``stats/<name>.csv``."""
-        with self._open_derived_file(f"stats/{name}.csv") as stream:
-            names = self._list_unescaped_names()
+        is_stale = self._has_stale_statistics()
+        with self._open_derived_file(f"stats/{name}.csv", is_stale) as stream:
+            names = [] if is_stale else self._list_unescaped_names()
             return pandas.concat(parse_chunks(stream, _DEFAULT_CHUNK_ROWS, names))
 
     def _has_stale_statistics(self) -> bool:
@@ -65,18 +66,18 @@ class Run:
         summary = read_json_file(summary_path) if summary_path.exists() else {}
         return summary.get("simulated_ns") != read_json_file(manifest_path).get("committed_ns")
 
-    def _open_derived_file(self, path: str) -> AbstractContextManager[IO[bytes]]:
-        if self._has_stale_statistics():
+    def _open_derived_file(self, path: str, is_stale: bool) -> AbstractContextManager[IO[bytes]]:
+        if is_stale:
             return io.BytesIO(call_program("derive", self.directory, path).encode())
         return open_result_file(self.directory / path)
 
     def _read_derived_json(self, path: str) -> dict[str, Any]:
-        with self._open_derived_file(path) as stream:
+        with self._open_derived_file(path, self._has_stale_statistics()) as stream:
             return dict(json.load(stream))
 
     def _list_unescaped_names(self) -> list[str]:
         """Before format version 4, ``stats/`` did not escape a name's leading apostrophe."""
-        if not (self.directory / _SUMMARY_PATH).exists() or self._has_stale_statistics():
+        if not (self.directory / _SUMMARY_PATH).exists():
             return []
         summary = read_json_file(self.directory / _SUMMARY_PATH)
         tables = summary["traffic"] if summary["format_version"] < 4 else []

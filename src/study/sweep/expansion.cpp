@@ -13,6 +13,7 @@
 #include "scenario/text.h"
 #include "storage/object_file.h"
 #include "study/sweep/handover_cost.h"
+#include "study/variant_settings.h"
 
 namespace orbitwarp {
 namespace {
@@ -24,8 +25,12 @@ struct SweepVariant {
   /// `KEY=VALUE`, in the order of the `--vary` arguments.
   std::vector<std::string> assignments;
   Settings settings;
+  /// Of all keys that the loader reads.
+  Settings effective_settings;
   /// The values, as part of a file name.
   std::string label;
+  /// The saved plan has a run of this variant.
+  bool is_saved = false;
   std::uint64_t first_seed = 0;
   std::vector<std::string> warnings;
   std::vector<HandoverChoice> handover_choices;
@@ -118,6 +123,22 @@ void check_variations_effective(const SweepRequest& request, const LoadedScenari
   }
 }
 
+void check_variants_distinct(const std::vector<SweepVariant>& variants) {
+  const auto is_no_effect_warning = [](const std::string& warning) {
+    return warning.find(kNoEffectText) != std::string::npos;
+  };
+  std::map<Settings, const SweepVariant*> variant_by_settings;
+  for (const SweepVariant& variant : variants) {
+    // A varied key may have an effect only in other variants.
+    if (std::ranges::any_of(variant.warnings, is_no_effect_warning)) continue;
+    const auto [entry, is_new] = variant_by_settings.emplace(variant.effective_settings, &variant);
+    if (is_new || variant.is_saved) continue;
+    throw InputError("--vary: the variants ({}) and ({}) have equal settings",
+                     fmt::join(entry->second->assignments, ", "),
+                     fmt::join(variant.assignments, ", "));
+  }
+}
+
 std::string compute_fingerprint(const InputBundle& bundle) {
   // The prefix is part of the stored format.
   std::string checksums = "1";
@@ -125,11 +146,15 @@ std::string compute_fingerprint(const InputBundle& bundle) {
   return compute_checksum(checksums);
 }
 
+std::string format_run_name(const SweepVariant& variant, std::size_t variant_index,
+                            std::uint64_t seed) {
+  return fmt::format("{:02}-{:.{}}seed{}", variant_index + 1, variant.label, kMaxLabelLength, seed);
+}
+
 SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
                     std::size_t variant_index, std::uint64_t seed, int model_version) {
-  SweepRun run{
-      fmt::format("{:02}-{:.{}}seed{}", variant_index + 1, variant.label, kMaxLabelLength, seed),
-      variant.settings, seed, list_overrides(request, variant)};
+  SweepRun run{format_run_name(variant, variant_index, seed), variant.settings, seed,
+               list_overrides(request, variant)};
   run.overrides.push_back(fmt::format("seed={}", seed));
   const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
   run.fingerprint = compute_fingerprint(loaded.bundle);
@@ -175,13 +200,19 @@ Variation parse_variation(std::string_view argument) {
   return variation;
 }
 
-std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_version) {
+std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan& saved_plan) {
+  const int model_version = saved_plan.model_version;
   std::vector<SweepVariant> variants = list_variants(request);
   run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
     const LoadedScenario loaded =
         load_validated_scenario(request, list_overrides(request, variants[index]));
     check_variations_effective(request, loaded);
+    variants[index].effective_settings = list_variant_settings(loaded);
+    // This adds the name, the seed and a policy's keys.
+    variants[index].effective_settings.insert(loaded.settings.begin(), loaded.settings.end());
     variants[index].first_seed = loaded.scenario.seed;
+    const std::string run_name = format_run_name(variants[index], index, loaded.scenario.seed);
+    variants[index].is_saved = std::ranges::count(saved_plan.runs, run_name, &SweepRun::name) > 0;
     variants[index].warnings = loaded.warnings;
     if (const auto warning = describe_missing_warmup(get_scenario_traits(loaded.scenario)))
       variants[index].warnings.push_back(*warning);
@@ -191,11 +222,16 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_versio
     }
     variants[index].handover_choices = list_handover_choices(loaded);
   });
+  check_variants_distinct(variants);
   std::vector<HandoverChoice> handover_choices;
-  for (const SweepVariant& variant : variants)
+  std::vector<HandoverChoice> saved_choices;
+  for (const SweepVariant& variant : variants) {
     std::ranges::copy(variant.handover_choices, std::back_inserter(handover_choices));
+    if (variant.is_saved)
+      std::ranges::copy(variant.handover_choices, std::back_inserter(saved_choices));
+  }
   // A sweep of model version 1 may lack setup_ms, and adding it would make it another sweep.
-  if (model_version > 1) check_handover_cost_stated(handover_choices);
+  if (model_version > 1) check_handover_cost_stated(handover_choices, saved_choices);
   print_warnings(variants);
 
   // Each seed is validated too: a traffic region may be empty for one seed only.

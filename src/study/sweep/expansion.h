@@ -22,8 +22,7 @@ Variation parse_variation(std::string_view argument);
 
 /// The product of the variations, the last changing fastest, times the seeds. Loads and validates
 /// every run, and prints the scenario's warnings. Throws InputError, which names the variant.
-/// `model_version` is that of the sweep's plan.
-std::vector<SweepRun> expand_sweep(const SweepRequest& request, int model_version);
+std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan& saved_plan);
 
 /// Throws InputError if an input file has changed since expand_sweep.
 LoadedScenario load_sweep_run(const SweepRequest& request, const SweepRun& run);

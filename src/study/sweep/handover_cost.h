@@ -23,6 +23,8 @@ struct HandoverChoice {
 std::vector<HandoverChoice> list_handover_choices(const LoadedScenario& loaded);
 
 /// Throws InputError if the choices of one site table differ, and one of them lacks `setup_ms`.
-void check_handover_cost_stated(std::span<const HandoverChoice> choices);
+/// A sweep whose `saved_choices` do so is exempt: stating the key would make it another sweep.
+void check_handover_cost_stated(std::span<const HandoverChoice> choices,
+                                std::span<const HandoverChoice> saved_choices);
 
 }  // namespace orbitwarp

@@ -99,7 +99,7 @@ void execute_unfinished_runs(SweepRequest request, const RunDirectory& directory
 void run_sweep(const SweepRequest& request) {
   const std::filesystem::path& directory = request.output_directory;
   check_variation_order(request.variations);
-  std::vector<SweepRun> runs = expand_sweep(request, read_sweep_plan(directory).model_version);
+  std::vector<SweepRun> runs = expand_sweep(request, read_sweep_plan(directory));
   // Before the lock, which writes to the directory.
   if (read_sweep_plan(directory).runs.empty()) check_directory_unused(directory, runs);
   const RunDirectory locked_directory(directory);
