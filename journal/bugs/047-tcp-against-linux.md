@@ -18,6 +18,7 @@ In about a third of the traced connections a second reduction follows at once, a
 | OrbitWarp | 20 seeds | 31.51 ± 1.50 |
 
 **Fix.** The relay gives Linux the large buffer, and all 72 cases were measured again, once. The model is unchanged, and still has no growing buffer.
+That one run gave 32.78 for this case, so the table and the test use the mean of the eight runs.
 
 ## BBR: open
 
@@ -39,5 +40,19 @@ tens of seconds in repeated timeouts. These differences from Linux 6.12's source
 
 Only the jitter closes the gap. That suggests a phase effect between two links of equal rate, whose packets take 0.38 ms. What breaks that phase in Linux is unknown,
 and a larger default would be a fitted constant. The shares of single flows and the counts of timeouts still differ too.
+
+A second comparison with the source covered BBR, the rate samples, SACK processing and transmission. It found these further differences, and tried them:
+
+| experiment | seeds | goodput |
+|---|---|---|
+| a DSACK above the cumulative ACK marks its segment as received | 20 | 10.63 ± 0.26 |
+| the receiver repeats the SACK block of a duplicate | 6 | 10.59 |
+| SACK blocks omit the segments of forgotten blocks | 6 | 10.26 |
+| the timer of a compressed ACK has its slack of 0.1 ms | 4 | 10.67 |
+| the first, with bursts, pacing credit, and Linux's details of the policer and of the probing phase | 20 | 10.60 ± 0.17 |
+| all of these, and retransmissions in sequence order | 20 | 10.72 ± 0.23 |
+
+All bring the validation's seed within the tolerance, but so do most other seeds. None closes more than a third of the mean's gap, and each would change
+the packets of stored runs, so none was kept. A window of 2.5 MB, as from Linux's send buffer, had no effect. Without the policer detection, goodput falls by 10%.
 
 **Tests.** `test_goodput_agrees_with_linux`. Its BBR case is expected to fail.

@@ -21,7 +21,7 @@ BBR_MISMATCH = pytest.mark.xfail(
 @pytest.mark.parametrize(
     "case, linux_mbps",
     [
-        (("random", "cubic", "alone"), 32.78),
+        (("random", "cubic", "alone"), 31.17),
         pytest.param(("least_loaded", "bbr", "two_way"), 11.26, marks=BBR_MISMATCH),
     ],
 )
