@@ -13,7 +13,10 @@ were never read. A fetch has no checkpoint.
 looks up the saved id, and the key of a new attempt has the fingerprint and the previous id. A local sweep starts a
 partly fetched run again. A corrupt summary counts as unfinished, so it is rewritten.
 
-**Cost.** The error type `queue_full`, within RPC protocol 4. A submission whose id an earlier release did not save is
+An independent model-run test of upgrades showed that the new keys made a sweep of 0.1.0, which saved no ids, submit its runs again. The first attempt
+therefore keeps its earlier key, unless that belongs to other inputs.
+
+**Cost.** The error type `queue_full`, within RPC protocol 4. A second attempt whose id an earlier release did not save is
 executed again.
 
 **Tests.** `test_cluster_sweep_continuation.py`, `test_repeated_sweep_repairs_a_summary_and_keeps_other_directories`.

@@ -62,9 +62,10 @@ def test_refused_submission_does_not_stop_the_others(cluster_file, tmp_path):
     plan = json.loads((sweep / "sweep.json").read_text())
     for run in plan["runs"]:
         shutil.rmtree(sweep / run["name"])
-    # The cluster refuses the first run, since its key belongs to other inputs.
-    key = f"--key={plan['id']}-{plan['runs'][0]['fingerprint']}-"
-    run_orbitwarp("submit", write_scenario(tmp_path), key, "--cluster", cluster_file)
+    # The cluster refuses the first run, since both of its keys belong to other inputs.
+    for suffix in ("01-3-seed1-0", plan["runs"][0]["fingerprint"] + "-"):
+        key = f"--key={plan['id']}-{suffix}"
+        run_orbitwarp("submit", write_scenario(tmp_path), key, "--cluster", cluster_file)
     stderr = run_sweep(tmp_path, *arguments, "--cluster", cluster_file, expected_status=1).stderr
     assert "has other inputs" in stderr and "1 of 2 runs failed: 01-3" in stderr
     assert read_summary(sweep / "02-4-seed1")["finished"]

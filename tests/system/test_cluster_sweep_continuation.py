@@ -54,6 +54,15 @@ def test_copies_of_a_sweep_can_add_different_runs_with_one_name(cluster, tmp_pat
     assert len(list_run_ids(cluster)) == 3
 
 
+def test_sweep_finds_an_unsaved_submission_of_an_earlier_release(cluster, tmp_path):
+    run_sweep(tmp_path)
+    shutil.rmtree(tmp_path / "sweep/01-seed1")
+    key = read_json(tmp_path / "sweep/sweep.json")["id"] + "-01-seed1-0"
+    run_id = cluster.submit_run(write_scenario(tmp_path), "--set=seed=1", f"--key={key}")
+    run_sweep(tmp_path, "--cluster", cluster.file)
+    assert list_run_ids(cluster) == {run_id}
+
+
 def test_local_sweep_restarts_a_partly_fetched_run(cluster, tmp_path):
     manifest = tmp_path / "sweep/01-seed1/manifest.json"
     arguments = ["--set=duration_s=1000000", "--processes=1", "--checkpoint-interval-s=0.1"]

@@ -81,13 +81,29 @@ class ClusterExecutor {
     if (!id.empty() && !previously_failed_ids_.contains(id) && !client_.find_runs({id}).empty())
       return id;
     const LoadedScenario loaded = load_sweep_run(request_, run);
-    RunTags tags = request_.tags;
-    tags.settings = run.settings;
     do {
-      const std::string idempotency_key = fmt::format("{}-{}-{}", plan_.id, run.fingerprint, id);
-      id = client_.submit_run(loaded, request_.run_options, tags, idempotency_key).id;
+      id = submit_attempt(run, loaded, id);
     } while (previously_failed_ids_.contains(id));
     return id;
+  }
+
+  /// `previous_id` is empty for the first attempt.
+  std::string submit_attempt(const SweepRun& run, const LoadedScenario& loaded,
+                             const std::string& previous_id) {
+    RunTags tags = request_.tags;
+    tags.settings = run.settings;
+    const auto submit_with_key = [&](const std::string& idempotency_key) {
+      return client_.submit_run(loaded, request_.run_options, tags, idempotency_key).id;
+    };
+    const std::string key = fmt::format("{}-{}-{}", plan_.id, run.fingerprint, previous_id);
+    if (!previous_id.empty()) return submit_with_key(key);
+    try {
+      // Every release uses this key for the first attempt.
+      return submit_with_key(fmt::format("{}-{}-0", plan_.id, run.name));
+    } catch (const InputError&) {
+      // A copy of the sweep may have submitted other inputs under that name.
+      return submit_with_key(key);
+    }
   }
 
   void postpone_submissions(const Error& error) {
