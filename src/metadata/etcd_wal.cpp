@@ -176,7 +176,12 @@ void release_preallocated_space(const fs::path& wal_directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(wal_directory)) {
     if (entry.path().extension() == ".tmp") fs::remove(entry);
   }
-  const LogSummary summary = scan_log(wal_directory);
+  LogSummary summary;
+  try {
+    summary = scan_log(wal_directory);
+  } catch (const std::system_error&) {
+    // Another member's snapshot can still replace an unreadable log.
+  }
   if (summary.files.empty()) return;
   // etcd has truncated the earlier files itself.
   const auto& [path, valid_bytes] = summary.files.back();

@@ -1,5 +1,6 @@
 // What a recomputation and a drain do to saved runs. All times are virtual.
 #include "base/version.h"
+#include "run/generation_monitor.h"
 #include "simulation/eight_node_fixture.h"
 
 namespace orbitwarp {
@@ -155,6 +156,25 @@ TEST_F(RecomputationTest, FatalErrorOfAWorkerIsPermanentOnlyWithAnEarlierModel) 
     EXPECT_EQ(status.state, has_earlier_model ? RunState::kFailed : RunState::kFinished);
     EXPECT_EQ(status.reason.ends_with("invalid port"), has_earlier_model) << status.reason;
   }
+}
+
+TEST_F(RecomputationTest, OutputOfAnInterruptedAttemptIsRemoved) {
+  const std::string id = wait_for_end(cluster_, start_run(60)).id;
+  const auto list_trace_generations = [&] {
+    std::set<std::uint32_t> generations;
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      for (const auto& [name, content] : cluster_.get_machine(index).disk.objects[id]) {
+        if (name.ends_with(".trace")) generations.insert(find_generation_counter(name).value());
+      }
+    }
+    return generations;
+  };
+  erase_traces(id);
+  wait_until("the first output", [&] { return !list_trace_generations().empty(); });
+  restart_nodes([] {});
+  sleep_for(30s);
+  ASSERT_TRUE(cluster_.get_record(id).needs_recomputation);
+  EXPECT_THAT(list_trace_generations(), testing::ElementsAre(cluster_.get_record(id).generation));
 }
 
 class ScrubTest : public EightNodeFixture {};

@@ -25,6 +25,33 @@ def test_corrupt_and_missing_copies_are_rebuilt(tmp_path):
         assert second_copy.read_bytes() == expected_content
 
 
+def test_node_starts_with_an_unreadable_marker(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 2) as cluster:
+        run = SavedRun(cluster, tmp_path)
+        cluster.stop_nodes()
+        marker = cluster.directory / f"local-1/markers/{run.id}.json"
+        marker.unlink(missing_ok=True)
+        # Unlike a file without permissions, a cyclic link is also unreadable for root.
+        marker.symlink_to(marker)
+        cluster.start_nodes()
+        run.check_output()
+
+
+@pytest.mark.xfail(
+    reason="the copies that replaced those of a node stay after its return",
+    raises=AssertionError,
+    strict=True,
+)
+def test_output_has_two_copies_after_a_node_returns(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
+        run = SavedRun(cluster, tmp_path)
+        cluster.kill_nodes(run.list_trace_copies()[0].parents[3].name)
+        wait_until(lambda: len(run.list_trace_copies()) == 3)
+        cluster.start_nodes()
+        wait_until(lambda: cluster.get_cluster_status()["under_replicated_objects"] == 0)
+        assert len(run.list_trace_copies()) == 2
+
+
 def test_garbage_collection_keeps_partial_copies_until_the_run_has_ended(tmp_path):
     with LoopbackCluster(tmp_path, 2) as cluster:
         run_id = cluster.submit_run(*LONG_RUN)

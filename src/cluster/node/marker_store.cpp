@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "cluster/node/record_checks.h"
 #include "storage/json_file.h"
+#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {
@@ -25,6 +26,9 @@ std::map<std::string, RunRecord> read_marker_files(const fs::path& directory) {
           decode_run_record(read_json_file(entry, kMarkerFormatVersion).at("record").dump());
     } catch (const Error& error) {
       spdlog::warn("ignoring a commit marker: {}", error.what());
+    } catch (const std::system_error& error) {
+      if (!is_file_fault(error)) throw;
+      spdlog::warn("ignoring an unreadable commit marker: {}", error.what());
     }
   }
   return markers;
