@@ -99,17 +99,21 @@ A plugin whose state does not compress is underestimated. A terrestrial link too
 Counting a row for every TCP header made the two runs of 3 s over 2.1 times too high, so those rows have a limit.
 
 A packet in propagation took 22 bytes of a checkpoint and about 450 bytes of memory, and a TCP flow about 90 bytes of a checkpoint. The memory term for events was fitted in low orbits
-and includes their packets, so the greater of the two counts. These runs have 300 terminals, four epochs of 1 s and few or no packet rows, and the terms were fitted to them.
+and includes their packets, so the greater of the two counts. An epoch took about 600 bytes of memory, and a table's histogram 100 kB.
+These runs have few or no packet rows, and the terms were fitted to them.
 
 | one run each | peak disk, MB | estimate before and after | memory, MB | estimate before and after |
 |---|---|---|---|---|
-| 300,000 UDP packets per second | 1.0 | 0.13, 1.4 | 41 | 20, 22 |
-| the same with an access delay of 250 ms | 7.1 | 0.13, 11.5 | 107 | 20, 86 |
-| twice the rate and the delay | 26.3 | 0.22, 40.7 | 327 | 26, 268 |
-| 5,000 flows of short TCP transfers | 1.2 | 0.64, 3.2 | 69 | 35, 37 |
-| 300 TCP flows with windows of 200 kB | 1.5 | 0.11, 2.6 | 77 | 22, 30 |
-
-The remaining 20 to 60 MB of memory are unexplained.
+| 300,000 UDP packets per second | 1.0 | 0.1, 1.4 | 41 | 20, 35 |
+| the same with an access delay of 250 ms | 7.1 | 0.1, 11.5 | 107 | 20, 98 |
+| twice the rate and the delay | 26.3 | 0.2, 40.7 | 327 | 26, 281 |
+| 5,000 flows of short TCP transfers | 1.2 | 0.6, 3.2 | 69 | 35, 51 |
+| 300 TCP flows with windows of 200 kB | 1.5 | 0.1, 2.6 | 77 | 22, 43 |
+| 2 million packets per second over geostationary satellites (not fitted) | 14.5 | 0.8, 20.0 | 405 | 44, 396 |
+| 1,000 tables of ping | 3.4 | 1.1, 3.8 | 207 | 16, 229 |
+| time series of 20,000 flows | 19.2 | 32.3, 32.7 | 215 | 40, 300 |
+| 1.5 million `rtt` rows | 8.4 | 0.7, 8.4 | 118 | 21, 108 |
+| 30,000 epochs | 18.0 | 21.3, 21.3 | 27 | 14, 32 |
 
 ## The cost of the estimate
 

@@ -22,3 +22,6 @@ once it has four per flow, and at least 65,536.
 The same test showed that packets in propagation were not counted: with an access delay of 250 ms, the peak was 37 times the disk estimate. The memory estimate had
 the same omission, and the checkpoint's lacked the state of TCP flows. The fluid model now sums rate times delay over all hops, with the replies.
 `test_disk_estimate_covers_packets_in_propagation` and `test_memory_estimate_covers_packets_in_propagation` show it.
+
+A later independent model-run test found memory at 5 to 40 times the estimate with many epochs, many traffic tables, or `rtt` and `series` rows. Each now has a term, as have the buffered
+ends of packets without a row, and `rtt` rows on disk: `test_estimate_covers_what_a_run_without_packet_rows_keeps`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/end_buffer_limit.h"
 #include "scenario/limits.h"
 #include "scenario/revision_limits.h"
 
@@ -39,6 +40,22 @@ double count_series_rows(const Scenario& scenario, const RouteProfile& routes) {
   return row_count;
 }
 
+double count_protocol_packets(const Scenario& scenario, const RouteProfile& routes,
+                              Protocol protocol) {
+  double packet_count = 0;
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    if (scenario.traffic[scenario.flows[flow].table].protocol == protocol)
+      packet_count += routes.packet_counts[flow];
+  }
+  return packet_count;
+}
+
+/// One copy of the histograms of delays, round-trip times and transfer times.
+double estimate_histogram_bytes(const TrafficTable& table) {
+  const bool has_transfer_times = table.protocol == Protocol::kTcp && table.tcp.transfer_bytes;
+  return 50e3 * (count_directions(table.protocol) + (has_transfer_times ? 1 : 0));
+}
+
 /// The rows of a TCP flow compress well until congestion disturbs its bursts.
 double estimate_row_bytes(const Scenario& scenario, const Flow& flow, double packet_count) {
   if (scenario.traffic[flow.table].protocol != Protocol::kTcp) return 6.3;
@@ -52,7 +69,7 @@ double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
   // A packet has a row only once it has ended.
   const double ended_share =
       1 - std::min(0.9, routes.queued_packet_count / std::max(packet_count, 1.0));
-  double bytes = 16.0 * scenario.get_node_count() +
+  double bytes = 16.0 * scenario.get_node_count() + 2500.0 * scenario.traffic.size() +
                  2.5 * count_sampled(packet_events, scenario.output.hop_sample);
   for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
     const double count = routes.packet_counts[flow];
@@ -107,8 +124,11 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double route_bytes = routes.has_distances ? 5 * table_count * entry_count + cache_bytes
                                                   : table_count * entry_count;
   double flow_bytes = 0;
-  for (const TrafficTable& table : scenario.traffic)
+  double statistics_bytes = 600.0 * scenario.get_epoch_count();
+  for (const TrafficTable& table : scenario.traffic) {
     flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
+    statistics_bytes += 2 * estimate_histogram_bytes(table);
+  }
   // The first term includes the packets in propagation if hops take a few milliseconds.
   const double event_bytes =
       std::max(4 * run.packet_events * kSecond / scenario.duration_ns,
@@ -116,11 +136,16 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
   const double queue_bytes =
       (scenario.get_epoch_count() > 1 ? 340 : 80) * routes.queued_packet_count;
+  // The end of a packet is buffered even if it gets no row.
+  const double unsampled_count =
+      run.packets - count_sampled(run.packets, scenario.output.packet_sample);
+  const double end_bytes = 48 * std::min<double>(unsampled_count / scenario.get_epoch_count(),
+                                                 get_max_buffered_end_count(scenario));
   const double agent_bytes = estimate_agent_bytes(scenario, routes);
   const double terrestrial_bytes =
       (scenario.get_epoch_count() > 1 ? 1150.0 : 600.0) * scenario.terrestrial_links.size();
   return 10e6 + node_bytes + terrestrial_bytes + agent_bytes + route_bytes + search_bytes +
-         flow_bytes + event_bytes + queue_bytes;
+         flow_bytes + statistics_bytes + event_bytes + end_bytes + queue_bytes;
 }
 
 }  // namespace
@@ -167,26 +192,29 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   estimate.packet_events = routes.packet_events;
   const double traced_row_count =
       count_traced_rows(scenario, routes, estimate.packet_events / std::max(estimate.packets, 1.0));
+  const double series_and_rtt_row_count =
+      count_series_rows(scenario, routes) +
+      count_protocol_packets(scenario, routes, Protocol::kPing) / 2;
   estimate.checkpoint_bytes = convert_to_bytes(estimate_checkpoint_bytes(scenario, routes));
   const double checkpoint_count = std::min(scenario.get_epoch_count() - 1, kCheckpointsPerCopy);
-  estimate.disk_bytes =
-      convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
-                       5 * count_series_rows(scenario, routes) + 3 * traced_row_count +
-                       checkpoint_count * estimate.checkpoint_bytes);
+  estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
+                                         5 * series_and_rtt_row_count + 3 * traced_row_count +
+                                         checkpoint_count * estimate.checkpoint_bytes);
   estimate.machine_memory_bytes =
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
   estimate.process_memory_bytes = 4'000'000;
+  for (const TrafficTable& table : scenario.traffic) {
+    // A worker has the histograms of a table only if one of its flows ends there.
+    estimate.process_memory_bytes +=
+        convert_to_bytes(estimate_histogram_bytes(table) * std::min(table.flow_count / 8.0, 1.0));
+  }
   // A TCP packet has a second row for its header, in a buffer that is flushed sooner.
   constexpr double kMaxHeaderRowsPerEpoch = 300e3;
-  double tcp_packet_count = 0;
-  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
-    if (scenario.traffic[scenario.flows[flow].table].protocol == Protocol::kTcp)
-      tcp_packet_count += routes.packet_counts[flow];
-  }
+  const double tcp_packet_count = count_protocol_packets(scenario, routes, Protocol::kTcp);
   const double header_row_count =
       std::min(count_sampled(tcp_packet_count, scenario.output.packet_sample),
                kMaxHeaderRowsPerEpoch * scenario.get_epoch_count());
-  const double row_count = header_row_count + traced_row_count +
+  const double row_count = header_row_count + traced_row_count + series_and_rtt_row_count +
                            count_sampled(estimate.packets, scenario.output.packet_sample) +
                            count_sampled(estimate.packet_events, scenario.output.hop_sample);
   // Buffers keep their capacity while flows migrate, so they grow during the first epochs.

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/stopwatch.h"
+#include "scenario/end_buffer_limit.h"
 #include "sync/protocols.h"
 #include "worker/checkpoint_writer.h"
 #include "worker/event_exchange.h"
@@ -14,9 +15,7 @@ namespace {
 
 PartitionOptions make_partition_options(const MachineContext& machine, bool is_owner) {
   const RunSettings& settings = machine.settings;
-  // Enough that the cost per flow of a pass over the ends is small.
-  const std::size_t end_count =
-      std::clamp<std::size_t>(64 * machine.scenario.flows.size(), 1 << 18, 32 << 20);
+  const std::size_t end_count = get_max_buffered_end_count(machine.scenario);
   const MachineLayout& layout = settings.layout;
   const unsigned peer_count = is_owner ? layout.owner_count : layout.replica_count;
   // One router can match the load of a worker only if there are many workers.

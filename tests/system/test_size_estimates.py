@@ -71,3 +71,34 @@ def test_memory_estimate_grows_with_terrestrial_links():
     dense = read_estimate(format_arguments(*sites))
     # By default, all 100,000 pairs are linked. A link takes at least 700 bytes.
     assert dense["memory_bytes"] - sparse["memory_bytes"] > 100_000 * 700
+
+
+def format_tables(keys, table_count=1):
+    tables = (f"{{name='t{i}', pattern='terminal_pairs', {keys}}}" for i in range(table_count))
+    return f"traffic=[{','.join(tables)}]"
+
+
+# Each bound is a count of objects times a lower bound of their size.
+@pytest.mark.parametrize(
+    "setting, key, min_growth_bytes",
+    [
+        ("epoch_s=0.01", "memory_bytes", 100_000 * 300),
+        (format_tables("flows=1, rate_pps=1", 1000), "memory_bytes", 1000 * 30_000),
+        ("traffic.t0.rate_pps=2", "memory_bytes", 100_000 * 32),
+        ("output.series_flows=1000", "memory_bytes", 100_000 * 32),
+        ("traffic.t0.protocol='ping'", "memory_bytes", 100_000 * 64),
+        ("traffic.t0.protocol='ping'", "disk_bytes", 1_000_000 * 3),
+    ],
+    ids=["epochs", "tables", "packet_ends", "series_rows", "rtt_rows", "rtt_rows_on_disk"],
+)
+def test_estimate_covers_what_a_run_without_packet_rows_keeps(setting, key, min_growth_bytes):
+    settings = [
+        "duration_s=1000",
+        "epoch_s=100",
+        "terminals.setup_ms=0",
+        "gateways.setup_ms=0",
+        "output={packet_sample=0, hop_sample=0, series_flows=0}",
+        format_tables("flows=1000, rate_pps=1, packet_bytes=64"),
+    ]
+    before, after = (read_estimate(format_arguments(*settings, *last)) for last in ([], [setting]))
+    assert after[key] - before[key] >= min_growth_bytes
