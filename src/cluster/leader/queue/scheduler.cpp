@@ -22,10 +22,15 @@ Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes) {
           static_cast<std::int64_t>(disk_bytes) - kDiskReserveBytes, report.etcd_pid != 0};
 }
 
+/// Of the run's estimated output. Early traffic writes it faster than the simulated time passes.
 double get_remaining_share(const RunRecord& record) {
-  return record.needs_recomputation
-             ? 1
-             : 1 - static_cast<double>(record.committed_ns) / record.duration_ns;
+  if (record.needs_recomputation) return 1;
+  const double checkpoint_bytes = record.demand.checkpoint_bytes;
+  const double written_share =
+      (record.size_bytes.value_or(0) - checkpoint_bytes) /
+      std::max(record.demand.disk_bytes - kCheckpointsPerCopy * checkpoint_bytes, 1.0);
+  return 1 - std::clamp(written_share,
+                        static_cast<double>(record.committed_ns) / record.duration_ns, 1.0);
 }
 
 Milliseconds get_restart_delay(const Coordinator& failed, const NodeDirectory& nodes) {
@@ -44,6 +49,7 @@ Scheduler::Scheduler(const LeaderContext& leader)
           try {
             handle_ended_generations();
             apply_queue_policy();
+            fence_blocked_run();
           } catch (const std::exception& error) {
             spdlog::warn("scheduler: {}", error.what());
           }
@@ -72,6 +78,7 @@ void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
   run.start_time = SteadyClock::now();
   run.is_progress_recorded = false;
   run.is_preempted = false;
+  run.is_fenced = false;
   run.coordinator = std::make_unique<Coordinator>(
       leader_, run_id, layout, [this] { notify_change(); }, std::move(adopted_job));
 }
@@ -211,7 +218,8 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
 
   const std::scoped_lock lock(mutex_);
   entry.user_rank = user_ranks_[entry.user];
-  const ActiveRun& run = runs_[record.id];
+  ActiveRun& run = runs_[record.id];
+  run.is_fenced |= record.generation == 0 && !run.coordinator;
   entry.demand = fault_avoidance_.restrict_demand(entry.demand, run.failures, record.generation > 0,
                                                   capacities);
   entry.is_displaced &= !run.is_preempted;
@@ -262,6 +270,22 @@ void Scheduler::apply_queue_policy() {
     if (decision.layout.empty() || SteadyClock::now() < run.next_start_time) continue;
     start_coordinator(run, id, decision.layout);
   }
+}
+
+void Scheduler::fence_blocked_run() {
+  if (!leader_.runs.can_store_copies()) return;
+  std::unique_lock lock(mutex_);
+  const auto blocked = std::ranges::find_if(runs_, [](const auto& entry) {
+    const ActiveRun& run = entry.second;
+    return !run.is_fenced && !run.waiting_reason.empty() && run.next_layout.empty();
+  });
+  if (blocked == runs_.end()) return;
+  blocked->second.is_fenced = true;
+  const std::string id = blocked->first;
+  lock.unlock();
+  leader_.runs.update_record(id, [](RunRecord& record) {
+    if (record.needs_execution() && record.generation > 0) ++record.generation;
+  });
 }
 
 bool Scheduler::has_coordinator(const std::string& run_id) const {

@@ -36,6 +36,8 @@ class Scheduler {
     /// The last generation was to give its cores to another run, so its failure does not displace
     /// it.
     bool is_preempted = false;
+    /// No coordinator has started with the record's generation.
+    bool is_fenced = false;
     SteadyClock::time_point next_start_time;
     /// Why the run has no layout.
     std::string waiting_reason;
@@ -57,6 +59,9 @@ class Scheduler {
   /// Forgets the runs that moved to the history before their coordinators had ended.
   void remove_archived_runs(const std::vector<RunRecord>& resident_records);
   void apply_queue_policy();
+  /// The uncommitted objects of a run's last generation may take the disk space that it waits for,
+  /// and only a fence makes them garbage. Fences at most one run, so that starts are not delayed.
+  void fence_blocked_run();
   QueueEntry create_queue_entry(const RunRecord& record, const NodeResources& capacities);
   RunStatus get_generation_status(const RunRecord& record) const;
   bool has_coordinator(const std::string& run_id) const;

@@ -1,0 +1,68 @@
+// A run's own files do not keep it from continuing. All times are virtual.
+#include "base/version.h"
+#include "cluster/input_bundle_codec.h"
+#include "simulation/eight_node_fixture.h"
+#include "storage/disk_reserve.h"
+
+namespace orbitwarp {
+namespace {
+
+class ReadmissionTest : public EightNodeFixture {
+ protected:
+  std::string submit_run(const RunDemand& demand, Epoch epoch_count, std::int32_t priority) {
+    const SubmitRunRequest request{
+        .idempotency_key = "priority " + std::to_string(priority),
+        .demand = demand,
+        .epoch_count = epoch_count,
+        .manifest = {.model_version = kModelVersion, .duration_ns = epoch_count * kSecond},
+        .tags = {.priority = priority}};
+    return cluster_.call_leader(request, encode_input_bundle({}));
+  }
+
+  std::size_t count_uncommitted_traces(const std::string& id) {
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      for (const auto& [name, content] : cluster_.get_machine(index).disk.objects[id])
+        count +=
+            name.ends_with(".trace") && std::stoul(name) >= cluster_.get_record(id).committed_epoch;
+    }
+    return count;
+  }
+};
+
+TEST_F(ReadmissionTest, EarlyOutputReducesTheDemand) {
+  constexpr std::uint64_t kOutputBytes = 1000;
+  const std::string id = submit_run({.process_count = 1, .disk_bytes = kOutputBytes}, 100'000, 0);
+  wait_until("some output", [&] { return cluster_.get_status(id).size_bytes > kOutputBytes / 10; });
+  const std::uint64_t total_bytes =
+      cluster_.call_leader(ClusterStatusRequest()).at("nodes").at(0).at("disk_total_bytes");
+  restart_nodes([&] {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      cluster_.get_machine(index).used_disk_bytes =
+          total_bytes - kDiskReserveBytes - 2 * kOutputBytes + *cluster_.get_record(id).size_bytes;
+    }
+  });
+  const TimeNs committed_ns = cluster_.get_status(id).committed_ns;
+  wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > committed_ns; });
+}
+
+TEST_F(ReadmissionTest, WaitingRunReleasesItsUncommittedOutput) {
+  const std::string id = cluster_.submit_run("ranges", 90, 3, /*has_time_ranges=*/true);
+  wait_until("provisional output", [&] { return count_uncommitted_traces(id) > 10; });
+  const std::string preemptor_id = submit_run(
+      {.process_count = 8 * FakeNode::kCoreCount, .machine_count = 8}, kLongRunEpochs, 1);
+  wait_until("the suspension", [&] { return cluster_.get_status(id).suspensions == 1; });
+  sleep_for(10s);
+  EXPECT_EQ(count_uncommitted_traces(id), 0U);
+  const std::uint32_t generation = cluster_.get_record(id).generation;
+  sleep_for(10s);
+  EXPECT_EQ(cluster_.get_record(id).generation, generation);
+
+  cluster_.call_leader(CancelRunRequest{preemptor_id});
+  const RunStatus status = wait_for_end(cluster_, id);
+  EXPECT_EQ(status.state, RunState::kFinished);
+  EXPECT_EQ(status.restarts, 0U);
+}
+
+}  // namespace
+}  // namespace orbitwarp
