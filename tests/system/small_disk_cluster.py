@@ -12,9 +12,10 @@ from program import PROGRAM, run_orbitwarp
 
 
 class SmallDiskCluster(LoopbackCluster):
-    def __init__(self, directory, disk_sizes_mib):
+    def __init__(self, directory, disk_sizes_mib, node_command=(PROGRAM,)):
         super().__init__(directory, len(disk_sizes_mib))
         self.disk_sizes_mib = disk_sizes_mib
+        self.node_command = node_command
 
     def __enter__(self):
         # The namespace lasts until this process reads the end of its input.
@@ -37,7 +38,7 @@ class SmallDiskCluster(LoopbackCluster):
 
     def start_nodes(self):
         arguments = ["--local", self.node_count, "--data", self.directory, "--slots=2"]
-        self.run_in_namespace(PROGRAM, "cluster", "up", *arguments)
+        self.run_in_namespace(*self.node_command, "cluster", "up", *arguments)
 
     def stop_nodes(self):
         self.run_in_namespace(PROGRAM, "cluster", "down", "--data", self.directory)

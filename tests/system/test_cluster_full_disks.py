@@ -2,11 +2,12 @@
 
 import json
 import re
+import subprocess
 
 import pytest
 from loopback_cluster import LONG_RUN, SHORT_RUN, LoopbackCluster
 from plugin_projects import build_forwarding_plugin
-from program import SCENARIOS, wait_until
+from program import FAILPOINT_PROGRAM, SCENARIOS, wait_until
 from small_disk_cluster import SmallDiskCluster
 
 MEBIBYTE = 1 << 20
@@ -73,6 +74,35 @@ def test_commands_work_after_another_program_has_filled_all_disks(tmp_path, node
         cluster.run_command("cancel", running_id)
         cluster.run_command("delete", finished_id, running_id)
         wait_until(lambda: not cluster.list_copies("*"))
+
+
+def test_commit_completes_if_its_markers_find_no_free_space(tmp_path):
+    node_command = ["env", f"ORBITWARP_FAILPOINTS={tmp_path}", FAILPOINT_PROGRAM]
+    with SmallDiskCluster(tmp_path / "cluster", [400] * 3, node_command) as cluster:
+        run_id = cluster.submit_run(*LONG_RUN)
+        cluster.wait_for_commit(run_id)
+        (tmp_path / "before_markers").touch()
+
+        def is_commit_paused():
+            try:
+                cluster.run_command("status", timeout_s=2)
+            except subprocess.TimeoutExpired:
+                return True
+            return False
+
+        def exhaust_ballast():
+            # As with a quota, the ballast then gives no space.
+            paths = [cluster.get_disk(index) / "metadata/ballast" for index in range(3)]
+            is_exhausted = not any(path.stat().st_size for path in paths)
+            for index in range(3):
+                cluster.fill_disk(index)
+            return is_exhausted
+
+        wait_until(is_commit_paused)
+        wait_until(exhaust_ballast)
+        (tmp_path / "before_markers").unlink()
+        statuses = json.loads(cluster.run_command("status", "--json").stdout)
+        assert [status["id"] for status in statuses] == [run_id]
 
 
 def test_run_log_is_bounded(tmp_path):

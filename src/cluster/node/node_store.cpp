@@ -114,7 +114,7 @@ void NodeStore::store_object(const StoreObjectRequest& request, ByteView content
 
 void NodeStore::store_marker(const RunRecord& record) {
   try {
-    markers_.store_marker(record);
+    spare_file_.run_write([&] { markers_.store_marker(record); });
   } catch (const std::system_error& error) {
     if (!record.is_deleted || !is_disk_full_error(error)) throw;
     remove_objects({record.id, get_record_version(record)});

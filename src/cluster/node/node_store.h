@@ -5,6 +5,7 @@
 #include "cluster/node/marker_store.h"
 #include "cluster/node/object_quarantine.h"
 #include "cluster/node/run_log.h"
+#include "cluster/node/spare_file.h"
 #include "cluster/orphan_requests.h"
 
 namespace orbitwarp {
@@ -58,6 +59,7 @@ class NodeStore {
   std::atomic<std::uint64_t> version_;
   HistoryStore history_;
   MarkerStore markers_;
+  SpareFile spare_file_{data_directory_ / "spare"};
   ObjectQuarantine quarantine_;
   RunLogs logs_;
   /// Held during a removal of orphans, so that an upload precedes or follows it.
