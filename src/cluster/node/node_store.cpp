@@ -39,8 +39,8 @@ NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_nam
     : data_directory_(absolute(data_directory)),
       lock_(claim_directory(data_directory_, node_name, cluster_id)),
       version_(generate_nonce()),
-      history_(data_directory_ / "history.db"),
-      markers_(data_directory_ / "markers", history_) {}
+      history_(data_directory_ / kHistoryFileName),
+      markers_(data_directory_ / kMarkerDirectoryName, history_) {}
 
 fs::path NodeStore::get_run_directory(const std::string& run_id) const {
   return get_child_path(data_directory_ / "runs", run_id);
@@ -114,7 +114,7 @@ void NodeStore::store_object(const StoreObjectRequest& request, ByteView content
 
 void NodeStore::store_marker(const RunRecord& record) {
   try {
-    markers_.store_marker(record);
+    spare_file_.run_write([&] { markers_.store_marker(record); });
   } catch (const std::system_error& error) {
     if (!record.is_deleted || !is_disk_full_error(error)) throw;
     remove_objects({record.id, get_record_version(record)});
