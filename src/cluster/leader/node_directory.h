@@ -12,7 +12,7 @@ inline constexpr std::size_t kCopyCount = 2;
 /// A node that has not confirmed a small write after this long is assisted by the next one.
 inline constexpr Milliseconds kWriteHedgeDelay = 300ms;
 
-/// A healthy node copies `size_bytes` faster than this, at 20 MB/s, on any network.
+/// A copy of `size_bytes` is late after this long, at 20 MB/s.
 inline Milliseconds get_max_copy_duration(std::uint64_t size_bytes) {
   return Milliseconds(size_bytes / 20'000);
 }
@@ -25,7 +25,8 @@ struct NodeState : NodeRecord {
   /// Why the node is down.
   std::string error = "not yet contacted";
   bool is_contacted = false;
-  /// When it last changed from up to down.
+  /// When it last changed from up to down. Unset only if it has never been down after being up.
+  /// A leader starts and adopts processes only on nodes that it has found up.
   SteadyClock::time_point down_time;
   /// Of the fastest poll.
   double round_trip_s = std::numeric_limits<double>::infinity();
@@ -34,6 +35,14 @@ struct NodeState : NodeRecord {
 
   bool is_up() const { return error.empty(); }
   bool accepts_work() const { return is_up() && membership == Membership::kActive; }
+};
+
+/// The node from which the targets of a copy download.
+struct CopySource {
+  NodeRecord node;
+  std::uint64_t size_bytes = 0;
+  /// The targets cannot use another node instead.
+  bool is_only_holder = false;
 };
 
 /// The leader's view of the nodes, each polled by a thread of its own. Thread-safe.
@@ -83,12 +92,13 @@ class NodeDirectory {
 
   /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
   /// have succeeded. The next target is called after each failure, when the last one becomes slow,
-  /// and after `hedge_delay`, which then doubles. A call may outlast this function, so `store` must
-  /// own what it uses. Throws DiskFullError or UnavailableError if the targets run out, or once
-  /// `source_name`, if given, is down.
-  void store_copies(const std::vector<NodeRecord>& targets, std::size_t count,
-                    Milliseconds hedge_delay, const std::function<void(const NodeRecord&)>& store,
-                    const std::string& source_name = "");
+  /// and after `hedge_delay`, which then doubles. With a `source`, that delay only starts a
+  /// bandwidth probe of an unused target, which is called if it would be faster. A call may outlast
+  /// this function, so `store` must own what it uses. Throws DiskFullError or UnavailableError if
+  /// the targets run out, or once the only holder is down.
+  void store_copies(std::vector<NodeRecord> targets, std::size_t count, Milliseconds hedge_delay,
+                    const std::function<void(const NodeRecord&)>& store,
+                    const std::optional<CopySource>& source = {});
 
   template <typename Request>
   typename Request::Response call_node(const Endpoint& node, const Request& request,

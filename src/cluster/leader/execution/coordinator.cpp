@@ -193,7 +193,7 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
         // Copying all that accumulated during a change of the leader would prolong the stall.
         const bool ends_stall =
             adopted_job_ && committer_->get_end_epoch() == record_.committed_epoch;
-        const std::size_t count = ends_stall ? 1 : segments.size();
+        const std::size_t count = ends_stall ? 1 : committer_->choose_segment_count(segments);
         committer_->commit_segments(std::span(segments).first(count));
         segments.erase(segments.begin(), segments.begin() + count);
         const bool is_complete = committer_->get_end_epoch() == job_.end_epoch;
@@ -210,7 +210,8 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
       if (has_elapsed(first_error_time, kLossTimeout)) throw;
       commit_error = error.what();
     }
-    failure_ = execution_->get_failure();
+    // A replay need not repeat a backlog that can still be committed.
+    if (segments.empty() || !commit_error.empty()) failure_ = execution_->get_failure();
     const std::scoped_lock lock(status_mutex_);
     commit_error_ = commit_error;
   }

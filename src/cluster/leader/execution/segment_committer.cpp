@@ -10,6 +10,12 @@ namespace {
 /// Bounds the requests while a node refuses all of them. The Replicator removes further objects
 /// after the generation.
 constexpr std::size_t kMaxFailedRemovals = 10'000;
+/// A commit takes as much of a backlog as it can copy in this time, or in kMinCommitBytes.
+constexpr double kTargetCopyDurationS = 2;
+constexpr double kMinCommitBytes = 1 << 20;
+/// Each commit also copies one state: checkpoints and statistics. It takes this many bytes of
+/// traces per byte of that state, so that dividing a backlog adds at most a quarter to its traffic.
+constexpr std::uint64_t kMinTraceToStateRatio = 4;
 
 std::uint64_t sum_digests(const Manifest& manifest) {
   std::uint64_t digest = 0;
@@ -55,7 +61,7 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
         nodes.call_node(target.endpoint, target_request, kTransferTimeout);
         std::call_once(first_target->first, [&] { first_target->second = target.name; });
       },
-      holder);
+      CopySource{source, sum_sizes(objects), /*is_only_holder=*/true});
   return first_target->second;
 }
 
@@ -65,6 +71,24 @@ SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record
       record_(std::move(record)),
       manifest_(std::move(manifest)),
       verified_change_count_(verified_change_count) {}
+
+std::size_t SegmentCommitter::choose_segment_count(std::span<const CompleteSegment> backlog) const {
+  // Time ranges have copied their traces already, and only their last segment has a complete state.
+  if (!backlog.back().range_statistics.empty()) return backlog.size();
+  std::uint64_t state_bytes = 0;
+  for (const SegmentShare& share : backlog.front().shares)
+    state_bytes +=
+        share.statistics.size_bytes + (share.checkpoint ? share.checkpoint->size_bytes : 0);
+  const double max_trace_bytes =
+      std::max(kMinCommitBytes, kTargetCopyDurationS * copy_bytes_per_s_);
+  std::uint64_t trace_bytes = 0;
+  for (std::size_t count = 0; count < backlog.size(); ++count) {
+    const bool is_state_amortized = trace_bytes > kMinTraceToStateRatio * state_bytes;
+    for (const SegmentShare& share : backlog[count].shares) trace_bytes += share.trace.size_bytes;
+    if (is_state_amortized && trace_bytes > max_trace_bytes) return count;
+  }
+  return backlog.size();
+}
 
 void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments) {
   crash_at_failpoint("commit_before_copies");
@@ -87,7 +111,9 @@ void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
   // The key is the holder, and the node that already has a copy.
   std::map<std::pair<std::string, std::string>, std::vector<ObjectInfo>> objects_by_holder;
   std::map<std::string, std::string> copy_nodes = segments.back().copy_nodes;
+  std::uint64_t size_bytes = 0;
   const auto add_object = [&](const std::string& holder, const ObjectInfo& object) {
+    size_bytes += object.size_bytes;
     objects_by_holder[{holder, copy_nodes[object.name]}].push_back(object);
   };
   for (const CompleteSegment& segment : segments) {
@@ -99,11 +125,13 @@ void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
       if (std::ranges::count(manifest_.statistics, object) == 0) add_object(holder, object);
     }
   }
+  const SteadyClock::time_point copy_start_time = SteadyClock::now();
   run_concurrently(objects_by_holder.size(), [&](std::size_t index) {
     const auto& [holders, objects] = *std::next(objects_by_holder.begin(), index);
     copy_to_second_node(leader_.nodes, record_.id, holders.first, objects,
                         {holders.second, /*has_copy=*/true});
   });
+  copy_bytes_per_s_ = size_bytes / get_elapsed_s(copy_start_time);
 }
 
 ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,

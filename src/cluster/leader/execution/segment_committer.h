@@ -22,8 +22,8 @@ struct CopyTarget {
 };
 
 /// Makes a second node hold `objects`, which are on the node `holder`, and returns its name.
-/// Another node is tried if the first has a slow disk, or is late even for a slow network. Throws
-/// UnavailableError if none can.
+/// Another node is tried if the first has a slow disk, or is late and the other has more bandwidth.
+/// Throws UnavailableError if none can.
 std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
                                 const std::string& holder, const std::vector<ObjectInfo>& objects,
                                 const CopyTarget& preferred = {});
@@ -45,6 +45,9 @@ class SegmentCommitter {
                    std::optional<std::uint64_t> verified_change_count);
 
   Epoch get_end_epoch() const { return manifest_.get_end_epoch(); }
+
+  /// How many of the first segments of `backlog`, which is not empty, the next commit should take.
+  std::size_t choose_segment_count(std::span<const CompleteSegment> backlog) const;
 
   /// Throws UnavailableError if step 1 fails; it may then be repeated. Throws FencedError if step 2
   /// fails.
@@ -71,6 +74,8 @@ class SegmentCommitter {
   const std::optional<std::uint64_t> verified_change_count_;
   const double earlier_wall_s_ = manifest_.execution.wall_s;
   const SteadyClock::time_point start_time_ = SteadyClock::now();
+  /// Of the last commit.
+  double copy_bytes_per_s_ = 0;
   /// The objects that the last commit superseded, and earlier ones that a fetch has leased.
   std::vector<ObjectInfo> superseded_objects_;
   /// Shared with the removals, which may outlast this object.

@@ -121,7 +121,8 @@ void RunCopies::repair_objects(ObjectKind kind) {
            request = CopyObjectsRequest{record_.id, {locations_.locate_object(object)}}](
               const NodeRecord& target) {
             nodes.call_node(target.endpoint, request, kTransferTimeout);
-          });
+          },
+          CopySource{holders.front(), object.size_bytes});
     } catch (const UnavailableError& error) {
       failure = fmt::format("cannot copy {} of run {}: {}", object.name, record_.id, error.what());
       // The locations are outdated, and each further attempt could wait for a timeout.

@@ -1,0 +1,70 @@
+"""Three nodes whose links have a limited rate. As a program, this file prints one measurement."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from isolated_cluster import IsolatedCluster, enter_namespaces, run_tool, wait_until
+from program import PROGRAM, SCENARIOS
+
+pytestmark = pytest.mark.release_only
+RUN_ARGUMENTS = [SCENARIOS / "small.toml", "--set=output.hop_sample=1", "--processes=1"]
+
+
+def measure_traffic_ratio(cluster):
+    """Returns the bytes that the busiest node sends per byte of output."""
+    for node in cluster.nodes.values():
+        rate_limit = "tbf rate 10mbit burst 32kb latency 50ms"
+        run_tool(f"{node.enter_network} tc qdisc add dev eth0 root {rate_limit}")
+    run_id = cluster.run_command("submit", *RUN_ARGUMENTS, "--set=duration_s=100", "--wait")
+
+    def get_sent_bytes(node):
+        command = f"{node.enter_network} tc -statistics -json qdisc show dev eth0"
+        return json.loads(subprocess.check_output(command.split()))[0]["bytes"]
+
+    size_bytes = cluster.query_json("status", run_id)["size_bytes"]
+    return max(map(get_sent_bytes, cluster.nodes.values())) / size_bytes
+
+
+def count_third_node_traces(cluster):
+    """Limits only the traffic from a run's node to its partner, which still answers the leader."""
+    nodes = list(cluster.nodes.values())
+    partners = dict(zip(nodes, [nodes[1], nodes[0], nodes[0]]))
+    for node, partner in partners.items():
+        run_tool(
+            f"{node.enter_network} tc -batch -",
+            "qdisc add dev eth0 root handle 1: htb\n"
+            "class add dev eth0 parent 1: classid 1:1 htb rate 4mbit\n"
+            "qdisc add dev eth0 parent 1:1 tbf rate 2mbit burst 16kb latency 20ms\n"
+            f"filter add dev eth0 parent 1: u32 match ip dst {partner.address} flowid 1:1\n",
+        )
+    run_id = cluster.run_command("submit", *RUN_ARGUMENTS, "--set=duration_s=100")
+    workers = wait_until("the run starts", lambda: cluster.query_json("status", run_id)["workers"])
+    source = cluster.nodes[workers[0]["node"]]
+    wait_until("the run ends", lambda: cluster.query_json("status", run_id)["state"] == "finished")
+    (third_node,) = set(nodes) - {source, partners[source]}
+    return sum(path.suffix == ".trace" for path in third_node.list_objects())
+
+
+def run_measurement(measure, directory):
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, __file__, measure.__name__, directory]
+    return float(subprocess.check_output(command, env=environment))
+
+
+def test_output_is_sent_once_on_a_saturated_link(tmp_path):
+    assert run_measurement(measure_traffic_ratio, tmp_path) < 1.25
+
+
+def test_copies_avoid_a_slow_link_to_the_partner(tmp_path):
+    assert run_measurement(count_third_node_traces, tmp_path) > 0
+
+
+if __name__ == "__main__":
+    enter_namespaces()
+    isolated_cluster = IsolatedCluster(PROGRAM, Path(sys.argv[2]), node_count=3)
+    isolated_cluster.wait_until_healthy()
+    print(globals()[sys.argv[1]](isolated_cluster))
