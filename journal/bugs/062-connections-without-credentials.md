@@ -12,14 +12,17 @@ each read. A failure to start a thread or to accept a connection was fatal.
 authenticated client gets anything more. The handshakes in progress are limited to an eighth of the descriptors, and to 1,024. Beyond that, the oldest of the
 largest group is closed, where a group is an address together with whether the ClientHello has arrived. So a flood displaces its own connections.
 
-etcd 3.4 has no such limit. It now listens only on two free loopback ports, still with mutual TLS, and a `TlsProxy` in the node serves its two public ports.
+etcd 3.4 has no such limit. It now listens only on two Unix sockets in its private directory, still with mutual TLS, and a `TlsProxy` in the node serves its two public ports.
+The proxy holds each socket file open with `O_PATH`, and connects through `/proc/self/fd`. So the files can be unlinked, and the length of the directory's path does not matter.
+etcd's JSON gateway dials the client socket by name, once, and keeps that connection (`registerGateway` in `embed/serve.go` of 3.4.23). The node therefore unlinks the files after
+etcd's first answer. If that connection ever broke, the member would fail its health probes and rejoin.
 
-**Attempt that failed.** Unix sockets would also have excluded other users of a member's own machine, who can still exhaust etcd's loopback ports. But socket files in the data
-directory made programs that copy it fail, and etcd's gateway dials its own socket, so the file cannot be unlinked. Without TLS behind the proxy, etcd's error responses were unreadable.
+**Attempts that failed.** On loopback ports, other users of a member's machine could still exhaust etcd's connections. Permanent socket files in the data
+directory made programs that copy it fail. Without TLS behind the proxy, etcd's error responses were unreadable. Sockets in `/tmp` were not tried: a full or cleaned `/tmp` would stop a member.
 
 A flood from a client's own address can still close that client's handshake, if half the limit arrives during it. No server can prevent a flood that fills the network.
 
 **Cost.** etcd's incoming traffic passes through the node's process, with four more threads. A paused node therefore also cuts off its etcd member. A transaction
-sent to a member whose etcd is starting or paused now has an unknown outcome, where the handshake used to fail. No format or protocol changed.
+sent to a member whose etcd is starting or paused now has an unknown outcome, where the handshake used to fail. The socket files exist while a member starts, and remain until its next start if it is killed then. No format or protocol changed.
 
 **Tests.** `test_cluster_connection_limits.py`.

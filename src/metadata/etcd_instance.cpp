@@ -21,6 +21,9 @@ constexpr auto kToolTimeout = 60s;
 constexpr auto kToolPollInterval = 10ms;
 constexpr std::uintmax_t kMaxLogBytes = 8 << 20;
 constexpr const char* kSoleVoterFileName = "sole-voter";
+/// etcd's Unix sockets are in its working directory, and their names must look like host:port.
+constexpr const char* kClientSocketName = "localhost:1";
+constexpr const char* kPeerSocketName = "localhost:2";
 
 /// Prefers the copy that an installed package bundles to Debian's.
 std::string find_program(const std::string& name) {
@@ -122,18 +125,16 @@ std::int64_t EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
     copy_log_as_committed(original / "member/wal", copy / "member/wal");
     fs::copy(original / "member/snap", copy / "member/snap");
   }
-  // A private server replays the copy. Its Unix sockets, whose names must look like host:port, are
-  // in the scratch directory.
-  const std::string client_socket = "localhost:1";
-  const std::string client_url = "unix://" + client_socket;
-  const std::string peer_url = "unix://localhost:2";
+  // A private server replays the copy.
+  const std::string client_url = fmt::format("unix://{}", kClientSocketName);
+  const std::string peer_url = fmt::format("unix://{}", kPeerSocketName);
   const std::unique_ptr<ChildProcess> server = spawn_program(append_identity_flags(
       {etcd_program_, "--data-dir=" + copy.string(), "--force-new-cluster", "--logger=zap",
        "--log-level=error", "--heartbeat-interval=10", "--election-timeout=50",
        "--listen-peer-urls=" + peer_url, "--listen-client-urls=" + client_url,
        "--advertise-client-urls=" + client_url},
       peer_url, {peer_url}));
-  wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / client_socket); });
+  wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / kClientSocketName); });
   // etcd accepts requests only after it has applied an entry of its own, and so all earlier ones.
   const std::string endpoint_flag = "--endpoints=" + client_url;
   const std::int64_t revision = apply_edit(edit, *server, endpoint_flag);
@@ -253,19 +254,19 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
   const fs::path tls_directory = options_.data_directory / kHostCredentialsDirectoryName;
   issue_host_certificate(options_.credentials_directory, self.host, tls_directory);
   // etcd does not limit incomplete handshakes, so only authenticated clients may reach it.
-  const auto create_proxy = [&](std::uint16_t port) {
-    return std::make_unique<TlsProxy>(TlsProxySettings{
-        options_.listen_address, port, options_.credentials_directory, tls_directory});
+  const auto create_proxy = [&](std::uint16_t port, const char* socket_name) {
+    return std::make_unique<TlsProxy>(
+        TlsProxySettings{options_.listen_address, port, options_.credentials_directory,
+                         tls_directory, scratch_directory_ / socket_name});
   };
-  proxies_ = {create_proxy(self.etcd_client_port), create_proxy(self.etcd_peer_port)};
-  const auto& [client_proxy, peer_proxy] = proxies_;
+  proxies_ = {create_proxy(self.etcd_client_port, kClientSocketName),
+              create_proxy(self.etcd_peer_port, kPeerSocketName)};
   std::vector<std::string> arguments = {
       etcd_program_,
       "--data-dir=" + get_incarnation_directory(incarnation).string(),
       "--initial-cluster-state=existing",
-      "--listen-peer-urls=" + format_url(TlsProxy::kServerAddress, peer_proxy->get_server_port()),
-      "--listen-client-urls=" +
-          format_url(TlsProxy::kServerAddress, client_proxy->get_server_port()),
+      fmt::format("--listen-peer-urls=unixs://{}", kPeerSocketName),
+      fmt::format("--listen-client-urls=unixs://{}", kClientSocketName),
       "--advertise-client-urls=" + format_url(self.host, self.etcd_client_port),
       "--heartbeat-interval=100",
       // A leader sends no heartbeat during an fsync, so this bounds the stall from its slow disk.

@@ -72,6 +72,12 @@ class EtcdInstance {
     process_.reset();
   }
 
+  /// Removes the socket files, which some programs cannot copy. Call only once etcd has answered a
+  /// request, since its JSON gateway first connects to the client socket by name.
+  void unlink_sockets() {
+    for (const std::unique_ptr<TlsProxy>& proxy : proxies_) proxy->unlink_server_socket();
+  }
+
   /// Empties the log file once it exceeds its size limit.
   void limit_log_size() const;
 

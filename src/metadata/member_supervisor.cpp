@@ -368,7 +368,10 @@ void MemberSupervisor::supervise_voter() {
       throw Error("stopped etcd, since another node knows a newer store");
     }
     if (member_set) maintenance_.scrub_values();
-    if (member_set && !has_served) etcd_.reclaim_restore_space();
+    if (member_set && !has_served) {
+      etcd_.reclaim_restore_space();
+      etcd_.unlink_sockets();
+    }
     has_served |= member_set.has_value();
     report_status(member_set   ? "voter"
                   : has_served ? "voter without a quorum"

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/files.h"
 #include "transport/tls_context.h"
 #include "transport/tls_stream.h"
 
@@ -11,13 +12,39 @@ namespace {
 
 using asio::use_awaitable;
 using asio::ip::tcp;
+using LocalTlsStream = asio::ssl::stream<asio::local::stream_protocol::socket>;
 
 /// The payload of one TLS record.
 constexpr std::size_t kBufferBytes = 16 << 10;
 
+/// The file of another process's Unix socket. Destruction unlinks it. Thread-safe.
+class SocketFile {
+ public:
+  explicit SocketFile(std::filesystem::path path) : path_(std::move(path)) {}
+  ~SocketFile() { unlink(path_.c_str()); }
+
+  /// Returns a path for connect(2) that fits sockaddr_un, and stays valid after unlink_file. Throws
+  /// std::system_error until the socket is bound.
+  std::string open_address() {
+    const std::scoped_lock lock(mutex_);
+    if (descriptor_.get() < 0) descriptor_ = open_file(path_, O_PATH);
+    return fmt::format("/proc/self/fd/{}", descriptor_.get());
+  }
+
+  void unlink_file() {
+    open_address();
+    unlink(path_.c_str());
+  }
+
+ private:
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  FileDescriptor descriptor_;
+};
+
 struct Connection {
   std::unique_ptr<TlsStream> client;
-  std::unique_ptr<TlsStream> server;
+  std::unique_ptr<LocalTlsStream> server;
 
   void close_sockets() {
     std::error_code ignored;
@@ -45,7 +72,8 @@ asio::awaitable<void> forward_bytes(std::shared_ptr<Connection> connection, Sour
 
 class TlsProxy::Implementation {
  public:
-  explicit Implementation(const TlsProxySettings& settings) {
+  explicit Implementation(const TlsProxySettings& settings)
+      : server_socket_(settings.server_socket_path) {
     configure_tls_context(tls_context_.native_handle(), settings.credentials_directory,
                           settings.identity_directory);
     try {
@@ -56,8 +84,6 @@ class TlsProxy::Implementation {
       throw Error("cannot listen on {}:{}: {}", settings.listen_address, settings.port,
                   error.code().message());
     }
-    reservation_.set_option(tcp::socket::reuse_address(true));
-    server_ = reservation_.local_endpoint();
     accepting_thread_ = std::jthread([this](const std::stop_token& stop_token) {
       accept_tls_clients(tls_context_.native_handle(), listener_.native_handle(), {}, stop_token,
                          [this](AuthenticatedClient client) {
@@ -72,28 +98,26 @@ class TlsProxy::Implementation {
     });
   }
 
-  std::uint16_t get_server_port() const { return server_.port(); }
+  void unlink_server_socket() { server_socket_.unlink_file(); }
 
  private:
   asio::awaitable<void> serve_client(AuthenticatedClient client) {
     const auto connection = std::make_shared<Connection>();
     connection->client = create_tls_stream(context_, std::move(client));
     connection->client->next_layer().set_option(tcp::socket::keep_alive(true));
-    connection->server = std::make_unique<TlsStream>(context_, tls_context_);
-    co_await connection->server->next_layer().async_connect(server_, use_awaitable);
-    connection->server->next_layer().set_option(tcp::no_delay(true));
+    connection->server = std::make_unique<LocalTlsStream>(context_, tls_context_);
+    const asio::local::stream_protocol::endpoint endpoint(server_socket_.open_address());
+    co_await connection->server->next_layer().async_connect(endpoint, use_awaitable);
     co_await connection->server->async_handshake(TlsStream::client, use_awaitable);
     asio::co_spawn(context_, forward_bytes(connection, *connection->server, *connection->client),
                    asio::detached);
     co_await forward_bytes(connection, *connection->client, *connection->server);
   }
 
-  tcp::endpoint server_;
+  SocketFile server_socket_;
   asio::ssl::context tls_context_{asio::ssl::context::tls};
   asio::io_context context_{1};
   tcp::acceptor listener_{context_};
-  /// Bound to `server_`, so that the kernel assigns that port to no other socket.
-  tcp::socket reservation_{context_, tcp::endpoint(asio::ip::make_address(kServerAddress), 0)};
   std::jthread accepting_thread_;
   std::jthread forwarding_thread_;
 };
@@ -103,6 +127,6 @@ TlsProxy::TlsProxy(const TlsProxySettings& settings)
 
 TlsProxy::~TlsProxy() = default;
 
-std::uint16_t TlsProxy::get_server_port() const { return implementation_->get_server_port(); }
+void TlsProxy::unlink_server_socket() { implementation_->unlink_server_socket(); }
 
 }  // namespace orbitwarp

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import resource
 import select
 import socket
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from loopback_cluster import LONG_RUN, LoopbackCluster
-from program import run_orbitwarp
+from program import run_orbitwarp, wait_until
 from test_cluster_security import PORT_OFFSETS, find_run_port, open_connection
 
 DESCRIPTOR_LIMIT = 1024
@@ -83,16 +82,46 @@ def test_incomplete_handshakes_disturb_no_client_node_or_run(cluster, port_offse
     assert list_node_pids(cluster) == node_pids
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="a program on a member's own machine can use up etcd's connections through loopback",
-    raises=TimeoutError,
-)
-def test_etcd_answers_despite_idle_connections_to_its_loopback_port(cluster):
-    command_line = Path(f"/proc/{list_node_pids(cluster)[0][1]}/cmdline").read_text()
-    port = int(re.search(r"--listen-client-urls=https://127.0.0.1:(\d+)", command_line)[1])
-    with hold_connections(port, b""):
-        check_etcd_answers(cluster, cluster.get_node_port(0) + 1, timeout_s=5)
+def list_listening_addresses(pid):
+    """Returns the TCP ports and the names of the Unix sockets on which a process listens."""
+    links = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            links.add(os.readlink(path))
+
+    def read_rows(table, inode_index):
+        rows = map(str.split, Path(f"/proc/{pid}/net/{table}").read_text().splitlines()[1:])
+        return [row for row in rows if f"socket:[{row[inode_index]}]" in links]
+
+    # The state TCP_LISTEN, and the flag __SO_ACCEPTCON.
+    ports = {int(row[1].split(":")[1], 16) for row in read_rows("tcp", 9) if row[3] == "0A"}
+    return ports, {row[7] for row in read_rows("unix", 6) if row[3] == "00010000"}
+
+
+def wait_for_voter(cluster):
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][0]["metadata_status"] == "voter")
+
+
+def test_local_process_reaches_etcd_only_through_the_node(cluster):
+    wait_for_voter(cluster)
+    etcd_pid = list_node_pids(cluster)[0][1]
+    ports, socket_names = list_listening_addresses(etcd_pid)
+    assert not ports
+    assert socket_names
+    for name in socket_names:
+        # An abstract socket, whose name starts with @, has no permissions.
+        assert not name.startswith("@")
+        with socket.socket(socket.AF_UNIX) as connection, pytest.raises(FileNotFoundError):
+            connection.connect(str(Path(f"/proc/{etcd_pid}/cwd", name)))
+    for port_offset in PORT_OFFSETS[1:]:
+        check_etcd_answers(cluster, cluster.get_node_port(0) + port_offset)
+
+
+def test_member_with_a_long_data_path_starts_and_keeps_no_socket_file(tmp_path):
+    # The address of a Unix socket has at most 108 bytes.
+    with LoopbackCluster(tmp_path / ("x" * 120), 2) as cluster:
+        wait_for_voter(cluster)
+        assert not [path for path in tmp_path.rglob("*") if path.is_socket()]
 
 
 def test_slow_handshake_is_closed(tmp_path):

@@ -7,6 +7,7 @@
 #include "base/available_memory.h"
 #include "base/disk_probe.h"
 #include "base/parallel.h"
+#include "cluster/bandwidth_probe.h"
 #include "cluster/leader/election.h"
 #include "cluster/leader/periodic_thread.h"
 #include "cluster/node/directory_confirmation.h"
@@ -117,6 +118,9 @@ class NodeDaemon {
         [this](const auto& request) { metadata_.force_recovery(decode_addresses(request.nodes)); });
     server_.add_handler<ProbeDiskRequest>(
         [this](const auto&) { return disk_probe_.is_disk_slow(); });
+    server_.add_handler<ProbeBandwidthRequest>(
+        [this](const auto& request) { return probe_bandwidth(clients_, request); });
+    server_.add_raw_handler(ReadPaddingRequest::kMethod, send_padding);
     server_.add_handler<ProbeNodeRequest>([this](const auto& request) {
       return transport_.is_node_reachable(request.name, request.endpoint);
     });
