@@ -147,7 +147,13 @@ void MemberSupervisor::run_session() {
   }
   exported_revision_.reset();
   etcd_.limit_log_size();
-  const DataPosition position = etcd_.read_position();
+  DataPosition position;
+  try {
+    position = etcd_.read_position();
+  } catch (const std::system_error& error) {
+    spdlog::warn("metadata: cannot read etcd's log: {}", error.what());
+    exchange_.update_state([](MemberState& state) { state.has_export_failed = true; });
+  }
   const bool is_sole_voter = etcd_.is_sole_voter();
   exchange_.update_state([&](MemberState& state) {
     state.phase = MemberPhase::kStopped;
@@ -338,6 +344,9 @@ void MemberSupervisor::export_snapshot(const MemberStates& stopped, SnapshotEdit
   try {
     etcd_.release_restore_space();
     exported_revision_ = etcd_.export_snapshot(edit);
+    // The log may have been unreadable when the session began.
+    const DataPosition position = etcd_.read_position();
+    exchange_.update_state([&](MemberState& state) { state.position = position; });
   } catch (const std::exception& error) {
     publish_result(true);
     throw Error("{} cannot export etcd's data: {}. {}", self_.name, error.what(),

@@ -261,13 +261,18 @@ nlohmann::json Election::route_request(const RequestEnvelope& request) {
   if (!leader || request.is_forwarded) throw_without_leader();
   RunStatusRequest status_request;
   if (request.method == RunStatusRequest::kMethod) request.body.get_to(status_request);
+  const Milliseconds status_timeout = kStatusTimeout + status_request.get_max_wait();
+  const SteadyClock::time_point status_deadline = SteadyClock::now() + status_timeout;
   try {
     return transport_->call_envelope(
         leader->endpoint, {request.method, request.body, request.attachment, /*is_forwarded=*/true},
-        status_request.run_id ? kStatusTimeout + status_request.get_max_wait()
+        status_request.run_id ? status_timeout
                               : kRequestTimeout + get_max_upload_duration(request));
   } catch (const UnavailableError&) {
     if (!status_request.run_id) throw;
+    // The client asks further nodes meanwhile, and those may reach the leader.
+    const auto delay = std::chrono::ceil<Milliseconds>(status_deadline - SteadyClock::now());
+    if (delay > 0ms) sleep_unless_stopped({}, delay);
     return std::vector{get_status_without_leader(*status_request.run_id, *leader)};
   }
 }

@@ -167,9 +167,9 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   if (update_loss(*record, copies)) return;
   if (!copies.has_markers()) leader_.runs.store_markers(*record);
   copies.post_markers();
+  check.has_garbage = !copies.remove_garbage();
   if (copies.is_complete()) {
     check.loss_time.reset();
-    check.has_garbage = !copies.remove_garbage();
     if (record->needs_recomputation) set_recomputation(*record, false);
   } else if (!can_recompute(*record, copies)) {
     check.loss_time.reset();

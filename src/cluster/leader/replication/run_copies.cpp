@@ -144,16 +144,20 @@ void RunCopies::post_markers() {
 bool RunCopies::remove_garbage() {
   // A repair and a starting generation copy objects of fenced ones through temporary files.
   const bool may_be_copying = record_.needs_execution() || needs_repair(ObjectKind::kOutput);
-  const bool has_intact_copies = count_under_replicated_objects() == 0;
+  const bool has_intact_copies = is_complete() && count_under_replicated_objects() == 0;
+  // The manifest itself may be missing, but it lists no object of a later generation.
+  const std::uint32_t first_generation =
+      is_complete() ? 0 : find_generation_counter(record_.manifest.name).value_or(0) + 1;
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations_.get_inventories()) {
     // That node would refuse the removal, but one without the marker would not.
     if (inventory.marker_version > get_record_version(record_)) return false;
     for (const auto& [name, size_bytes] : inventory.object_sizes) {
       if (may_be_copying && name.ends_with(".tmp")) continue;
+      const std::uint32_t generation = find_generation_counter(name).value_or(record_.generation);
       if (name.ends_with(kCorruptObjectSuffix)
               ? has_intact_copies
-              : find_generation_counter(name).value_or(record_.generation) < record_.generation)
+              : generation >= first_generation && generation < record_.generation)
         garbage.insert(name);
     }
   }
