@@ -12,21 +12,32 @@
 #SBATCH --no-kill
 set -euo pipefail
 
+# Ends the newest background process, if any. From here on, SIGTERM cannot interrupt the cleanup.
+stop_last_process() {
+  trap '' TERM
+  while kill "${!:-}" 2>/dev/null; do sleep 0.1; done
+}
+
 # Each node keeps its data on its own disk, since etcd needs fast syncs.
 run_node() {
+  trap 'trap "" TERM; exit 0' TERM
   data_directory=$(mktemp -d)
+  trap 'stop_last_process; rm -rf "$data_directory"' EXIT
   orbitwarp node --name "$SLURMD_NODENAME" --data "$data_directory" --cores "$SLURM_CPUS_PER_TASK" &
-  trap 'kill $!; wait; rm -rf "$data_directory"' EXIT
-  trap 'exit 0' TERM
   wait $!
 }
 
 stop_cluster() {
-  scancel --signal=TERM "$SLURM_JOB_ID.0" || true
-  wait
+  stop_last_process
+  # Repeated, since scancel has no effect before srun has started its tasks.
+  while kill -0 "${srun_pid:-}" 2>/dev/null; do
+    scancel --signal=TERM "$SLURM_JOB_ID.0" || true
+    sleep 1
+  done
   rm -rf "$cluster_directory"
 }
 
+trap 'trap "" TERM; exit 143' TERM
 cluster_directory=$(mktemp -d "$PWD/orbitwarp-cluster.XXXXXX")
 trap stop_cluster EXIT
 # Jobs that share a machine need different ports.
@@ -36,5 +47,8 @@ ORBITWARP_CLUSTER=$(orbitwarp cluster init --hosts "$hosts" --port "$port" --out
 export ORBITWARP_CLUSTER
 
 srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 \
-  --output=orbitwarp-nodes-%j.log bash -c "$(declare -f run_node); run_node" &
-orbitwarp sweep "$@"
+  --output=orbitwarp-nodes-%j.log bash -c "$(declare -f stop_last_process run_node); run_node" &
+srun_pid=$!
+# bash delays a trap until a foreground command ends, but not during `wait`.
+orbitwarp sweep "$@" &
+wait $!
