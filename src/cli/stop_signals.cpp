@@ -1,21 +1,22 @@
 #include "cli/stop_signals.h"
 
+#include <atomic>
 #include <csignal>
 #include <initializer_list>
 
 namespace orbitwarp {
 namespace {
 
-volatile std::sig_atomic_t has_received_signal = 0;
+std::atomic<bool> has_received_signal = false;
 
 }  // namespace
 
 void catch_stop_signals() {
   for (const int signal : {SIGINT, SIGTERM}) {
-    std::signal(signal, [](int) { has_received_signal = 1; });
+    std::signal(signal, [](int) { has_received_signal = true; });
   }
 }
 
-bool is_stop_requested() { return has_received_signal != 0; }
+bool is_stop_requested() { return has_received_signal; }
 
 }  // namespace orbitwarp

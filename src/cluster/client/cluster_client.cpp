@@ -35,8 +35,9 @@ RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
 
 }  // namespace
 
-ClusterClient::ClusterClient(const std::filesystem::path& cluster_file)
-    : leader_(std::make_unique<LeaderConnection>(cluster_file)) {}
+ClusterClient::ClusterClient(const std::filesystem::path& cluster_file,
+                             std::function<bool()> is_interrupted)
+    : leader_(std::make_unique<LeaderConnection>(cluster_file, std::move(is_interrupted))) {}
 
 ClusterClient::~ClusterClient() = default;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,7 +33,10 @@ enum class FetchMode : std::uint8_t {
 /// throws Error if the cluster stays unavailable. An unknown run id is an InputError. Thread-safe.
 class ClusterClient {
  public:
-  explicit ClusterClient(const std::filesystem::path& cluster_file);
+  /// Another thread polls `is_interrupted`, and ignores its exceptions. Once it returns true,
+  /// current and later calls throw InterruptedError.
+  explicit ClusterClient(const std::filesystem::path& cluster_file,
+                         std::function<bool()> is_interrupted = {});
   ~ClusterClient();
 
   /// Returns once the run is durable. While a run with the same non-empty

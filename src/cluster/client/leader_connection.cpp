@@ -4,6 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "cluster/client/interrupted_error.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr Milliseconds kFirstProbeTimeout = 500ms;
 constexpr Milliseconds kStatusHedgeDelay = 250ms;
 constexpr Milliseconds kRetryInterval = 100ms;
 constexpr Milliseconds kRetryReportInterval = 5s;
+constexpr Milliseconds kInterruptionPollInterval = 100ms;
 
 /// The failed attempts of one operation.
 class FailureHistory {
@@ -109,8 +112,32 @@ void retry_while_unavailable(const std::function<void()>& attempt) {
   }
 }
 
-LeaderConnection::LeaderConnection(const std::filesystem::path& cluster_file)
-    : cluster_(read_cluster_file(cluster_file)) {}
+LeaderConnection::LeaderConnection(const std::filesystem::path& cluster_file,
+                                   std::function<bool()> is_interrupted)
+    : cluster_(read_cluster_file(cluster_file)) {
+  if (!is_interrupted) return;
+  interruption_thread_.emplace(
+      std::bind_front(&LeaderConnection::poll_interruption, this, std::move(is_interrupted)));
+}
+
+void LeaderConnection::check_interruption() const {
+  if (is_interrupted_) throw InterruptedError();
+}
+
+void LeaderConnection::poll_interruption(const std::function<bool()>& is_interrupted,
+                                         const std::stop_token& stop_token) {
+  // It continues after an interruption, since a shutdown misses a socket that is about to connect.
+  do {
+    try {
+      if (is_interrupted()) is_interrupted_ = true;
+    } catch (const std::exception&) {
+      // The next poll may succeed, as after an I/O error.
+    }
+    if (!is_interrupted_) continue;
+    clients_.shut_down();
+    status_clients_.shut_down();
+  } while (sleep_unless_stopped(stop_token, kInterruptionPollInterval));
+}
 
 std::vector<RunStatus> LeaderConnection::query_statuses(const RunStatusRequest& request) {
   return call_envelope(status_clients_, wrap_request(request),
@@ -128,6 +155,7 @@ nlohmann::json LeaderConnection::call_envelope(RpcClientPool& clients,
   FailureHistory failures(observer);
   std::set<std::size_t> refusing_indices;
   for (std::size_t attempt = 0;; ++attempt) {
+    check_interruption();
     const std::size_t index = (first_index + attempt) % nodes.size();
     const Milliseconds probe_timeout = kFirstProbeTimeout * (1 + attempt / nodes.size());
     calls.try_emplace(index, clients, nodes[index], request,

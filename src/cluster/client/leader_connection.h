@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "cluster/cluster_file.h"
 #include "cluster/metadata_keys.h"
@@ -17,7 +18,12 @@ using RetryObserver = std::function<void(const std::string&)>;
 /// Sends the requests of leader_requests.h through whichever node answers. Thread-safe.
 class LeaderConnection {
  public:
-  explicit LeaderConnection(const std::filesystem::path& cluster_file);
+  /// See ClusterClient for `is_interrupted`.
+  explicit LeaderConnection(const std::filesystem::path& cluster_file,
+                            std::function<bool()> is_interrupted = {});
+
+  /// Throws InterruptedError if `is_interrupted` has returned true.
+  void check_interruption() const;
 
   const ClusterFile& get_cluster() const { return cluster_; }
   RpcClientPool& get_clients() { return clients_; }
@@ -39,6 +45,9 @@ class LeaderConnection {
   nlohmann::json call_envelope(RpcClientPool& clients, const RequestEnvelope& request,
                                Milliseconds hedge_delay, const RetryObserver& observer = {});
 
+  void poll_interruption(const std::function<bool()>& is_interrupted,
+                         const std::stop_token& stop_token);
+
   const ClusterFile cluster_;
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcClientPool clients_{tls_context_};
@@ -46,6 +55,8 @@ class LeaderConnection {
   RpcClientPool status_clients_{tls_context_};
   /// The node that answered last.
   std::atomic<std::size_t> node_index_ = 0;
+  std::atomic<bool> is_interrupted_ = false;
+  std::optional<Thread> interruption_thread_;
 };
 
 }  // namespace orbitwarp

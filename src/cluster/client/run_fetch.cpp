@@ -125,6 +125,8 @@ class RunFetch {
   }
 
   void download_object(const LocatedObject& object) {
+    // Verifying the files of an earlier fetch needs no request.
+    leader_.check_interruption();
     if (const std::scoped_lock lock(mutex_); downloaded_names_.contains(object.object.name)) return;
     sources_.try_sources(object, [&](const LocatedObject& located) {
       download_file(leader_.get_clients(), run_id_, located, directory_.get_object_directory(),

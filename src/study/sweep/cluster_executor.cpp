@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "cluster/client/cluster_client.h"
+#include "cluster/client/interrupted_error.h"
 #include "cluster/rpc/queue_full_error.h"
 #include "cluster/rpc/tls_connection.h"
 #include "study/sweep/executors.h"
@@ -29,13 +30,22 @@ class ClusterExecutor {
         directory_(directory),
         plan_(std::move(plan)),
         progress_(progress),
-        client_(request.cluster_file) {
-    for (const RunStatus& status :
-         client_.list_runs({.states = {RunState::kFailed, RunState::kCancelled}}))
-      previously_failed_ids_.insert(status.id);
-  }
+        client_(request.cluster_file, request.is_interrupted) {}
 
   void execute_runs(std::span<const SweepRun> runs) {
+    try {
+      for (const RunStatus& status :
+           client_.list_runs({.states = {RunState::kFailed, RunState::kCancelled}}))
+        previously_failed_ids_.insert(status.id);
+      submit_and_collect_runs(runs);
+    } catch (const InterruptedError&) {
+      // run_sweep reports the interruption.
+    }
+    save_run_ids();
+  }
+
+ private:
+  void submit_and_collect_runs(std::span<const SweepRun> runs) {
     while (!request_.is_interrupted() && !(runs.empty() && active_runs_.empty())) {
       if (!runs.empty() && active_runs_.size() < request_.job_count.value_or(kDefaultJobCount) &&
           SteadyClock::now() >= next_submission_time_ && try_submit_run(runs.front())) {
@@ -46,10 +56,8 @@ class ClusterExecutor {
         collect_ended_runs();
       }
     }
-    save_run_ids();
   }
 
- private:
   void save_run_ids() {
     if (std::exchange(has_unsaved_ids_, false)) write_sweep_plan(directory_, plan_);
   }
@@ -149,6 +157,8 @@ class ClusterExecutor {
       client_.fetch_run(status.id, request_.output_directory / run.name,
                         FetchMode::kReplaceEqualInputs);
       progress_.record_success(run);
+    } catch (const InterruptedError&) {
+      throw;
     } catch (const std::exception& error) {
       progress_.record_failure(run,
                                fmt::format("cannot fetch run {}: {}", status.id, error.what()));
@@ -173,7 +183,7 @@ class ClusterExecutor {
 void check_runs_fit_cluster(const SweepRequest& request, const SweepPlan& saved_plan,
                             std::span<const SweepRun> runs) {
   if (runs.empty()) return;
-  ClusterClient client(request.cluster_file);
+  ClusterClient client(request.cluster_file, request.is_interrupted);
   const auto is_submitted = [&](const SweepRun& run) {
     const auto saved = saved_plan.run_ids.find(run.name);
     return saved != saved_plan.run_ids.end() &&
@@ -182,10 +192,12 @@ void check_runs_fit_cluster(const SweepRequest& request, const SweepPlan& saved_
   std::set<Settings> checked_variants;
   for (const SweepRun& run : runs) {
     if (request.is_interrupted()) return;
-    if (checked_variants.contains(run.settings) || is_submitted(run)) continue;
-    checked_variants.insert(run.settings);
     try {
+      if (checked_variants.contains(run.settings) || is_submitted(run)) continue;
+      checked_variants.insert(run.settings);
       client.check_run_fits(load_sweep_run(request, run).scenario, request.run_options);
+    } catch (const InterruptedError&) {
+      return;
     } catch (const InputError& error) {
       throw InputError("{}: {}", run.name, error.what());
     }
