@@ -2,6 +2,7 @@
 #include <map>
 #include <utility>
 
+#include "bounded_paths.h"
 #include "orbitwarp/routing.h"
 
 namespace orbitwarp {
@@ -26,7 +27,7 @@ class LoadAware : public RoutingScheme {
   void plan_routes(RoutingContext& context) override {
     const double epoch_s = static_cast<double>(context.get_epoch_ns()) / kSecond;
     const auto previous_utilizations = std::exchange(utilizations_, {});
-    context.plan_shortest_paths([&](const DirectedLink& link) {
+    plan_bounded_paths(context, [&](const DirectedLink& link, Weight max_weight) -> Weight {
       const std::pair key(link.from, link.to);
       const double load = 8.0 * link.counters.bytes / (link.counted_rate_bps * epoch_s);
       double utilization = smoothing_ * load;
@@ -35,7 +36,8 @@ class LoadAware : public RoutingScheme {
         utilization += (1 - smoothing_) * previous->second;
       }
       if (utilization > 0) utilizations_.emplace_hint(utilizations_.end(), key, utilization);
-      return std::llround(link.delay_ns * (1 + gain_ * utilization));
+      const double weight = link.delay_ns * (1 + gain_ * utilization);
+      return weight < static_cast<double>(max_weight) ? std::llround(weight) : max_weight;
     });
   }
 

@@ -103,6 +103,53 @@ TEST(MinHopTest, HopCountOnTorusIsManhattanDistance) {
   }
 }
 
+TEST(MinHopTest, RoutesALongPathBesideManySlowLinks) {
+  // 800 hops, times the sum of the delays of the clique's directed links, exceed kMaxWeight.
+  constexpr NodeId kCliqueSize = 400;
+  constexpr NodeId kNodeCount = kCliqueSize + 800;
+  LinkDelays delays;
+  for (NodeId node = 1; node < kNodeCount; ++node) {
+    for (NodeId other = node < kCliqueSize ? 0 : node - 1; other < node; ++other)
+      delays[{other, node}] = 10 * kSecond;
+  }
+  RoutingTestNetwork network("min_hop", kNodeCount);
+  network.plan_next_epoch(delays);
+  EXPECT_EQ(network.get_next_hop(0, kNodeCount - 1), kCliqueSize - 1);
+}
+
+TEST(MinHopTest, KeepsItsRuleIfHopCountTimesPathDelayExceedsMaxWeight) {
+  constexpr NodeId kNodeCount = 12'000;
+  LinkDelays delays = kFivePaths;
+  for (NodeId node = kFivePathsNodeCount; node < kNodeCount; ++node)
+    delays[{node - 1, node}] = 10 * kSecond;
+  RoutingTestNetwork network("min_hop", kNodeCount);
+  network.scenario.flows = {{.destination = kNodeCount + 7}};
+  network.plan_next_epoch(delays);
+  EXPECT_EQ(network.get_next_hop(0, 7), 3);
+  EXPECT_EQ(network.get_next_hop(kNodeCount - 1, 7), kNodeCount - 2);
+}
+
+TEST(LoadAwareTest, RoutesIfALinkOrAPathExceedsMaxWeight) {
+  // A link weighs 10^16 times its utilization, which exceeds 1 if a packet outlasts an epoch.
+  for (const std::uint64_t utilization : {100, 200, 10'000}) {
+    RoutingTestNetwork network("load_aware", 5);
+    network.set_option("gain", 1e6);
+    network.set_option("smoothing", 1.0);
+    const TimeNs delay_ns = 10 * kSecond;
+    const LinkDelays delays = {{{0, 1}, delay_ns}, {{0, 2}, delay_ns}, {{1, 2}, delay_ns},
+                               {{2, 3}, delay_ns}, {{3, 4}, delay_ns}};
+    network.plan_next_epoch(delays);
+    const std::uint64_t bytes = utilization * network.get_plan().get_rate_bps(0, 0) / 8;
+    network.set_sent_bytes(0, 2, bytes);
+    network.set_sent_bytes(2, 3, bytes);
+    network.set_sent_bytes(3, 4, bytes);
+    network.plan_next_epoch(delays);
+    EXPECT_EQ(network.get_next_hop(0, 4), 2);
+    network.plan_next_epoch(delays);
+    EXPECT_EQ(network.get_next_hop(0, 4), 1);
+  }
+}
+
 TEST(MultipathTest, SpreadsFlowsEvenlyOverDownstreamNeighborsWithinStretch) {
   RoutingTestNetwork network("multipath", kFivePathsNodeCount);
   EXPECT_THAT(count_first_hops(network, 2000),
