@@ -7,7 +7,7 @@
 **Cause.** `min_hop` gave a hop the sum of all directed links' delays. In `load_aware`, delay, `gain` and utilization multiply, and the utilization
 exceeds 1 if a packet outlasts an epoch. The other built-in schemes give a link at most 20 s, which cannot overflow. `replay` takes its weights from a policy.
 
-**Fix.** A hop weighs the sum of each router's greatest delay, which gives the same routes. If a shortest path still exceeds 2^60, both schemes plan again with at most
+**Fix.** A hop weighs the sum of each router's greatest delay, which gives the same routes. If a link or a shortest path still exceeds 2^60, both schemes plan again with at most
 2^60 divided by the router count per link. A hop then still outweighs 4,350 s, and a packet's 255 hops have a delay of at most 2,550 s.
 The limit applies only in epochs that used to fail, so no digest changes.
 

@@ -4,7 +4,7 @@ import shutil
 import socket
 import subprocess
 
-from inspection import read_files
+from inspection import read_files, read_json
 from loopback_cluster import SHORT_RUN, FailpointCluster
 from program import PROGRAM, run_orbitwarp, wait_until
 
@@ -41,10 +41,12 @@ def test_sigterm_during_a_stalled_fetch(tmp_path):
         (statistics_directory,) = tmp_path.glob("sweep/*/stats")
         run_directory = statistics_directory.parent
         expected_files = read_files(run_directory)
+        trace = read_json(run_directory / "manifest.json")["segments"][0]["traces"][0]
         shutil.rmtree(run_directory)
 
-        cluster.set_failpoints(["before_object_read"])
-        terminate_sweep(arguments, cluster.file, (run_directory / "manifest.json").exists)
+        # A fetch downloads the traces after the inputs.
+        cluster.set_failpoints(["before_read_of_" + trace["name"]])
+        terminate_sweep(arguments, cluster.file, (run_directory / "input/scenario.toml").exists)
         assert not (statistics_directory / "summary.json").exists()
 
         cluster.set_failpoints([])

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/nonce.h"
 #include "cluster/node/node_identity.h"
@@ -78,6 +79,7 @@ RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
 
 void NodeStore::read_object(const ReadObjectRequest& request,
                             const std::function<void(ByteView)>& consume) {
+  pause_at_failpoint("before_read_of_" + request.object.name);
   const fs::path directory = get_run_directory(request.run_id) / kObjectDirectoryName;
   try {
     if (request.stripe_count <= 1) {

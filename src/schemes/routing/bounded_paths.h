@@ -6,8 +6,9 @@
 
 namespace orbitwarp {
 
-/// Plans shortest paths on `get_weight(link, max_weight)`, which must not exceed `max_weight`. That
-/// is kMaxWeight or, if a shortest path then weighs too much, a limit under which no path can.
+/// Plans shortest paths on `get_weight(link, max_weight)`, which must not exceed `max_weight`. If a
+/// link or a shortest path exceeds kMaxWeight, plans again with a `max_weight` under which none
+/// can.
 inline void plan_bounded_paths(
     RoutingContext& context, const std::function<Weight(const DirectedLink&, Weight)>& get_weight) {
   const auto plan_paths = [&](Weight max_weight) {
@@ -15,7 +16,8 @@ inline void plan_bounded_paths(
         [&](const DirectedLink& link) { return get_weight(link, max_weight); });
   };
   try {
-    plan_paths(kMaxWeight);
+    // This only keeps a weight within its type.
+    plan_paths(2 * kMaxWeight);
   } catch (const std::runtime_error&) {
     // A call that throws sets no routes, so it may be repeated.
     plan_paths(kMaxWeight / context.get_router_count());

@@ -23,7 +23,8 @@ class MinHop : public RoutingScheme {
       hop_weight += router_delay_ns;
       max_delay_ns = std::max(max_delay_ns, router_delay_ns);
     }
-    // A hop that `max_weight` limits still outweighs the delay of a path within a packet's hop limit.
+    // A hop that `max_weight` limits still outweighs the delay of a path within a packet's hop
+    // limit.
     plan_bounded_paths(context, [&](const DirectedLink& link, Weight max_weight) {
       return std::min(hop_weight, max_weight - max_delay_ns) + link.delay_ns;
     });

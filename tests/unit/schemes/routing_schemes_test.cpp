@@ -129,15 +129,18 @@ TEST(MinHopTest, KeepsItsRuleIfHopCountTimesPathDelayExceedsMaxWeight) {
   EXPECT_EQ(network.get_next_hop(kNodeCount - 1, 7), kNodeCount - 2);
 }
 
-TEST(LoadAwareTest, RoutesIfALinkOrAPathExceedsMaxWeight) {
+TEST(LoadAwareOverflowTest, RoutesIfALinkOrAPathExceedsMaxWeight) {
   // A link weighs 10^16 times its utilization, which exceeds 1 if a packet outlasts an epoch.
   for (const std::uint64_t utilization : {100, 200, 10'000}) {
     RoutingTestNetwork network("load_aware", 5);
     network.set_option("gain", 1e6);
     network.set_option("smoothing", 1.0);
     const TimeNs delay_ns = 10 * kSecond;
-    const LinkDelays delays = {{{0, 1}, delay_ns}, {{0, 2}, delay_ns}, {{1, 2}, delay_ns},
-                               {{2, 3}, delay_ns}, {{3, 4}, delay_ns}};
+    const LinkDelays delays = {{{0, 1}, delay_ns},
+                               {{0, 2}, delay_ns},
+                               {{1, 2}, delay_ns},
+                               {{2, 3}, delay_ns},
+                               {{3, 4}, delay_ns}};
     network.plan_next_epoch(delays);
     const std::uint64_t bytes = utilization * network.get_plan().get_rate_bps(0, 0) / 8;
     network.set_sent_bytes(0, 2, bytes);
