@@ -1,4 +1,4 @@
-// A run's own files do not keep it from continuing. All times are virtual.
+// The disk space of runs that replay. All times are virtual.
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
@@ -19,6 +19,16 @@ class ReadmissionTest : public EightNodeFixture {
     return cluster_.call_leader(request, encode_input_bundle({}));
   }
 
+  /// `free_bytes` is per node, without the reserve.
+  void restart_with_free_space(std::uint64_t free_bytes) {
+    const std::uint64_t total_bytes =
+        cluster_.call_leader(ClusterStatusRequest()).at("nodes").at(0).at("disk_total_bytes");
+    restart_nodes([&] {
+      for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+        cluster_.get_machine(index).used_disk_bytes = total_bytes - kDiskReserveBytes - free_bytes;
+    });
+  }
+
   std::size_t count_uncommitted_traces(const std::string& id) {
     std::size_t count = 0;
     for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
@@ -34,16 +44,35 @@ TEST_F(ReadmissionTest, EarlyOutputReducesTheDemand) {
   constexpr std::uint64_t kOutputBytes = 1000;
   const std::string id = submit_run({.process_count = 1, .disk_bytes = kOutputBytes}, 100'000, 0);
   wait_until("some output", [&] { return cluster_.get_status(id).size_bytes > kOutputBytes / 10; });
-  const std::uint64_t total_bytes =
-      cluster_.call_leader(ClusterStatusRequest()).at("nodes").at(0).at("disk_total_bytes");
-  restart_nodes([&] {
-    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
-      cluster_.get_machine(index).used_disk_bytes =
-          total_bytes - kDiskReserveBytes - 2 * kOutputBytes + *cluster_.get_record(id).size_bytes;
-    }
-  });
+  restart_with_free_space(2 * kOutputBytes - *cluster_.get_record(id).size_bytes);
   const TimeNs committed_ns = cluster_.get_status(id).committed_ns;
   wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > committed_ns; });
+}
+
+TEST_F(ReadmissionTest, ReplayHoldsSpaceForAllItsRemainingOutput) {
+  RunDemand demand{.process_count = 8, .machine_count = 8, .disk_bytes = 4'000'000};
+  const std::string id = submit_run(demand, 100, 1);
+  const auto wait_for_commit = [&](TimeNs time_ns) {
+    wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns >= time_ns; });
+  };
+  wait_for_commit(50 * kSecond);
+  // The replay needs 500,000 bytes per node, and the second run 250,000.
+  restart_with_free_space(600'000);
+  wait_for_commit(52 * kSecond);
+  demand.disk_bytes = 1'000'000;
+  const std::string second_id = submit_run(demand, 100, 0);
+  sleep_for(3s);
+  EXPECT_THAT(cluster_.get_status(second_id).reason, testing::HasSubstr("MiB of disk"));
+}
+
+TEST_F(ReadmissionTest, FullCopyTargetsAreNoFaultOfTheExecutingNode) {
+  const std::string id = start_run(kLongRunEpochs);
+  const std::size_t executing_index = list_nodes_of(id).at(0);
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).is_disk_full = index != executing_index;
+  wait_until("the run waits", [&] { return cluster_.get_status(id).cores == 0; });
+  EXPECT_EQ(
+      cluster_.call_leader(ClusterStatusRequest()).at("nodes").at(executing_index).at("fault"), "");
 }
 
 TEST_F(ReadmissionTest, WaitingRunReleasesItsUncommittedOutput) {

@@ -30,6 +30,8 @@ bool FaultAvoidance::RunFailures::awaits_network_repair() const {
 bool FaultAvoidance::record_failure(RunFailures& run, const MachineFailed& failure,
                                     FailureOrigin origin, const NodeResources& layout) {
   if (origin == FailureOrigin::kReported) return true;
+  // Such a failure comes from the targets of the copies, not from the nodes of `layout`.
+  if (failure.kind == MachineFailed::Kind::kDiskFull && failure.node_name.empty()) return true;
   const std::string name = layout.size() == 1 ? layout.begin()->first : failure.node_name;
   if (!name.empty()) {
     RunFailures::NodeFailures node{name, 1, failure.message};

@@ -226,9 +226,16 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   entry.next_layout = run.next_layout;
   entry.start_index = run.start_index;
   entry.pass_count = run.pass_count;
-  if (!run.coordinator) return entry;
+  const double remaining_share = get_remaining_share(record);
+  if (!run.coordinator) {
+    run.layout_share = remaining_share;
+    return entry;
+  }
   entry.layout = run.coordinator->get_layout();
-  for (auto& [name, resources] : entry.layout) resources.disk_bytes *= get_remaining_share(record);
+  if (remaining_share < run.layout_share) {
+    for (auto& [name, resources] : entry.layout)
+      resources.disk_bytes *= remaining_share / run.layout_share;
+  }
   entry.is_suspending = run.coordinator->is_suspending();
   entry.elapsed_s = get_elapsed_s(run.start_time);
   RunStatus status = record.get_status();

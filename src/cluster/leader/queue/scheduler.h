@@ -43,6 +43,8 @@ class Scheduler {
     std::string waiting_reason;
     std::optional<std::uint32_t> queue_position;
     NodeResources next_layout;
+    /// The share of the run's output for which the coordinator's layout has disk space.
+    double layout_share = 1;
     std::uint64_t start_index = 0;
     std::uint64_t pass_count = 0;
     SteadyClock::time_point start_time;
