@@ -46,6 +46,10 @@ EndedAttempt run_attempt(EtcdGateway& gateway, const MemberAddress& member,
   return attempt;
 }
 
+bool has_ended(const std::future<void>& attempt) {
+  return attempt.wait_for(0s) == std::future_status::ready;
+}
+
 class AttemptQueue {
  public:
   void push_attempt(EndedAttempt attempt) {
@@ -85,6 +89,7 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
       is_idempotent ? call_timeout : std::clamp(slow_time, kMinAttemptTimeout, kMaxCallTimeout);
   const milliseconds hedge_delay =
       is_idempotent ? std::clamp(slow_time, kMinHedgeDelay, kMaxHedgeDelay) : call_timeout;
+  const bool is_responsive = start_time < responsive_until_time_.load();
   Result result{.reply = {.error_message = "timeout"}};
   std::size_t attempt_count = 0;
   std::size_t pending_count = 0;
@@ -93,15 +98,17 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
     if (!ended) {
       if (Clock::now() >= deadline) break;
       const std::size_t index = (first_index + attempt_count++) % members.size();
+      next_time =
+          Clock::now() + std::max<Clock::duration>(hedge_delay, (Clock::now() - start_time) / 4);
+      // A further attempt needs a connection, whose handshakes take CPU time from a starved member.
+      if (!is_responsive && pending_count > 0 && has_pending_attempt(index)) continue;
       start_attempt(
-          [this, queue, index, member = members[index], method, request, attempt_timeout] {
+          index, [this, queue, index, member = members[index], method, request, attempt_timeout] {
             EndedAttempt attempt = run_attempt(gateway_, member, method, request, attempt_timeout);
             attempt.member_index = index;
             queue->push_attempt(std::move(attempt));
           });
       ++pending_count;
-      next_time =
-          Clock::now() + std::max<Clock::duration>(hedge_delay, (Clock::now() - start_time) / 4);
       continue;
     }
     --pending_count;
@@ -112,6 +119,7 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
     if (result.reply.is_answer()) {
       answer_time_ = (7 * answer_time_.load() + ended->duration) / 8;
       preferred_index_ = ended->member_index;
+      responsive_until_time_ = Clock::now() + kMinCallTimeout;
     } else if (result.reply.status == Status::kUnknown) {
       result.has_unknown_attempt = true;
       if (!is_idempotent) break;
@@ -124,12 +132,16 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
   return result;
 }
 
-void EtcdFailover::start_attempt(std::function<void()> attempt) {
+void EtcdFailover::start_attempt(std::size_t member_index, std::function<void()> attempt) {
   const std::lock_guard lock(mutex_);
-  attempts_.remove_if([](const std::future<void>& future) {
-    return future.wait_for(0s) == std::future_status::ready;
-  });
-  attempts_.push_back(std::async(std::launch::async, std::move(attempt)));
+  std::erase_if(attempts_, [](const auto& entry) { return has_ended(entry.second); });
+  attempts_.emplace(member_index, std::async(std::launch::async, std::move(attempt)));
+}
+
+bool EtcdFailover::has_pending_attempt(std::size_t member_index) {
+  const std::lock_guard lock(mutex_);
+  const auto [begin, end] = attempts_.equal_range(member_index);
+  return std::any_of(begin, end, [](const auto& entry) { return !has_ended(entry.second); });
 }
 
 }  // namespace orbitwarp

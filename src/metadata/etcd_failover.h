@@ -3,7 +3,7 @@
 
 #include <atomic>
 #include <future>
-#include <list>
+#include <map>
 
 #include "metadata/etcd_gateway.h"
 
@@ -22,12 +22,14 @@ class EtcdFailover {
 
   /// Tries the members in turn until one answers or the call times out. If `is_idempotent`, an
   /// attempt that is late is *hedged*: the next one starts beside it. Otherwise the call ends with
-  /// the first attempt whose outcome is unknown.
+  /// the first attempt whose outcome is unknown. While etcd starts, or has long been silent, a
+  /// hedge goes only to a member for which no call has a pending attempt.
   Result post_request(const std::vector<MemberAddress>& members, const std::string& method,
                       const nlohmann::json& request, bool is_idempotent);
 
  private:
-  void start_attempt(std::function<void()> attempt);
+  void start_attempt(std::size_t member_index, std::function<void()> attempt);
+  bool has_pending_attempt(std::size_t member_index);
 
   EtcdGateway& gateway_;
   /// The index of the member that answered last.
@@ -35,8 +37,11 @@ class EtcdFailover {
   /// A moving average, which extends the timeouts under load. It also delays hedging, since a
   /// further attempt adds to that load.
   std::atomic<std::chrono::milliseconds> answer_time_{};
+  /// Until then, a recent answer lets a call hedge to members that have pending attempts.
+  std::atomic<std::chrono::steady_clock::time_point> responsive_until_time_{};
   std::mutex mutex_;
-  std::list<std::future<void>> attempts_;
+  /// By member index.
+  std::multimap<std::size_t, std::future<void>> attempts_;
 };
 
 }  // namespace orbitwarp

@@ -16,7 +16,9 @@ TEST_F(SlowMemberTest, AnswerAfterTheHedgeDelayCounts) {
   issue_host_certificate(get_credentials_directory(), member.host, tls_directory);
   httplib::SSLServer server((tls_directory / kCertificateFileName).c_str(),
                             (tls_directory / kPrivateKeyFileName).c_str());
-  server.Post("/v3/kv/range", [](const httplib::Request&, httplib::Response& response) {
+  std::atomic<int> request_count = 0;
+  server.Post("/v3/kv/range", [&](const httplib::Request&, httplib::Response& response) {
+    ++request_count;
     std::this_thread::sleep_for(std::chrono::seconds(2));
     response.set_content(R"({"header":{}})", "application/json");
   });
@@ -30,6 +32,8 @@ TEST_F(SlowMemberTest, AnswerAfterTheHedgeDelayCounts) {
     EXPECT_TRUE(reply.is_ok()) << reply.error_message;
   }
   server.stop();
+  // A member that has not yet answered gets no second attempt beside the first.
+  EXPECT_EQ(request_count, 1);
 }
 
 }  // namespace
