@@ -101,38 +101,66 @@ The README lists those that are still open.
 - [The timestamps of a ping flow's capture decreased](115-pcap-order.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
 - [An imported satellite's name was taken for a summary row](catalog-name-as-summary.md)
-- [Commits stall without a fault on a saturated network](commit-stalls.md)
+- [`sweep --cluster` outlived SIGTERM](cluster-sweep-outlives-sigterm.md)
+- [`delete`, `cancel` and `fetch` mishandled a recomputation](commands-during-recomputation.md)
+- [Commits stalled without a fault on a saturated network](commit-stalls.md)
 - [`compare` failed on an earlier run without `objects/`](compare-without-objects.md)
 - [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
+- [The last copy of the history lost the record with a flipped bit](corrupt-last-record.md)
+- [A preempted run that crashed shared the cores of its preemptor](crashed-victim-shares-cores.md)
 - [The names `=x` and `'=x` had the same CSV field](csv-apostrophe.md)
 - [A category `Average`, or a title that names columns, makes a CSV file be refused](csv-false-summary-row.md)
 - [A confirmed deletion was on one disk only](deletion-on-one-disk.md)
+- [A replay held too little disk space, and full copy targets blamed another node](disk-accounting-after-replay.md)
 - [A deleted run returned from a copy of the history that had diverged](diverged-history.md)
 - [`cluster drain` waited for a gap in a sweep](drain-starves-under-sweep.md)
 - [Different runs of 0.2.0 were one variant](duplicate-table-labels.md)
+- [Runs were resized without end on nodes with unequal memory](endless-resizing-with-unequal-memory.md)
 - [An episode replaced the working directory](episode-replaces-working-directory.md)
+- [Different records of one version never merged](equal-record-versions.md)
 - [A fenced writer still wrote `stats/`, and a fenced sweep continued](fenced-writer-continues.md)
+- [One cut link made a healthy run seem halted](follower-reports-false-halt.md)
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
 - [A follower reported an earlier time from a restored etcd](follower-trusts-restored-etcd.md)
+- [A foreign directory of an earlier release was accepted if its node ran no etcd](foreign-directory-without-etcd.md)
+- [etcd could not be restored from the disk of a former member](former-member-cannot-restore.md)
+- [A handover sweep of 0.1.0 could be continued only once](handover-sweep-continues-once.md)
 - [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
 - [Large submissions failed on a slow network](large-submission-times-out.md)
 - [A transfer lacked its last `tcp` row](last-tcp-row.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
+- [`cluster recover`, `remove` and `add` succeeded without their effect](membership-commands-without-effect.md)
 - [`status` reported a replicated run as partitioned at its start](mode-lags-simulated-time.md)
 - [A new node of another release stopped the cluster](node-of-another-release.md)
 - [A list of only commas took the next argument, and `--json=false` printed JSON](option-values.md)
 - [A failed submission left inputs that no command removed](orphaned-inputs.md)
+- [A run's own output kept it from continuing](own-output-blocks-replay.md)
 - [`plugin test` named a packet instead of the link that differed](plugin-test-queued-hop.md)
 - [Python returned the statistics of an earlier stop](python-stale-statistics.md)
+- [`status` failed once a disk quota refused a commit marker](quota-blocks-status.md)
+- [A recomputation changed the goodput of an earlier release's run](recomputation-changes-goodput.md)
 - [One node's error in a recomputation made a finished run lost for good](recomputation-error-is-permanent.md)
+- [Interrupted recomputations filled the disks](recomputation-leaks-output.md)
 - [`cluster recover` dropped running nodes that the survivor did not know](recover-forgets-nodes.md)
 - [A refused removal was not repeated](refused-removal.md)
+- [A preemptor took an idle node without room for its second copy](relocation-ignores-second-copy.md)
 - [A removal dropped healthy etcd members, or waited for a dead successor](removal-chooses-wrong-members.md)
 - [`cluster remove` and the history waited for each other](remove-waits-for-history.md)
 - [`replace-credentials` could leave no key, or one that the nodes cannot read](replaced-credentials-unreadable.md)
+- [An overdue run waited a minute for a run without a predicted end](reservation-waits-for-unpredicted-run.md)
+- [The automatic restore after two lost disks could lose confirmed writes](restore-loses-confirmed-writes.md)
+- [`min_hop` and `load_aware` failed on scenarios within the limits](routing-weight-overflow.md)
 - [Short terms of the leader never scrubbed the oldest runs](scrub-restarts-with-newest-run.md)
+- [The Slurm script left directories and processes after SIGTERM](slurm-script-cleanup.md)
 - [One empty disk lost a run if three nodes had one etcd member](sole-member-confirmation.md)
+- [Nodes with little CPU time had no leader for over a minute](starved-start.md)
 - [`cluster remove` waited for a successor that could not run etcd](successor-fails-to-join.md)
+- [The tarball did not build](tarball-does-not-build.md)
+- [Third copies stay after a node returns](third-copies-stay.md)
+- [Two old disks of one lineage counted as intact](two-old-disks.md)
 - [Stored runs with TCP or `mesh` could not be resumed or recomputed](unaffected-runs-refused.md)
+- [A run was unknown after `cluster recover` until its nodes registered again](unknown-run-after-recovery.md)
+- [One unreadable file kept a cluster from restarting](unreadable-files-stop-restart.md)
+- [A run without its inputs made `compare` fail](unsaved-inputs.md)
 - [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)

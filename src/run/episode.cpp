@@ -88,9 +88,11 @@ void check_output_replaceable(const std::filesystem::path& output_directory) {
         "output {} is the working directory; choose a new directory inside it, such as {}",
         output_directory.string(), (output_directory / "episode").string());
   }
+  // STATX_ATTR_MOUNT_ROOT, which the headers of the tarball's toolchain lack.
+  constexpr std::uint64_t kMountRootAttribute = 0x2000;
   struct statx status;
   if (statx(AT_FDCWD, output_directory.c_str(), AT_SYMLINK_NOFOLLOW, 0, &status) != 0 ||
-      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0)
+      (status.stx_attributes & kMountRootAttribute) == 0)
     return;
   throw InputError("output {} is a mount point; choose a new directory inside it, such as {}",
                    output_directory.string(), (output_directory / "episode").string());
