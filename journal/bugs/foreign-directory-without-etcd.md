@@ -10,6 +10,9 @@
 One run with the same id, inputs, submission time and index confirms it. If every node has answered without one, it exits. The id alone would not do, since a key gives
 the same id in every cluster.
 
+The first version refused a node's own directory if the only other marker had been on a replaced disk, as an independent model-run test found. A refusal now
+waits until a leader has checked all runs, which stores their markers again.
+
 **Cost.** At its first start after the upgrade, such a node waits for another one. If all others have lost their disks, the operator must delete `node.json`, as the error says.
 
-**Tests.** `test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs`.
+**Tests.** `test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs`, `test_node_without_cluster_id_is_recognized_by_a_run_that_only_etcd_knows`.

@@ -11,6 +11,8 @@
 Excluding the failed member automatically was rejected: it may have the newest data, and the operator accepted only the loss of those that are down.
 Asking the leader at every `add` was rejected, since that command must work without a quorum.
 
+An independent model-run test then found that `add` gave a removed node that was still running another port. It now keeps its port.
+
 **Cost.** `add` of a removed name needs a leader. A name that an earlier release removed is not in the file, and still needs `undrain`.
 
 **Tests.** In `test_cluster_membership.py`: `test_recovery_fails_while_a_member_with_an_unreadable_disk_answers`,

@@ -13,6 +13,9 @@ one of those nodes has the marker of every record in etcd. The lease carries the
 A lease starts before the leader confirms its term, so neither a delayed request nor a replaced leader extends it. A follower that reports a time stores three markers.
 
 A first version waited for the expiry instead of revoking, which delayed `cancel` while the disks refused markers.
+The first version took the longer uptime of the two lost members as the time without a quorum. An independent model-run test showed that the other one
+can have voted with the intact member meanwhile, so that an expired lease reverted a drain. The lease must now have lasted until the etcd of both had stopped.
+
 Removing the automatic restore was rejected: a cluster that has all its data would wait for the operator. Three markers for every commit were rejected, since two members
 could then not continue alone.
 

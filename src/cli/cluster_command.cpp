@@ -68,12 +68,12 @@ void change_membership(const ClusterArguments& arguments, Membership membership)
 }
 
 /// Asks the leader only about a name that the cluster file lists as removed.
-bool needs_readmission(const ClusterArguments& arguments) {
+std::optional<Endpoint> find_removed_node(const ClusterArguments& arguments) {
   const std::string& name = arguments.node_name;
   if (std::ranges::count(read_cluster_file(arguments.cluster_file).removed_names, name) == 0)
-    return false;
+    return std::nullopt;
   try {
-    return LeaderConnection(arguments.cluster_file).call_leader(FindNodeRequest{name}).has_value();
+    return LeaderConnection(arguments.cluster_file).call_leader(FindNodeRequest{name});
   } catch (const UnavailableError& error) {
     throw UnavailableError(
         "{} was removed, so adding it needs a leader; start the cluster, or choose another name: "
@@ -83,7 +83,7 @@ bool needs_readmission(const ClusterArguments& arguments) {
 }
 
 void add_node(const ClusterArguments& arguments) {
-  const bool was_removed = needs_readmission(arguments);
+  const std::optional<Endpoint> removed = find_removed_node(arguments);
   update_cluster_file(arguments.cluster_file, [&](ClusterFile& file) {
     const bool is_local = file.listen_address == kLoopbackAddress;
     const std::string host =
@@ -93,9 +93,13 @@ void add_node(const ClusterArguments& arguments) {
     while (is_local && !arguments.port && port < kMaxNodePort &&
            !are_local_ports_free(port, kPortsPerNode))
       port += kPortsPerNode;
+    // Its old process, if any, is admitted at the address that it has.
+    if (removed && removed->host == host && !arguments.port &&
+        std::ranges::count(file.nodes, *removed, get_endpoint) == 0)
+      port = removed->port;
     file.add_node(arguments.node_name, host, port);
   });
-  if (was_removed) change_membership(arguments, Membership::kActive);
+  if (removed) change_membership(arguments, Membership::kActive);
 }
 
 void undrain_node(const ClusterArguments& arguments) {

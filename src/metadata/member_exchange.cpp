@@ -58,6 +58,8 @@ MemberState MemberExchange::get_state() const {
   state.leader_term = fence_.get_term();
   state.leader_silence_ms = fence_.get_leader_silence().count();
   state.uptime_ms = (Clock::now() - start_time_) / std::chrono::milliseconds(1);
+  if (state.phase < MemberPhase::kLearner)
+    state.time_without_etcd_ms = (Clock::now() - etcd_stop_time_) / std::chrono::milliseconds(1);
   state.process_nonce = process_nonce_;
   state.has_joined_cluster = has_started_with_member_set_ || state.leader_term != LeaderTerm();
   state.restore_lease = lease_holder_.get_lease();
@@ -71,6 +73,7 @@ bool MemberExchange::is_participant() const {
 
 void MemberExchange::update_state(const std::function<void(MemberState&)>& update) {
   const std::lock_guard lock(mutex_);
+  if (state_.phase >= MemberPhase::kLearner) etcd_stop_time_ = Clock::now();
   update(state_);
 }
 

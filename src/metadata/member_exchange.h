@@ -81,6 +81,7 @@ class MemberExchange {
   std::mutex adoption_mutex_;
   mutable std::mutex mutex_;
   MemberState state_;
+  std::chrono::steady_clock::time_point etcd_stop_time_ = start_time_;
   std::chrono::steady_clock::time_point forced_recovery_deadline_;
   /// By name. They include the nodes that were added after this one read the cluster file.
   std::map<std::string, MemberAddress> callers_;

@@ -20,8 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorePlan, token, lineage, voters, sessions
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, member_set, phase, session, position, lineage_id,
                                    is_sole_voter, has_export_failed, plan, restore_obstacle,
                                    node_name, leader_term, leader_silence_ms, uptime_ms,
-                                   process_nonce, has_joined_cluster, restore_lease, address,
-                                   failure_count, last_failure)
+                                   time_without_etcd_ms, process_nonce, has_joined_cluster,
+                                   restore_lease, address, failure_count, last_failure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateRequest, caller, member_set)
 
 namespace {

@@ -97,6 +97,8 @@ struct MemberState {
   std::int64_t leader_silence_ms = 0;
   /// Of the node's process.
   std::int64_t uptime_ms = 0;
+  /// Since the process started, or since its etcd was last a voter or a learner.
+  std::int64_t time_without_etcd_ms = 0;
   /// Random. It tells two processes apart that were started with one name.
   std::uint64_t process_nonce = 0;
   /// The node knows the members from its time in the cluster, and not only from the cluster file

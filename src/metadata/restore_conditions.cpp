@@ -83,13 +83,12 @@ std::optional<RestoreLeaseContent> find_applicable_lease(const RestoreProposal& 
   if (lost_names.size() < 2 || !proposal.unreachable_names.empty() ||
       std::ranges::any_of(proposal.stopped | std::views::values, &MemberState::has_export_failed))
     return std::nullopt;
-  std::vector<std::int64_t> uptimes_ms(lost_names.size());
-  std::ranges::transform(lost_names, uptimes_ms.begin(), [&](const std::string& name) {
-    return proposal.stopped.at(name).uptime_ms;
-  });
-  // Two members need each other for a quorum. Of three, one may have been the sole voter.
-  const std::int64_t time_without_quorum_ms =
-      uptimes_ms.size() == 2 ? std::ranges::max(uptimes_ms) : std::ranges::min(uptimes_ms);
+  // Any one of them may have formed a quorum with the intact member.
+  std::int64_t time_without_quorum_ms = INT64_MAX;
+  for (const std::string& name : lost_names) {
+    time_without_quorum_ms =
+        std::min(time_without_quorum_ms, proposal.stopped.at(name).time_without_etcd_ms);
+  }
   const std::int64_t max_age_ms = time_without_quorum_ms + kRestoreLeaseDuration.count();
   std::vector<RestoreLeaseContent> contents;
   for (const auto& [name, state] : proposal.reachable) {

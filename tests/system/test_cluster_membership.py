@@ -110,8 +110,10 @@ def test_first_answer_after_a_recovery_has_the_runs_of_nodes_that_etcd_does_not_
 
 def test_added_name_of_a_removed_node_joins(tmp_path):
     with LoopbackCluster(tmp_path, 3) as cluster:
+        expected_port = cluster.get_node_port(2)
         cluster.remove_node("local-2")
         cluster.run_command("cluster", "add", "local-2")
+        assert cluster.get_node_port(2) == expected_port
         assert len(cluster.get_cluster_status()["nodes"]) == 3
         wait_until(lambda: len(list_voters(cluster)) == 3)
         cluster.stop_nodes()

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from inspection import read_files
-from loopback_cluster import SHORT_RUN, LoopbackCluster
+from loopback_cluster import LONG_RUN, SHORT_RUN, LoopbackCluster
 from program import PROGRAM, REPOSITORY, run_orbitwarp, wait_until
 
 
@@ -65,6 +65,21 @@ def test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs(tmp_path):
         with cluster.run_node("local-1") as log_path:
             assert "waiting for local-0 to confirm" in log_path.read_text()
             cluster.start_nodes()
+
+
+def test_node_without_cluster_id_is_recognized_by_a_run_that_only_etcd_knows(tmp_path):
+    directory = shutil.copytree(REPOSITORY / "tests/samples/nodes-v1", tmp_path / "cluster")
+    with LoopbackCluster(directory, 4) as cluster:
+        for command in ("remove", "undrain"):
+            cluster.run_command("cluster", command, "local-1")
+        cluster.submit_run(*LONG_RUN)
+        cluster.stop_nodes()
+        for path in directory.glob("*/history.db"):
+            path.unlink()
+        for path in directory.glob("local-[023]/markers/*"):
+            path.rename(directory / "local-1/markers" / path.name)
+        shutil.copy(REPOSITORY / "tests/samples/nodes-v1/local-1/node.json", directory / "local-1")
+        cluster.start_nodes()
 
 
 @pytest.mark.parametrize("name", ["node.json", "metadata/members.json"])

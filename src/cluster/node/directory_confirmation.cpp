@@ -49,6 +49,16 @@ bool knows_any_run(NodeTransport& transport, const Endpoint& node, const Records
          std::ranges::any_of(transport.call_method(node, query, kRequestTimeout), is_known);
 }
 
+/// Whether a leader has stored the markers of all records in etcd again.
+bool has_leader_checked_runs(NodeTransport& transport, const Endpoint& node) {
+  try {
+    return !transport.call_method(node, ClusterStatusRequest(), kRequestTimeout)
+                .at("is_checking_copies");
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 void confirm_data_directory(const fs::path& data_directory, const std::string& node_name,
@@ -62,28 +72,32 @@ void confirm_data_directory(const fs::path& data_directory, const std::string& n
   if (records.empty()) return;
   TlsNodeTransport transport(create_tls_context(credentials_directory));
   for (std::vector<std::string> logged_names;; std::this_thread::sleep_for(kRetryInterval)) {
-    std::vector<std::string> unreachable_names;
+    std::vector<std::string> pending_names;
     for (const MemberAddress& node : cluster.nodes) {
       if (node.name == node_name) continue;
       try {
         transport.call_method(get_endpoint(node), DescribeNodeRequest{node.name},
                               kHeartbeatTimeout);
+        // One other node cannot elect a leader.
+        const bool is_answer_final =
+            cluster.nodes.size() <= 2 || has_leader_checked_runs(transport, get_endpoint(node));
         if (knows_any_run(transport, get_endpoint(node), records)) return;
+        if (!is_answer_final) pending_names.push_back(node.name);
       } catch (const Error&) {
-        unreachable_names.push_back(node.name);
+        pending_names.push_back(node.name);
       }
     }
-    if (unreachable_names.empty()) {
+    if (pending_names.empty()) {
       throw InputError(
           "{} belongs to another cluster, since no other node knows any of its runs; check --data "
           "and --cluster. {}",
           data_directory.string(), kAdvice);
     }
-    if (std::exchange(logged_names, unreachable_names) != unreachable_names) {
+    if (std::exchange(logged_names, pending_names) != pending_names) {
       spdlog::warn(
           "waiting for {} to confirm the runs in {}, which has no cluster id. {}, and restart the "
           "node",
-          fmt::join(unreachable_names, ", "), data_directory.string(), kAdvice);
+          fmt::join(pending_names, ", "), data_directory.string(), kAdvice);
     }
   }
 }

@@ -1,4 +1,5 @@
 #include "metadata/etcd_maintenance.h"
+#include "metadata/member_state.h"
 #include "unit/metadata/test_cluster.h"
 
 namespace orbitwarp {
@@ -57,7 +58,8 @@ TEST_F(EtcdStoreTest, ReadsAndDeletesByPrefix) {
 
   const Transaction deletion{.deleted_keys = {"run"}, .deleted_prefixes = {"run/", "z"}};
   ASSERT_EQ(store.commit_transaction(deletion).outcome, kCommitted);
-  EXPECT_THAT(store.get_range(""), ElementsAre(has_key(kLineageKey), has_key("run0")));
+  EXPECT_THAT(store.get_range(""),
+              ElementsAre(has_key(kLineageKey), has_key(kSurveyedNodesKey), has_key("run0")));
 }
 
 TEST_F(EtcdStoreTest, ReadsARangeOfSeveralPages) {

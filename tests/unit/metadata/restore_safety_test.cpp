@@ -238,7 +238,8 @@ TEST(TermFenceTest, FailedWriteIsAnErrorOnlyForStoring) {
 
 TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesHaveOneLease) {
   RestoreProposal proposal{.member_set = {.members = {{"a"}, {"b"}, {"c"}}}, .source_name = "c"};
-  proposal.stopped = {{"a", {.uptime_ms = 60'000}}, {"b", {}}, {"c", {.position = {1, {2, 9}}}}};
+  const MemberState lost{.uptime_ms = 60'000, .time_without_etcd_ms = 60'000};
+  proposal.stopped = {{"a", lost}, {"b", lost}, {"c", {.position = {1, {2, 9}}}}};
   proposal.reachable = proposal.stopped;
   const RestoreLease lease{61'000, {3, {{"key", "value"}}}};
   for (const char* name : {"d", "e", "f"}) {
@@ -247,6 +248,10 @@ TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesHaveOneLeas
   }
   EXPECT_EQ(find_restore_obstacle(proposal), "");
   EXPECT_EQ(find_applicable_lease(proposal), lease.content);
+  // With b, the intact member had a quorum after the lease had expired.
+  proposal.stopped["b"].time_without_etcd_ms = 1'000;
+  EXPECT_NE(find_restore_obstacle(proposal), "");
+  proposal.stopped["b"] = lost;
   proposal.unreachable_names = {"g"};
   EXPECT_NE(find_restore_obstacle(proposal), "");
   proposal.unreachable_names.clear();
