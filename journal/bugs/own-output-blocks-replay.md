@@ -8,6 +8,10 @@
 
 **Fix.** The demand falls by the greater of the two shares. The scheduler fences a started run once when it is blocked, whether by a suspension, a failure or a change of the leader.
 
+An independent model-run test of this fix found two more kinds. A recomputation demanded the whole estimate, and now demands the size of the saved output.
+A copy that a killed node had partly received stayed until the run ended, and is now removed when the restarted node first lists the run.
+As for any run, a machine needs twice its share, for its partner's copies.
+
 **Cost.** One write of the record per blocked run, and its log skips a generation.
 
-**Tests.** `ReadmissionTest`.
+**Tests.** `ReadmissionTest`, `test_restarted_node_removes_its_partial_copies`.

@@ -14,3 +14,4 @@ A `history.db` that cannot be opened still ends its node, with the file's name. 
 **Cost.** None.
 
 **Tests.** `test_node_starts_with_an_unreadable_marker`, `OneUnreadableLogIsReplaced`, `TwoUnreadableLogsAreKeptUntilOneIsReadable`.
+`TwoMembersRestartBesideAnInaccessibleDirectory` covers a second read that the first fix had missed.

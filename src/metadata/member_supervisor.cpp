@@ -148,13 +148,14 @@ void MemberSupervisor::run_session() {
   exported_revision_.reset();
   etcd_.limit_log_size();
   DataPosition position;
+  bool is_sole_voter = false;
   try {
     position = etcd_.read_position();
+    is_sole_voter = etcd_.is_sole_voter();
   } catch (const std::system_error& error) {
     spdlog::warn("metadata: cannot read etcd's log: {}", error.what());
     exchange_.update_state([](MemberState& state) { state.has_export_failed = true; });
   }
-  const bool is_sole_voter = etcd_.is_sole_voter();
   exchange_.update_state([&](MemberState& state) {
     state.phase = MemberPhase::kStopped;
     state.session = generate_nonce();

@@ -49,6 +49,20 @@ TEST_F(ReadmissionTest, EarlyOutputReducesTheDemand) {
   wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > committed_ns; });
 }
 
+TEST_F(ReadmissionTest, RecomputationNeedsSpaceOnlyForTheSavedOutput) {
+  const std::string id = submit_run({.process_count = 1, .disk_bytes = 1'000'000}, 100'000, 0);
+  wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > 0; });
+  cluster_.call_leader(CancelRunRequest{id});
+  wait_for_replication(cluster_);
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    std::erase_if(cluster_.get_machine(index).disk.objects[id],
+                  [](const auto& object) { return object.first.ends_with(".trace"); });
+  }
+  const ObjectInfo manifest = cluster_.get_record(id).manifest;
+  restart_with_free_space(100'000);
+  wait_until("the recomputation", [&] { return cluster_.get_record(id).manifest != manifest; });
+}
+
 TEST_F(ReadmissionTest, ReplayHoldsSpaceForAllItsRemainingOutput) {
   RunDemand demand{.process_count = 8, .machine_count = 8, .disk_bytes = 4'000'000};
   const std::string id = submit_run(demand, 100, 1);

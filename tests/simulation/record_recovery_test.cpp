@@ -78,8 +78,9 @@ TEST(RecordRecoveryTest, FollowerOfTwoNodesPrefersItsHistoryToAnOldMarker) {
   cluster.get_machine(0).disk = old_disk;
   cluster.start_node(0);
   for (int sample = 0; sample < 200; ++sample, sleep_for(50ms)) {
-    if (const auto status = cluster.query_status(1, id))
+    if (const auto status = cluster.query_status(1, id)) {
       ASSERT_EQ(status->committed_ns, reported_ns);
+    }
   }
 }
 

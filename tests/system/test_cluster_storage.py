@@ -70,6 +70,19 @@ def test_garbage_collection_keeps_partial_copies_until_the_run_has_ended(tmp_pat
         assert trace.exists()
 
 
+def test_restarted_node_removes_its_partial_copies(tmp_path):
+    with LoopbackCluster(tmp_path, 2) as cluster:
+        run_id = cluster.submit_run(*LONG_RUN)
+        cluster.wait_for_commit(run_id)
+        trace = cluster.list_copies(run_id, "00000000-*.trace")[-1]
+        partial_copy = trace.with_name(f"{trace.name}.1.tmp")
+        partial_copy.touch()
+        cluster.kill_nodes("local-1")
+        cluster.start_nodes()
+        wait_until(lambda: not partial_copy.exists())
+        assert trace.exists() and cluster.get_run_status(run_id)["state"] != "finished"
+
+
 def test_output_is_recomputed_when_both_copies_are_lost(tmp_path):
     with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
         run = SavedRun(cluster, tmp_path)

@@ -70,6 +70,10 @@ RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
     if (quarantine_.is_hidden(entry)) continue;
+    // Its writer ended with an earlier process of this node.
+    if (entry.path().extension() == ".tmp" && entry.last_write_time(ignored) < start_time_ &&
+        fs::remove(entry, ignored))
+      continue;
     inventory.object_sizes[entry.path().filename()] = entry.file_size(ignored);
   }
   if (const auto marker = markers_.find_marker(request.run_id))

@@ -56,6 +56,7 @@ class NodeStore {
 
   const std::filesystem::path data_directory_;
   FileDescriptor lock_;
+  const std::filesystem::file_time_type start_time_ = std::chrono::file_clock::now();
   std::atomic<std::uint64_t> version_;
   HistoryStore history_;
   MarkerStore markers_;

@@ -45,6 +45,18 @@ TEST_F(LogExportTest, OneUnreadableLogIsReplaced) {
   EXPECT_EQ(read_value(2, "key"), "value");
 }
 
+TEST_F(LogExportTest, TwoMembersRestartBesideAnInaccessibleDirectory) {
+  start_voters({0, 1, 2});
+  write_value(0, "key", "value");
+  stop_nodes({0, 1, 2});
+  const fs::path path = fs::directory_iterator(get_data_directory(2) / "etcd")->path() / "member";
+  fs::remove_all(path);
+  fs::create_symlink(path, path);
+  start_nodes({2});
+  start_voters({0, 1});
+  EXPECT_EQ(read_value(0, "key"), "value");
+}
+
 TEST_F(LogExportTest, TwoUnreadableLogsAreKeptUntilOneIsReadable) {
   start_voters({0, 1, 2});
   stop_nodes({0});

@@ -24,11 +24,12 @@ Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes) {
 
 /// Of the run's estimated output. Early traffic writes it faster than the simulated time passes.
 double get_remaining_share(const RunRecord& record) {
-  if (record.needs_recomputation) return 1;
   const double checkpoint_bytes = record.demand.checkpoint_bytes;
-  const double written_share =
-      (record.size_bytes.value_or(0) - checkpoint_bytes) /
+  const double output_bytes =
       std::max(record.demand.disk_bytes - kCheckpointsPerCopy * checkpoint_bytes, 1.0);
+  if (record.needs_recomputation)
+    return record.size_bytes ? std::min(*record.size_bytes / output_bytes, 1.0) : 1;
+  const double written_share = (record.size_bytes.value_or(0) - checkpoint_bytes) / output_bytes;
   return 1 - std::clamp(written_share,
                         static_cast<double>(record.committed_ns) / record.duration_ns, 1.0);
 }
