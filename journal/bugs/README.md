@@ -118,6 +118,7 @@ The README lists those that are still open.
 - [Runs were resized without end on nodes with unequal memory](endless-resizing-with-unequal-memory.md)
 - [An episode replaced the working directory](episode-replaces-working-directory.md)
 - [Different records of one version never merged](equal-record-versions.md)
+- [New terms of the memory estimate refused runs that fit](estimate-refuses-fitting-runs.md)
 - [A fenced writer still wrote `stats/`, and a fenced sweep continued](fenced-writer-continues.md)
 - [One cut link made a healthy run seem halted](follower-reports-false-halt.md)
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
@@ -164,3 +165,4 @@ The README lists those that are still open.
 - [A run without its inputs made `compare` fail](unsaved-inputs.md)
 - [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)
+- [Another program can take the space that `delete` frees](writer-takes-freed-space.md)

@@ -8,6 +8,8 @@
 
 **Fix.** A preempted run waits, however its generation ends. Any other displaced run avoids the nodes for which a greater priority waits.
 
+An independent model-run test showed that a new leader forgot this. The fence of the waiting run now records it as suspended.
+
 **Cost.** None.
 
 **Tests.** `VictimThatCrashesBeforeItsCheckpointWaitsForThePreemptor`, `DisplacedRunLeavesTheNodeOfAWaitingPreemptor`.

@@ -10,9 +10,9 @@ listed under values that they did not have.
 **Fix.** The value is parsed as `--set` parses it. The loader lists the overrides that a later one replaces, and a sweep refuses such a `--vary`.
 Run names are unchanged, so stored sweeps continue; repeating the command rewrites their `sweep.json`.
 
-A later `--vary` could also replace the only key in which two tables differ, so that equal runs were executed twice. A sweep now compares the effective
-settings of its variants. It exempts those that a stored sweep already has, and those with a key that has no effect.
+A later `--vary` could also replace the only key in which two tables differ, so that equal runs were executed twice. Refusing equal variants was tried
+and undone: an independent model-run test showed a grid of 0.3.0 with one duplicate cell, from which no value can be removed. The comparison leaves a duplicate out and says so.
 
-**Cost.** A new sweep with two equal variants is refused.
+**Cost.** None.
 
 **Tests.** `test_option_values.py`.

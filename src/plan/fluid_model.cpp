@@ -118,6 +118,7 @@ class IntervalSolver {
     double rate_pps = rates.sent_pps;
     double event_rate = 0;
     double delay_s = 0;
+    double packet_count = 0;
     for (const std::uint32_t index : path) {
       Transmitter& transmitter = transmitters_[index];
       transmitter.offered_pps += rate_pps;
@@ -126,10 +127,17 @@ class IntervalSolver {
           transmitter.intact_share * std::max(transmitter.accepted_share, min_accepted_share);
       event_rate += rate_pps;
       delay_s += transmitter.delay_s;
-      propagating_packet_count_ += rate_pps * transmitter.delay_s;
+      packet_count += rate_pps * transmitter.delay_s;
     }
     rates.reply_pps = flow.is_routed ? static_cast<float>(rate_pps) * flow.reply_share : 0;
-    propagating_packet_count_ += rates.reply_pps * delay_s;
+    packet_count += rates.reply_pps * delay_s;
+    if (flow.is_tcp && delay_s > 0) {
+      // The window starts with 10 segments, and at most doubles in each round trip.
+      const double round_count = (interval_.end_ns - flow.start_ns) / (2e9 * delay_s);
+      packet_count =
+          std::min(packet_count, std::ldexp(10.0, static_cast<int>(std::min(round_count, 60.0))));
+    }
+    propagating_packet_count_ += packet_count;
     return event_rate + rates.reply_pps * static_cast<double>(path.size());
   }
 

@@ -127,7 +127,8 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   double statistics_bytes = 600.0 * scenario.get_epoch_count();
   for (const TrafficTable& table : scenario.traffic) {
     flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
-    statistics_bytes += 2 * estimate_histogram_bytes(table);
+    statistics_bytes +=
+        (2 + std::min(table.flow_count / 4.0, 2.0)) * estimate_histogram_bytes(table);
   }
   // The first term includes the packets in propagation if hops take a few milliseconds.
   const double event_bytes =
@@ -204,9 +205,10 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
   estimate.process_memory_bytes = 4'000'000;
   for (const TrafficTable& table : scenario.traffic) {
-    // A worker has the histograms of a table only if one of its flows ends there.
+    // A worker has the histograms of a table only if one of its flows ends there. This share is for
+    // hundreds of workers; the machine's memory has the first copies.
     estimate.process_memory_bytes +=
-        convert_to_bytes(estimate_histogram_bytes(table) * std::min(table.flow_count / 8.0, 1.0));
+        convert_to_bytes(estimate_histogram_bytes(table) * std::min(table.flow_count / 256.0, 1.0));
   }
   // A TCP packet has a second row for its header, in a buffer that is flushed sooner.
   constexpr double kMaxHeaderRowsPerEpoch = 300e3;

@@ -31,8 +31,15 @@ TEST(PreemptionTest, VictimThatCrashesBeforeItsCheckpointWaitsForThePreemptor) {
   sleep_for(10s);
   EXPECT_EQ(cluster.get_status(victim_id).suspensions, 0U);
   EXPECT_EQ(cluster.get_status(victim_id).cores, 0);
+  for (std::size_t index = 0; index < kNodeCount; ++index) cluster.crash_node(index);
+  for (std::size_t index = 0; index < kNodeCount; ++index) cluster.start_node(index);
+  wait_until("the preemptor replays", [&] { return cluster.get_status(preemptor_id).cores > 0; });
+  sleep_for(5s);
+  EXPECT_EQ(cluster.get_status(victim_id).cores, 0);
   EXPECT_EQ(wait_for_end(cluster, preemptor_id).state, RunState::kFinished);
   wait_until("the victim replays", [&] { return cluster.get_status(victim_id).cores > 0; });
+  sleep_for(5s);
+  EXPECT_EQ(cluster.get_status(victim_id).restarts, 1U);
 }
 
 }  // namespace

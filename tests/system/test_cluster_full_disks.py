@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from loopback_cluster import LONG_RUN, SHORT_RUN, LoopbackCluster
@@ -76,9 +77,10 @@ def test_commands_work_after_another_program_has_filled_all_disks(tmp_path, node
         wait_until(lambda: not cluster.list_copies("*"))
 
 
-def test_commit_completes_if_its_markers_find_no_free_space(tmp_path):
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_commit_completes_if_its_markers_find_no_free_space(tmp_path, node_count):
     node_command = ["env", f"ORBITWARP_FAILPOINTS={tmp_path}", FAILPOINT_PROGRAM]
-    with SmallDiskCluster(tmp_path / "cluster", [400] * 3, node_command) as cluster:
+    with SmallDiskCluster(tmp_path / "cluster", [400] * node_count, node_command) as cluster:
         run_id = cluster.submit_run(*LONG_RUN)
         cluster.wait_for_commit(run_id)
         (tmp_path / "before_markers").touch()
@@ -92,9 +94,9 @@ def test_commit_completes_if_its_markers_find_no_free_space(tmp_path):
 
         def exhaust_ballast():
             # As with a quota, the ballast then gives no space.
-            paths = [cluster.get_disk(index) / "metadata/ballast" for index in range(3)]
+            paths = [cluster.get_disk(index) / "metadata/ballast" for index in range(node_count)]
             is_exhausted = not any(path.stat().st_size for path in paths)
-            for index in range(3):
+            for index in range(node_count):
                 cluster.fill_disk(index)
             return is_exhausted
 
@@ -103,6 +105,25 @@ def test_commit_completes_if_its_markers_find_no_free_space(tmp_path):
         (tmp_path / "before_markers").unlink()
         statuses = json.loads(cluster.run_command("status", "--json").stdout)
         assert [status["id"] for status in statuses] == [run_id]
+        cluster.run_command("delete", run_id)
+        wait_until(lambda: not cluster.list_copies(run_id))
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(
+    reason="a program that keeps writing to a full disk can take the space that `delete` frees",
+    raises=AssertionError,
+)
+def test_delete_works_while_another_program_takes_all_freed_space(tmp_path):
+    with SmallDiskCluster(tmp_path, [400, 100]) as cluster, ThreadPoolExecutor() as pool:
+        run_ids = [cluster.submit_run(*SHORT_RUN, "--wait") for _ in range(8)]
+        ballast = cluster.get_disk(1) / "metadata/ballast"
+        while ballast.stat().st_size:
+            cluster.fill_disk(1)
+        deletion = pool.submit(cluster.run_command, "delete", *run_ids)
+        while not deletion.done():
+            cluster.fill_disk(1)
+        deletion.result()
 
 
 def test_run_log_is_bounded(tmp_path):

@@ -45,11 +45,3 @@ def test_variation_that_an_alias_replaces_is_refused(tmp_path, later_variation):
     result = run_orbitwarp(*command, *variations, expected_status=2)
     assert "--vary traffic.0.rate_pps: a later --vary replaces" in result.stderr
     run_orbitwarp(*command, "--set=traffic.0.rate_pps=1", variations[1])
-
-
-def test_tables_that_a_later_variation_makes_equal_are_refused(tmp_path):
-    command = ["sweep", SMALL_SCENARIO, "--set=duration_s=1", "--output", tmp_path / "sweep"]
-    command.append("--vary=lasers={rate_mbps=10},{rate_mbps=20}")
-    result = run_orbitwarp(*command, "--vary=lasers.rate_mbps=30,40", expected_status=2)
-    assert "(lasers={rate_mbps=20}, lasers.rate_mbps=30) have equal settings" in result.stderr
-    run_orbitwarp(*command, "--vary=lasers.queue_bytes=20000,30000")

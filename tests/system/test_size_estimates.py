@@ -102,3 +102,28 @@ def test_estimate_covers_what_a_run_without_packet_rows_keeps(setting, key, min_
     ]
     before, after = (read_estimate(format_arguments(*settings, *last)) for last in ([], [setting]))
     assert after[key] - before[key] >= min_growth_bytes
+
+
+def test_memory_estimate_counts_a_table_only_on_the_workers_of_its_flows():
+    few, many = (
+        read_estimate([*format_arguments(format_tables("flows=8, rate_pps=1", 1000)), option])
+        for option in ("--processes=1", "--processes=200")
+    )
+    # Each of the 16 ends of a table's flows needs under 150 kB, and each process 4 MB.
+    assert many["memory_bytes"] - few["memory_bytes"] < 1000 * 16 * 150_000 + 200 * 4_000_000
+
+
+def test_memory_estimate_limits_a_window_by_slow_start():
+    settings = [
+        "duration_s=20",
+        format_tables("flows=1, protocol='tcp'"),
+        "output={packet_sample=0, hop_sample=0, series_flows=0}",
+        "lasers.rate_mbps=1e5",
+        "terminals.uplink_mbps=1e5",
+        "terminals.downlink_mbps=1e5",
+    ]
+    near, far = (
+        read_estimate(format_arguments(*settings, f"terminals.access_delay_ms={delay_ms}"))
+        for delay_ms in (0, 1000)
+    )
+    assert far["memory_bytes"] <= near["memory_bytes"]

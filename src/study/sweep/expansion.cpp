@@ -13,7 +13,6 @@
 #include "scenario/text.h"
 #include "storage/object_file.h"
 #include "study/sweep/handover_cost.h"
-#include "study/variant_settings.h"
 
 namespace orbitwarp {
 namespace {
@@ -25,8 +24,6 @@ struct SweepVariant {
   /// `KEY=VALUE`, in the order of the `--vary` arguments.
   std::vector<std::string> assignments;
   Settings settings;
-  /// Of all keys that the loader reads.
-  Settings effective_settings;
   /// The values, as part of a file name.
   std::string label;
   /// The saved plan has a run of this variant.
@@ -123,22 +120,6 @@ void check_variations_effective(const SweepRequest& request, const LoadedScenari
   }
 }
 
-void check_variants_distinct(const std::vector<SweepVariant>& variants) {
-  const auto is_no_effect_warning = [](const std::string& warning) {
-    return warning.find(kNoEffectText) != std::string::npos;
-  };
-  std::map<Settings, const SweepVariant*> variant_by_settings;
-  for (const SweepVariant& variant : variants) {
-    // A varied key may have an effect only in other variants.
-    if (std::ranges::any_of(variant.warnings, is_no_effect_warning)) continue;
-    const auto [entry, is_new] = variant_by_settings.emplace(variant.effective_settings, &variant);
-    if (is_new || variant.is_saved) continue;
-    throw InputError("--vary: the variants ({}) and ({}) have equal settings",
-                     fmt::join(entry->second->assignments, ", "),
-                     fmt::join(variant.assignments, ", "));
-  }
-}
-
 std::string compute_fingerprint(const InputBundle& bundle) {
   // The prefix is part of the stored format.
   std::string checksums = "1";
@@ -207,9 +188,6 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
     const LoadedScenario loaded =
         load_validated_scenario(request, list_overrides(request, variants[index]));
     check_variations_effective(request, loaded);
-    variants[index].effective_settings = list_variant_settings(loaded);
-    // This adds the name, the seed and a policy's keys.
-    variants[index].effective_settings.insert(loaded.settings.begin(), loaded.settings.end());
     variants[index].first_seed = loaded.scenario.seed;
     const std::string run_name = format_run_name(variants[index], index, loaded.scenario.seed);
     variants[index].is_saved = std::ranges::count(saved_plan.runs, run_name, &SweepRun::name) > 0;
@@ -222,7 +200,6 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
     }
     variants[index].handover_choices = list_handover_choices(loaded);
   });
-  check_variants_distinct(variants);
   std::vector<HandoverChoice> handover_choices;
   std::vector<HandoverChoice> saved_choices;
   for (const SweepVariant& variant : variants) {

@@ -193,19 +193,21 @@ TEST_F(HistoryStoreTest, ScrubFindsEachCorruptPageAndOnlyTouchedRecordsAreLost) 
   for (std::size_t offset = 0; offset < original.size(); offset += kDatabasePageBytes) {
     for (const int offset_in_page : {0, 4, 9, kDatabasePageBytes / 2, kDatabasePageBytes - 1}) {
       Bytes content = original;
-      // A single bit would be repaired.
-      content[offset + offset_in_page] ^= 3;
-      write_file_durably(path_, content);
-      store_.emplace(path_);
-      scrub_file();
-      ASSERT_EQ(store_->get_batch_number(), 0U) << offset;
-      const std::set<std::string> ids = salvage_ids();
-      EXPECT_GE(ids.size(), 12U) << offset;
-      complete_count += offset_in_page == kDatabasePageBytes - 1 && ids.size() == 13;
+      // The first flipped bit is repaired, but not together with the second.
+      for (const char bit_mask : {1, 2}) {
+        content[offset + offset_in_page] ^= bit_mask;
+        write_file_durably(path_, content);
+        store_.emplace(path_);
+        scrub_file();
+        ASSERT_EQ(store_->get_batch_number(), 0U) << offset;
+        const std::set<std::string> ids = salvage_ids();
+        EXPECT_GE(ids.size(), 12U) << offset;
+        complete_count += offset_in_page == kDatabasePageBytes - 1 && ids.size() == 13;
+      }
     }
   }
   // The last byte of a page belongs to no record.
-  EXPECT_EQ(complete_count, original.size() / kDatabasePageBytes);
+  EXPECT_EQ(complete_count, 2 * original.size() / kDatabasePageBytes);
 }
 
 TEST_F(HistoryStoreTest, SalvageRepairsOneFlippedBitInEachPage) {

@@ -288,12 +288,17 @@ void Scheduler::fence_blocked_run() {
     return !run.is_fenced && !run.waiting_reason.empty() && run.next_layout.empty();
   });
   if (blocked == runs_.end()) return;
-  blocked->second.is_fenced = true;
+  const bool is_preempted = blocked->second.is_preempted;
   const std::string id = blocked->first;
   lock.unlock();
-  leader_.runs.update_record(id, [](RunRecord& record) {
-    if (record.needs_execution() && record.generation > 0) ++record.generation;
+  leader_.runs.update_record(id, [&](RunRecord& record) {
+    if (!record.needs_execution() || record.generation == 0) return;
+    ++record.generation;
+    // A later leader must not let it share cores. Its failure still counts as a restart.
+    if (is_preempted && !std::exchange(record.is_suspended, true)) ++record.restarts;
   });
+  lock.lock();
+  runs_.at(id).is_fenced = true;
 }
 
 bool Scheduler::has_coordinator(const std::string& run_id) const {

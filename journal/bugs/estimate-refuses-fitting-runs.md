@@ -1,0 +1,13 @@
+# New terms of the memory estimate refused runs that fit
+
+**Found by** an independent model-run test of the fixed estimates.
+
+**Symptom.** 1,000 tables on 256 processes were estimated at 37,922 MiB and used at most 4,655. One TCP flow of 1 Tbit/s and 600 ms was estimated at 40,664 MiB and used 178.
+
+**Cause.** Every process was charged for the histograms of each table with eight flows, and TCP for a full window from its start.
+
+**Fix.** A process is charged for a table in proportion to its flows, up to 256. A window at most doubles per round trip.
+
+**Cost.** On a few processes, the estimate for many tables is lower than before. It was not fitted again.
+
+**Tests.** `test_memory_estimate_counts_a_table_only_on_the_workers_of_its_flows`, `test_memory_estimate_limits_a_window_by_slow_start`.
