@@ -8,6 +8,7 @@
 
 **Fix.** A process is charged for a table in proportion to its flows, up to 256. A window at most doubles per round trip.
 
-**Cost.** On a few processes, the estimate for many tables is lower than before. It was not fitted again.
+**Cost.** On a few processes, the estimate for many tables is too low: 572 MiB against a measured 1,518, for 1,000 tables of 16 flows on 16 processes.
+The right term is not linear in the process count, as the stored demand is. `test_memory_estimate_covers_many_tables_on_a_few_processes` is expected to fail.
 
 **Tests.** `test_memory_estimate_counts_a_table_only_on_the_workers_of_its_flows`, `test_memory_estimate_limits_a_window_by_slow_start`.
