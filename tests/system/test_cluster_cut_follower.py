@@ -1,15 +1,11 @@
-"""A follower without a route to the leader. As a program, this file prints a run's statuses."""
+"""A follower without a route to the leader."""
 
-import json
-import os
-import subprocess
-import sys
 import time
-from pathlib import Path
 
 import pytest
-from isolated_cluster import IsolatedCluster, enter_namespaces, run_tool, wait_until
+from isolated_cluster import IsolatedCluster, run_tool, wait_until
 from loopback_cluster import LONG_RUN
+from namespace_call import call_in_namespaces
 from program import PROGRAM
 
 
@@ -36,14 +32,7 @@ def query_statuses(directory):
 
 @pytest.mark.release_only
 def test_status_comes_from_the_leader_if_the_client_reaches_it(tmp_path):
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-    output = subprocess.check_output([sys.executable, __file__, tmp_path], env=environment)
-    answers = json.loads(output)
+    answers = call_in_namespaces(query_statuses, tmp_path)
     assert any(status["coordinator"] for status, _ in answers)
     # A leader that has not answered through any node for a second is rightly reported as silent.
     assert all(status["coordinator"] or duration_s >= 1 for status, duration_s in answers)
-
-
-if __name__ == "__main__":
-    enter_namespaces()
-    print(json.dumps(query_statuses(Path(sys.argv[1]))))

@@ -1,21 +1,26 @@
-"""Three nodes whose links have a limited rate. As a program, this file prints one measurement."""
+"""Three nodes whose links have a limited rate."""
 
 import json
-import os
 import subprocess
-import sys
-from pathlib import Path
 
 import pytest
-from isolated_cluster import IsolatedCluster, enter_namespaces, run_tool, wait_until
+from isolated_cluster import IsolatedCluster, run_tool, wait_until
+from namespace_call import call_in_namespaces
 from program import PROGRAM, SCENARIOS
 
 pytestmark = pytest.mark.release_only
 RUN_ARGUMENTS = [SCENARIOS / "small.toml", "--set=output.hop_sample=1", "--processes=1"]
 
 
-def measure_traffic_ratio(cluster):
+def start_cluster(directory):
+    cluster = IsolatedCluster(PROGRAM, directory, node_count=3)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def measure_traffic_ratio(directory):
     """Returns the bytes that the busiest node sends per byte of output."""
+    cluster = start_cluster(directory)
     for node in cluster.nodes.values():
         rate_limit = "tbf rate 10mbit burst 32kb latency 50ms"
         run_tool(f"{node.enter_network} tc qdisc add dev eth0 root {rate_limit}")
@@ -29,8 +34,9 @@ def measure_traffic_ratio(cluster):
     return max(map(get_sent_bytes, cluster.nodes.values())) / size_bytes
 
 
-def count_third_node_traces(cluster):
+def count_third_node_traces(directory):
     """Limits only the traffic from a run's node to its partner, which still answers the leader."""
+    cluster = start_cluster(directory)
     nodes = list(cluster.nodes.values())
     partners = dict(zip(nodes, [nodes[1], nodes[0], nodes[0]]))
     for node, partner in partners.items():
@@ -49,22 +55,9 @@ def count_third_node_traces(cluster):
     return sum(path.suffix == ".trace" for path in third_node.list_objects())
 
 
-def run_measurement(measure, directory):
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-    command = [sys.executable, __file__, measure.__name__, directory]
-    return float(subprocess.check_output(command, env=environment))
-
-
 def test_output_is_sent_once_on_a_saturated_link(tmp_path):
-    assert run_measurement(measure_traffic_ratio, tmp_path) < 1.25
+    assert call_in_namespaces(measure_traffic_ratio, tmp_path) < 1.25
 
 
 def test_copies_avoid_a_slow_link_to_the_partner(tmp_path):
-    assert run_measurement(count_third_node_traces, tmp_path) > 0
-
-
-if __name__ == "__main__":
-    enter_namespaces()
-    isolated_cluster = IsolatedCluster(PROGRAM, Path(sys.argv[2]), node_count=3)
-    isolated_cluster.wait_until_healthy()
-    print(globals()[sys.argv[1]](isolated_cluster))
+    assert call_in_namespaces(count_third_node_traces, tmp_path) > 0
