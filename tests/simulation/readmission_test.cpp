@@ -29,6 +29,20 @@ class ReadmissionTest : public EightNodeFixture {
     });
   }
 
+  /// Returns the record of a cancelled run whose traces no node has.
+  RunRecord lose_traces(std::uint64_t estimated_bytes) {
+    const std::string id =
+        submit_run({.process_count = 1, .disk_bytes = estimated_bytes}, 100'000, 0);
+    wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > 0; });
+    cluster_.call_leader(CancelRunRequest{id});
+    wait_for_replication(cluster_);
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      std::erase_if(cluster_.get_machine(index).disk.objects[id],
+                    [](const auto& object) { return object.first.ends_with(".trace"); });
+    }
+    return cluster_.get_record(id);
+  }
+
   std::size_t count_uncommitted_traces(const std::string& id) {
     std::size_t count = 0;
     for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
@@ -44,23 +58,24 @@ TEST_F(ReadmissionTest, EarlyOutputReducesTheDemand) {
   constexpr std::uint64_t kOutputBytes = 1000;
   const std::string id = submit_run({.process_count = 1, .disk_bytes = kOutputBytes}, 100'000, 0);
   wait_until("some output", [&] { return cluster_.get_status(id).size_bytes > kOutputBytes / 10; });
-  restart_with_free_space(2 * kOutputBytes - *cluster_.get_record(id).size_bytes);
+  restart_with_free_space(kOutputBytes - *cluster_.get_record(id).size_bytes / 2);
   const TimeNs committed_ns = cluster_.get_status(id).committed_ns;
   wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > committed_ns; });
 }
 
 TEST_F(ReadmissionTest, RecomputationNeedsSpaceOnlyForTheSavedOutput) {
-  const std::string id = submit_run({.process_count = 1, .disk_bytes = 1'000'000}, 100'000, 0);
-  wait_until("a commit", [&] { return cluster_.get_status(id).committed_ns > 0; });
-  cluster_.call_leader(CancelRunRequest{id});
-  wait_for_replication(cluster_);
-  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
-    std::erase_if(cluster_.get_machine(index).disk.objects[id],
-                  [](const auto& object) { return object.first.ends_with(".trace"); });
-  }
-  const ObjectInfo manifest = cluster_.get_record(id).manifest;
-  restart_with_free_space(100'000);
-  wait_until("the recomputation", [&] { return cluster_.get_record(id).manifest != manifest; });
+  const RunRecord record = lose_traces(1'000'000);
+  restart_with_free_space(*record.size_bytes);
+  wait_until("the recomputation",
+             [&] { return cluster_.get_record(record.id).manifest != record.manifest; });
+}
+
+TEST_F(ReadmissionTest, RecomputationWaitsForTheSpaceOfOutputThatExceedsItsEstimate) {
+  const RunRecord record = lose_traces(1);
+  restart_with_free_space(*record.size_bytes / 2);
+  wait_until("the run waits", [&] {
+    return cluster_.get_status(record.id).reason.find("MiB of disk") != std::string::npos;
+  });
 }
 
 TEST_F(ReadmissionTest, ReplayHoldsSpaceForAllItsRemainingOutput) {

@@ -8,11 +8,14 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-NodeResources create_nodes(int node_count, std::int64_t slots) {
+NodeResources create_nodes(std::size_t node_count, std::int64_t slots) {
   NodeResources nodes;
-  for (int index = 0; index < node_count; ++index) {
-    nodes[std::to_string(index)] = {
-        .slots = slots, .cores = 8, .memory_bytes = 1 << 30, .disk_bytes = 1 << 30};
+  for (std::size_t index = 0; index < node_count; ++index) {
+    nodes[std::to_string(index)] = {.slots = slots,
+                                    .cores = 8,
+                                    .memory_bytes = 1 << 30,
+                                    .disk_bytes = 1 << 30,
+                                    .node_index = index};
   }
   return nodes;
 }
@@ -68,7 +71,38 @@ TEST(AdmissionTest, OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode) {
   NodeResources free = nodes;
   acquire_layout(free, layout);
   EXPECT_THAT(choose_layout(demand, nodes, free).reason,
-              HasSubstr("needs 100 MiB of disk but has 60 free on other nodes"));
+              HasSubstr("40 MiB of disk short for the second copy"));
+}
+
+TEST(AdmissionTest, RunOnOneMachineNeedsOneCopyAndItsUncommittedCheckpointsThere) {
+  const NodeResources nodes = create_nodes(2, 8);
+  RunDemand demand{.process_count = 1, .disk_bytes = 1000 << 20};
+  EXPECT_EQ(choose_layout(demand, nodes, nodes).reason, "");
+  demand.checkpoint_bytes = 10 << 20;
+  EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("needs 1040 MiB of disk"));
+}
+
+TEST(AdmissionTest, RunAndTheCopiesFromItsPartnerDoNotTakeTheSameSpace) {
+  NodeResources nodes = create_nodes(3, 1);
+  nodes["0"].disk_bytes = nodes["2"].disk_bytes = 100LL << 30;
+  const RunDemand large{.process_count = 1, .disk_bytes = 900 << 20, .avoided_nodes = {"1", "2"}};
+  const RunDemand small{.process_count = 1, .disk_bytes = 200 << 20, .avoided_nodes = {"0", "2"}};
+  for (const auto& [first, second] : {std::pair(large, small), {small, large}}) {
+    NodeResources free = nodes;
+    acquire_layout(free, choose_layout(first, nodes, nodes).layout);
+    EXPECT_THAT(choose_layout(second, nodes, free).reason, HasSubstr("76 MiB of disk short"));
+  }
+}
+
+TEST(AdmissionTest, CopiesOfOnePairLeaveTheSpaceOfAnother) {
+  const NodeResources nodes = create_nodes(4, 1);
+  NodeResources free = nodes;
+  for (std::size_t count = 0; count < nodes.size(); ++count) {
+    const Admission admission =
+        choose_layout({.process_count = 1, .disk_bytes = 512 << 20}, nodes, free);
+    EXPECT_EQ(admission.reason, "");
+    acquire_layout(free, admission.layout);
+  }
 }
 
 TEST(AdmissionTest, NodeWithLessMemoryTakesTheMachineWithFewerProcesses) {

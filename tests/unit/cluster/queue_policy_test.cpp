@@ -129,9 +129,10 @@ class SimulatedQueue {
 
 TEST(QueuePolicyTest, WaitingRunLeavesANodeThatHasLostItsRoom) {
   const NodeResources capacities = {{"a", {.slots = 8, .cores = 8, .disk_bytes = 10}},
-                                    {"b", {.slots = 8, .cores = 8, .disk_bytes = 100}}};
+                                    {"b", {.slots = 8, .cores = 8, .disk_bytes = 100}},
+                                    {"c", {.slots = 1, .cores = 1, .disk_bytes = 100}}};
   const std::vector<QueueEntry> queue = {
-      {.demand = {.process_count = 8, .disk_bytes = 10},
+      {.demand = {.process_count = 8, .disk_bytes = 20},
        .next_layout = {{"a", {.slots = 8, .cores = 8, .disk_bytes = 20}}}}};
   EXPECT_TRUE(schedule_runs(queue, capacities).at(0).layout.contains("b"));
 }
@@ -164,19 +165,37 @@ TEST(QueuePolicyTest, PreemptorTakesAnIdleNodeBeforeLaterAndUnfitRunsOfItsPriori
 }
 
 TEST(QueuePolicyTest, PreemptorTakesNoIdleNodeWithoutRoomForTheSecondCopy) {
-  const Resources machine{.slots = 8, .cores = 8, .disk_bytes = 80};
+  const Resources machine{.slots = 8, .cores = 8, .disk_bytes = 40, .copy_bytes = 40};
   const RunDemand demand{.process_count = 8, .disk_bytes = 40};
   for (const std::int64_t other_disk_bytes : {0, 100}) {
     const std::vector<QueueEntry> queue = {
-        {.demand = demand, .layout = {{"a", machine}}, .is_suspending = true, .elapsed_s = 100},
+        {.demand = demand,
+         .layout = {{"a", {.slots = 8, .cores = 8}}},
+         .is_suspending = true,
+         .elapsed_s = 100},
         {.demand = demand, .layout = {{"b", machine}}, .elapsed_s = 100},
         {.demand = demand, .priority = 1, .next_layout = {{"a", machine}}}};
     const NodeResources capacities = {
-        {"a", {.slots = 8, .cores = 8, .disk_bytes = 100}},
+        {"a", {.slots = 8, .cores = 8, .disk_bytes = 60}},
         {"b", {.slots = 16, .cores = 16, .disk_bytes = 1000}},
         {"c", {.slots = 1, .cores = 1, .disk_bytes = other_disk_bytes}}};
     EXPECT_EQ(schedule_runs(queue, capacities)[2].layout.contains("b"), other_disk_bytes > 0);
   }
+}
+
+TEST(QueuePolicyTest, LaterRunLeavesTheSpaceForTheCopiesOfABlockedOne) {
+  const NodeResources capacities = {
+      {"a", {.slots = 8, .cores = 8, .disk_bytes = 100, .node_index = 0}},
+      {"b", {.slots = 8, .cores = 8, .disk_bytes = 50, .node_index = 1}},
+      {"c", {.slots = 1, .cores = 1, .disk_bytes = 1000, .node_index = 2}}};
+  const RunDemand small{.process_count = 2, .machine_count = 1, .disk_bytes = 1};
+  const std::vector<QueueEntry> queue = {
+      {.demand = small, .layout = {{"b", get_machine_resources(small, 1, 2, 2)}}},
+      {.demand = {.process_count = 8, .disk_bytes = 80}},
+      {.demand = small}};
+  const std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
+  EXPECT_TRUE(decisions[1].reason.ends_with("for the second copy"));
+  EXPECT_TRUE(decisions[2].layout.empty());
 }
 
 TEST(QueuePolicyTest, BacklogIsPackedEvenlyAlthoughItArrivesGradually) {

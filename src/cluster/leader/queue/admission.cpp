@@ -11,6 +11,9 @@ namespace {
 /// The size of a checkpoint and its statistics: see journal/fair-queue.md.
 constexpr double kStateBytesPerFlow = 45;
 constexpr double kStateBytesPerEventRate = 0.08;
+/// RunDemand::disk_bytes has the mean number of checkpoints on a machine and on its partner. The
+/// only machine of a run holds this many more.
+constexpr std::uint64_t kExcessCheckpointCount = 4;
 
 void add_layout(NodeResources& free, const NodeResources& layout, std::int64_t factor) {
   for (const auto& [name, held] : layout) {
@@ -18,6 +21,7 @@ void add_layout(NodeResources& free, const NodeResources& layout, std::int64_t f
     if (node == free.end()) continue;
     for (const auto member : kResourceAmounts) node->second.*member += factor * held.*member;
     node->second.requested_cores -= factor * held.requested_cores;
+    node->second.copy_bytes -= factor * held.copy_bytes;
   }
 }
 
@@ -46,23 +50,55 @@ std::string describe_exclusion(const RunDemand& demand, std::size_t machine_coun
   return machine_count > 1 && capacity.has_cut_link ? "cannot reach another node" : "";
 }
 
-/// Empty if the other nodes can take the second copies of all runs on the node `name`, and that of
-/// `demand`. Each commit may choose another of them.
-std::string describe_copy_shortage(const RunDemand& demand, const std::string& name,
-                                   const NodeResources& capacities, const NodeResources& free) {
-  if (free.size() == 1) return "";
-  Resources others;
-  for (const auto& [other_name, other_free] : free) {
-    const std::int64_t capacity_bytes = capacities.at(other_name).disk_bytes;
-    // Half of what the runs of a node hold is for their second copies.
-    const std::int64_t copy_bytes = (capacity_bytes - other_free.disk_bytes) / 2;
-    others.disk_bytes +=
-        other_name == name ? -copy_bytes : std::max<std::int64_t>(capacity_bytes - copy_bytes, 0);
+/// The bytes that the runs which leave `free` will be unable to write. As with
+/// NodeDirectory::rank_copy_targets, the copies of a node fill its partner and then the following
+/// nodes, even if the runs there need that space.
+std::int64_t compute_disk_deficit(const NodeResources& capacities, const NodeResources& free) {
+  struct Disk {
+    std::size_t node_index = 0;
+    std::int64_t free_bytes = 0;
+    std::int64_t held_bytes = 0;
+    std::int64_t copy_bytes = 0;
+  };
+  std::vector<Disk> disks;
+  for (const auto& [name, node_free] : free) {
+    const Resources& capacity = capacities.at(name);
+    disks.push_back({capacity.node_index, std::max<std::int64_t>(capacity.disk_bytes, 0),
+                     capacity.disk_bytes - node_free.disk_bytes, node_free.copy_bytes});
   }
-  const std::string shortage =
-      describe_shortage({.disk_bytes = static_cast<std::int64_t>(demand.disk_bytes)}, others);
-  return shortage.empty() ? ""
-                          : fmt::format("{} {} on other nodes for the second copy", name, shortage);
+  for (Disk& source : disks) {
+    const std::size_t first_index =
+        std::ranges::lower_bound(disks, source.node_index / 2 * 2, {}, &Disk::node_index) -
+        disks.begin();
+    for (std::size_t offset = 0; offset < disks.size() && source.copy_bytes > 0; ++offset) {
+      Disk& target = disks[(first_index + offset) % disks.size()];
+      if (&target == &source) continue;
+      const std::int64_t copied_bytes = std::min(source.copy_bytes, target.free_bytes);
+      source.copy_bytes -= copied_bytes;
+      target.free_bytes -= copied_bytes;
+    }
+  }
+  std::int64_t deficit_bytes = 0;
+  for (const Disk& disk : disks)
+    deficit_bytes += disk.copy_bytes + std::max<std::int64_t>(disk.held_bytes - disk.free_bytes, 0);
+  return deficit_bytes;
+}
+
+/// Empty unless adding `layout` leaves some run less room for its output or its second copies.
+std::string describe_copy_shortage(const NodeResources& layout, const NodeResources& capacities,
+                                   const NodeResources& free) {
+  std::int64_t total_bytes = 0;
+  for (const auto& [name, machine] : layout) total_bytes += machine.disk_bytes + machine.copy_bytes;
+  for (const auto& [name, node_free] : free) total_bytes += node_free.copy_bytes;
+  const auto takes_all = [&](const auto& node) { return node.second.disk_bytes >= total_bytes; };
+  if (free.size() == 1 || std::ranges::all_of(free, takes_all)) return "";
+  NodeResources remaining = free;
+  acquire_layout(remaining, layout);
+  const std::int64_t missing_bytes =
+      compute_disk_deficit(capacities, remaining) - compute_disk_deficit(capacities, free);
+  if (missing_bytes <= 0) return "";
+  return fmt::format("would leave the cluster {} MiB of disk short for the second copy",
+                     ((missing_bytes - 1) >> 20) + 1);
 }
 
 Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
@@ -90,10 +126,13 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
       shortage = fmt::format("{} {}", name, node_shortage);
       continue;
     }
-    // Several machines have room for each other's copies.
-    if (machine_count == 1) copy_shortage = describe_copy_shortage(demand, name, capacities, free);
-    if (!copy_shortage.empty()) continue;
     layout[name] = needed;
+    node_shortage = describe_copy_shortage(layout, capacities, free);
+    if (!node_shortage.empty()) {
+      copy_shortage = fmt::format("{} {}", name, node_shortage);
+      layout.erase(name);
+      continue;
+    }
     if (layout.size() == machine_count) return {layout};
     // The remaining machines have one process fewer, so they may fit the skipped nodes.
     if (layout.size() == demand.process_count.value_or(0) % machine_count)
@@ -187,13 +226,18 @@ Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count
 
 Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_count,
                                 std::int64_t process_count, std::int64_t core_count) {
-  // A node holds its own output, and as much again for its partner.
+  const auto share_bytes = static_cast<std::int64_t>(demand.disk_bytes / machine_count);
+  const std::int64_t excess_bytes =
+      machine_count > 1
+          ? 0
+          : std::min(kExcessCheckpointCount * demand.checkpoint_bytes, demand.disk_bytes);
   return {.slots = process_count,
           .cores = core_count,
           .memory_bytes = static_cast<std::int64_t>(demand.machine_memory_bytes +
                                                     process_count * demand.process_memory_bytes),
-          .disk_bytes = static_cast<std::int64_t>(2 * demand.disk_bytes / machine_count),
-          .requested_cores = core_count};
+          .disk_bytes = share_bytes + excess_bytes,
+          .requested_cores = core_count,
+          .copy_bytes = share_bytes};
 }
 
 Admission choose_layout(const RunDemand& demand, const NodeResources& capacities,
@@ -215,10 +259,11 @@ NodeResources relocate_layout(const NodeResources& layout, const RunDemand& dema
   for (const auto& machine : layout) {
     const auto node = std::ranges::find_if(free, [&](const auto& candidate) {
       const auto& [name, node_free] = candidate;
-      return !relocated.contains(name) &&
+      NodeResources extended = relocated;
+      return extended.emplace(name, machine.second).second &&
              describe_exclusion(demand, layout.size(), name, node_free).empty() &&
              describe_shortage(machine.second, node_free).empty() &&
-             (layout.size() > 1 || describe_copy_shortage(demand, name, capacities, free).empty());
+             describe_copy_shortage(extended, capacities, free).empty();
     });
     if (node == free.end()) return {};
     relocated[node->first] = machine.second;

@@ -21,6 +21,11 @@ struct Resources {
   bool has_cut_link = false;
   /// Of a node. It is the last choice: see FaultAvoidance.
   bool is_suspect = false;
+  /// Of a run: the second copies that this machine will put on other nodes. Of a node: the sum over
+  /// its runs.
+  std::int64_t copy_bytes = 0;
+  /// Of a node: its index in NodeDirectory::list_nodes, which decides where its copies go.
+  std::size_t node_index = 0;
 };
 
 inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::cores,

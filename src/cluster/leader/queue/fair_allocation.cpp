@@ -172,6 +172,7 @@ class Allocator {
       for (const auto& [name, limit] : reservation.unreserved) {
         for (const auto member : kResourceAmounts)
           available[name].*member = std::min(available[name].*member, limit.*member);
+        available[name].copy_bytes = std::max(available[name].copy_bytes, limit.copy_bytes);
       }
     }
     return available;

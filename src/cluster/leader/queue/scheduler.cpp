@@ -17,9 +17,13 @@ constexpr Milliseconds kRestartDelay = 500ms;
 constexpr Milliseconds kBlockedRestartDelay = 3s;
 constexpr Milliseconds kNetworkRepairDelay = 60s;
 
-Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes) {
-  return {report.slots, report.cores, static_cast<std::int64_t>(report.memory_bytes),
-          static_cast<std::int64_t>(disk_bytes) - kDiskReserveBytes, report.etcd_pid != 0};
+Resources get_capacity(const NodeReport& report, std::uint64_t disk_bytes, std::size_t node_index) {
+  return {.slots = report.slots,
+          .cores = report.cores,
+          .memory_bytes = static_cast<std::int64_t>(report.memory_bytes),
+          .disk_bytes = static_cast<std::int64_t>(disk_bytes) - kDiskReserveBytes,
+          .runs_etcd = report.etcd_pid != 0,
+          .node_index = node_index};
 }
 
 /// Of the run's estimated output. Early traffic writes it faster than the simulated time passes.
@@ -27,8 +31,7 @@ double get_remaining_share(const RunRecord& record) {
   const double checkpoint_bytes = record.demand.checkpoint_bytes;
   const double output_bytes =
       std::max(record.demand.disk_bytes - kCheckpointsPerCopy * checkpoint_bytes, 1.0);
-  if (record.needs_recomputation)
-    return record.size_bytes ? std::min(*record.size_bytes / output_bytes, 1.0) : 1;
+  if (record.needs_recomputation) return record.size_bytes ? *record.size_bytes / output_bytes : 1;
   const double written_share = (record.size_bytes.value_or(0) - checkpoint_bytes) / output_bytes;
   return 1 - std::clamp(written_share,
                         static_cast<double>(record.committed_ns) / record.duration_ns, 1.0);
@@ -90,11 +93,12 @@ void Scheduler::check_demand(const RunDemand& demand) const {
       std::ranges::find_if(nodes, [](const NodeState& node) { return node.report.has_value(); });
   if (known_node == nodes.end()) throw UnavailableError("no node has reported its capacity");
   NodeResources capacities;
-  for (const NodeState& node : nodes) {
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeState& node = nodes[index];
     // A node that has not been up is taken to be like the others.
     const NodeReport report = node.report.value_or(*known_node->report);
     if (node.membership == Membership::kActive)
-      capacities[node.name] = get_capacity(report, report.disk_total_bytes);
+      capacities[node.name] = get_capacity(report, report.disk_total_bytes, index);
   }
   if (capacities.size() < kCopyCount) {
     throw InputError(
@@ -177,11 +181,13 @@ std::optional<std::string> Scheduler::check_layout(const RunDemand& demand) cons
 
 NodeResources Scheduler::get_capacities() const {
   NodeResources capacities;
-  for (const NodeState& node : leader_.nodes.list_nodes()) {
+  const std::vector<NodeState> nodes = leader_.nodes.list_nodes();
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeState& node = nodes[index];
     if (!node.accepts_work()) continue;
     const NodeReport& report = *node.report;
     Resources& capacity = capacities[node.name] =
-        get_capacity(report, report.disk_error.empty() ? report.disk_free_bytes : 0);
+        get_capacity(report, report.disk_error.empty() ? report.disk_free_bytes : 0, index);
     capacity.is_suspect = !describe_node_fault(node).empty();
   }
   for (const std::string& name : leader_.links.select_excluded_nodes()) {
@@ -234,8 +240,10 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   }
   entry.layout = run.coordinator->get_layout();
   if (remaining_share < run.layout_share) {
-    for (auto& [name, resources] : entry.layout)
+    for (auto& [name, resources] : entry.layout) {
       resources.disk_bytes *= remaining_share / run.layout_share;
+      resources.copy_bytes *= remaining_share / run.layout_share;
+    }
   }
   entry.is_suspending = run.coordinator->is_suspending();
   entry.elapsed_s = get_elapsed_s(run.start_time);
