@@ -6,9 +6,9 @@
 
 **Cause.** The reserve and the ballast follow the reported free space, which ignores a user's quota.
 
-**Fix.** A marker that finds the disk full is written again after the removal of a spare file, which then takes the remaining space back.
+**Fix.** A marker that finds the disk full is written again into [a spare file](writer-takes-freed-space.md).
 `quotactl` was not used, since it does not cover NFS. Shrinking the ballast after a failed write would give its space to the runs.
 
-**Cost.** 256 KiB per node. The scheduler still does not know the quota, so a run that has reached it retries until there is space.
+**Cost.** The scheduler still does not know the quota. A run that has reached it is `halted` with that cause, and replays on another node or retries until there is space.
 
 **Tests.** `test_commit_completes_if_its_markers_find_no_free_space`.

@@ -8,12 +8,16 @@
 
 namespace orbitwarp {
 
-void write_json_file(const std::filesystem::path& path, int format_version,
-                     nlohmann::json content) {
+std::string encode_json_file(int format_version, nlohmann::json content) {
   content["format_version"] = format_version;
   const std::string checksum = compute_checksum(content.dump());
   content["checksum"] = checksum;
-  write_file_durably(path, content.dump(1) + "\n");
+  return content.dump(1) + "\n";
+}
+
+void write_json_file(const std::filesystem::path& path, int format_version,
+                     nlohmann::json content) {
+  write_file_durably(path, encode_json_file(format_version, std::move(content)));
 }
 
 nlohmann::json read_json_file(const std::filesystem::path& path, int format_version) {

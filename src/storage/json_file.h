@@ -6,8 +6,11 @@
 
 namespace orbitwarp {
 
-/// Replaces `path` atomically and durably by the JSON object `content`, with the additional members
-/// "format_version" and "checksum". The checksum covers the compact encoding of all other members.
+/// The JSON object `content`, with the additional members "format_version" and "checksum". The
+/// checksum covers the compact encoding of all other members.
+std::string encode_json_file(int format_version, nlohmann::json content);
+
+/// Replaces `path` atomically and durably by the result of encode_json_file.
 void write_json_file(const std::filesystem::path& path, int format_version, nlohmann::json content);
 
 /// Throws Error, naming the file, if it is corrupt or has another format version.

@@ -53,6 +53,13 @@ std::string compute_checksum(ByteView content) {
   return format_checksum(XXH3_128bits(content.data(), content.size()));
 }
 
+ObjectInfo compute_object_info(const std::filesystem::path& path) {
+  DirectFileReader file(path);
+  StreamingChecksum checksum;
+  for (ByteView chunk; !(chunk = file.read_chunk()).empty();) checksum.append(chunk);
+  return checksum.describe_object(path.filename());
+}
+
 struct ObjectWriter::Implementation {
   std::filesystem::path path;
   DirectFileWriter file{path};

@@ -14,6 +14,9 @@ namespace orbitwarp {
 /// The value of ObjectInfo::checksum for `content`.
 std::string compute_checksum(ByteView content);
 
+/// Reads the file at `path` for its size and checksum.
+ObjectInfo compute_object_info(const std::filesystem::path& path);
+
 /// Streams a new object to `directory / name`. Throws std::system_error, with ENOSPC on a full
 /// disk. The file is removed if the writer is destroyed before `finish`.
 class ObjectWriter {

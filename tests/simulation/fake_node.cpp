@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/disk_probe.h"
+#include "cluster/describe_object_request.h"
 #include "cluster/node/record_checks.h"
 #include "cluster/restore_lease_requests.h"
 #include "run/timing.h"
@@ -69,6 +70,10 @@ nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   if (method == ScrubObjectsRequest::kMethod) {
     machine_.scrubbed_run_ids.insert(body.at("run_id"));
     return {};
+  }
+  if (method == DescribeObjectRequest::kMethod) {
+    const ObjectInfo object{body.at("name")};
+    return ObjectInfo{object.name, download_object(body.at("run_id"), {object}).size()};
   }
   const std::string name = body.at("object").at("name");
   if (method == StoreObjectRequest::kMethod) {

@@ -110,10 +110,6 @@ def test_commit_completes_if_its_markers_find_no_free_space(tmp_path, node_count
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="a program that keeps writing to a full disk can take the space that `delete` frees",
-    raises=AssertionError,
-)
 def test_delete_works_while_another_program_takes_all_freed_space(tmp_path):
     with SmallDiskCluster(tmp_path, [400, 100]) as cluster, ThreadPoolExecutor() as pool:
         run_ids = [cluster.submit_run(*SHORT_RUN, "--wait") for _ in range(8)]
@@ -124,6 +120,7 @@ def test_delete_works_while_another_program_takes_all_freed_space(tmp_path):
         while not deletion.done():
             cluster.fill_disk(1)
         deletion.result()
+        assert json.loads(cluster.run_command("status", "--json").stdout) == []
 
 
 def test_run_log_is_bounded(tmp_path):

@@ -34,8 +34,8 @@ std::map<std::string, RunRecord> read_marker_files(const fs::path& directory) {
   return markers;
 }
 
-MarkerStore::MarkerStore(fs::path directory, HistoryStore& history)
-    : directory_(std::move(directory)), history_(history) {
+MarkerStore::MarkerStore(fs::path directory, HistoryStore& history, SpareFilePool& spare_files)
+    : directory_(std::move(directory)), history_(history), spare_files_(spare_files) {
   create_directories_durably(directory_);
   markers_ = read_marker_files(directory_);
   QueryHistoryRequest query;
@@ -59,7 +59,8 @@ std::mutex& MarkerStore::get_file_mutex(const std::string& run_id) {
 void MarkerStore::store_marker(const RunRecord& record) {
   const std::scoped_lock file_lock(get_file_mutex(record.id));
   if (!check_marker(find_marker(record.id), record)) return;
-  write_json_file(get_path(record.id), kMarkerFormatVersion, {{"record", record}});
+  spare_files_.write_file(get_path(record.id),
+                          encode_json_file(kMarkerFormatVersion, {{"record", record}}));
   const std::scoped_lock lock(mutex_);
   markers_[record.id] = record;
 }

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "cluster/node/history_store.h"
+#include "cluster/node/spare_file_pool.h"
 #include "cluster/node_requests.h"
 
 namespace orbitwarp {
@@ -14,7 +15,7 @@ std::map<std::string, RunRecord> read_marker_files(const std::filesystem::path& 
 /// The commit markers of a node: one file per run, until the history has its record. Thread-safe.
 class MarkerStore {
  public:
-  MarkerStore(std::filesystem::path directory, HistoryStore& history);
+  MarkerStore(std::filesystem::path directory, HistoryStore& history, SpareFilePool& spare_files);
 
   /// Throws Error if `record` lacks the progress of the stored one.
   void store_marker(const RunRecord& record);
@@ -30,6 +31,7 @@ class MarkerStore {
 
   const std::filesystem::path directory_;
   HistoryStore& history_;
+  SpareFilePool& spare_files_;
   /// Held while a file changes, so that a slow disk delays neither readers nor most other runs.
   std::array<std::mutex, 64> file_mutexes_;
   mutable std::mutex mutex_;

@@ -157,6 +157,8 @@ class NodeDaemon {
 
   void add_store_handlers() {
     server_.add_handler<ListObjectsRequest>(std::bind_front(&NodeStore::list_objects, &store_));
+    server_.add_handler<DescribeObjectRequest>(
+        std::bind_front(&NodeStore::describe_object, &store_));
     server_.add_handler<ScrubObjectsRequest>(std::bind_front(&NodeStore::scrub_objects, &store_));
     server_.add_handler<RemoveObjectsRequest>(std::bind_front(&NodeStore::remove_objects, &store_));
     server_.add_handler<ListOrphansRequest>([this](const auto&) { return store_.list_orphans(); });

@@ -41,7 +41,7 @@ NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_nam
       lock_(claim_directory(data_directory_, node_name, cluster_id)),
       version_(generate_nonce()),
       history_(data_directory_ / kHistoryFileName),
-      markers_(data_directory_ / kMarkerDirectoryName, history_) {}
+      markers_(data_directory_ / kMarkerDirectoryName, history_, spare_files_) {}
 
 fs::path NodeStore::get_run_directory(const std::string& run_id) const {
   return get_child_path(data_directory_ / "runs", run_id);
@@ -79,6 +79,11 @@ RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
   if (const auto marker = markers_.find_marker(request.run_id))
     inventory.marker_version = get_record_version(*marker);
   return inventory;
+}
+
+ObjectInfo NodeStore::describe_object(const DescribeObjectRequest& request) const {
+  return compute_object_info(
+      get_child_path(get_run_directory(request.run_id) / kObjectDirectoryName, request.name));
 }
 
 void NodeStore::read_object(const ReadObjectRequest& request,
@@ -120,7 +125,7 @@ void NodeStore::store_object(const StoreObjectRequest& request, ByteView content
 
 void NodeStore::store_marker(const RunRecord& record) {
   try {
-    spare_file_.run_write([&] { markers_.store_marker(record); });
+    markers_.store_marker(record);
   } catch (const std::system_error& error) {
     if (!record.is_deleted || !is_disk_full_error(error)) throw;
     remove_objects({record.id, get_record_version(record)});

@@ -2,10 +2,10 @@
 
 #include <atomic>
 
+#include "cluster/describe_object_request.h"
 #include "cluster/node/marker_store.h"
 #include "cluster/node/object_quarantine.h"
 #include "cluster/node/run_log.h"
-#include "cluster/node/spare_file.h"
 #include "cluster/orphan_requests.h"
 
 namespace orbitwarp {
@@ -28,6 +28,7 @@ class NodeStore {
 
   void scrub_objects(const ScrubObjectsRequest& request);
   RunInventory list_objects(const ListObjectsRequest& request);
+  ObjectInfo describe_object(const DescribeObjectRequest& request) const;
   /// The last chunk is empty, even on failure. Quarantines the object, and throws, if it is
   /// corrupt.
   void read_object(const ReadObjectRequest& request, const std::function<void(ByteView)>& consume);
@@ -59,8 +60,8 @@ class NodeStore {
   const std::filesystem::file_time_type start_time_ = std::chrono::file_clock::now();
   std::atomic<std::uint64_t> version_;
   HistoryStore history_;
+  SpareFilePool spare_files_{data_directory_ / "spares"};
   MarkerStore markers_;
-  SpareFile spare_file_{data_directory_ / "spare"};
   ObjectQuarantine quarantine_;
   RunLogs logs_;
   /// Held during a removal of orphans, so that an upload precedes or follows it.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/describe_object_request.h"
 #include "run/generation_monitor.h"
 #include "storage/disk_reserve.h"
 
@@ -43,13 +44,51 @@ RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
       active_node_count_(nodes.count_active_nodes()),
       locations_(nodes, record_.id, kRequestTimeout),
       objects_{record_.input_bundle, record_.initial_manifest} {
-  if (record_.manifest == record_.initial_manifest) return;
-  objects_.push_back(record_.manifest);
-  if (locations_.has_objects({record_.manifest})) {
-    const Manifest manifest = locations_.download_manifest(record_.manifest);
-    std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
-    checkpoints_ = manifest.checkpoints;
+  const bool has_manifest = locations_.has_objects({record_.manifest});
+  if (record_.manifest != record_.initial_manifest) {
+    objects_.push_back(record_.manifest);
+    if (has_manifest) {
+      const Manifest manifest = locations_.download_manifest(record_.manifest);
+      std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
+      checkpoints_ = manifest.checkpoints;
+    }
   }
+  replicated_objects_ = objects_;
+  if (record_.is_lost() && !has_manifest) add_unlisted_objects();
+}
+
+void RunCopies::add_unlisted_objects() {
+  std::map<std::string, std::uint64_t> max_sizes;
+  for (const auto& [node, inventory] : locations_.get_inventories()) {
+    for (const auto& [name, size_bytes] : inventory.object_sizes) {
+      // An entry that is no regular file has the size UINT64_MAX.
+      if (!name.ends_with(".tmp") && !name.ends_with(kCorruptObjectSuffix) &&
+          size_bytes != UINT64_MAX)
+        max_sizes[name] = std::max(max_sizes[name], size_bytes);
+    }
+  }
+  for (const ObjectInfo& object : objects_) max_sizes.erase(object.name);
+  for (const auto& [name, size_bytes] : max_sizes)
+    replicated_objects_.push_back({name, size_bytes});
+}
+
+LocatedObject RunCopies::locate_source(const ObjectInfo& object) const {
+  if (std::ranges::count(objects_, object) > 0) return locations_.locate_object(object);
+  // If the copies differ, the one on a draining node may be the intact one.
+  std::vector<NodeState> holders = locations_.find_holders(object);
+  std::ranges::stable_sort(holders, {}, &NodeState::accepts_work);
+  std::string failure;
+  for (const NodeState& holder : holders) {
+    try {
+      // If this copy is corrupt, its checksum would make another source quarantine an intact one.
+      return {nodes_.call_node(holder.endpoint, DescribeObjectRequest{record_.id, object.name},
+                               kTransferTimeout),
+              {holder.endpoint}};
+    } catch (const Error& error) {
+      failure = fmt::format("{}: {}", holder.name, error.what());
+    }
+  }
+  throw UnavailableError("{}", failure);
 }
 
 bool RunCopies::is_input(const ObjectInfo& object) const {
@@ -77,7 +116,7 @@ std::optional<std::string> RunCopies::find_missing_object() const {
 }
 
 std::uint64_t RunCopies::count_under_replicated_objects() const {
-  return std::ranges::count_if(objects_, [&](const ObjectInfo& object) {
+  return std::ranges::count_if(replicated_objects_, [&](const ObjectInfo& object) {
     // Nothing can rebuild a lost initial manifest, and a run with all its output does not need it.
     if (object == record_.initial_manifest && !locations_.has_objects({object}) &&
         have_all_nodes_answered() && !find_missing_object())
@@ -99,14 +138,14 @@ std::size_t RunCopies::count_missing_copies(ObjectKind kind, const ObjectInfo& o
 }
 
 bool RunCopies::needs_repair(ObjectKind kind) const {
-  return std::ranges::any_of(objects_,
+  return std::ranges::any_of(replicated_objects_,
                              std::bind_front(&RunCopies::count_missing_copies, this, kind));
 }
 
 void RunCopies::repair_objects(ObjectKind kind) {
   const std::uint64_t change_count = nodes_.get_change_count();
   std::string failure;
-  for (const ObjectInfo& object : objects_) {
+  for (const ObjectInfo& object : replicated_objects_) {
     const std::size_t missing_count = count_missing_copies(kind, object);
     if (missing_count == 0) continue;
     const std::vector<NodeState> holders = locations_.find_holders(object);
@@ -117,8 +156,7 @@ void RunCopies::repair_objects(ObjectKind kind) {
     try {
       nodes_.store_copies(
           targets, missing_count, kHeartbeatTimeout + get_max_copy_duration(object.size_bytes),
-          [&nodes = nodes_,
-           request = CopyObjectsRequest{record_.id, {locations_.locate_object(object)}}](
+          [&nodes = nodes_, request = CopyObjectsRequest{record_.id, {locate_source(object)}}](
               const NodeRecord& target) {
             nodes.call_node(target.endpoint, request, kTransferTimeout);
           },

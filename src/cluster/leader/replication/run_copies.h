@@ -43,6 +43,10 @@ class RunCopies {
   bool remove_garbage();
 
  private:
+  /// Adds the files that the nodes have beyond `objects_` to `replicated_objects_`.
+  void add_unlisted_objects();
+  /// For an unlisted object, selects one holder and takes the checksum of its copy.
+  LocatedObject locate_source(const ObjectInfo& object) const;
   bool is_input(const ObjectInfo& object) const;
   std::size_t count_missing_copies(ObjectKind kind, const ObjectInfo& object) const;
 
@@ -52,6 +56,8 @@ class RunCopies {
   const std::size_t active_node_count_;
   ObjectLocations locations_;
   std::vector<ObjectInfo> objects_;
+  /// `objects_`, and all other files of a lost run without a manifest. Those have no checksum.
+  std::vector<ObjectInfo> replicated_objects_;
   std::vector<ObjectInfo> checkpoints_;
 };
 
