@@ -18,11 +18,6 @@ class LogExportTest : public TestCluster {
 };
 
 TEST_F(LogExportTest, LogThatRemovesItsOwnMemberIsRestored) {
-  const auto change_members = [&](const Indices& members) {
-    get_service(members.front()).set_members(get_addresses(members), {"fence", kAbsentRevision});
-    for (const int index : {0, 1, 2})
-      wait_for_description({index}, index == members.front() ? "voter" : "not a member");
-  };
   listed_nodes_ = {0, 1, 2};
   start_voters({0, 1, 2});
   write_value(0, "key", "value");

@@ -22,12 +22,6 @@ class RestoreSafetyTest : public TestCluster {
     return description;
   }
 
-  void change_members(int index, const Indices& members) {
-    get_service(index).set_members(get_addresses(members), {"fence", kAbsentRevision});
-    wait_until("the change ends",
-               [&] { return get_service(index).get_status().previous_members.empty(); });
-  }
-
   /// Changes one bit of each occurrence of `text` in the database of the first incarnation.
   void flip_bit(int index, const std::string& text) {
     const fs::path path = get_data_directory(index) / "etcd/1/member/snap/db";
@@ -45,7 +39,7 @@ TEST_F(RestoreSafetyTest, EmptyFirstNodeOfAGrownClusterJoinsTheExistingStore) {
   listed_nodes_ = {0, 1, 2};
   start_nodes({0, 1, 2});
   write_value(0, "key", "value");
-  change_members(0, {0, 1, 2});
+  change_members({0, 1, 2});
   stop_nodes({0});
   fs::remove_all(get_data_directory(0));
   isolated_index_ = 0;
@@ -60,7 +54,7 @@ TEST_F(RestoreSafetyTest, NodeFindsTheMembersThroughTheClusterFile) {
   initial_members_ = {0};
   start_nodes({0, 1});
   write_value(0, "key", "value");
-  change_members(1, {1});
+  change_members({1});
   stop_nodes({0});
   listed_nodes_ = {0, 1, 2};
   start_nodes({2});

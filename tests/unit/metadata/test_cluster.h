@@ -123,6 +123,17 @@ class TestCluster : public testing::Test {
     wait_for_description(indices, "voter");
   }
 
+  /// Returns once the change has ended, and every running node has its new role.
+  void change_members(const Indices& members) {
+    MetadataService& service = get_service(members.front());
+    service.set_members(get_addresses(members), {"fence", kAbsentRevision});
+    wait_until("the change ends", [&] { return service.get_status().previous_members.empty(); });
+    for (int index = 0; index < std::ssize(services_); ++index) {
+      const bool is_member = std::ranges::count(members, index) > 0;
+      if (services_[index]) wait_for_description({index}, is_member ? "voter" : "not a member");
+    }
+  }
+
   /// Repeats the write until it is acknowledged.
   void write_value(int index, const std::string& key, const Bytes& value) {
     wait_until("a write commits", [&] {
