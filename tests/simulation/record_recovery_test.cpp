@@ -168,6 +168,22 @@ TEST(RecordRecoveryTest, NewLeaderReportsNoTimeWithoutItsMarkers) {
   EXPECT_GE(cluster.get_status(id).committed_ns, committed_ns);
 }
 
+TEST(RecordRecoveryTest, RunIsHaltedWhileItsCommitLacksAMarker) {
+  SimulatedCluster cluster(1, 2);
+  const std::string id = start_run(cluster, "key", 1000);
+  cluster.get_machine(1).failing_method = StoreMarkerRequest::kMethod;
+  sleep_for(2s);
+  cluster.get_machine(1).disk_error = "read-only file system";
+  cluster.get_machine(1).failing_method.clear();
+  sleep_for(2s);
+  const RunStatus status = cluster.get_status(id);
+  EXPECT_EQ(status.state, RunState::kHalted);
+  EXPECT_THAT(status.reason, testing::HasSubstr("node1: read-only file system"));
+  cluster.get_machine(1).disk_error.clear();
+  sleep_for(2s);
+  EXPECT_EQ(cluster.get_status(id).state, RunState::kRunning);
+}
+
 TEST(RecordRecoveryTest, FirstOfTwoNodesReportsAndCancelsButDoesNotDelete) {
   SimulatedCluster cluster(1, 2);
   const std::string id = start_run(cluster, "key", 1000);

@@ -88,6 +88,33 @@ TEST_F(RestoreLeaseTest, FollowerReportsNoTimeWithoutAnExternalMarker) {
   EXPECT_FALSE(cluster_.query_status((leader + 1) % 3, id));
 }
 
+TEST(ExternalMarkerTest, IsStoredAgainIfItsNodeIsRemovedOrEmptied) {
+  for (const bool is_removed : {false, true}) {
+    SimulatedCluster cluster(1, 7);
+    FakeMachine& other_holder = cluster.get_machine(3);
+    for (const std::size_t index : {3, 4, 5})
+      cluster.get_machine(index).failing_method = StoreMarkerRequest::kMethod;
+    const std::string id = wait_for_end(cluster, cluster.submit_run("key", 1)).id;
+    wait_until("a lease", [&] { return other_holder.lease_renewal_time.has_value(); });
+    cluster.get_machine(6).failing_method = StoreMarkerRequest::kMethod;
+    if (is_removed) {
+      wait_until("the removal ends", [&] {
+        return cluster.call_leader(SetMembershipRequest{"node6", Membership::kRemoved});
+      });
+    } else {
+      cluster.crash_node(6);
+      cluster.get_machine(6).disk.markers.clear();
+      cluster.start_node(6);
+    }
+    sleep_for(5s);
+    cluster.get_status(id);
+    EXPECT_FALSE(other_holder.lease_renewal_time) << is_removed;
+    other_holder.failing_method.clear();
+    wait_until("a lease", [&] { return other_holder.lease_renewal_time.has_value(); });
+    EXPECT_TRUE(other_holder.disk.markers.contains(id)) << is_removed;
+  }
+}
+
 TEST(SurveyedNodesTest, LeaderReadsTheMarkersOfANodeThatHasNotRegisteredAgain) {
   SimulatedCluster cluster(1, 4);
   const std::string id = wait_for_end(cluster, cluster.submit_run("key", 2)).id;

@@ -218,12 +218,14 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
 }
 
 void Coordinator::update_status(RunStatus& status) const {
+  const std::string marker_error = leader_.runs.get_marker_error(run_id_);
   const std::scoped_lock lock(status_mutex_);
+  const std::string& commit_error = marker_error.empty() ? commit_error_ : marker_error;
   status.coordinator = {leader_.node_name, getpid()};
   if (execution_) execution_->update_status(status);
-  if (status.state != RunState::kHalted && !commit_error_.empty()) {
+  if (status.state != RunState::kHalted && !commit_error.empty()) {
     status.state = RunState::kHalted;
-    status.reason = commit_error_;
+    status.reason = commit_error;
   }
 }
 

@@ -5,9 +5,6 @@
 namespace orbitwarp {
 namespace {
 
-/// Of etcd.
-constexpr std::size_t kMaxMemberCount = 3;
-
 using RecordsById = std::map<std::string, RunRecord>;
 
 bool covers_record(const RunRecord& record, const RunRecord& other) {
@@ -69,14 +66,14 @@ bool adopt_markers(const LeaderContext& leader) {
     markers[index] = leader.nodes.get_transport().read_markers(nodes[index].endpoint);
   });
   std::map<std::string, std::size_t> current_marker_counts;
-  for (const std::vector<RunRecord>& node_markers : markers) {
-    for (const RunRecord& marker : node_markers) {
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const RunRecord& marker : markers[index]) {
       add_record(marker);
       const auto resident = resident_records.find(marker.id);
       if (resident == resident_records.end() || !covers_record(marker, resident->second)) continue;
-      const std::size_t marker_count = ++current_marker_counts[marker.id];
-      if (marker_count == kCopyCount) leader.runs.acknowledge_markers(resident->second);
-      if (marker_count > kMaxMemberCount) leader.runs.acknowledge_external_marker(resident->second);
+      if (++current_marker_counts[marker.id] == kCopyCount)
+        leader.runs.acknowledge_markers(resident->second);
+      leader.runs.record_marker_location(resident->second, nodes[index].report->store_version);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/restore_lease_requests.h"
 #include "metadata/member_state.h"
+#include "run/work_queue.h"
 
 namespace orbitwarp {
 namespace {
@@ -14,14 +15,18 @@ SteadyClock::time_point compute_expiry_time() {
   return SteadyClock::now() + kRestoreLeaseDuration + 1s;
 }
 
-/// Returns once one of `targets` has executed `request`.
+/// Returns once one of `targets` has executed `request`, with its NodeReport::store_version.
 template <typename Request>
-void call_any_node(NodeDirectory& nodes, const std::vector<NodeRecord>& targets,
-                   const Request& request) {
+std::uint64_t call_any_node(NodeDirectory& nodes, const std::vector<NodeState>& targets,
+                            const Request& request) {
+  const auto store_version = std::make_shared<std::atomic<std::uint64_t>>();
+  const auto call_target = [&nodes, targets, request, store_version](const NodeRecord& node) {
+    nodes.call_node(node.endpoint, request);
+    *store_version = std::ranges::find(targets, node.name, &NodeState::name)->report->store_version;
+  };
   try {
-    nodes.store_copies(targets, 1, kWriteHedgeDelay, [&nodes, request](const NodeRecord& node) {
-      nodes.call_node(node.endpoint, request);
-    });
+    nodes.store_copies({targets.begin(), targets.end()}, 1, kWriteHedgeDelay, call_target);
+    return *store_version;
   } catch (const Error& error) {
     throw UnavailableError("only etcd members have the latest changes: {}", error.what());
   }
@@ -49,22 +54,23 @@ std::vector<NodeState> RestoreLeaseIssuer::list_holders() const {
   return nodes;
 }
 
-std::vector<NodeRecord> RestoreLeaseIssuer::rank_holders() const {
+std::vector<NodeState> RestoreLeaseIssuer::rank_holders() const {
   std::vector<NodeState> nodes = list_holders();
   std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
   std::ranges::stable_sort(nodes, {}, &NodeState::slow_until_time);
-  return {nodes.begin(), nodes.end()};
+  return nodes;
 }
 
 void RestoreLeaseIssuer::store_external_markers() {
-  const std::vector<RunRecord> records = leader_.runs.list_records_without_external_marker();
-  if (records.empty()) return;
-  std::atomic<std::size_t> next_index = 0;
-  run_concurrently(std::min(kConcurrentWriteCount, records.size()), [&](std::size_t) {
-    for (std::size_t index = next_index++; index < records.size(); index = next_index++) {
-      call_any_node(leader_.nodes, rank_holders(), StoreMarkerRequest{records[index]});
-      leader_.runs.acknowledge_external_marker(records[index]);
-    }
+  // A node may have been removed, have become a member or have lost its disk since it stored one.
+  RunTable::StoreVersions store_versions;
+  for (const NodeState& holder : list_holders()) {
+    if (holder.report) store_versions.insert(holder.report->store_version);
+  }
+  const std::vector<RunRecord> records = leader_.runs.list_records_without_marker(store_versions);
+  for_each_concurrently(records, kConcurrentWriteCount, [&](const RunRecord& record) {
+    leader_.runs.record_marker_location(
+        record, call_any_node(leader_.nodes, rank_holders(), StoreMarkerRequest{record}));
   });
 }
 

@@ -24,7 +24,7 @@ class RestoreLeaseIssuer {
   /// The nodes that are no members, whether up or not.
   std::vector<NodeState> list_holders() const;
   /// Those that are up, with the slow ones last.
-  std::vector<NodeRecord> rank_holders() const;
+  std::vector<NodeState> rank_holders() const;
   void store_external_markers();
   void renew_lease();
 

@@ -62,6 +62,8 @@ const RunTable::Entry* RunTable::wait_for_change(std::unique_lock<std::mutex>& l
     return entry == entries_.end() || entry->second.is_settled() ||
            entry->second.confirmed.sequence >= sequence;
   });
+  if (!is_durable && !entry->second.marker_error.empty())
+    throw UnavailableError("run {} is halted: {}", id, entry->second.marker_error);
   if (!is_durable || store_.has_lost_leadership())
     throw UnavailableError("a change of run {} is not yet durable", id);
   return entry == entries_.end() ? nullptr : &entry->second;
@@ -210,6 +212,7 @@ std::pair<RunRecord, RunRecord> RunTable::write_record(
 
 void RunTable::unlock_entry(Entry& entry, const RunRecord& record) {
   entry.record = record;
+  entry.marker_store_versions.clear();
   entry.is_locked = false;
   entry.change_time = SteadyClock::now();
   entry_changed_.notify_all();
@@ -276,10 +279,18 @@ void RunTable::confirm_commit(const RunRecord& record) {
     if (entry == nullptr) return;
     const RunRecord latest = entry->record;
     lock.unlock();
-    store_markers(latest);
+    try {
+      store_markers(latest);
+    } catch (const Error& error) {
+      lock.lock();
+      if (Entry* current = find_entry())
+        current->marker_error = fmt::format("the last commit lacks its markers: {}", error.what());
+      throw;
+    }
   });
   crash_at_failpoint("commit_after_markers");
   const std::scoped_lock lock(mutex_);
+  if (entries_.contains(record.id)) entries_.at(record.id).marker_error.clear();
   Entry* entry = find_entry();
   if (entry == nullptr) throw UnavailableError("the record of run {} has changed", record.id);
   entry->confirmed = entry->record;
@@ -329,21 +340,28 @@ void RunTable::acknowledge_markers(const RunRecord& record) {
     entry->second.unmarked_sequence = 0;
 }
 
-std::vector<RunRecord> RunTable::list_records_without_external_marker() const {
+std::vector<RunRecord> RunTable::list_records_without_marker(
+    const StoreVersions& store_versions) const {
   const std::scoped_lock lock(mutex_);
   std::vector<RunRecord> records;
+  const auto is_listed = [&](std::uint64_t version) { return store_versions.contains(version); };
   for (const auto& [id, entry] : entries_) {
-    if (entry.external_marker_sequence < entry.record.sequence) records.push_back(entry.record);
+    if (entry.record.sequence > 0 && std::ranges::none_of(entry.marker_store_versions, is_listed))
+      records.push_back(entry.record);
   }
   return records;
 }
 
-void RunTable::acknowledge_external_marker(const RunRecord& record) {
+void RunTable::record_marker_location(const RunRecord& record, std::uint64_t store_version) {
   const std::scoped_lock lock(mutex_);
   const auto entry = entries_.find(record.id);
-  if (entry == entries_.end()) return;
-  std::uint64_t& sequence = entry->second.external_marker_sequence;
-  sequence = std::max(sequence, record.sequence);
+  if (entry != entries_.end() && entry->second.record.sequence == record.sequence)
+    entry->second.marker_store_versions.insert(store_version);
+}
+
+std::string RunTable::get_marker_error(const std::string& id) const {
+  const std::scoped_lock lock(mutex_);
+  return entries_.contains(id) ? entries_.at(id).marker_error : "";
 }
 
 void RunTable::post_markers(const RunRecord& record, std::size_t max_count) {

@@ -13,6 +13,9 @@ namespace orbitwarp {
 /// for a change in progress, so they are never behind etcd.
 class RunTable {
  public:
+  /// Values of NodeReport::store_version.
+  using StoreVersions = std::set<std::uint64_t>;
+
   RunTable(FencedStore& store, NodeDirectory& nodes, RunHistory& history);
 
   /// Also returns the record of a deleted run. Throws UnavailableError if a change is stuck.
@@ -58,10 +61,12 @@ class RunTable {
   void require_markers(const RunRecord& record);
   /// Notes that two nodes have `record` as their marker.
   void acknowledge_markers(const RunRecord& record);
-  /// The resident records, as in etcd, for which acknowledge_external_marker has not been called.
-  std::vector<RunRecord> list_records_without_external_marker() const;
-  /// Notes that a node that is no etcd member has `record` as its marker.
-  void acknowledge_external_marker(const RunRecord& record);
+  /// The resident records, as in etcd, of which none of `store_versions` is known to have a marker.
+  std::vector<RunRecord> list_records_without_marker(const StoreVersions& store_versions) const;
+  /// Notes that the node with `store_version` has `record` as its marker.
+  void record_marker_location(const RunRecord& record, std::uint64_t store_version);
+  /// Why the run's unfinished commit cannot get its markers, or an empty string.
+  std::string get_marker_error(const std::string& id) const;
 
   /// Moves a batch of ended runs to the history. Returns false if none was due. It uses the
   /// methods of RunHistory that are not thread-safe.
@@ -76,8 +81,9 @@ class RunTable {
     RunRecord confirmed;
     /// If not 0: the sequence of an inherited, restored or failed record that may lack its markers.
     std::uint64_t unmarked_sequence = 0;
-    /// The greatest sequence that acknowledge_external_marker has received.
-    std::uint64_t external_marker_sequence = 0;
+    /// What record_marker_location has received for `record`.
+    StoreVersions marker_store_versions;
+    std::string marker_error;
     /// The first choice for the markers. Empty for the leader.
     std::string manifest_node;
     /// The cluster had more than two nodes at the last commit.

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "cluster/leader/records/marker_adoption.h"
+#include "run/work_queue.h"
 
 namespace orbitwarp {
 namespace {
@@ -267,11 +268,8 @@ void Replicator::for_each_archived_run(const std::stop_token& stop_token, std::s
                                        RunPageQuery query) const {
   for (;;) {
     const std::vector<RunRecord> records = leader_.history.list_page(query);
-    std::atomic<std::size_t> next_index = 0;
-    run_concurrently(std::min(thread_count, records.size()), [&](std::size_t) {
-      for (std::size_t index = next_index++; index < records.size() && !stop_token.stop_requested();
-           index = next_index++)
-        visit(records[index]);
+    for_each_concurrently(records, thread_count, [&](const RunRecord& record) {
+      if (!stop_token.stop_requested()) visit(record);
     });
     if (records.size() < query.max_count || stop_token.stop_requested()) return;
     query.end_position = get_run_position(records.back());
