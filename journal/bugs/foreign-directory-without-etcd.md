@@ -12,7 +12,9 @@ the same id in every cluster.
 
 The first version refused a node's own directory if the only other marker had been on a replaced disk, as an independent model-run test found. A refusal now
 waits until a leader has checked all runs, which stores their markers again.
+Under the name of an etcd member, that wait had no end, since the others waited for this node. It now exits if all of them have answered for 30 s without a leader.
 
 **Cost.** At its first start after the upgrade, such a node waits for another one. If all others have lost their disks, the operator must delete `node.json`, as the error says.
 
-**Tests.** `test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs`, `test_node_without_cluster_id_is_recognized_by_a_run_that_only_etcd_knows`.
+**Tests.** `test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs`, `test_node_without_cluster_id_is_recognized_by_a_run_that_only_etcd_knows`,
+`test_node_without_cluster_id_is_refused_if_the_others_elect_no_leader`.

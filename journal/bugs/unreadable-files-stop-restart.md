@@ -9,7 +9,7 @@
 **Fix.** Such a marker is ignored, like a corrupt one. Such a log counts as a failed export: the two other members replace it, and with two unreadable logs
 the restore waits. Treating it as a short log was rejected, since wrong permissions on two nodes would then lose writes.
 
-A `history.db` that cannot be opened still ends its node, with the file's name. Its quarantine could not be read either, so the operator has to correct the permissions.
+A `history.db` that cannot be opened needed [a further fix](unopenable-history.md).
 
 **Cost.** None.
 

@@ -56,6 +56,8 @@ PortRange reserve_ports(std::uint32_t count) {
   }
 }
 
+std::string format_node_name(std::uint32_t index) { return fmt::format("local-{}", index); }
+
 void start_node(const ClusterFile& cluster, const std::string& name, std::uint32_t slot_count) {
   const fs::path data_directory = cluster.path.parent_path() / name;
   if (find_node_process(data_directory)) return;
@@ -100,13 +102,14 @@ bool are_local_ports_free(std::uint16_t first_port, std::uint32_t count) {
 fs::path start_local_cluster(const fs::path& directory, std::uint32_t node_count,
                              std::uint32_t slot_count) {
   fs::path path = absolute(directory) / kClusterFileName;
+  check_data_path_length(directory / format_node_name(node_count - 1));
   PortRange ports;
   if (const FileDescriptor lock = lock_cluster_file(path); !exists(path)) {
     std::vector<fs::path> data_directories;
     ClusterFile cluster{.path = path, .listen_address = kLoopbackAddress};
     ports = reserve_ports(kPortsPerNode * node_count);
     for (std::uint32_t index = 0; index < node_count; ++index) {
-      cluster.add_node(fmt::format("local-{}", index), kLoopbackAddress,
+      cluster.add_node(format_node_name(index), kLoopbackAddress,
                        ports.first_port + kPortsPerNode * index);
       data_directories.push_back(directory / cluster.nodes.back().name);
     }

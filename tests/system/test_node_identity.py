@@ -21,7 +21,7 @@ def get_refusal(cluster, data_directory, expected_status=2, name="local-0"):
     (data_directory / "node.lock").touch()
     files = read_files(data_directory)
     arguments = ["node", "--name", name, "--data", data_directory]
-    result = cluster.run_command(*arguments, expected_status=expected_status, timeout_s=30)
+    result = cluster.run_command(*arguments, expected_status=expected_status, timeout_s=60)
     assert read_files(data_directory) == files
     return result.stderr
 
@@ -65,6 +65,19 @@ def test_node_without_etcd_and_cluster_id_is_recognized_by_its_runs(tmp_path):
         with cluster.run_node("local-1") as log_path:
             assert "waiting for local-0 to confirm" in log_path.read_text()
             cluster.start_nodes()
+
+
+@pytest.mark.release_only
+def test_node_without_cluster_id_is_refused_if_the_others_elect_no_leader(tmp_path):
+    samples = REPOSITORY / "tests/samples"
+    with LoopbackCluster(shutil.copytree(samples / "nodes-v1", tmp_path / "own"), 3) as cluster:
+        pass
+    shutil.unpack_archive(samples / "cluster-v3.tar.xz", tmp_path / "other")
+    shutil.rmtree(tmp_path / "other/local-1/metadata")
+    (tmp_path / "other/local-1/metadata/etcd").mkdir(parents=True)
+    with cluster.run_node("local-0"), cluster.run_node("local-2"):
+        refusal = get_refusal(cluster, tmp_path / "other/local-1", name="local-1")
+    assert "no leader" in refusal and "check --data and --cluster" in refusal
 
 
 def test_node_without_cluster_id_is_recognized_by_a_run_that_only_etcd_knows(tmp_path):
@@ -132,6 +145,20 @@ def test_stored_members_follow_new_addresses_in_the_cluster_file(tmp_path):
         cluster.file.write_text(cluster.file.read_text().replace("127.0.0.1", "127.0.0.2"))
         cluster.start_nodes()
         assert cluster.get_run_status(run_id)["state"] == "finished"
+
+
+def test_data_path_works_up_to_its_limit_and_is_refused_beyond(tmp_path):
+    directory = tmp_path / ("x" * 240)
+    directory /= "x" * (493 - len(f"{directory}//local-0"))
+    with LoopbackCluster(directory, 2) as cluster:
+        cluster.submit_run(*SHORT_RUN, "--wait")
+    for arguments in (
+        ["cluster", "up", "--local=2", f"--data={directory}x"],
+        ["node", "--name=local-0", "--cluster", cluster.file, f"--data={directory}x/local-0"],
+    ):
+        message = run_orbitwarp(*arguments, expected_status=2).stderr
+        assert "has 494 bytes; the limit is 493" in message
+        assert list(directory.parent.iterdir()) == [directory]
 
 
 def test_concurrent_additions_are_all_in_the_cluster_file(tmp_path):

@@ -10,6 +10,7 @@
 #include "cluster/node/node_lock.h"
 #include "cluster/node_transport.h"
 #include "metadata/credentials.h"
+#include "run/timing.h"
 
 namespace orbitwarp {
 namespace {
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 using RecordsById = std::map<std::string, RunRecord>;
 
 constexpr Milliseconds kRetryInterval = 200ms;
+/// While all other nodes answer. Their etcd may be waiting for this node.
+constexpr Milliseconds kLeaderTimeout = 30s;
 constexpr const char* kAdvice = "If it does belong to this cluster, delete node.json in it";
 
 /// The markers, and the records in the first pages of the history.
@@ -49,13 +52,12 @@ bool knows_any_run(NodeTransport& transport, const Endpoint& node, const Records
          std::ranges::any_of(transport.call_method(node, query, kRequestTimeout), is_known);
 }
 
-/// Whether a leader has stored the markers of all records in etcd again.
-bool has_leader_checked_runs(NodeTransport& transport, const Endpoint& node) {
+/// Returns nothing if `node` reaches no leader.
+std::optional<nlohmann::json> query_cluster_status(NodeTransport& transport, const Endpoint& node) {
   try {
-    return !transport.call_method(node, ClusterStatusRequest(), kRequestTimeout)
-                .at("is_checking_copies");
+    return std::make_optional(transport.call_method(node, ClusterStatusRequest(), kRequestTimeout));
   } catch (const Error&) {
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -71,6 +73,7 @@ void confirm_data_directory(const fs::path& data_directory, const std::string& n
   const RecordsById records = read_sample_records(data_directory);
   if (records.empty()) return;
   TlsNodeTransport transport(create_tls_context(credentials_directory));
+  SteadyClock::time_point leader_wait_start_time = SteadyClock::now();
   for (std::vector<std::string> logged_names;; std::this_thread::sleep_for(kRetryInterval)) {
     std::vector<std::string> pending_names;
     for (const MemberAddress& node : cluster.nodes) {
@@ -79,18 +82,29 @@ void confirm_data_directory(const fs::path& data_directory, const std::string& n
         transport.call_method(get_endpoint(node), DescribeNodeRequest{node.name},
                               kHeartbeatTimeout);
         // One other node cannot elect a leader.
-        const bool is_answer_final =
-            cluster.nodes.size() <= 2 || has_leader_checked_runs(transport, get_endpoint(node));
+        const bool needs_leader = cluster.nodes.size() > 2;
+        const auto status =
+            needs_leader ? query_cluster_status(transport, get_endpoint(node)) : std::nullopt;
         if (knows_any_run(transport, get_endpoint(node), records)) return;
-        if (!is_answer_final) pending_names.push_back(node.name);
+        if (status) leader_wait_start_time = SteadyClock::now();
+        // The leader's check stores the markers of all records in etcd again.
+        if (needs_leader && (!status || status->at("is_checking_copies")))
+          pending_names.push_back(node.name);
       } catch (const Error&) {
         pending_names.push_back(node.name);
+        leader_wait_start_time = SteadyClock::now();
       }
     }
     if (pending_names.empty()) {
       throw InputError(
           "{} belongs to another cluster, since no other node knows any of its runs; check --data "
           "and --cluster. {}",
+          data_directory.string(), kAdvice);
+    }
+    if (has_elapsed(leader_wait_start_time, kLeaderTimeout)) {
+      throw InputError(
+          "no other node knows any run in {}, and they have no leader that could confirm one; "
+          "check --data and --cluster. {}",
           data_directory.string(), kAdvice);
     }
     if (std::exchange(logged_names, pending_names) != pending_names) {

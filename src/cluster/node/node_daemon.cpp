@@ -248,6 +248,7 @@ void run_node_daemon(const NodeOptions& options) {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   enable_disk_reserve();
+  check_data_path_length(options.data_directory);
   confirm_data_directory(options.data_directory, options.name,
                          read_cluster_file(options.cluster_file));
   NodeDaemon(options).serve_requests();

@@ -56,6 +56,17 @@ NodeIdentity read_identity(const fs::path& data_directory) {
 
 }  // namespace
 
+void check_data_path_length(const fs::path& data_directory) {
+  // SQLite resolves symbolic links, and limits the path of its journal to 512 bytes.
+  const std::size_t max_bytes = 512 - fmt::formatted_size("/{}-journal", kHistoryFileName);
+  const std::string path =
+      weakly_canonical(absolute(data_directory) / kIdentityFileName).parent_path();
+  if (path.size() > max_bytes) {
+    throw InputError("--data: the path {} has {} bytes; the limit is {}", path, path.size(),
+                     max_bytes);
+  }
+}
+
 void claim_node_identity(const fs::path& data_directory, const std::string& node_name,
                          const std::string& cluster_id) {
   const NodeIdentity identity = read_identity(data_directory);

@@ -12,6 +12,9 @@ inline constexpr const char* kMetadataDirectoryName = "metadata";
 inline constexpr const char* kHistoryFileName = "history.db";
 inline constexpr const char* kMarkerDirectoryName = "markers";
 
+/// Throws InputError if the path of `data_directory` is too long for the files in it.
+void check_data_path_length(const std::filesystem::path& data_directory);
+
 /// Records the owner of `data_directory`, whose lock the caller holds. Throws InputError, and
 /// changes nothing, if it belongs to another node or cluster.
 void claim_node_identity(const std::filesystem::path& data_directory, const std::string& node_name,
