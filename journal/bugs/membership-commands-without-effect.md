@@ -6,7 +6,7 @@
 |---|---|---|
 | `recover` exited with 0, and etcd stayed down | It only permitted a restore, which then waited for a member that answered but could not read its disk | It waits for the quorum. After five errors of a member, or a minute, it withdraws the permission and fails with the members' errors |
 | A node that was removed before its first start was listed as down later | Only the cluster file changed, and a later leader had read the old one | The leader stores the removal also for a node that it does not know |
-| After `add` of a removed name, the node did not join | etcd still listed it as removed | The cluster file keeps `removed_names`, and `add` of such a name admits the node again |
+| After `add` of a removed name, the node did not join | etcd still listed it as removed | The cluster file keeps `removed_nodes`, and `add` of such a name admits the node again |
 
 Excluding the failed member automatically was rejected: it may have the newest data, and the operator accepted only the loss of those that are down.
 Asking the leader at every `add` was rejected, since that command must work without a quorum.

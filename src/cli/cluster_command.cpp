@@ -70,7 +70,7 @@ void change_membership(const ClusterArguments& arguments, Membership membership)
 /// Asks the leader only about a name that the cluster file lists as removed.
 std::optional<Endpoint> find_removed_node(const ClusterArguments& arguments) {
   const std::string& name = arguments.node_name;
-  if (std::ranges::count(read_cluster_file(arguments.cluster_file).removed_names, name) == 0)
+  if (!contains_member(read_cluster_file(arguments.cluster_file).removed_nodes, name))
     return std::nullopt;
   try {
     return LeaderConnection(arguments.cluster_file).call_leader(FindNodeRequest{name});
@@ -89,13 +89,13 @@ void add_node(const ClusterArguments& arguments) {
     const std::string host =
         arguments.host.value_or(is_local ? kLoopbackAddress : arguments.node_name);
     std::uint16_t port = arguments.port.value_or(file.choose_port(host));
-    // A removed node may still be running.
+    // Another local cluster may have the following ports.
     while (is_local && !arguments.port && port < kMaxNodePort &&
            !are_local_ports_free(port, kPortsPerNode))
       port += kPortsPerNode;
     // Its old process, if any, is admitted at the address that it has.
     if (removed && removed->host == host && !arguments.port &&
-        std::ranges::count(file.nodes, *removed, get_endpoint) == 0)
+        file.find_overlapping_node(host, removed->port) == nullptr)
       port = removed->port;
     file.add_node(arguments.node_name, host, port);
   });
@@ -123,7 +123,8 @@ void remove_node(const ClusterArguments& arguments) {
     const auto has_name = [&](const MemberAddress& node) {
       return node.name == arguments.node_name;
     };
-    if (std::erase_if(file.nodes, has_name) > 0) file.removed_names.push_back(arguments.node_name);
+    std::ranges::copy_if(file.nodes, std::back_inserter(file.removed_nodes), has_name);
+    std::erase_if(file.nodes, has_name);
   });
 }
 

@@ -36,6 +36,28 @@ toml::table parse_file(const std::filesystem::path& path) {
   }
 }
 
+std::vector<MemberAddress> read_nodes(const toml::table& root, std::string_view key) {
+  if (!root[key].is_array_of_tables())
+    throw InputError("{} has no [[{}]]", *root.source().path, key);
+  std::vector<MemberAddress> nodes;
+  for (const toml::node& node : *root[key].as_array()) {
+    const toml::table& table = *node.as_table();
+    nodes.push_back(make_member_address(read_key<std::string>(table, "name"),
+                                        read_key<std::string>(table, "host"),
+                                        read_key<std::uint16_t>(table, "port")));
+  }
+  return nodes;
+}
+
+toml::array encode_nodes(const std::vector<MemberAddress>& nodes) {
+  toml::array tables;
+  for (const MemberAddress& node : nodes) {
+    tables.push_back(
+        toml::table{{"name", node.name}, {"host", node.host}, {"port", node.rpc_port}});
+  }
+  return tables;
+}
+
 }  // namespace
 
 const MemberAddress& ClusterFile::find_node(const std::string& name) const {
@@ -46,10 +68,22 @@ const MemberAddress& ClusterFile::find_node(const std::string& name) const {
 
 std::uint16_t ClusterFile::choose_port(const std::string& host) const {
   int port = 0;
-  for (const MemberAddress& node : nodes) {
-    if (node.host == host) port = std::max(port, node.rpc_port + kPortsPerNode);
+  for (const auto* list : {&nodes, &removed_nodes}) {
+    for (const MemberAddress& node : *list) {
+      if (node.host == host) port = std::max(port, node.rpc_port + kPortsPerNode);
+    }
   }
-  return port != 0 ? port : nodes.front().rpc_port;
+  if (port == 0) port = nodes.front().rpc_port;
+  const bool may_overlap_runs = first_run_port != 0 && port + kPortsPerNode > first_run_port;
+  return may_overlap_runs ? std::max(port, first_run_port + kRunPortCount) : port;
+}
+
+const MemberAddress* ClusterFile::find_overlapping_node(const std::string& host,
+                                                        std::uint16_t port) const {
+  for (const MemberAddress& node : nodes) {
+    if (node.host == host && std::abs(node.rpc_port - port) < kPortsPerNode) return &node;
+  }
+  return nullptr;
 }
 
 void ClusterFile::add_node(const std::string& name, const std::string& host, std::uint16_t port) {
@@ -62,14 +96,12 @@ void ClusterFile::add_node(const std::string& name, const std::string& host, std
   if (std::ranges::count(nodes, name, &MemberAddress::name) > 0) {
     throw InputError("the cluster already has a node named \"{}\"", name);
   }
-  for (const MemberAddress& node : nodes) {
-    if (node.host == host && std::abs(node.rpc_port - port) < kPortsPerNode) {
-      throw InputError("port {} of {} overlaps ports {} to {} of {}", port, name, node.rpc_port,
-                       node.etcd_peer_port, node.name);
-    }
+  if (const MemberAddress* node = find_overlapping_node(host, port)) {
+    throw InputError("port {} of {} overlaps ports {} to {} of {}", port, name, node->rpc_port,
+                     node->etcd_peer_port, node->name);
   }
   nodes.push_back(make_member_address(name, host, port));
-  std::erase(removed_names, name);
+  std::erase_if(removed_nodes, [&](const MemberAddress& node) { return node.name == name; });
 }
 
 ClusterFile read_cluster_file(const std::filesystem::path& path) {
@@ -80,42 +112,27 @@ ClusterFile read_cluster_file(const std::filesystem::path& path) {
   }
   ClusterFile cluster{absolute(path), read_key<std::string>(root, "listen_address"),
                       read_key<std::uint16_t>(root, "first_run_port")};
-  if (!root["nodes"].is_array_of_tables()) throw InputError("{} has no [[nodes]]", path.string());
-  for (const toml::node& node : *root["nodes"].as_array()) {
-    const toml::table& table = *node.as_table();
-    cluster.add_node(read_key<std::string>(table, "name"), read_key<std::string>(table, "host"),
-                     read_key<std::uint16_t>(table, "port"));
-  }
+  for (const MemberAddress& node : read_nodes(root, "nodes"))
+    cluster.add_node(node.name, node.host, node.rpc_port);
   const bool began_with_one_member = root["initial_member_count"].value_or(0) == 1;
   cluster.initial_member_count =
       began_with_one_member ? 1 : count_metadata_members(cluster.nodes.size());
   if (root.contains("max_unfinished_runs")) {
     cluster.max_unfinished_runs = read_key<std::uint32_t>(root, "max_unfinished_runs");
   }
-  if (const toml::array* names = root["removed_names"].as_array()) {
-    for (const toml::node& name : *names) {
-      if (!name.is_string())
-        throw InputError("{}: removed_names must be a list of strings", path.string());
-      cluster.removed_names.push_back(name.as_string()->get());
-    }
-  }
+  if (root.contains("removed_nodes")) cluster.removed_nodes = read_nodes(root, "removed_nodes");
   return cluster;
 }
 
 void write_cluster_file(const ClusterFile& cluster) {
-  toml::array nodes;
-  for (const MemberAddress& node : cluster.nodes) {
-    nodes.push_back(toml::table{{"name", node.name}, {"host", node.host}, {"port", node.rpc_port}});
-  }
   toml::table root{{"format_version", kFormatVersion},
                    {"listen_address", cluster.listen_address},
                    {"first_run_port", cluster.first_run_port},
                    {"initial_member_count", static_cast<int>(cluster.initial_member_count)},
                    {"max_unfinished_runs", cluster.max_unfinished_runs},
-                   {"nodes", nodes}};
-  toml::array removed_names;
-  for (const std::string& name : cluster.removed_names) removed_names.push_back(name);
-  if (!removed_names.empty()) root.insert("removed_names", removed_names);
+                   {"nodes", encode_nodes(cluster.nodes)}};
+  if (!cluster.removed_nodes.empty())
+    root.insert("removed_nodes", encode_nodes(cluster.removed_nodes));
   std::ostringstream text;
   text << root << '\n';
   write_file_durably(cluster.path, text.view());

@@ -39,9 +39,9 @@ struct ClusterFile {
   std::size_t initial_member_count = 0;
   /// A further submission is refused.
   std::uint32_t max_unfinished_runs = 2000;
-  /// The names that `cluster remove` took from `nodes`. The cluster refuses them until they are
+  /// What `cluster remove` took from `nodes`. The cluster refuses these nodes until they are
   /// admitted again.
-  std::vector<std::string> removed_names;
+  std::vector<MemberAddress> removed_nodes;
 
   std::filesystem::path get_credentials_directory() const {
     return path.parent_path() / "credentials";
@@ -51,8 +51,11 @@ struct ClusterFile {
   const MemberAddress& find_node(const std::string& name) const;
 
   /// The port for a further node on `host`: that of the first node, or the next after those of the
-  /// host.
+  /// host's current and removed nodes, outside the ports of runs.
   std::uint16_t choose_port(const std::string& host) const;
+
+  /// The node that has one of the ports of a further node at `host` and `port`, or null.
+  const MemberAddress* find_overlapping_node(const std::string& host, std::uint16_t port) const;
 
   /// Throws InputError for an invalid or repeated name, or for ports that another node has.
   void add_node(const std::string& name, const std::string& host, std::uint16_t port);

@@ -30,6 +30,15 @@ def test_added_node_gets_an_address_of_its_own(tmp_path):
     ]
 
 
+def test_added_node_avoids_the_ports_of_runs(tmp_path):
+    run_orbitwarp("cluster", "init", "--hosts=ada", "--output", tmp_path)
+    file = tmp_path / "cluster.toml"
+    for index in range(4):
+        run_orbitwarp("cluster", "add", f"ada-{index}", "--host=ada", "--cluster", file)
+    ports = [node["port"] for node in tomllib.loads(file.read_text())["nodes"]]
+    assert ports == [7400, 7403, 7406, 7474, 7477]
+
+
 def test_single_node_refuses_runs_and_grows_to_survive_its_own_loss(tmp_path):
     with LoopbackCluster(tmp_path / "cluster", 1) as cluster:
         assert "cluster add" in cluster.run_command("submit", *SHORT_RUN, expected_status=2).stderr
@@ -132,6 +141,23 @@ def test_node_that_is_removed_before_its_start_stays_removed_under_an_old_file(t
             assert len(cluster.get_cluster_status()["nodes"]) == 2
 
 
+def test_removed_node_stays_removed_after_the_only_member_returns_with_an_old_disk(tmp_path):
+    with LoopbackCluster(tmp_path / "cluster", 3) as cluster:
+        cluster.stop_nodes()
+        old_disk = tmp_path / "old"
+        ignore_sockets = shutil.ignore_patterns("scratch")
+        shutil.copytree(cluster.directory / "local-0", old_disk, ignore=ignore_sockets)
+        cluster.start_nodes()
+        cluster.remove_node("local-2")
+        cluster.stop_nodes()
+        shutil.rmtree(cluster.directory / "local-0")
+        old_disk.rename(cluster.directory / "local-0")
+        cluster.start_nodes()
+        assert len(cluster.get_cluster_status()["nodes"]) == 2
+        cluster.add_node("local-2")
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+
+
 def test_removed_node_leaves_two_copies_on_the_others(tmp_path):
     with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
         run = SavedRun(cluster, tmp_path)
@@ -178,6 +204,9 @@ def test_node_is_added_beside_a_removed_one_and_can_be_removed_before_its_start(
         assert tomllib.loads(cluster.file.read_text())["nodes"] == expected_nodes
         cluster.run_command("cluster", "remove", "local-3")
         cluster.run_command("cluster", "remove", "local-4", expected_status=2)
+        cluster.stop_nodes()
+        cluster.run_command("cluster", "add", "local-4")
+        assert cluster.get_node_port(2) != removed_port
 
 
 def test_member_that_returns_with_a_new_address_replaces_its_old_one(tmp_path):

@@ -66,6 +66,9 @@ const LeaderContext& Leader::recover_state(const NodeNames& unreachable_nodes) {
     refresh_nodes();
     nodes_.wait_for_first_contact(unreachable_nodes);
     try {
+      // The only member may have returned with an old disk, and a removal has no markers.
+      if (host_.metadata.get_status().members.size() == 1)
+        node_table_.restore_removals(host_.cluster);
       history_.survey_nodes();
       if (history_.is_incomplete()) history_.update_lagging_nodes();
       adopt_markers(context_);
