@@ -1,5 +1,6 @@
 #include "metadata/member_supervisor.h"
 
+#include <netdb.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -66,6 +67,32 @@ std::string find_published_obstacle(const MemberStates& states) {
 
 bool contains_peer_url(const std::vector<MemberAddress>& members, const std::string& peer_url) {
   return std::ranges::find(members, peer_url, format_peer_url) != members.end();
+}
+
+bool can_resolve_host(const std::string& peer_url) {
+  const std::size_t start = peer_url.rfind('/') + 1;
+  const std::string host = peer_url.substr(start, peer_url.rfind(':') - start);
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* results = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &results) != 0) return false;
+  freeaddrinfo(results);
+  return true;
+}
+
+/// etcd joins only if it resolves the host of every member, so a member that is being replaced may
+/// have to leave before its successor votes. Throws Error if such a member must stay.
+void remove_unresolvable_members(EtcdMembership& membership,
+                                 const std::vector<MemberAddress>& members,
+                                 std::vector<MemberAddress> voters) {
+  for (const RaftMember& member : membership.list_members()) {
+    if (can_resolve_host(member.peer_url)) continue;
+    std::erase_if(voters,
+                  [&](const auto& voter) { return format_peer_url(voter) == member.peer_url; });
+    // With one voter left, a write would be on only one disk.
+    if (contains_peer_url(members, member.peer_url) || voters.size() < 2)
+      throw Error("etcd cannot join, since the host of {} does not resolve", member.peer_url);
+    membership.remove_member(member.id);
+  }
 }
 
 SnapshotEdit create_snapshot_edit(const RestoreProposal& proposal, const Lineage& lineage) {
@@ -226,6 +253,7 @@ void MemberSupervisor::join_as_learner(const std::vector<MemberAddress>& voters,
     const bool is_abandoned = member.is_learner && !contains_peer_url(members, member.peer_url);
     if (member.peer_url == own_url || is_abandoned) membership.remove_member(member.id);
   }
+  remove_unresolvable_members(membership, members, voters);
   // The others commit this change alone, so from here on they hold everything on this disk.
   const std::string learner_id = membership.add_learner(own_url);
   // etcd takes its id from any peer's member list, so the peers should have applied the change.

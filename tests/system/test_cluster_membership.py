@@ -2,12 +2,15 @@
 
 import shutil
 import socket
+import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from inspection import read_json
+from isolated_cluster import run_tool
 from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
+from namespace_call import call_in_namespaces
 from program import run_orbitwarp, wait_until
 
 
@@ -226,6 +229,32 @@ def test_member_that_returns_with_a_new_address_replaces_its_old_one(tmp_path):
         assert "127.0.0.2" in [member["host"] for member in wait_until(list_stored_members, 60)]
         cluster.kill_nodes("local-0")
         wait_until(lambda: {"local-1", "local-2"} <= set(list_voters(cluster)))
+
+
+def remove_unresolvable_member(directory):
+    """Returns the voters after the removal."""
+    run_tool("ip link set lo up")
+    for name, content in {"hosts": "127.0.0.1 lost\n", "nsswitch.conf": "hosts: files\n"}.items():
+        (directory / name).write_text(content)
+        subprocess.run(["mount", "--bind", directory / name, f"/etc/{name}"], check=True)
+    with LoopbackCluster(directory / "cluster", 4) as cluster:
+        cluster.stop_nodes()
+        suffix = "'\nname = 'local-2'"
+        text = cluster.file.read_text().replace(f"127.0.0.1{suffix}", f"lost{suffix}")
+        assert "lost" in text
+        cluster.file.write_text(text)
+        cluster.start_nodes()
+        wait_until(lambda: len(list_voters(cluster)) == 3)
+        cluster.kill_nodes("local-2")
+        (directory / "hosts").write_text("127.0.0.1 localhost\n")
+        cluster.remove_node("local-2")
+        wait_until(lambda: "local-3" in list_voters(cluster))
+        return list_voters(cluster)
+
+
+def test_lost_member_whose_host_does_not_resolve_is_replaced(tmp_path):
+    voters = call_in_namespaces(remove_unresolvable_member, tmp_path)
+    assert voters == ["local-0", "local-1", "local-3"]
 
 
 def test_draining_node_stays_a_member_when_another_is_removed(tmp_path):
