@@ -11,9 +11,9 @@ namespace orbitwarp {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberAddress, name, host, rpc_port, etcd_client_port,
                                    etcd_peer_port)
-// Node data before format version 3 has no recovery_lineage.
+// Node data before format version 3 lacks the last two.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberSet, version, members, previous_members,
-                                                recovery_lineage)
+                                                recovery_lineage, earlier_recovery_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DataPosition, incarnation, log)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorePlan, token, lineage, voters, sessions)

@@ -29,6 +29,8 @@ struct MemberSet {
   /// The lineage that the last forced recovery started. The members that it excluded may have
   /// reached any version on their own.
   Lineage recovery_lineage;
+  /// The Lineage::id of each earlier value of `recovery_lineage`, the oldest first.
+  std::vector<std::uint64_t> earlier_recovery_ids;
 
   bool operator==(const MemberSet&) const = default;
   bool is_newer_than(const MemberSet& other) const {

@@ -105,7 +105,10 @@ SnapshotEdit create_snapshot_edit(const RestoreProposal& proposal, const Lineage
   edit.written_values[kSurveyedNodesKey] = encode_addresses(addresses);
   // The data may be older than the member set.
   MemberSet restored_set = proposal.member_set;
-  if (proposal.is_forced) restored_set.recovery_lineage = lineage;
+  if (proposal.is_forced) {
+    restored_set.earlier_recovery_ids.push_back(restored_set.recovery_lineage.id);
+    restored_set.recovery_lineage = lineage;
+  }
   if (restored_set.is_newer_than({}))
     edit.written_values[kMemberSetKey] = encode_member_set(restored_set);
   return edit;
@@ -475,7 +478,8 @@ void MemberSupervisor::finish_member_change() {
 
   const MemberSet finished{.version = member_set.version + 1,
                            .members = member_set.members,
-                           .recovery_lineage = member_set.recovery_lineage};
+                           .recovery_lineage = member_set.recovery_lineage,
+                           .earlier_recovery_ids = member_set.earlier_recovery_ids};
   const TransactionResult result =
       store_.commit_transaction({.conditions = {{kMemberSetKey, entry.revision}},
                                  .puts = {{kMemberSetKey, encode_member_set(finished)}}});

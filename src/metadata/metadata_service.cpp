@@ -125,7 +125,7 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members,
     const MemberSet next{
         current.version + 1, members,
         current.previous_members.empty() ? current.members : current.previous_members,
-        current.recovery_lineage};
+        current.recovery_lineage, current.earlier_recovery_ids};
     // The next iteration reads the outcome back.
     std::ignore = get_store().commit_transaction(
         {.conditions = {{kMemberSetKey, entry ? entry->revision : kAbsentRevision}, fence},

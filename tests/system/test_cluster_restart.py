@@ -1,9 +1,10 @@
 """A restart of the cluster after all nodes were killed, without one of them."""
 
+import shutil
 import subprocess
 
 import pytest
-from loopback_cluster import LoopbackCluster, SavedRun
+from loopback_cluster import SHORT_RUN, LoopbackCluster, SavedRun
 from program import PROGRAM, wait_until
 
 
@@ -41,3 +42,21 @@ def test_two_of_three_nodes_restart_by_themselves(restarted_run):
 def test_two_of_three_nodes_restart_on_command_with_all_output(restarted_run):
     restarted_run.cluster.run_command("cluster", "recover", "local-0")
     restarted_run.check_output()
+
+
+def test_key_finds_its_run_after_two_recoveries_and_an_empty_disk(tmp_path):
+    with LoopbackCluster(tmp_path, 2) as cluster:
+
+        def recover_without_second_node():
+            cluster.stop_nodes()
+            with cluster.run_node("local-0"):
+                cluster.run_command("cluster", "recover", "local-0")
+            cluster.start_nodes()
+
+        recover_without_second_node()
+        run_id = cluster.submit_run(*SHORT_RUN, "--key=key")
+        recover_without_second_node()
+        cluster.kill_nodes("local-0")
+        shutil.rmtree(tmp_path / "local-0")
+        cluster.start_nodes()
+        assert cluster.submit_run(*SHORT_RUN, "--key=key") == run_id

@@ -26,16 +26,22 @@ std::string derive_run_id(const std::string& idempotency_key, std::uint64_t dele
   return fmt::format("run-{:016x}", hash_bytes(idempotency_key, recovery_id + deleted_run_count));
 }
 
-/// Adds the last recovery to the list in etcd, and returns that list.
+/// Adds the recoveries of the MemberSet to the list in etcd, and returns that list.
 std::vector<std::uint64_t> update_recovery_ids(FencedStore& store) {
   const MetadataEntry entry =
       store.get_store().get_entry(kRecoveriesKey).value_or(MetadataEntry{kRecoveriesKey, "[0]"});
   std::vector<std::uint64_t> ids = nlohmann::json::parse(entry.value);
   const std::optional<MetadataEntry> members = store.get_store().get_entry(kMemberSetKey);
-  const std::uint64_t id = members ? decode_member_set(members->value).recovery_lineage.id : 0;
-  if (std::ranges::count(ids, id) > 0) return ids;
-  ids.insert(ids.begin(), id);
-  store.write_entry(kRecoveriesKey, encode_json(ids), entry.revision);
+  if (!members) return ids;
+  const MemberSet member_set = decode_member_set(members->value);
+  const std::size_t stored_count = ids.size();
+  const auto add_id = [&](std::uint64_t id) {
+    if (std::ranges::count(ids, id) == 0) ids.insert(ids.begin(), id);
+  };
+  std::ranges::for_each(member_set.earlier_recovery_ids, add_id);
+  add_id(member_set.recovery_lineage.id);
+  if (ids.size() > stored_count)
+    store.write_entry(kRecoveriesKey, encode_json(ids), entry.revision);
   return ids;
 }
 
