@@ -33,6 +33,26 @@ FileDescriptor claim_directory(const fs::path& data_directory, const std::string
   return lock;
 }
 
+/// Like fs::remove_all, but skips what the node may not remove, such as another user's directory or
+/// a mount point, since no retry would succeed. Returns whether `path` is gone.
+bool remove_permitted_files(const fs::path& path) {
+  try {
+    bool is_empty = true;
+    if (is_directory(symlink_status(path))) {
+      for (const fs::path& child : fs::directory_iterator(path))
+        is_empty &= remove_permitted_files(child);
+    }
+    if (is_empty) fs::remove(path);
+    return is_empty;
+  } catch (const fs::filesystem_error& error) {
+    const int code = error.code().value();
+    if (code == ENOENT) return true;
+    if (code != EACCES && code != EPERM && code != EBUSY) throw;
+    spdlog::warn("{} is no longer needed, but stays: {}", path.string(), error.code().message());
+    return false;
+  }
+}
+
 }  // namespace
 
 NodeStore::NodeStore(const fs::path& data_directory, const std::string& node_name,
@@ -137,7 +157,7 @@ void NodeStore::remove_objects(const RemoveObjectsRequest& request) const {
   check_removal(markers_.find_marker(request.run_id), request);
   const fs::path directory = get_run_directory(request.run_id);
   if (!request.names) {
-    fs::remove_all(directory);
+    remove_permitted_files(directory);
     return;
   }
   for (const std::string& name : *request.names) {
@@ -149,7 +169,8 @@ OrphanListing NodeStore::list_orphans() {
   OrphanListing orphans{generate_nonce()};
   for (const fs::directory_entry& entry : fs::directory_iterator(data_directory_ / "runs")) {
     const std::string id = entry.path().filename();
-    if (!markers_.find_marker(id) && exists(entry.path() / kObjectDirectoryName) &&
+    const fs::path object_directory = entry.path() / kObjectDirectoryName;
+    if (!markers_.find_marker(id) && access(object_directory.c_str(), R_OK | W_OK | X_OK) == 0 &&
         has_only_inputs(list_objects({id})))
       orphans.run_ids.insert(id);
   }
@@ -164,7 +185,7 @@ void NodeStore::remove_orphans(const RemoveOrphansRequest& request) {
         !has_only_inputs(list_objects({id})))
       continue;
     const fs::path directory = get_run_directory(id);
-    fs::remove_all(directory / kObjectDirectoryName);
+    remove_permitted_files(directory / kObjectDirectoryName);
     // The directory stays if it has other files.
     std::error_code ignored;
     fs::remove(directory, ignored);

@@ -1,5 +1,9 @@
 // The requests that a node refuses because they would destroy or misreport what it stores.
 #include <gtest/gtest.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
+#include <thread>
 
 #include "base/temporary_directory.h"
 #include "cluster/node/node_store.h"
@@ -78,6 +82,24 @@ TEST_F(NodeRefusalTest, BatchWithAUsedNumberAndOtherRecordsIsStored) {
   store_.store_history({0, 1, {other}});
   EXPECT_EQ(store_.get_history().query_records({1, {record_.id, other.id}}).size(), 2U);
   EXPECT_TRUE(store_.get_markers().find_marker(other.id).has_value());
+}
+
+TEST_F(NodeRefusalTest, FileThatCannotBeRemovedDoesNotStopTheHistory) {
+  const std::filesystem::path directory = store_.get_run_directory("run") / "copy";
+  create_directories(directory / "child");
+  permissions(directory, std::filesystem::perms::none);
+  RunRecord deleted = record_;
+  deleted.is_deleted = true;
+  std::jthread([&] {
+    // Root ignores permissions. The system call drops the capabilities of this thread alone.
+    __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+    EXPECT_NO_THROW(store_.store_history({0, 1, {deleted}}));
+  }).join();
+  permissions(directory, std::filesystem::perms::owner_all);
+  EXPECT_FALSE(exists(path_));
+  EXPECT_EQ(store_.get_history().query_records({1, {record_.id}}).size(), 1U);
 }
 
 }  // namespace
