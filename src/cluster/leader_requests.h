@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/nonce.h"
 #include "cluster/node_requests.h"
 #include "cluster/run_filter.h"
 
@@ -79,7 +80,9 @@ struct CancelRunRequest {
   std::string run_id;
   bool deletes_data = false;
   RunFilter filter;
-  ORBITWARP_JSON_MEMBERS(CancelRunRequest, run_id, deletes_data, filter)
+  /// Equal in all attempts. Once one has returned false, a delayed one has no effect.
+  std::uint64_t nonce = generate_nonce();
+  ORBITWARP_JSON_MEMBERS(CancelRunRequest, run_id, deletes_data, filter, nonce)
 };
 
 /// The response maps node names to logs.

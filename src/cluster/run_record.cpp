@@ -16,8 +16,9 @@ RunRecord decode_run_record(std::string_view text) {
     stored.insert(defaults.begin(), defaults.end());
     stored["demand"].insert(defaults["demand"].begin(), defaults["demand"].end());
   }
-  // This member is optional in version 4.
+  // These members are optional in version 4.
   stored["demand"].emplace("checkpoint_bytes", 0);
+  stored.emplace("rejected_nonces", nlohmann::json::array());
   return stored;
 }
 

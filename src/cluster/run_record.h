@@ -84,6 +84,8 @@ struct RunRecord {
   std::string failure_reason;
   /// The record of a deleted run stays, so that an old disk cannot bring the run back.
   bool is_deleted = false;
+  /// CancelRunRequest::nonce of the requests whose filter the run did not match.
+  std::set<std::uint64_t> rejected_nonces;
 
   bool is_lost() const { return !loss_reason.empty(); }
   bool needs_execution() const {
@@ -152,7 +154,8 @@ struct RunRecord {
                          initial_manifest, generation, restarts, committed_ns, committed_epoch,
                          committed_digest, manifest, mode, needs_recomputation, end_state,
                          failure_reason, is_deleted, tags, submission_time_s, suspensions,
-                         is_suspended, size_bytes, loss_reason, recomputation_error)
+                         is_suspended, size_bytes, loss_reason, recomputation_error,
+                         rejected_nonces)
 };
 
 [[noreturn]] inline void throw_unknown_run(const std::string& id) {

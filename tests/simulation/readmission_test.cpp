@@ -1,4 +1,4 @@
-// The disk space of runs that replay. All times are virtual.
+// Runs that wait or replay, and their disk space. All times are virtual.
 #include "base/version.h"
 #include "cluster/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
@@ -120,6 +120,20 @@ TEST_F(ReadmissionTest, WaitingRunReleasesItsUncommittedOutput) {
   const RunStatus status = wait_for_end(cluster_, id);
   EXPECT_EQ(status.state, RunState::kFinished);
   EXPECT_EQ(status.restarts, 0U);
+}
+
+TEST_F(ReadmissionTest, DelayedAttemptOfARejectedRequestLeavesARequeuedRun) {
+  const std::string id = start_run(kLongRunEpochs);
+  const RunFilter filter{.states = {RunState::kQueued}};
+  const std::vector<CancelRunRequest> requests = {{id, /*deletes_data=*/false, filter},
+                                                  {id, /*deletes_data=*/true, filter}};
+  for (const CancelRunRequest& request : requests) ASSERT_FALSE(cluster_.call_leader(request));
+  submit_run({.process_count = 8 * FakeNode::kCoreCount, .machine_count = 8}, kLongRunEpochs, 1);
+  wait_until("the suspension", [&] { return cluster_.get_status(id).state == RunState::kQueued; });
+  EXPECT_EQ(cluster_.get_status(id).restarts, 0U);
+  for (const CancelRunRequest& request : requests) ASSERT_FALSE(cluster_.call_leader(request));
+  EXPECT_EQ(cluster_.get_status(id).state, RunState::kQueued);
+  EXPECT_TRUE(cluster_.call_leader(CancelRunRequest{id, /*deletes_data=*/true, filter}));
 }
 
 }  // namespace

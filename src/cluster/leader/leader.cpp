@@ -315,9 +315,12 @@ bool Leader::cancel_run(const CancelRunRequest& request) {
     // During a recomputation, an ended run shows the state of an unfinished one.
     const bool is_protected = record.needs_recomputation && record.end_state &&
                               !request.filter.matches_state(*record.end_state);
-    is_matched = is_repeated ||
-                 (!is_protected && request.filter.matches_status(scheduler_.get_status(record)));
-    if (!is_matched) return;
+    is_matched = is_repeated || (!is_protected && !record.rejected_nonces.contains(request.nonce) &&
+                                 request.filter.matches_status(scheduler_.get_status(record)));
+    if (!is_matched) {
+      record.rejected_nonces.insert(request.nonce);
+      return;
+    }
     // A fenced recomputation would only start again.
     if (request.deletes_data || (!record.end_state && !record.needs_recomputation))
       ++record.generation;
