@@ -33,20 +33,25 @@ the epoch, which can exceed the link by the change of the bytes in flight.
 A first repair required that some transmitter was busy for long enough, which any other traffic satisfied. `common_link.cpp` now looks for the link itself: by its counters it
 sent the bytes, and every flow has a path through it, over links that sent bytes, within the flow's delay. It reads the links again only if a rate lies between the two bounds.
 
-**Open.** A link still passes if other traffic fills it and a whole path through it is no longer than the flow's delay, as under `min_hop` or behind a long queue. Counters do not say whose bytes they count.
-Counting by table would cost every hop a lookup, and the hop trace is a sample, on which no statistic may depend. `test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path` is expected to fail.
+**A second regression.** A link still passed if other traffic filled it and a whole path through it was no longer than the flow's delay, as under `min_hop` or behind a long queue:
+a burst of 12 Mbit/s got 10.5. Link counters do not say whose bytes they count. Workers now count each table's bytes at each link, and the search uses only those of its tables. That is needed only
+if there are several tables, and only for one with a warm-up or an early stop. The counts are trace blocks, because the statistics are merged at every commit, and the search is rare.
 
-A further attempt looked for an exact definition, and found none that is better:
+The count includes packets of the table that were lost behind the link, and whole epochs. So a link that sent as many bytes of a table as arrived is taken for common,
+if every flow had a path through it, even if they were not the same bytes. Telling those apart needs each packet's path at its delivery, for which an event has no room.
+
+These definitions were rejected:
 
 | definition | outcome |
 |---|---|
 | any function of the packets' creation and delivery times | Two bursts of 6 Mbit/s for 0.1 s, with 300 ms before and after a common link of 10, never meet there. Their times are those of two disjoint paths, where 12 is right. So the bound needs the paths, or must lower both results |
 | take off no delay, which needs no search for a link | The test's lossless burst of 12 Mbit/s would get 9.2 instead of today's wrong 10.5, as would every such burst |
-| count each table's bytes at each link | A prototype took 90 s of `reference.toml` from 19.5 CPU seconds to 28.9 with an array, and to 41.0 with a hash table, as medians of three runs on a busy machine. Every table with `stop_s` or a warm-up would pay that per hop. Stored runs lack the counts, so the search would stay |
 | count only a sample of the packets | Not exact, and the search would stay too |
 
 **Cost.** Statistics objects and `stats/` have version 4. A flow's statistics grow from 144 to 160 bytes. A delivery after `stop_s` and a segment behind a gap
 each cost a map lookup. Earlier runs get the new value from their traces.
+Counting by table took 45 s of `reference.toml` with a warm-up from 8.4 CPU seconds to 12.2, and its output from 105 to 107 MB, as medians of three runs of one process on a busy machine.
+With `robin_map`, which cannot prefetch, it took 30. Without a warm-up only the flash crowd is counted: with it active from the start, 9.3 became 9.6, which is within the noise.
 
 **Tests.** `test_goodput_properties.py`. Two tests of `test_statistics.py` stated the old definition, and now compute the new one exactly from the sequence numbers of the packet capture.
 

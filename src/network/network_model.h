@@ -7,6 +7,7 @@
 #include "network/failure_schedule.h"
 #include "network/link_class.h"
 #include "plan/planner.h"
+#include "scenario/counted_tables.h"
 
 namespace orbitwarp {
 
@@ -50,6 +51,7 @@ struct NetworkModel {
   /// See make_serialization_table.
   std::vector<TimeNs> serialization_ns;
   FailureSchedule failures;
+  CountedTables counted_tables;
   /// By node: the sources of UDP and ping flows.
   GroupedValues<EndpointInfo> sources;
   double total_source_rate_pps = 0;

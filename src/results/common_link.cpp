@@ -3,10 +3,14 @@
 #include <boost/graph/adjacency_list.hpp>
 #include <boost/graph/dijkstra_shortest_paths_no_color_map.hpp>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "base/errors.h"
 #include "orbit/ephemeris.h"
 #include "results/run_reader.h"
+#include "results/table_link_bytes.h"
+#include "scenario/counted_tables.h"
 #include "scenario/link_classes.h"
 
 namespace orbitwarp {
@@ -14,6 +18,8 @@ namespace {
 
 /// Of a link's delay per unit of time. It exceeds twice the escape velocity over c.
 constexpr double kMaxDelayChange = 1e-4;
+/// Replaces the index of a table for bytes that were not counted by table.
+constexpr std::size_t kAllTables = SIZE_MAX;
 
 /// Directed links, with a lower bound of each delay in nanoseconds.
 using DelayGraph =
@@ -25,13 +31,14 @@ using CandidateKey = std::tuple<NodeId, NodeId, CellId>;
 /// One or more directed links that count as one.
 struct Candidate {
   std::int64_t rate_bps = 0;
-  std::uint64_t bytes = 0;
+  std::map<std::size_t, std::uint64_t> table_bytes;
   std::set<NodeId> senders;
   std::set<NodeId> receivers;
   double delay_ns = std::numeric_limits<double>::infinity();
   /// A site used several of the links in one epoch, so they are not successive.
   bool has_parallel_links = false;
   std::optional<Epoch> last_epoch;
+  LinkEnds last_link;
 };
 
 /// By vertex: the least delay from any of `origins`. The last vertex of `graph` is no node.
@@ -56,17 +63,23 @@ class CommonLinkSearch {
  public:
   CommonLinkSearch(const RunReader& reader, const CommonLinkQuery& query)
       : catalog_(reader.get_catalog()), query_(query) {
-    std::vector<bool> is_usable(catalog_.get_router_count(), true);
-    is_usable.resize(catalog_.get_node_count());
+    is_usable_.resize(catalog_.get_node_count());
     for (const CommonLinkQuery::FlowDelay& flow : query.flows)
-      is_usable[flow.source] = is_usable[flow.destination] = true;
+      is_usable_[flow.source] = is_usable_[flow.destination] = true;
+    const bool has_table_counts =
+        reader.get_manifest().model_version >= 4 &&
+        std::ranges::all_of(std::views::keys(query.table_bytes), [&](std::size_t table) {
+          return is_counted_table(catalog_, catalog_.traffic[table]);
+        });
+    for (const auto& [table, bytes] : query.table_bytes)
+      required_bytes_[has_table_counts ? table : kAllTables] += bytes;
     const Epoch end_epoch =
         std::min<TimeNs>(query.end_ns / catalog_.epoch_ns + 1, reader.get_epoch_count());
     for (Epoch epoch = query.start_ns / catalog_.epoch_ns; epoch < end_epoch; ++epoch) {
-      for (const LinkRecord& link : reader.read_links(epoch)) {
-        if (!is_usable[link.node_b]) continue;
-        add_link(epoch, link.node_a, link.node_b, link.cell, link.counters[0].bytes);
-        add_link(epoch, link.node_b, link.node_a, link.cell, link.counters[1].bytes);
+      if (has_table_counts) {
+        add_table_counts(reader, epoch);
+      } else {
+        add_link_counters(reader, epoch);
       }
     }
     for (const auto& [ends, delay_ns] : link_delays_ns_) {
@@ -78,7 +91,7 @@ class CommonLinkSearch {
   std::optional<std::int64_t> find_rate_bps() {
     std::vector<const Candidate*> remaining;
     for (const auto& [key, candidate] : candidates_) {
-      if (candidate.bytes >= query_.bytes && !candidate.has_parallel_links)
+      if (has_required_bytes(candidate) && !candidate.has_parallel_links)
         remaining.push_back(&candidate);
     }
     std::ranges::stable_sort(remaining, std::greater(), &Candidate::rate_bps);
@@ -93,6 +106,35 @@ class CommonLinkSearch {
   }
 
  private:
+  void add_link_counters(const RunReader& reader, Epoch epoch) {
+    for (const LinkRecord& link : reader.read_links(epoch)) {
+      add_link(epoch, link, link.node_a, kAllTables, link.counters[0].bytes);
+      add_link(epoch, link, link.node_b, kAllTables, link.counters[1].bytes);
+    }
+  }
+
+  void add_table_counts(const RunReader& reader, Epoch epoch) {
+    const std::vector<LinkRecord> links = reader.read_links_without_counters(epoch);
+    for (const BlockLocation& block :
+         reader.list_blocks(BlockKind::kTableLinkBytes, {epoch, epoch + 1})) {
+      for (const TableLinkBytes& row : decode_table_link_block(block)) {
+        if (!required_bytes_.contains(row.table)) continue;
+        const LinkEnds ends{std::min(row.sender, row.receiver), std::max(row.sender, row.receiver)};
+        const auto link = std::ranges::lower_bound(links, ends, std::less<LinkEnds>());
+        if (link == links.end() || *link != ends) {
+          throw Error("{} has bytes from node {} to node {}, but epoch {} has no such link",
+                      block.file->path.string(), row.sender, row.receiver, epoch);
+        }
+        add_link(epoch, *link, row.sender, row.table, row.bytes);
+      }
+    }
+  }
+
+  bool has_required_bytes(const Candidate& candidate) const {
+    return std::ranges::equal(std::views::values(candidate.table_bytes),
+                              std::views::values(required_bytes_), std::greater_equal());
+  }
+
   /// A terminal forwards no packets, so it receives them at a second vertex.
   NodeId get_receiving_vertex(NodeId node) const {
     return node < catalog_.get_router_count() ? node : node + catalog_.terminals.sites.size();
@@ -109,8 +151,10 @@ class CommonLinkSearch {
                              std::ceil(kMaxDelayChange * radius_ns) - kMicrosecond);
   }
 
-  void add_link(Epoch epoch, NodeId sender, NodeId receiver, CellId cell, std::uint64_t bytes) {
-    if (bytes == 0) return;
+  void add_link(Epoch epoch, const LinkRecord& link, NodeId sender, std::size_t table,
+                std::uint64_t bytes) {
+    if (bytes == 0 || !is_usable_[link.node_b]) return;
+    const NodeId receiver = sender == link.node_a ? link.node_b : link.node_a;
     const double delay_ns = bound_delay_ns(epoch, sender, receiver);
     double& min_delay_ns =
         link_delays_ns_.try_emplace({sender, get_receiving_vertex(receiver)}, delay_ns)
@@ -122,19 +166,22 @@ class CommonLinkSearch {
     const auto add_to_candidate = [&](const CandidateKey& key, bool is_shared) {
       Candidate& candidate = candidates_[key];
       candidate.rate_bps = rate_bps;
-      candidate.bytes += bytes;
+      candidate.table_bytes[table] += bytes;
       candidate.senders.insert(sender);
       candidate.receivers.insert(get_receiving_vertex(receiver));
       candidate.delay_ns = std::min(candidate.delay_ns, delay_ns);
-      if (!is_shared && std::exchange(candidate.last_epoch, epoch) == epoch)
+      if (!is_shared && candidate.last_epoch == epoch && candidate.last_link != link)
         candidate.has_parallel_links = true;
+      candidate.last_epoch = epoch;
+      candidate.last_link = {link.node_a, link.node_b};
     };
     add_to_candidate({sender, receiver, kNoCell}, false);
     const bool is_from_site = sender >= catalog_.get_satellite_count();
     const bool is_to_site = receiver >= catalog_.get_satellite_count();
     if (is_from_site && !is_to_site) add_to_candidate({sender, kNoNode, kNoCell}, false);
     if (is_to_site && !is_from_site) add_to_candidate({kNoNode, receiver, kNoCell}, false);
-    if (receiver >= catalog_.get_router_count()) add_to_candidate({sender, kNoNode, cell}, true);
+    if (receiver >= catalog_.get_router_count())
+      add_to_candidate({sender, kNoNode, link.cell}, true);
   }
 
   /// A flow without a path through `candidate`, or null.
@@ -166,6 +213,10 @@ class CommonLinkSearch {
   const Scenario& catalog_;
   const CommonLinkQuery& query_;
   Ephemeris ephemeris_{catalog_};
+  /// By node: it is a router, or an end of a flow.
+  std::vector<bool> is_usable_ = std::vector<bool>(catalog_.get_router_count(), true);
+  /// By table. The keys of each Candidate::table_bytes are a subset of these.
+  std::map<std::size_t, std::uint64_t> required_bytes_;
   /// By sender and receiver.
   std::map<std::pair<NodeId, NodeId>, double> link_delays_ns_;
   std::map<CandidateKey, Candidate> candidates_;

@@ -1,6 +1,7 @@
 // Decides from a run's link counters whether all packets of some flows can have crossed one link.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -20,7 +21,8 @@ struct CommonLinkQuery {
   };
 
   std::vector<FlowDelay> flows;
-  std::uint64_t bytes = 0;
+  /// By traffic table: the bytes of `flows` that arrived.
+  std::map<std::size_t, std::uint64_t> table_bytes;
   /// All packets were created and delivered in [start_ns, end_ns].
   TimeNs start_ns = 0;
   TimeNs end_ns = 0;
@@ -29,8 +31,9 @@ struct CommonLinkQuery {
   double end_rate_bps = 0;
 };
 
-/// The least nominal rate of a link that sent at least `query.bytes`, and that lies on a path of
-/// every flow. Such a path has only links that sent bytes, and is no longer than the flow's delay.
+/// The least nominal rate of a link that sent at least `query.table_bytes` of each table, and that
+/// lies on a path of every flow. Such a path has only links that sent bytes of these tables, and is
+/// no longer than the flow's delay. Before model version 4, the bytes of any table count.
 /// The successive uplinks or downlinks of a site count as one link, as does a shared downlink.
 std::optional<std::int64_t> find_common_link_rate_bps(const RunReader& reader,
                                                       const CommonLinkQuery& query);

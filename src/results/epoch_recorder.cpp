@@ -298,6 +298,7 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   flush_rows(round_trips_);
   flush_rows(tcp_samples_);
   flush_rows(transfers_);
+  table_link_counters_.flush_blocks(epoch_, sink_);
 
   totals_.packets_in_flight = packets_in_flight;
   statistics_.add_epoch(epoch_, totals_);

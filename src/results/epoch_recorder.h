@@ -13,6 +13,7 @@
 #include "results/row_sort.h"
 #include "results/row_writer.h"
 #include "results/statistics_codec.h"
+#include "results/table_link_bytes.h"
 #include "scenario/scenario.h"
 
 namespace orbitwarp {
@@ -58,6 +59,10 @@ class EpochRecorder {
   void record_hop(const HopRecord& hop, bool is_sampled) {
     count_hops(1, hash_record(hop));
     if (is_sampled) append_hop(hop.flow) = hop;
+  }
+  /// Takes every packet of a counted table that a link's byte counter includes.
+  void count_link_bytes(std::span<const TableLinkBytes> addends) {
+    table_link_counters_.add_bytes(addends);
   }
   /// Takes every packet that ends. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
@@ -178,6 +183,7 @@ class EpochRecorder {
   std::span<std::uint32_t> tcp_packet_counts_;
   std::vector<std::unique_ptr<EpochRecorder>> shards_;
   StatisticsEncoder statistics_;
+  TableLinkCounters table_link_counters_;
   RowSorter<PacketEnd> packet_sorter_;
   RowWriter<PacketRecord> packet_writer_{0, std::ref(sink_)};
   RowBuffer<HopRecord> hops_;

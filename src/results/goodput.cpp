@@ -27,6 +27,8 @@ struct Arrivals {
   std::vector<GoodputBucket> late_buckets;
   /// Those with measured bytes.
   std::vector<CommonLinkQuery::FlowDelay> flows;
+  /// The terms of `measured_bytes`, by table.
+  std::map<std::size_t, std::uint64_t> table_bytes;
 };
 
 void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, std::size_t index,
@@ -42,6 +44,7 @@ void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, 
     const std::uint64_t bytes = statistics.flows[id].count_measured_goodput_bytes(table.protocol);
     if (bytes == 0) continue;
     measured_bytes += bytes;
+    table_bytes[index] += bytes;
     all_bytes += statistics.flows[id].get_goodput_bytes(table.protocol);
     // The fastest packet of TCP can be a SYN or a duplicate, and that of ping has one direction.
     const FlowStatistics& row = statistics.flows[id];
@@ -138,7 +141,7 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
       arrivals.stop_ns, arrivals.late_buckets.empty() ? 0 : arrivals.late_buckets.front().last_ns);
   // A rounding error must not exclude a link that was busy all the time.
   const CommonLinkQuery query{.flows = std::move(arrivals.flows),
-                              .bytes = bytes,
+                              .table_bytes = std::move(arrivals.table_bytes),
                               .start_ns = earliest_creation_ns,
                               .end_ns = std::min(last_delivery_ns, end_ns),
                               .min_rate_bps = min_link_rate_bps * (1 - 1e-9),

@@ -28,6 +28,7 @@ enum class BlockKind : std::uint16_t {
   kSeries,
   kTcpHeaders,
   kLinkAttributes,
+  kTableLinkBytes,
 };
 
 /// The flows in [first, end).

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from program import run_orbitwarp
 from random_scenarios import format_assignments
 
 import orbitwarp
@@ -203,11 +204,6 @@ def test_goodput_does_not_depend_on_a_busy_link_off_its_path(tmp_path, pairs):
     assert goodput_bps == pytest.approx(12e6, rel=1e-3)
 
 
-@pytest.mark.xfail(
-    reason="a busy link on a shorter path than a burst's own lowers its goodput to the link's rate",
-    raises=AssertionError,
-    strict=True,
-)
 def test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path(tmp_path):
     link = {"rate_mbps": 10.5, "delay_ms": 100}
     goodput_bps = measure_burst_goodput_bps(
@@ -217,6 +213,63 @@ def test_goodput_does_not_depend_on_a_busy_link_of_a_shorter_path(tmp_path):
         {"routing": {"scheme": "min_hop"}},
     )
     assert goodput_bps == pytest.approx(12e6, rel=1e-3)
+
+
+def make_triangle(first_mbps, second_mbps, table):
+    """Three tables offer 12 Mbit/s to a link each. The last two links bypass the first one."""
+    links = [
+        (0, 1, {"rate_mbps": 1000, "delay_ms": 300}),
+        (0, 2, {"rate_mbps": first_mbps, "delay_ms": 100, "queue_bytes": 10**7}),
+        (2, 1, {"rate_mbps": second_mbps, "delay_ms": 100}),
+    ]
+    load = {"pattern": "pairs", "arrivals": "periodic", "rate_pps": 1250, **table}
+    traffic = [
+        load | {"name": f"t{a}{b}", "pairs": [[f"gateway-{a}", f"gateway-{b}"]]}
+        for a, b, _ in links
+    ]
+    settings = {"duration_s": 4, "epoch_s": 1, "routing": {"scheme": "min_hop"}}
+    return make_terrestrial_network(links, 5) | settings | {"traffic": traffic}
+
+
+def test_goodput_after_a_warmup_does_not_depend_on_a_busy_link_of_a_shorter_path(tmp_path):
+    settings = make_triangle(11.5, 11.5, {}) | {"output": {"warmup_s": 1}}
+    table = run_scenario(tmp_path / "run", settings)["traffic"][0]
+    assert table["goodput_bps"] == pytest.approx(12e6, rel=1e-3)
+
+
+def test_total_goodput_can_exceed_a_link_that_only_one_table_crosses(tmp_path):
+    settings = make_triangle(11, 0.1, {"stop_s": 1})
+    settings["terrestrial_links"] += [
+        {"pairs": [["gateway-2", "gateway-3"]], "delay_ms": 200, "loss_probability": 0.95},
+        {"pairs": [["gateway-1", "gateway-4"]], "delay_ms": 5000},
+    ]
+    settings["traffic"][1] |= {"pairs": [["gateway-0", "gateway-3"]], "rate_pps": 2000}
+    settings["traffic"][2] |= {"pairs": [["gateway-2", "gateway-4"]], "start_s": 0.5}
+    assert run_scenario(tmp_path / "run", settings)["total"]["goodput_bps"] > 12e6
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--processes=1 --set=output.packet_sample=0 --set=output.hop_sample=0",
+        "--processes=3 --partition=random --checkpoint-interval-s=0",
+        "--processes=3 --halo-ms=1000",
+        "--processes=2 --time-ranges=2",
+    ],
+)
+def test_link_that_sent_exactly_the_bytes_of_a_table_bounds_it_on_any_layout(tmp_path, options):
+    links = [(0, 1, {"rate_mbps": 10, "delay_ms": 5, "queue_bytes": 10**7})]
+    links += [(a, b, {"rate_mbps": 100, "delay_ms": 300}) for a, b in [(0, 2), (1, 3)]]
+    pairs = [["gateway-2", "gateway-1"], ["gateway-0", "gateway-3"]]
+    load = {"pattern": "pairs", "pairs": pairs, "arrivals": "periodic"}
+    traffic = [
+        load | {"name": "other", "rate_pps": 1},
+        load | {"name": "burst", "rate_pps": 625, "start_s": 9.1, "stop_s": 10.1},
+    ]
+    settings = {"duration_s": 20, "epoch_s": 1, "traffic": traffic}
+    scenario = write_scenario(tmp_path / "input", make_terrestrial_network(links, 4) | settings)
+    run_orbitwarp("run", scenario, "--output", tmp_path / "run", *options.split())
+    assert orbitwarp.Run(tmp_path / "run").read_summary()["traffic"][1]["goodput_bps"] == 10e6
 
 
 def test_access_delay_leaves_no_time_for_a_detour_over_a_slower_link(tmp_path):
