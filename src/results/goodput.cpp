@@ -4,6 +4,7 @@
 
 #include "results/common_link.h"
 #include "results/run_reader.h"
+#include "results/trace_reassembly.h"
 
 namespace orbitwarp {
 namespace {
@@ -15,6 +16,8 @@ struct Arrivals {
 
   std::uint64_t flow_count = 0;
   std::uint64_t measured_bytes = 0;
+  /// With Statistics::warmup_buffer_bytes.
+  std::uint64_t stored_bytes = 0;
   /// With the warm-up, of the flows that have measured bytes.
   std::uint64_t all_bytes = 0;
   /// The first start and the last stop of the flows.
@@ -41,7 +44,10 @@ void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, 
   for (FlowId id = table.first_flow; id < table.first_flow + table.flow_count; ++id) {
     const Flow& flow = catalog.flows[id];
     table_start_ns = std::min(table_start_ns, flow.start_ns);
-    const std::uint64_t bytes = statistics.flows[id].count_measured_goodput_bytes(table.protocol);
+    std::uint64_t bytes = statistics.flows[id].count_measured_goodput_bytes(table.protocol);
+    stored_bytes += bytes;
+    if (!statistics.warmup_buffer_bytes.empty())
+      bytes -= std::min(bytes, statistics.warmup_buffer_bytes[id]);
     if (bytes == 0) continue;
     measured_bytes += bytes;
     table_bytes[index] += bytes;
@@ -83,6 +89,29 @@ TimeNs scale_time_ns(TimeNs value, std::uint64_t numerator, std::uint64_t denomi
                                kInfiniteTime);
 }
 
+/// `index` is that of a TCP table with a complete trace.
+void derive_tcp_goodput(const RunReader& reader, std::size_t index, Statistics& statistics) {
+  const Scenario& catalog = reader.get_catalog();
+  const TrafficTable& table = catalog.traffic[index];
+  const TimeNs stop_ns = find_table_stop_ns(catalog, table);
+  const bool has_stopped = stop_ns < catalog.get_boundary_ns(reader.get_epoch_count());
+  const TimeNs warmup_ns = catalog.output.warmup_ns;
+  TableStatistics& totals = statistics.tables[index];
+  totals.late_goodput.clear();
+  const auto count_segment = [&](const ReceivedSegment& segment) {
+    if (segment.release_ns < warmup_ns) return;
+    if (segment.arrival_ns < warmup_ns) {
+      statistics.warmup_buffer_bytes.resize(catalog.flows.size());
+      statistics.warmup_buffer_bytes[segment.flow] += segment.payload_bytes;
+    }
+    if (stop_ns <= segment.release_ns && segment.release_ns < kInfiniteTime)
+      totals.add_late_goodput(stop_ns, segment.release_ns, segment.payload_bytes);
+  };
+  visit_received_segments(reader, {table.first_flow, table.first_flow + table.flow_count},
+                          has_stopped ? reader.get_epoch_count() : catalog.get_warmup_epoch_count(),
+                          count_segment);
+}
+
 }  // namespace
 
 TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table) {
@@ -106,7 +135,8 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
   const TimeNs sending_ns =
       std::max<TimeNs>(std::min(arrivals.stop_ns, end_ns) - measured_start_ns, 0);
   const std::uint64_t bytes = arrivals.measured_bytes;
-  if (bytes == 0) return {0, sending_ns, sending_ns > 0 ? std::optional(0.0) : std::nullopt};
+  if (bytes == 0)
+    return {arrivals.stored_bytes, sending_ns, sending_ns > 0 ? std::optional(0.0) : std::nullopt};
 
   TimeNs active_ns = kInfiniteTime;
   // No link that all measured bytes crossed is slower. Unlike `active_ns`, it assumes nothing about
@@ -151,7 +181,7 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
     active_ns =
         std::min(scale_time_ns(8 * kSecond, bytes, *link_rate_bps), end_ns - measured_start_ns);
   }
-  return {bytes, active_ns, rate_bps};
+  return {arrivals.stored_bytes, active_ns, rate_bps};
 }
 
 void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statistics) {
@@ -161,6 +191,10 @@ void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statist
   const bool uses_last_deliveries = reader.get_manifest().model_version == 3;
   for (std::size_t index = 0; index < catalog.traffic.size(); ++index) {
     const TrafficTable& table = catalog.traffic[index];
+    if (table.protocol == Protocol::kTcp && catalog.output.packet_sample == 1) {
+      derive_tcp_goodput(reader, index, statistics);
+      continue;
+    }
     const TimeNs stop_ns = find_table_stop_ns(catalog, table);
     if (stop_ns >= catalog.get_boundary_ns(reader.get_epoch_count())) continue;
     // A resumed run has counted its later epochs.

@@ -11,6 +11,7 @@ namespace orbitwarp {
 class RunReader;
 
 struct Goodput {
+  /// Unlike the other two, this includes Statistics::warmup_buffer_bytes.
   std::uint64_t measured_bytes = 0;
   TimeNs active_ns = 0;
   /// Empty unless `active_ns` is positive.
@@ -26,6 +27,7 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
 
 /// Model versions 1 to 3 did not count the late goodput, so this takes it from the trace. If that
 /// omits packets, all bytes of a table count as arriving with its last known late delivery.
+/// Otherwise this also sets `warmup_buffer_bytes`.
 void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statistics);
 
 }  // namespace orbitwarp

@@ -185,6 +185,9 @@ struct Statistics {
   /// What model version 3 stored instead of `late_goodput`. By flow: the time of its last measured
   /// delivery if its traffic table had stopped by then, and otherwise 0. Empty until one is added.
   std::vector<TimeNs> late_deliveries_ns;
+  /// By flow: what the reassembly buffer held at the end of the warm-up, which model versions 1 to
+  /// 3 omitted from `unmeasured_goodput_bytes`. Derived from the trace, and empty if all are 0.
+  std::vector<std::uint64_t> warmup_buffer_bytes;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.
   bool has_tcp_counts = true;

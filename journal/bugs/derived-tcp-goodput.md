@@ -1,0 +1,16 @@
+# The derived TCP goodput of an earlier release's run differed from that of a new run
+
+**Found by** an independent model-run test, as a lead: 141 kbit/s for a stored run of 0.3.0, and 445 for a new one.
+
+**Symptom.** Of 45 random scenarios with loss and a complete trace, 21 gave a stored run of 0.3.0 another goodput than a new run with the same packets: from half to 2.5 times its value. A table of the stored sample got 35%.
+
+**Cause.** The derivation counted every delivered segment at its arrival, so a late duplicate extended the interval. It also counted the segments that waited behind a gap at the end of the warm-up.
+
+**Fix.** `trace_reassembly.cpp` reassembles each flow from the saved sequence numbers. `measured.goodput_bytes` keeps its stored value.
+
+**Limits.** A sampled trace does not show which segments were duplicates or filled a gap, and no stored counter does. Such a run keeps the rule of its last known delivery, and `compare` refuses to mix it with new runs.
+The trace has no timestamps, so a reordered segment that PAWS discarded counts as received.
+
+**Cost.** Deriving reads all packets of a TCP table with `stop_s`, and those of the warm-up for any other TCP table.
+
+**Test.** `test_complete_trace_of_lossy_tcp_gives_the_goodput_of_a_new_run`.
