@@ -11,6 +11,10 @@ that started with the leader's name took its term and removed its etcd member ag
 under which the members know its name, and compares a nonce of the process. It registers a new address only if no other process of its name
 answers at the old one.
 
-**Cost.** A node must be able to reach its own address. Its start takes up to 2 s longer while a member is silent.
+An independent model-run test of the operator's tools showed that a refused process took the name once the real node paused. It now stays refused until it restarts.
+Exiting was rejected, since systemd would repeat the check. A process that starts while the real node is silent still counts as that node at a new address.
 
-**Tests.** `test_stored_members_follow_new_addresses_in_the_cluster_file`, `test_second_process_with_the_name_of_the_leader_has_no_effect`.
+**Cost.** A node must be able to reach its own address. Its start takes up to 2 s longer while a member is silent. A replacement that starts before its predecessor stops must be restarted.
+
+**Tests.** `test_stored_members_follow_new_addresses_in_the_cluster_file`, `test_second_process_with_the_name_of_the_leader_has_no_effect`,
+`test_refused_processes_do_not_take_the_names_of_silent_nodes`.

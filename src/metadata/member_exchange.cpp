@@ -142,6 +142,7 @@ std::string MemberExchange::create_state_request() const {
 }
 
 std::string MemberExchange::find_address_conflict() {
+  if (const std::lock_guard lock(mutex_); !permanent_conflict_.empty()) return permanent_conflict_;
   const MemberAddress& self = options_.self;
   std::vector<MemberAddress> addresses = {self};
   // The other nodes may know this name under another address.
@@ -157,8 +158,11 @@ std::string MemberExchange::find_address_conflict() {
           decode_member_state(options_.call_peer(address, create_state_request()));
       if (state.process_nonce == process_nonce_) continue;
       if (address != self && state.node_name != self.name) continue;
-      return fmt::format("another process is node {} at {}:{}; check --name", state.node_name,
-                         address.host, address.rpc_port);
+      std::string conflict =
+          describe_name_conflict(state.node_name, address.host, address.rpc_port);
+      const std::lock_guard lock(mutex_);
+      if (address != self) permanent_conflict_ = conflict;
+      return conflict;
     } catch (const std::exception& error) {
       if (address != self) continue;
       return fmt::format("cannot reach this node at its address {}:{}: {}", self.host,

@@ -35,7 +35,8 @@ class MemberExchange {
   MemberStates survey_nodes();
 
   /// Returns an empty string if this process answers at the node's address, and no other one has
-  /// the name of this member. Otherwise it describes the conflict.
+  /// the name of this member. Otherwise it describes the conflict. One with a process at another
+  /// address is permanent, since that process may only be paused when it no longer answers.
   std::string find_address_conflict();
 
   /// A thread surveys the nodes periodically: on a participant always, and elsewhere after this.
@@ -86,6 +87,7 @@ class MemberExchange {
   /// By name. They include the nodes that were added after this one read the cluster file.
   std::map<std::string, MemberAddress> callers_;
   Lineage surveyed_lineage_;
+  std::string permanent_conflict_;
   bool is_survey_requested_ = true;
   std::condition_variable_any stop_condition_;
   std::jthread survey_thread_;

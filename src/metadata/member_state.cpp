@@ -62,6 +62,13 @@ bool contains_member(const std::vector<MemberAddress>& members, const std::strin
   return std::ranges::find(members, name, &MemberAddress::name) != members.end();
 }
 
+std::string describe_name_conflict(const std::string& name, const std::string& host,
+                                   std::uint16_t port) {
+  return fmt::format(
+      "another process is node {} at {}:{}; check --name, or stop it and restart this one", name,
+      host, port);
+}
+
 Lineage find_newest_lineage(const MemberStates& states) {
   Lineage newest;
   for (const auto& [name, state] : states)

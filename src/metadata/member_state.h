@@ -42,6 +42,10 @@ struct MemberSet {
 std::vector<MemberAddress> list_participants(const MemberSet& member_set);
 bool contains_member(const std::vector<MemberAddress>& members, const std::string& name);
 
+/// The error of a process that has found another one at `host` and `port`.
+std::string describe_name_conflict(const std::string& name, const std::string& host,
+                                   std::uint16_t port);
+
 /// How recent a member's disk is.
 struct DataPosition {
   /// Counts the restores, each of which starts a new Raft log. 0 for an empty disk.

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -135,6 +136,24 @@ def test_second_process_with_the_name_of_the_leader_has_no_effect(tmp_path, has_
                 assert "this node is the leader" not in log_path.read_text()
             finally:
                 process.kill()
+
+
+def test_refused_processes_do_not_take_the_names_of_silent_nodes(tmp_path):
+    names = ("local-2", "local-3")
+    with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
+        other = LoopbackCluster(tmp_path / "other", 4)
+        shutil.copytree(cluster.directory / "credentials", other.directory / "credentials")
+        text = cluster.file.read_text().replace("address = '127.0.0.1'", "address = '127.0.0.2'")
+        for name in names:
+            text = text.replace(f".1'\nname = '{name}'", f".2'\nname = '{name}'")
+        other.file.write_text(text)
+        with other.run_node(names[0]) as member_log, other.run_node(names[1]) as other_log:
+            for log_path in (member_log, other_log):
+                wait_until(lambda: "another process is node" in log_path.read_text(), 60)
+            cluster.kill_nodes(*names)
+            time.sleep(5)
+            assert {node["host"] for node in cluster.get_cluster_status()["nodes"]} == {"127.0.0.1"}
+            assert "learner" not in member_log.read_text()
 
 
 def test_stored_members_follow_new_addresses_in_the_cluster_file(tmp_path):

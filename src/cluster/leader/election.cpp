@@ -4,6 +4,7 @@
 
 #include "cluster/leader/leader.h"
 #include "cluster/leader/leader_transport.h"
+#include "metadata/member_state.h"
 
 namespace orbitwarp {
 namespace {
@@ -43,11 +44,12 @@ void Election::check_previous_endpoint(const Endpoint& endpoint) {
   if (transport_->call_method(endpoint, request, kHeartbeatTimeout).store_version ==
       transport_->call_method(get_endpoint(host_.self), request, kHeartbeatTimeout).store_version)
     return;
-  throw Error("another process is node {} at {}:{}; check --name", request.name, endpoint.host,
-              endpoint.port);
+  has_name_conflict_ = true;
+  throw Error("{}", describe_name_conflict(request.name, endpoint.host, endpoint.port));
 }
 
 bool Election::register_node() {
+  if (has_name_conflict_) return false;
   if (!store_.get_entry(kLineageKey))
     throw Error("the cluster's etcd belongs to an earlier release; upgrade all nodes together");
   const std::string key = kNodeKeyPrefix + host_.self.name;

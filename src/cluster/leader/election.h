@@ -67,6 +67,8 @@ class Election {
   /// The revision of kLeaderKey at the last registration. A restore of etcd can lose the node's
   /// record, and always changes that revision.
   Revision registered_revision_ = kAbsentRevision;
+  /// Another process has had this name. It may only be paused when it no longer answers.
+  bool has_name_conflict_ = false;
   std::atomic<std::shared_ptr<Leader>> leader_;
   /// The last value of kLeaderKey. It may be outdated, since a leader confirms its term before it
   /// answers.
