@@ -57,6 +57,8 @@ struct FakeMachine {
   std::set<std::string> unreachable_names;
   /// No other node and no client can connect to it.
   bool drops_connections = false;
+  /// Its election and its leader reach etcd, but no other node.
+  bool drops_outgoing_calls = false;
   std::set<std::string> scrubbed_run_ids;
   /// Of its restore lease.
   std::optional<SteadyClock::time_point> lease_renewal_time;

@@ -57,6 +57,30 @@ TEST_F(LeaderTest, LeaderThatNobodyCanConnectToResigns) {
   EXPECT_EQ(cluster_.get_etcd().entries.at(kLeaderKey).value, elected);
 }
 
+TEST_F(LeaderTest, LeaderThatReachesNoNodeIsReplacedOnce) {
+  for (const bool drops_connections : {false, true}) {
+    FakeMachine& machine = cluster_.get_machine(cluster_.find_leader());
+    machine.drops_outgoing_calls = true;
+    machine.drops_connections = drops_connections;
+    sleep_for(20s);
+    const MetadataEntry elected = cluster_.get_etcd().entries.at(kLeaderKey);
+    ASSERT_THAT(elected.value, testing::Not(testing::HasSubstr(machine.name)));
+    sleep_for(60s);
+    machine.drops_outgoing_calls = machine.drops_connections = false;
+    EXPECT_EQ(wait_for_end(cluster_, start_run(5)).state, RunState::kFinished);
+    EXPECT_EQ(cluster_.get_etcd().entries.at(kLeaderKey).revision, elected.revision);
+  }
+}
+
+TEST_F(LeaderTest, LeaderKeepsItsTermWhileNoNodeReachesAnother) {
+  cluster_.find_leader();
+  const Revision revision = cluster_.get_etcd().entries.at(kLeaderKey).revision;
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).drops_outgoing_calls = true;
+  sleep_for(120s);
+  EXPECT_EQ(cluster_.get_etcd().entries.at(kLeaderKey).revision, revision);
+}
+
 TEST_F(LeaderTest, LeaderWhoseNodeReportsAFaultResigns) {
   const std::size_t leader = cluster_.find_leader();
   cluster_.get_machine(leader).failing_method = DescribeNodeRequest::kMethod;

@@ -51,7 +51,10 @@ class SimulatedCluster::Transport final : public NodeTransport {
     call->attachment = request.attachment;
     const std::size_t client_index = daemon_ == nullptr ? call->server_index : daemon_->index;
     const bool is_local = daemon_ != nullptr && daemon_->index == call->server_index;
-    if (is_local || !cluster_.machines_[call->server_index].drops_connections) {
+    const bool is_dropped =
+        cluster_.machines_[call->server_index].drops_connections ||
+        (daemon_ != nullptr && cluster_.machines_[client_index].drops_outgoing_calls);
+    if (is_local || !is_dropped) {
       cluster_.tasks_.start_task(
           [&cluster = cluster_, client_index, call, copy = request]() mutable {
             copy.attachment = call->attachment;

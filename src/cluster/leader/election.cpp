@@ -18,6 +18,22 @@ constexpr Milliseconds kChallengeTimeout = 3 * kPollInterval;
 constexpr Milliseconds kStatusTimeout = 1s;
 /// A busy machine can miss a single probe.
 constexpr int kMaxUnreachableCount = 3;
+constexpr Milliseconds kIsolationCheckInterval = 2s;
+
+struct LeaderEntries {
+  std::optional<MetadataEntry> leader;
+  std::optional<MetadataEntry> challenge;
+};
+
+LeaderEntries read_leader_entries(MetadataStore& store) {
+  LeaderEntries entries;
+  // kLeaderKey is a prefix of kLeaderChallengeKey.
+  for (const MetadataEntry& entry : store.get_range(kLeaderKey)) {
+    if (entry.key == kLeaderKey) entries.leader = entry;
+    if (entry.key == kLeaderChallengeKey) entries.challenge = entry;
+  }
+  return entries;
+}
 
 [[noreturn]] void throw_without_leader() {
   throw UnavailableError("the nodes are electing a leader, which needs two nodes");
@@ -90,6 +106,8 @@ void Election::campaign(const std::stop_token& stop_token) {
     // The key of an earlier term of this node need not expire first.
     if (SteadyClock::now() >= next_candidacy_time_.load())
       serve_term(stop_token, {{kLeaderKey, entry->revision}});
+  } else if (is_voter && is_term_offered_) {
+    accept_offer(stop_token, *entry);
   } else if (unreachable_nodes.contains(leader.name)) {
     challenge_leader(stop_token, leader.name, entry->revision);
     // If another node has won, requests must not wait for a further probe of the old leader.
@@ -106,12 +124,22 @@ void Election::challenge_leader(const std::stop_token& stop_token, const std::st
       {.conditions = {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, kAbsentRevision}},
        .puts = {{kLeaderChallengeKey, own_record_}}});
   const std::optional<MetadataEntry> challenge = store_.get_entry(kLeaderChallengeKey);
-  if (!challenge) return;
+  if (!challenge || nlohmann::json::parse(challenge->value).at("name") == leader_name) return;
   NodeNames unreachable_nodes = find_unreachable_nodes(stop_token);
   unreachable_nodes.insert(leader_name);
   if (stop_token.stop_requested()) return;
   serve_term(stop_token,
              {{kLeaderKey, leader_revision}, {kLeaderChallengeKey, challenge->revision}},
+             unreachable_nodes);
+}
+
+void Election::accept_offer(const std::stop_token& stop_token, const MetadataEntry& leader) {
+  const std::optional<MetadataEntry> offer = store_.get_entry(kLeaderChallengeKey);
+  if (!offer || !reaches_other_node(*transport_, kHeartbeatTimeout)) return;
+  // A leader whose fault has ended deletes its offer meanwhile.
+  const NodeNames unreachable_nodes = find_unreachable_nodes(stop_token);
+  if (stop_token.stop_requested()) return;
+  serve_term(stop_token, {{kLeaderKey, leader.revision}, {kLeaderChallengeKey, offer->revision}},
              unreachable_nodes);
 }
 
@@ -131,7 +159,8 @@ NodeNames Election::find_unreachable_nodes(const std::stop_token& stop_token) {
 }
 
 std::optional<MetadataEntry> Election::refresh_known_leader() {
-  std::optional<MetadataEntry> entry = store_.get_entry(kLeaderKey);
+  const auto [entry, challenge] = read_leader_entries(store_);
+  is_term_offered_ = entry && challenge && challenge->value == entry->value;
   set_known_leader(entry ? std::make_shared<const NodeRecord>(
                                nlohmann::json::parse(entry->value).get<NodeRecord>())
                          : nullptr);
@@ -181,10 +210,12 @@ void Election::serve_term(const std::stop_token& stop_token,
 void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
                            const NodeNames& unreachable_nodes) {
   holds_term_ = true;
+  isolated_count_ = 0;
   const std::stop_callback on_stop(stop_token, [this] { holds_term_ = false; });
   const Thread term_thread(
       [&](const std::stop_token& token) { defend_term(token, lease, revision); });
   const Thread reachability_thread(std::bind_front(&Election::monitor_reachability, this));
+  const Thread isolation_thread(std::bind_front(&Election::monitor_isolation, this));
   const auto leader = std::make_shared<Leader>(leader_host_, revision, unreachable_nodes);
   leader_ = leader;
   const Transaction announcement{.conditions = {{kLeaderKey, revision}},
@@ -210,10 +241,13 @@ void Election::defend_term(const std::stop_token& stop_token, LeaseId lease, Rev
     try {
       if (!store_.renew_lease(lease)) holds_term_ = false;
       renewal_time = SteadyClock::now();
-      // kLeaderKey is a prefix of kLeaderChallengeKey.
-      for (const MetadataEntry& entry : store_.get_range(kLeaderKey)) {
-        if (entry.key == kLeaderKey && entry.revision != revision) holds_term_ = false;
-        if (entry.key != kLeaderChallengeKey) continue;
+      const auto [leader, challenge] = read_leader_entries(store_);
+      if (leader && leader->revision != revision) holds_term_ = false;
+      const bool is_isolated = isolated_count_ >= kMaxUnreachableCount;
+      if (is_isolated && !(challenge && challenge->value == own_record_)) {
+        std::ignore = store_.commit_transaction(
+            {.conditions = {{kLeaderKey, revision}}, .puts = {{kLeaderChallengeKey, own_record_}}});
+      } else if (challenge && !is_isolated) {
         is_challenged_ = true;
         std::ignore = store_.commit_transaction(
             {.conditions = {{kLeaderKey, revision}}, .deleted_keys = {kLeaderChallengeKey}});
@@ -255,6 +289,42 @@ void Election::monitor_reachability(const std::stop_token& stop_token) {
   holds_term_ = false;
   // This comes last, since the log may be on a disk that hangs.
   spdlog::warn("this node resigns as the leader, because the other nodes get no answer from it");
+}
+
+bool Election::reaches_other_node(NodeTransport& transport, Milliseconds timeout) {
+  const std::vector<NodeRecord> nodes = read_node_records(store_);
+  std::atomic<bool> has_answer = false;
+  run_concurrently(nodes.size(), [&](std::size_t index) {
+    if (nodes[index].name == host_.self.name) return;
+    try {
+      transport.call_method(nodes[index].endpoint, DescribeNodeRequest{nodes[index].name}, timeout);
+      has_answer = true;
+      isolated_count_ = 0;
+    } catch (const Error&) {
+      // Another node may answer.
+    }
+  });
+  return has_answer;
+}
+
+void Election::monitor_isolation(const std::stop_token& stop_token) {
+  // The end of the term must not wait for the probe of a silent node.
+  const std::unique_ptr<NodeTransport> transport = host_.create_transport();
+  const std::stop_callback on_stop(stop_token, [&] { transport->shut_down(); });
+  while (sleep_unless_stopped(stop_token,
+                              isolated_count_ > 0 ? kPollInterval : kIsolationCheckInterval)) {
+    try {
+      // Only another member of etcd could lead.
+      if (host_.metadata.get_status().members.size() == 1) {
+        isolated_count_ = 0;
+      } else if (!reaches_other_node(*transport, 2 * kHeartbeatTimeout) &&
+                 !stop_token.stop_requested() && ++isolated_count_ == kMaxUnreachableCount) {
+        spdlog::warn("this node offers its term as the leader, because it reaches no other node");
+      }
+    } catch (const std::exception&) {
+      // Without etcd, defend_term ends the term.
+    }
+  }
 }
 
 nlohmann::json Election::route_request(const RequestEnvelope& request) {

@@ -14,7 +14,8 @@ class Leader;
 ///
 /// A term ends with its lease, or sooner if another node cannot reach the leader and the leader
 /// does not delete that node's *challenge* from etcd. A leader that most nodes cannot reach
-/// resigns. None of this affects safety, which rests on revisions.
+/// resigns. One that reaches no other node *offers* its term, by a challenge of its own, to any
+/// node that does. None of this affects safety, which rests on revisions.
 class Election {
  public:
   explicit Election(LeaderHost host);
@@ -31,11 +32,12 @@ class Election {
   void campaign(const std::stop_token& stop_token);
   void challenge_leader(const std::stop_token& stop_token, const std::string& leader_name,
                         Revision leader_revision);
+  void accept_offer(const std::stop_token& stop_token, const MetadataEntry& leader);
   /// Takes kChallengeTimeout.
   NodeNames find_unreachable_nodes(const std::stop_token& stop_token);
   /// Also ends the requests that were forwarded to another leader, so that their clients retry.
   void set_known_leader(const std::shared_ptr<const NodeRecord>& leader);
-  /// Returns the entry of kLeaderKey.
+  /// Returns the entry of kLeaderKey. Also updates `is_term_offered_`.
   std::optional<MetadataEntry> refresh_known_leader();
   /// Leads until the term ends, if `conditions` hold, of which the first is that on kLeaderKey. It
   /// does not wait for `unreachable_nodes`.
@@ -50,6 +52,9 @@ class Election {
   void monitor_reachability(const std::stop_token& stop_token);
   /// Whether most nodes that answer, and two at least, get no answer from this one.
   bool is_unreachable();
+  /// Probes the other nodes, and resets `isolated_count_` as soon as one answers.
+  bool reaches_other_node(NodeTransport& transport, Milliseconds timeout);
+  void monitor_isolation(const std::stop_token& stop_token);
   RunStatus get_status_without_leader(const std::string& run_id, const NodeRecord& leader);
   /// The newest marker on the two `nodes` of a cluster. Throws UnavailableError unless it precedes
   /// the commit of `record`, which the leader then cannot have reported.
@@ -75,6 +80,10 @@ class Election {
   std::atomic<std::shared_ptr<const NodeRecord>> known_leader_;
   std::atomic<bool> holds_term_ = false;
   std::atomic<bool> is_challenged_ = false;
+  /// The consecutive rounds of probes in this term that no other node has answered.
+  std::atomic<int> isolated_count_ = 0;
+  /// By `known_leader_`.
+  bool is_term_offered_ = false;
   /// After a resignation, this node lets the others win until then.
   std::atomic<SteadyClock::time_point> next_candidacy_time_{};
   PeriodicThread thread_;
