@@ -11,9 +11,11 @@ exceeds 1 if a packet outlasts an epoch. The other built-in schemes give a link 
 2^60 divided by the router count per link. A hop then still outweighs 4,350 s, and a packet's 255 hops have a delay of at most 2,550 s.
 The limit applies only in epochs that used to fail, so no digest changes.
 
-**Open.** A route revision has the epoch's weights. If only the detour around a failure exceeds 2^60, the run still fails with that message. Limiting the weights in advance
-would change the results of `load_aware` in scenarios that run today. `test_known_weight_overflow.py` shows it.
+A route revision has the epoch's weights, so the run still failed if only the detour around a failure exceeded 2^60. Such a revision now gets no table. Its routes are searched
+on demand with sums of 128 bits, and so remain exact. Limiting its weights instead would have changed runs whose revisions without a table have such a path that no packet takes.
+A plugin that can read distances still gets the error, since a distance is a `Weight`.
 
-**Cost.** A second search and route table in an epoch that overflows.
+**Cost.** A second search and route table in an epoch that overflows. Packets are forwarded more slowly during a revision that overflows.
 
-**Tests.** `RoutesALongPathBesideManySlowLinks`, `KeepsItsRuleIfHopCountTimesPathDelayExceedsMaxWeight` and `RoutesIfALinkOrAPathExceedsMaxWeight`.
+**Tests.** `RoutesALongPathBesideManySlowLinks`, `KeepsItsRuleIfHopCountTimesPathDelayExceedsMaxWeight`, `RoutesIfALinkOrAPathExceedsMaxWeight`
+and `test_shortest_detour_may_weigh_more_than_64_bits_hold`.

@@ -62,10 +62,10 @@ bool EpochRoutes::is_path_intact(const Revision& revision, NodeId router, NodeId
   return true;
 }
 
-const std::map<NodeId, Weight>& EpochRoutes::find_distances(const Revision& revision,
-                                                            NodeId target) const {
-  std::map<NodeId, Weight>& distances = revision.distances[target];
-  std::set<std::pair<Weight, NodeId>> queue = {{0, target}};
+const EpochRoutes::Distances& EpochRoutes::find_distances(const Revision& revision,
+                                                          NodeId target) const {
+  Distances& distances = revision.distances[target];
+  std::set<std::pair<Distances::mapped_type, NodeId>> queue = {{0, target}};
   while (!queue.empty()) {
     const auto [distance, router] = queue.extract(queue.begin()).value();
     if (!distances.emplace(router, distance).second) continue;

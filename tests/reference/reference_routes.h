@@ -21,17 +21,20 @@ class EpochRoutes {
   NodeId get_next_hop(NodeId router, NodeId target, TimeNs time_ns) const;
 
  private:
+  /// By router. A detour may weigh more than a Weight holds.
+  using Distances = std::map<NodeId, __int128_t>;
+
   struct Revision {
     /// By (from, to).
     std::set<std::pair<NodeId, NodeId>> down_links;
-    /// By target and router. Filled on demand.
-    mutable std::map<NodeId, std::map<NodeId, Weight>> distances{};
+    /// By target. Filled on demand.
+    mutable std::map<NodeId, Distances> distances{};
   };
 
   NodeId get_initial_next_hop(NodeId router, NodeId target) const;
   Weight get_weight(NodeId from, NodeId to) const;
   bool is_path_intact(const Revision& revision, NodeId router, NodeId target) const;
-  const std::map<NodeId, Weight>& find_distances(const Revision& revision, NodeId target) const;
+  const Distances& find_distances(const Revision& revision, NodeId target) const;
 
   EpochPlan plan_;
   NodeId relay_count_;

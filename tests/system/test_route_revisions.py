@@ -1,9 +1,11 @@
 """Central routes are revised within an epoch when a failure is detected or ends."""
 
+from itertools import pairwise
+
 import pytest
 from equatorial_ring import MILLISECOND, RingRun
 from program import run_orbitwarp
-from reference_comparison import compare_random_scenario
+from reference_comparison import compare_random_scenario, compare_with_reference
 from time_range_comparison import compare_time_ranges
 
 # The target stays on satellite 2, so the path is 0, 1, 2 or the other way around the ring.
@@ -61,6 +63,68 @@ def test_every_change_gets_its_revision_at_once(tmp_path, scheme):
     hop_times_ms = hops.enqueue_ns / MILLISECOND
     is_down = sum(hop_times_ms.between(a, b, inclusive="left") for a, b in times_ms) > 0
     assert is_down.sum() > 100 and list(hops.to_node) == list(is_down.map({True: 23, False: 1}))
+
+
+def format_slow_path(gateways, delay_ms):
+    """One packet on each link gives it a weight of `delay_ms` * 8 * 10^13 in epoch 82."""
+    pairs = [[f"gateway-{a}", f"gateway-{b}"] for a, b in pairwise(gateways)]
+    return f"""
+        [[terrestrial_links]]
+        pairs = {pairs}
+        delay_ms = {delay_ms}
+        rate_mbps = 4e-6
+
+        [[traffic]]
+        name = "slow-{delay_ms}"
+        pattern = "pairs"
+        pairs = {pairs}
+        arrivals = "periodic"
+        packet_bytes = 40
+        rate_pps = 1
+        stop_s = 1
+        """
+
+
+# With 40 failures, some revisions have no route table whatever their weights.
+@pytest.mark.parametrize("failure_count", [1, 40])
+def test_shortest_detour_may_weigh_more_than_64_bits_hold(tmp_path, failure_count):
+    # Gateway 0, which is node 1, links all others. Its outage lets packets onto the slow links.
+    spokes = [["gateway-0", f"gateway-{index}"] for index in range(1, 49)]
+    failures = [
+        f"{{nodes=[1], start_s={ms / 1000}, stop_s={(ms + 10) / 1000}}}"
+        for ms in range(82100, 82100 + 20 * failure_count, 20)
+    ]
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        f"""
+        duration_s = 174
+        epoch_s = 1
+        shells = [{{planes=1, satellites_per_plane=1, altitude_km=600, inclination_deg=0}}]
+        gateways = {{count=49, min_elevation_deg=89}}
+        routing = {{scheme="load_aware", load_aware={{gain=1e6, smoothing=1}}}}
+        failures = [{", ".join(failures)}]
+        outages = [{{nodes=[1], stop_s=1}}]
+        output = {{hop_sample=1}}
+
+        [[terrestrial_links]]
+        pairs = {spokes}
+
+        [[traffic]]
+        name = "probe"
+        pattern = "pairs"
+        pairs = [["gateway-1", "gateway-48"]]
+        arrivals = "periodic"
+        packet_bytes = 40
+        rate_pps = 1000
+        start_s = 82.105
+        stop_s = 82.106
+        {format_slow_path([1, *range(2, 25), 48], delay_ms=10000)}
+        {format_slow_path([1, *range(25, 48), 48], delay_ms=9999)}
+        """
+    )
+    run_orbitwarp("run", scenario, "--output", tmp_path / "run")
+    hops = [row.split(",") for row in compare_with_reference(scenario, tmp_path / "run")["hops"]]
+    assert next(hop[3:5] for hop in hops if hop[0] == "0") == ["2", "26"]
 
 
 def has_revised_paths(directory):

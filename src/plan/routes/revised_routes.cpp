@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "base/errors.h"
 #include "plan/routes/downstream_cache.h"
+#include "plan/routes/shortest_paths.h"
 
 namespace orbitwarp {
 
@@ -24,7 +24,9 @@ PortIndex RevisedRoutes::find_next_port(std::uint32_t revision, NodeId router,
 }
 
 Weight RevisedRoutes::find_distance(std::uint32_t revision, NodeId router, NodeId target) const {
-  return find_route(revision, router, target).distance;
+  const Route route = find_route(revision, router, target);
+  if (route.port != kNoPort && route.distance > kMaxWeight) throw PathWeightError();
+  return route.distance;
 }
 
 bool RevisedRoutes::is_path_intact(const RouteTable& table, std::uint32_t revision, NodeId router,
@@ -78,10 +80,9 @@ RevisedRoutes::Route RevisedRoutes::search_route(std::uint32_t revision, NodeId 
     const auto [total_weight, first_port, bound, router] = frontier_.back();
     frontier_.pop_back();
     if (std::exchange(settling_searches_[router], search_count_) == search_count_) continue;
-    const Weight weight = total_weight - bound;
-    if (weight > kMaxWeight)
-      throw Error("a shortest path weighs more than {}; use smaller link weights", kMaxWeight);
-    if (router == target) return {weight, first_port};
+    const PathWeight weight = total_weight - bound;
+    if (router == target)
+      return {static_cast<Weight>(std::min<PathWeight>(weight, kMaxWeight + 1)), first_port};
 
     const std::span ports = select_ports(table, router);
     for (PortIndex port = 0; port < ports.size(); ++port) {

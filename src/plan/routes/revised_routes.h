@@ -43,8 +43,12 @@ class RevisedRoutes final : DistanceSearch {
   }
 
  private:
+  /// Holds the weight of any path, even above kMaxWeight.
+  using PathWeight = __int128_t;
+
   /// The start of a shortest path, ties to the lowest port.
   struct Route {
+    /// kMaxWeight + 1 if there is no path, or if it weighs more than kMaxWeight.
     Weight distance = kMaxWeight + 1;
     PortIndex port = kNoPort;
   };
@@ -57,7 +61,7 @@ class RevisedRoutes final : DistanceSearch {
 
   /// A path in the search: its weight plus a lower bound of the rest, its first port, that bound,
   /// and its last router.
-  using Path = std::tuple<Weight, PortIndex, Weight, NodeId>;
+  using Path = std::tuple<PathWeight, PortIndex, Weight, NodeId>;
 
   std::span<const ForwardingPort> select_ports(const RouteTable& table, NodeId router) const {
     const std::uint32_t first_port = plan_->first_port[router];

@@ -157,8 +157,22 @@ RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena) {
 
   const auto revisions = arena.construct<RevisionList::Revision>(changes.size());
   RevisionList list{.revisions = revisions, .has_custom_hops = inputs.has_custom_hops};
-  const std::size_t table_limit = get_revision_table_limit(inputs.scenario);
-  if (changes.size() > table_limit) {
+  const std::vector<bool> has_table =
+      select_longest_revisions(changes, links.end_ns, get_revision_table_limit(inputs.scenario));
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    for (const std::uint32_t port : changes[index].ports) ports[port].is_up = !ports[port].is_up;
+    revisions[index].start_ns = changes[index].time_ns;
+    if (!has_table[index]) continue;
+    try {
+      revisions[index].table =
+          arena.construct<RouteTable>(1, revise_routes(inputs, copy_graph(), arena)).data();
+    } catch (const PathWeightError&) {
+      // The search on demand has wider sums, but a distance that a scheme reads must be a Weight.
+      if (!inputs.planned.distance_low_words.empty()) throw;
+    }
+  }
+  if (std::ranges::count(revisions, nullptr, &RevisionList::Revision::table) > 0) {
+    for (ForwardingPort& port : ports) port.is_up = true;
     list.shortest_paths = search_table(inputs, copy_graph(), /*keep_distances=*/true, arena).table;
     static_assert(2 * kMaxTables <= UINT16_MAX);
     const auto port_changes = group_values<std::uint16_t>(ports.size(), [&](auto emit) {
@@ -168,14 +182,6 @@ RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena) {
     });
     list.first_change = arena.copy(port_changes.offsets);
     list.port_changes = arena.copy(port_changes.values);
-  }
-  const std::vector<bool> has_table = select_longest_revisions(changes, links.end_ns, table_limit);
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    for (const std::uint32_t port : changes[index].ports) ports[port].is_up = !ports[port].is_up;
-    revisions[index].start_ns = changes[index].time_ns;
-    if (!has_table[index]) continue;
-    revisions[index].table =
-        arena.construct<RouteTable>(1, revise_routes(inputs, copy_graph(), arena)).data();
   }
   return list;
 }

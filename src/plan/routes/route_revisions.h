@@ -18,7 +18,7 @@ struct RevisionInputs {
 };
 
 /// One revision for each change of the links that are known to be down. The longest-lasting ones
-/// get tables, up to get_revision_table_limit.
+/// get tables, up to get_revision_table_limit, unless a shortest path exceeds kMaxWeight.
 RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena);
 
 }  // namespace orbitwarp

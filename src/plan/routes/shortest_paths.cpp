@@ -3,7 +3,6 @@
 #include <atomic>
 #include <optional>
 
-#include "base/errors.h"
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "plan/routes/path_search.h"
@@ -189,7 +188,7 @@ MutableRouteTable find_shortest_paths_by_column(const PortGraph& graph,
   routes.table.distance_high_words = routes.distance_high_words =
       arena.allocate<std::uint32_t>(word_count);
   if (!TableSolver<std::int64_t>(graph, weights, column_targets, options, routes).fill_table()) {
-    throw Error("a shortest path weighs more than {}; use smaller link weights", kMaxWeight);
+    throw PathWeightError();
   }
   return routes;
 }

@@ -1,11 +1,18 @@
 // Exact shortest paths from every router to many targets.
 #pragma once
 
+#include "base/errors.h"
 #include "base/instruction_set.h"
 #include "plan/routes/mutable_route_table.h"
 #include "plan/routes/search_history.h"
 
 namespace orbitwarp {
+
+class PathWeightError : public Error {
+ public:
+  PathWeightError()
+      : Error("a shortest path weighs more than {}; use smaller link weights", kMaxWeight) {}
+};
 
 struct ShortestPathOptions {
   /// Whether to fill the distance words of the table.
@@ -18,7 +25,7 @@ struct ShortestPathOptions {
 };
 
 /// Builds the table of next hops toward the distinct `targets` in `arena`, ties to the lowest port.
-/// Throws Error if a shortest path weighs more than kMaxWeight.
+/// Throws PathWeightError if a shortest path weighs more than kMaxWeight.
 MutableRouteTable find_shortest_paths(const PortGraph& graph, std::span<const NodeId> targets,
                                       const ShortestPathOptions& options, Arena& arena);
 
