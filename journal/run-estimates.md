@@ -115,6 +115,22 @@ These runs have few or no packet rows, and the terms were fitted to them.
 | 1.5 million `rtt` rows | 8.4 | 0.7, 8.4 | 118 | 21, 108 |
 | 30,000 epochs | 18.0 | 21.3, 21.3 | 27 | 14, 32 |
 
+## Many traffic tables
+
+The machine is charged one copy of a table's histograms, and each worker at which one of its flows ends 1.25 copies. That was fitted to nine runs of `small.toml` with 500 tables.
+
+| not fitted; one run each | processes | simulated seconds | memory, MB | estimate over measurement |
+|---|---|---|---|---|
+| 1,000 tables of 16 ping flows | 16 | 31 | 1,772 | 0.88 |
+| 300 of 8 TCP flows | 6 | 46 | 394 | 0.91 |
+| 200 of 100 ping flows, `multipath` | 8 | 16 | 524 | 0.70 |
+| 400 of 30 UDP flows, epochs of 2 s | 3 | 10 | 152 | 0.91 |
+| 800 of 2 UDP flows | 32 | 31 | 196 | 1.45 |
+| the same | 32 | 300 | 294 | 0.99 |
+| 300 of 8 ping flows | 128 | 150 | 923 | 0.95 |
+
+The machine was heavily loaded, so the sampling can miss the peak of a short run: 16 s of the last scenario gave 126 MB, or 1 MB per process.
+
 ## The cost of the estimate
 
 `submit` waits for the estimate, and the fluid model took 0.74 CPU seconds of it on one thread. It followed each flow through the 36 MB route table

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "orbitwarp/math.h"
 #include "scenario/end_buffer_limit.h"
 #include "scenario/limits.h"
 #include "scenario/revision_limits.h"
@@ -127,8 +128,7 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   double statistics_bytes = 600.0 * scenario.get_epoch_count();
   for (const TrafficTable& table : scenario.traffic) {
     flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
-    statistics_bytes +=
-        (2 + std::min(table.flow_count / 4.0, 2.0)) * estimate_histogram_bytes(table);
+    statistics_bytes += estimate_histogram_bytes(table);
   }
   // The first term includes the packets in propagation if hops take a few milliseconds.
   const double event_bytes =
@@ -151,9 +151,18 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
 
 }  // namespace
 
+std::uint64_t RunEstimate::get_process_memory_bytes(std::uint32_t process_count) const {
+  // The probability that a given flow ends at another worker.
+  const double miss_probability = 1 - 1.0 / std::max(process_count, 1U);
+  double size_bytes = 4e6;
+  for (const TableMemory& table : tables)
+    size_bytes += table.size_bytes * (1 - math::pow(miss_probability, table.flow_count));
+  return convert_to_bytes(size_bytes);
+}
+
 std::uint64_t RunEstimate::get_memory_bytes(std::uint32_t process_count) const {
   const std::uint64_t buffer_limit_bytes = std::min(process_count, 16U) * 195'000'000ULL;
-  return machine_memory_bytes + process_count * process_memory_bytes +
+  return machine_memory_bytes + process_count * get_process_memory_bytes(process_count) +
          std::min(row_memory_bytes, buffer_limit_bytes);
 }
 
@@ -203,13 +212,8 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
                                          checkpoint_count * estimate.checkpoint_bytes);
   estimate.machine_memory_bytes =
       convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
-  estimate.process_memory_bytes = 4'000'000;
-  for (const TrafficTable& table : scenario.traffic) {
-    // A worker has the histograms of a table only if one of its flows ends there. This share is for
-    // hundreds of workers; the machine's memory has the first copies.
-    estimate.process_memory_bytes +=
-        convert_to_bytes(estimate_histogram_bytes(table) * std::min(table.flow_count / 256.0, 1.0));
-  }
+  for (const TrafficTable& table : scenario.traffic)
+    estimate.tables.push_back({1.25 * estimate_histogram_bytes(table), table.flow_count});
   // A TCP packet has a second row for its header, in a buffer that is flushed sooner.
   constexpr double kMaxHeaderRowsPerEpoch = 300e3;
   const double tcp_packet_count = count_protocol_packets(scenario, routes, Protocol::kTcp);

@@ -13,6 +13,12 @@ namespace orbitwarp {
 inline constexpr std::uint32_t kCheckpointsPerCopy = 6;
 
 struct RunEstimate {
+  /// What a worker needs for a traffic table if one of the table's flows ends there.
+  struct TableMemory {
+    double size_bytes = 0;
+    FlowId flow_count = 0;
+  };
+
   double packets = 0;
   double packet_events = 0;
   /// One copy of the output, and the checkpoints that exist at one time.
@@ -20,10 +26,12 @@ struct RunEstimate {
   /// What the packets in flight, TCP flows and the agents take in one checkpoint.
   std::uint64_t checkpoint_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;
-  std::uint64_t process_memory_bytes = 0;
+  std::vector<TableMemory> tables;
   /// The rows of one epoch, if the workers could buffer them all.
   std::uint64_t row_memory_bytes = 0;
 
+  /// The mean of `process_count` workers.
+  std::uint64_t get_process_memory_bytes(std::uint32_t process_count) const;
   /// What a machine with `process_count` workers needs.
   std::uint64_t get_memory_bytes(std::uint32_t process_count) const;
 };

@@ -129,12 +129,7 @@ def test_memory_estimate_limits_a_window_by_slow_start():
     assert far["memory_bytes"] <= near["memory_bytes"]
 
 
-@pytest.mark.xfail(
-    reason="with hundreds of small traffic tables on several processes, the estimate is too low",
-    raises=AssertionError,
-    strict=True,
-)
 def test_memory_estimate_covers_many_tables_on_a_few_processes():
     arguments = format_arguments(format_tables("flows=16, rate_pps=1, protocol='ping'", 1000))
     # Such a run takes about 1.5 GiB.
-    assert read_estimate([*arguments, "--processes=16"])["memory_bytes"] > 800 << 20
+    assert 1200 << 20 < read_estimate([*arguments, "--processes=16"])["memory_bytes"] < 1800 << 20

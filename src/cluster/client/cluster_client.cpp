@@ -21,12 +21,14 @@ RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
   const std::uint32_t useful_count = count_useful_processes(scenario, estimate);
   const std::uint32_t process_count =
       options.process_count.value_or(useful_count) / options.machine_count.value_or(1);
+  // The demand is linear in the process count, and at most the estimate for fewer processes.
+  const std::uint64_t process_memory_bytes = estimate.get_process_memory_bytes(process_count);
   return {options.process_count,
           options.machine_count,
           useful_count,
           estimate.disk_bytes,
-          estimate.get_memory_bytes(process_count) - process_count * estimate.process_memory_bytes,
-          estimate.process_memory_bytes,
+          estimate.get_memory_bytes(process_count) - process_count * process_memory_bytes,
+          process_memory_bytes,
           estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
           options.execution.get_forced_replication(),
           resolve_time_ranges(scenario, options),
