@@ -10,6 +10,9 @@
 
 An independent model-run test showed that a new leader forgot this. The fence of the waiting run now records it as suspended.
 
-**Cost.** None.
+A run that crashed just before the greater priority arrived was never preempted: the other run took its free cores, and it then shared them.
+A displaced run now shares no cores that a greater priority holds. If only those remain, it counts as preempted.
 
-**Tests.** `VictimThatCrashesBeforeItsCheckpointWaitsForThePreemptor`, `DisplacedRunLeavesTheNodeOfAWaitingPreemptor`.
+**Cost.** A run whose machine has failed waits in the queue while greater priorities hold the cores that it needs.
+
+**Tests.** `VictimThatCrashesBeforeItsCheckpointWaitsForThePreemptor`, `RunThatCrashesBeforeAGreaterPriorityArrivesWaitsForIt`, `DisplacedRunLeavesTheNodeOfAWaitingPreemptor`.

@@ -73,9 +73,10 @@ void decide_suspensions(std::span<const QueueEntry> queue, std::span<const Alloc
   }
 }
 
+/// Uses the cores of `shareable`, and the other resources of `free`.
 NodeResources choose_shared_layout(RunDemand demand, const NodeResources& capacities,
-                                   NodeResources free) {
-  for (auto& [name, resources] : free) resources.cores = capacities.at(name).cores;
+                                   const NodeResources& shareable, NodeResources free) {
+  for (auto& [name, resources] : free) resources.cores = shareable.at(name).cores;
   if (choose_layout(demand, capacities, capacities).layout.size() == 1)
     demand.useful_process_count = 1;
   return choose_layout(demand, capacities, free).layout;
@@ -96,13 +97,18 @@ void decide_starts(std::span<const QueueEntry> queue, std::span<const Allocation
     QueueDecision& decision = decisions[index];
     if (target.empty() && run.is_displaced) {
       RunDemand demand = run.demand;
-      // A greater priority that waits for a node would have to preempt it there again.
+      NodeResources shareable = capacities;
       for (const std::size_t other : indices) {
         if (queue[other].priority <= run.priority) break;
+        acquire_layout(shareable, decisions[other].layout);
+        if (queue[other].is_running()) acquire_layout(shareable, queue[other].layout);
+        // A greater priority that waits for a node would have to preempt it there again.
         for (const auto& [name, resources] : decisions[other].next_layout)
           demand.avoided_nodes.insert(name);
       }
-      decision.layout = choose_shared_layout(demand, capacities, free);
+      decision.layout = choose_shared_layout(demand, capacities, shareable, free);
+      decision.is_preempted = decision.layout.empty() &&
+                              !choose_shared_layout(demand, capacities, capacities, free).empty();
     } else if (has_room(free, target)) {
       decision.layout = target;
     } else {

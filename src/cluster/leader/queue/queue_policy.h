@@ -12,6 +12,8 @@ struct QueueDecision {
   NodeResources layout;
   /// The running run stops at its next checkpoint, and waits again.
   bool suspends = false;
+  /// The displaced run could share cores only with a greater priority, so it waits in the queue.
+  bool is_preempted = false;
   /// The layout that is kept for the run while it or other runs are being suspended.
   NodeResources next_layout;
   /// Why the run waits or is suspended.

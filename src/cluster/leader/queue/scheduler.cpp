@@ -281,6 +281,7 @@ void Scheduler::apply_queue_policy() {
     run.next_layout = decision.next_layout;
     run.pass_count = decision.pass_count;
     if (run.coordinator) continue;
+    run.is_preempted |= decision.is_preempted;
     run.waiting_reason = decision.reason;
     run.queue_position = decision.queue_position;
     if (decision.layout.empty() || SteadyClock::now() < run.next_start_time) continue;
