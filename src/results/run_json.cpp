@@ -1,5 +1,6 @@
+#include "results/run_json.h"
+
 #include "results/json_ratio.h"
-#include "results/summary_files.h"
 
 namespace orbitwarp {
 namespace {
@@ -48,8 +49,12 @@ Json describe_profile(Epoch epoch, const EpochProfile& profile) {
 
 }  // namespace
 
-void write_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
-                    std::uint64_t packet_events, const ByteSink& sink) {
+Bytes format_epoch_profile(Epoch epoch, const EpochProfile& profile) {
+  return describe_profile(epoch, profile).dump();
+}
+
+Bytes format_run_totals(const RunInfo& info, std::span<const EpochProfile> profiles,
+                        std::uint64_t packet_events) {
   EpochProfile sums;
   for (EpochProfile profile : profiles) {
     // merge() keeps the greater round counts.
@@ -71,12 +76,17 @@ void write_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
                {"restarts", info.restarts}};
   json.update(describe_profile_sums(sums));
   json["epochs"] = Json::array();
-  const Bytes text = json.dump(2) + '\n';
+  return json.dump(2) + '\n';
+}
+
+void write_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
+                    std::uint64_t packet_events, const ByteSink& sink) {
+  const Bytes text = format_run_totals(info, profiles, packet_events);
   const std::size_t epochs_offset = text.rfind(']');
   sink(ByteView(text).substr(0, epochs_offset));
   // Each epoch is formatted by itself, on one line: a tree of 100,000 epochs would take 200 MB.
   for (Epoch epoch = 0; epoch < profiles.size(); ++epoch)
-    sink((epoch == 0 ? "\n    " : ",\n    ") + describe_profile(epoch, profiles[epoch]).dump());
+    sink((epoch == 0 ? "\n    " : ",\n    ") + format_epoch_profile(epoch, profiles[epoch]));
   sink(ByteView(text).substr(epochs_offset));
 }
 

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "results/run_json.h"
 #include "results/run_snapshot.h"
 #include "results/summary_files.h"
 #include "scenario/csv_tokenizer.h"
@@ -47,21 +49,49 @@ nlohmann::json remove_goodput(nlohmann::json summary) {
   return summary;
 }
 
+void check_format_version(const std::filesystem::path& path, int version, int max_format_version) {
+  if (version >= 1 && version <= max_format_version) return;
+  throw InputError("{} has format_version {}, expected at most {}", path.string(), version,
+                   max_format_version);
+}
+
+void translate_json_errors(const std::filesystem::path& path,
+                           const std::function<void()>& read_content) {
+  try {
+    read_content();
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError("{} is corrupt: {}", path.string(), error.what());
+  }
+}
+
+/// Passes each element of `epochs` to `visit_epoch` instead of keeping it in the result.
+nlohmann::json parse_run_json(const std::filesystem::path& path,
+                              const RunFiles::JsonVisitor& visit_epoch) {
+  using ParseEvent = nlohmann::json::parse_event_t;
+  std::ifstream stream(path);
+  if (!stream) throw_system_error("open " + path.string());
+  std::string key;
+  const auto filter_value = [&](int depth, ParseEvent event, const nlohmann::json& value) {
+    if (depth == 1 && event == ParseEvent::key) key = value;
+    // The version precedes the epochs, whose keys depend on it.
+    if (depth == 1 && event == ParseEvent::value && key == "format_version")
+      check_format_version(path, value, kRunJsonFormatVersion);
+    const bool is_epoch = depth == 2 && event == ParseEvent::object_end && key == "epochs";
+    if (is_epoch) visit_epoch(value);
+    return !is_epoch;
+  };
+  return nlohmann::json::parse(stream, filter_value);
+}
+
 }  // namespace
 
 void visit_json_file(const std::filesystem::path& path, int max_format_version,
                      const std::function<void(const nlohmann::json&)>& visit_content) {
-  try {
+  translate_json_errors(path, [&] {
     const nlohmann::json content = nlohmann::json::parse(read_file(path));
-    if (const int version = content.at("format_version");
-        version < 1 || version > max_format_version) {
-      throw InputError("{} has format_version {}, expected at most {}", path.string(), version,
-                       max_format_version);
-    }
+    check_format_version(path, content.at("format_version"), max_format_version);
     visit_content(content);
-  } catch (const nlohmann::json::exception& error) {
-    throw InputError("{} is corrupt: {}", path.string(), error.what());
-  }
+  });
 }
 
 RunFiles::RunFiles(std::filesystem::path run_directory) : directory_(std::move(run_directory)) {
@@ -99,16 +129,19 @@ void RunFiles::visit_summary(const JsonVisitor& visit_content) const {
                   });
 }
 
-void RunFiles::visit_run_json(const JsonVisitor& visit_content) const {
-  if (!snapshot_)
-    return visit_json_file(directory_ / "run.json", kRunJsonFormatVersion, visit_content);
+void RunFiles::visit_run_json(const JsonVisitor& visit_epoch,
+                              const JsonVisitor& visit_totals) const {
+  if (!snapshot_) {
+    const std::filesystem::path path = directory_ / "run.json";
+    return translate_json_errors(path, [&] { visit_totals(parse_run_json(path, visit_epoch)); });
+  }
   const auto& [reader, statistics] = *snapshot_;
-  Bytes text;
-  write_run_json(reader.get_manifest().execution,
-                 std::span(statistics.profiles).first(reader.get_epoch_count()),
-                 statistics.sum_epochs(0, reader.get_epoch_count()).packet_events,
-                 [&](ByteView part) { text.append(part); });
-  visit_content(nlohmann::json::parse(text));
+  const auto profiles = std::span(statistics.profiles).first(reader.get_epoch_count());
+  for (Epoch epoch = 0; epoch < profiles.size(); ++epoch)
+    visit_epoch(nlohmann::json::parse(format_epoch_profile(epoch, profiles[epoch])));
+  visit_totals(nlohmann::json::parse(
+      format_run_totals(reader.get_manifest().execution, profiles,
+                        statistics.sum_epochs(0, profiles.size()).packet_events)));
 }
 
 void RunFiles::visit_epoch_rows(

@@ -38,9 +38,11 @@ class RunFiles {
   /// True if the stored goodput has an earlier definition, and the objects were removed.
   bool lacks_goodput() const { return lacks_goodput_; }
 
-  // Like visit_json_file, for kSummaryPath and run.json.
+  /// Like visit_json_file, for kSummaryPath.
   void visit_summary(const JsonVisitor& visit_content) const;
-  void visit_run_json(const JsonVisitor& visit_content) const;
+  /// The same for run.json. `visit_epoch` gets each element of `epochs`, and `visit_totals` then
+  /// gets the rest, so that the memory does not depend on the number of epochs.
+  void visit_run_json(const JsonVisitor& visit_epoch, const JsonVisitor& visit_totals) const;
 
   /// Calls `visit_row` with the values of the numeric `columns` in each row of stats/epochs.csv. An
   /// empty field reads as 0. Throws InputError if a field is missing or not a number.

@@ -1,5 +1,7 @@
 """The data that a report embeds."""
 
+import json
+import os
 import shutil
 import signal
 import subprocess
@@ -61,6 +63,7 @@ def test_resumed_run_is_reported_at_its_committed_time(tmp_path, is_running):
     "settings",
     [
         [],
+        ["terminals.antennas=2", "handover.scheme=random"],
         ["terrestrial_links=[{delay_ms=0.1}]"],
         ["servers.relay=true", 'terrestrial_links=[{delay_ms=0.1, pairs=[["Madrid", "Azores"], '
          '["Azores", "Ashburn"], ["NewYork", "Ashburn"]]}]'],
@@ -83,6 +86,37 @@ def test_least_delay_path_is_the_route_of_shortest_delay(tmp_path, settings):
     computed, sampled = (variant["details"]["flows"][0]["paths"] for variant in variants)
     assert [path["is_sampled"] for path in computed + sampled] == [False] * 4 + [True] * 4
     assert [path["points"] for path in computed] == [path["points"] for path in sampled]
+
+
+def test_region_counts_a_flow_between_its_own_sites_once(tmp_path):
+    (tmp_path / "terminals.csv").write_text(HEADER + "Lyon,45.8,4.8\nParis,48.9,2.4\n")
+    traffic = 'traffic=[{name="call", pattern="pairs", pairs=[["Lyon", "Paris"]], rate_pps=2}]'
+    settings = [f"--set={traffic}", f"--set=terminals.file={tmp_path}/terminals.csv"]
+    run_orbitwarp("run", write_scenario(tmp_path), *settings, "--output", tmp_path / "run")
+    summary = read_json(tmp_path / "run/stats/summary.json")
+    details = create_report(tmp_path, tmp_path / "run")["variants"][0]["details"]
+    ((_, _, packet_count, *_),) = details["traffic"][0]["regions"]
+    assert packet_count == summary["packets_created"] - summary["packets_in_flight"] > 0
+
+
+# AddressSanitizer reserves terabytes.
+@pytest.mark.release_only
+def test_epoch_profiles_need_not_fit_in_memory_together(tmp_path):
+    run = tmp_path / "run"
+    run_orbitwarp("run", write_scenario(tmp_path), "--set=duration_s=1", "--output", run)
+    expected = create_report(tmp_path, run)
+    # A run of 60,000 epochs would take too long. Copies of its only epoch have the same means.
+    execution = read_json(run / "run.json")
+    execution["epochs"] *= 60_000
+    (run / "run.json").write_text(json.dumps(execution))
+    arguments = ["compare", run, "--output", tmp_path / "limited.html"]
+    one_core = ["taskset", "--cpu-list", min(os.sched_getaffinity(0))]
+    run_orbitwarp(f"--data={100 << 20}", *one_core, PROGRAM, *arguments, program="prlimit")
+    series, expected_series = (
+        report["variants"][0]["details"]["execution"]["series"]
+        for report in (read_report_data(tmp_path / "limited.html"), expected)
+    )
+    assert series["events_s"] == pytest.approx(expected_series["events_s"], rel=1e-3)
 
 
 @pytest.mark.release_only

@@ -19,30 +19,29 @@ Ratio read_phase_percent(const nlohmann::json& profile, const char* phase) {
   return percent;
 }
 
-ReportJson encode_execution_series(const nlohmann::json& epochs, const Scenario& catalog) {
-  TimeSeries series(catalog.get_boundary_ns(epochs.size()), catalog.epoch_ns);
-  for (const nlohmann::json& epoch : epochs) {
-    const TimeNs time_ns = catalog.get_boundary_ns(epoch.at("epoch"));
-    for (const char* phase : EpochProfile::kPhaseNames) {
-      series.add_sample(phase, time_ns, read_phase_percent(epoch, phase));
-    }
-    for (const char* key : {"load_imbalance", "load_over_least_possible"}) {
-      series.add_sample(key, time_ns, read_optional_sample(epoch.at(key)));
-    }
-    for (const std::string key : {"worker_lookahead", "machine_lookahead"}) {
-      series.add_sample(key + "_ms", time_ns,
-                        read_optional_sample(epoch.at(key + "_ns"), kMillisecond));
-    }
+void add_epoch_samples(TimeSeries& series, TimeNs time_ns, const nlohmann::json& epoch) {
+  for (const char* phase : EpochProfile::kPhaseNames) {
+    series.add_sample(phase, time_ns, read_phase_percent(epoch, phase));
   }
-  return series.encode();
+  for (const char* key : {"load_imbalance", "load_over_least_possible"}) {
+    series.add_sample(key, time_ns, read_optional_sample(epoch.at(key)));
+  }
+  for (const std::string key : {"worker_lookahead", "machine_lookahead"}) {
+    series.add_sample(key + "_ms", time_ns,
+                      read_optional_sample(epoch.at(key + "_ns"), kMillisecond));
+  }
 }
 
 }  // namespace
 
 ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog) {
+  TimeSeries series(run.simulated_ns, catalog.epoch_ns);
+  const auto add_epoch = [&](const nlohmann::json& epoch) {
+    add_epoch_samples(series, catalog.get_boundary_ns(epoch.at("epoch")), epoch);
+  };
   ReportJson json;
   const auto add_execution = [&](const nlohmann::json& execution) {
-    json["series"] = encode_execution_series(execution.at("epochs"), catalog);
+    json["series"] = series.encode();
     for (const char* key : {"processes", "machines", "wall_s", "restarts", "migrated_satellites"}) {
       json[key] = execution.at(key).get<double>();
     }
@@ -52,7 +51,7 @@ ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog) {
       json["phase_percents"][phase] = read_phase_percent(execution, phase).encode();
     }
   };
-  run.files->visit_run_json(add_execution);
+  run.files->visit_run_json(add_epoch, add_execution);
   return json;
 }
 

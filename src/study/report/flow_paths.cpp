@@ -36,6 +36,7 @@ LinkGraph::LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch 
       relay_count_(relay_count),
       neighbors_(catalog_.get_node_count()) {
   for (const LinkRecord& link : reader.read_links_without_counters(epoch)) {
+    if (link.attributes.is_secondary) continue;
     neighbors_[link.node_a].push_back(link.node_b);
     neighbors_[link.node_b].push_back(link.node_a);
   }

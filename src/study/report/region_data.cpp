@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "results/run_snapshot.h"
 #include "scenario/cities.h"
@@ -34,9 +35,13 @@ void add_flows(const Scenario& catalog, const Statistics& statistics, FlowRange 
   for (FlowId id = flows.first; id < flows.end; ++id) {
     const Flow& flow = catalog.flows[id];
     const bool has_terminal = is_terminal(flow.source) || is_terminal(flow.destination);
+    std::set<Region> flow_regions;
     for (const NodeId site : {flow.source, flow.destination}) {
-      if (is_terminal(site) != has_terminal) continue;
-      PacketTotals& totals = regions[find_region(catalog.get_site(site))];
+      if (is_terminal(site) == has_terminal)
+        flow_regions.insert(find_region(catalog.get_site(site)));
+    }
+    for (const Region& region : flow_regions) {
+      PacketTotals& totals = regions[region];
       totals.delivered_count += statistics.flows[id].count_measured_deliveries();
       totals.dropped_count += statistics.flows[id].count_measured_drops();
       totals.delay_sum_ns += statistics.flows[id].delay.sum_ns;
