@@ -14,9 +14,13 @@ std::string DowntimeIndex::format_key(DowntimeId id) const {
                         : fmt::format("outages.{}", id - scenario_.failures.size());
 }
 
-std::size_t DowntimeIndex::count_started_failures(TimeNs time_ns) const {
-  return std::ranges::count_if(
-      scenario_.failures, [&](const Downtime& failure) { return failure.start_ns <= time_ns; });
+std::size_t DowntimeIndex::count_failure_changes(TimeNs time_ns) const {
+  std::size_t change_count = 0;
+  for (const Downtime& failure : scenario_.failures) {
+    for (const TimeNs change_ns : {failure.start_ns, failure.get_detected_ns(), failure.stop_ns})
+      change_count += change_ns <= time_ns ? 1 : 0;
+  }
+  return change_count;
 }
 
 std::optional<DowntimeId> DowntimeIndex::find_node_failure(NodeId node, TimeNs from_ns,

@@ -43,7 +43,7 @@ void DropGroupReader::add_drop(const PacketRecord& packet, std::vector<DropCandi
                                DropsByClass& classes) const {
   DropClass key{.origin = get_origin(packet),
                 .reason = packet.outcome,
-                .started_failure_count = downtimes_.count_started_failures(packet.ended_ns),
+                .failure_change_count = downtimes_.count_failure_changes(packet.ended_ns),
                 .candidates = std::move(candidates)};
   if (packet.outcome == Outcome::kQueueFull || packet.outcome == Outcome::kLinkSetup)
     key.route_period = route_periods_.find_period(packet.ended_ns, packet.ended_ns);

@@ -39,8 +39,8 @@ struct DropCandidate {
 struct DropClass {
   FlowAtNode origin;
   Outcome reason = Outcome::kQueueFull;
-  /// Separates the drops before the start of a failure from those after it.
-  std::size_t started_failure_count = 0;
+  /// Separates the drops before the start, detection or end of a failure from those after it.
+  std::size_t failure_change_count = 0;
   /// For kQueueFull and kLinkSetup: the period of the drops.
   std::optional<RoutePeriodId> route_period;
   /// For kLinkDown and kLinkLoss: the links for which the packets can have been queued.

@@ -138,7 +138,7 @@ class EpochDropLocator {
       const NodeId destination = get_sites(group)[1];
       const auto& links = links_.at(destination);
       if (group.reason != Outcome::kNoRoute || group.origin.node >= router_count ||
-          group.started_failure_count == 0 || links.empty()) {
+          group.failure_change_count == 0 || links.empty()) {
         continue;
       }
       if (destination < router_count) {

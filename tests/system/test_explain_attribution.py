@@ -85,6 +85,24 @@ def test_explain_attributes_no_drops_to_ended_failure(tmp_path):
     assert count_downtime_drops(run) == len(failure_drops)
 
 
+@pytest.mark.parametrize(
+    "extent, reason",
+    [
+        ("nodes=[1], detection_s=5", "node_failed"),
+        ("links=[[0, 1], [0, 23]], detection_s=0", "no_route"),
+    ],
+)
+def test_overlapping_failure_gets_the_drops_after_the_first_one_ends(tmp_path, extent, reason):
+    failures = f"failures=[{{{extent}, start_s=0.1, stop_s=0.3}}, {{{extent}, start_s=0.2}}]"
+    explanation = explain_run(RingRun(tmp_path, "duration_s=1", failures).output_directory)
+    last_times_ms = {
+        entry["downtime"]: entry["last_ns"] / MILLISECOND
+        for entry in explanation["drop_locations"]
+        if entry["reason"] == reason
+    }
+    assert last_times_ms == pytest.approx({"failures.0": 299, "failures.1": 999}, abs=1)
+
+
 def test_explain_attributes_drops_of_old_packets_to_failure(tmp_path):
     settings = [*CONGESTED_TERMINAL[:2], "handover.scheme=longest_visibility"]
     settings += ["epoch_s=0.1", "duration_s=7"]
