@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -274,12 +275,21 @@ def test_replay_on_a_cluster_gives_the_same_bytes(tmp_path):
     assert read_files(tmp_path / "fetched/stats") == read_files(tmp_path / "run/stats")
 
 
+def test_episode_ignores_the_default_socket_timeout(tmp_path, request):
+    socket.setdefaulttimeout(1e-6)
+    request.addfinalizer(lambda: socket.setdefaulttimeout(None))
+    environment = Environment(SCENARIO, "handover", tmp_path / "run", SETTINGS)
+    assert len(run_episode(environment, choose_highest)) == 4
+
+
 def test_replay_refuses_actions_that_do_not_fit(tmp_path):
     run_episode(Environment(SCENARIO, "handover", tmp_path / "run", SETTINGS), choose_highest)
     for index, (setting, message) in enumerate(
         {
             "duration_s=70": "the action file ends after 4 epochs",
             "terminals.count=61": "chosen for other sites or links",
+            f"outages=[{{nodes={list(range(308, 368))}}}]": "an outage or a failure excludes",
+            "handover.max_terminals_per_satellite=1": "but it has reached",
             "seed=2": "it is not visible throughout the epoch",
         }.items()
     ):

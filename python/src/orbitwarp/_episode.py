@@ -32,6 +32,9 @@ class Episode:
         resources = contextlib.ExitStack()
         self.close = weakref.finalize(self, resources.close)
         self._socket, program_socket = socket.socketpair()
+        # socket.setdefaulttimeout() makes new sockets non-blocking.
+        self._socket.setblocking(True)
+        program_socket.setblocking(True)
         resources.enter_context(self._socket)
         self._reader = resources.enter_context(self._socket.makefile("rb"))
         self._error_file = resources.enter_context(tempfile.TemporaryFile())
