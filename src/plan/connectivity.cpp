@@ -53,7 +53,8 @@ std::vector<FlowId> list_flows_without_route(const Scenario& scenario, std::span
   const auto reachable = group_values<NodeId>(scenario.get_node_count(), [&](auto emit) {
     for (NodeId relay = 0; relay < components.size(); ++relay) emit(relay, components[relay]);
     for (const Link& link : links) {
-      if (link.node_b >= components.size()) emit(link.node_b, components[link.node_a]);
+      if (link.node_b >= components.size() && !link.is_secondary)
+        emit(link.node_b, components[link.node_a]);
     }
   });
   std::vector<FlowId> flows;

@@ -167,6 +167,8 @@ BENT_PIPE = ["lasers.topology=none", "gateways.file=gateways.csv", "gateways.min
     [
         ([], [24, 1, 1, 0, 0]),
         (["outages=[{nodes=[1, 10]}]"], [20, 4, 4, 0, 1]),
+        # The source reaches only the target's secondary satellite, 2.
+        (["failures=[{links=[[2, 3], [10, 11]]}]", "terminals.antennas=2"], [22, 2, 2, 0, 1]),
         (["terminals.min_elevation_deg=80"], [24, 1, 1, 1, 1]),
         # Each gateway sees three satellites, and both see satellite 2.
         (BENT_PIPE, [0, 24, 20, 0, 0]),
