@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <ranges>
@@ -38,14 +39,19 @@ class StateArchive {
       static_assert(
           !requires { typename Value::hasher; }, "use std::map or std::set for state");
       transfer_container(value);
-    } else if constexpr (std::ranges::range<Value>) {
-      static_assert(!std::ranges::view<Value>, "state must own its elements");
+    } else if constexpr (std::is_array_v<Value>) {
       for (auto& element : value) transfer_value(element);
     } else {
+      static_assert(!std::ranges::view<Value>, "state must own its elements");
       static_assert(std::is_trivially_copyable_v<Value> && !std::is_pointer_v<Value>,
                     "this type needs a member function declare_state(StateArchive&)");
       transfer_bytes(reinterpret_cast<char*>(&value), sizeof value);
     }
+  }
+
+  template <typename Element, std::size_t kSize>
+  void transfer_value(std::array<Element, kSize>& array) {
+    for (Element& element : array) transfer_value(element);
   }
 
   template <typename First, typename Second>

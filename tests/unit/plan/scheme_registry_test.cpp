@@ -87,6 +87,25 @@ TEST(StateArchiveTest, RestoreReplacesAllState) {
   EXPECT_THROW(restoring_archive(restored), std::runtime_error);
 }
 
+TEST(StateArchiveTest, IterableStructKeepsAllItsMembers) {
+  struct RingBuffer {
+    auto begin() { return samples.begin(); }
+    auto end() { return samples.end(); }
+
+    std::array<int, 2> samples{};
+    int next_index = 0;
+  };
+  RingBuffer saved{{5, 6}, 1};
+  StateArchive saving_archive;
+  saving_archive(saved);
+
+  RingBuffer restored;
+  StateArchive restoring_archive(saving_archive.get_saved_bytes());
+  restoring_archive(restored);
+  EXPECT_TRUE(std::ranges::equal(restored, saved));
+  EXPECT_EQ(restored.next_index, 1);
+}
+
 TEST(StateArchiveTest, NestedOptionalIsSavedAndRestoredUnchanged) {
   using Nested = std::optional<std::optional<int>>;
   const std::array values = {Nested(), Nested(std::in_place), Nested(7)};
