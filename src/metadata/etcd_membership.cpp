@@ -1,8 +1,11 @@
 #include "metadata/etcd_membership.h"
 
+#include <algorithm>
+
 #include "base/base64.h"
 #include "base/errors.h"
 #include "metadata/etcd_gateway.h"
+#include "metadata/etcd_instance.h"
 
 namespace orbitwarp {
 namespace {
@@ -12,6 +15,10 @@ using nlohmann::json;
 constexpr std::chrono::seconds kChangeTimeout{3};
 
 }  // namespace
+
+bool contains_peer_url(const std::vector<MemberAddress>& members, const std::string& peer_url) {
+  return std::ranges::find(members, peer_url, format_peer_url) != members.end();
+}
 
 bool EtcdMembership::has_quorum() { return read_member_set().has_value(); }
 
@@ -35,6 +42,17 @@ std::vector<RaftMember> EtcdMembership::list_members() {
 
 void EtcdMembership::remove_member(const std::string& id) {
   call_member_method("remove", {{"ID", id}});
+}
+
+void EtcdMembership::remove_members(std::vector<RaftMember> members,
+                                    std::vector<MemberAddress> addresses) {
+  std::erase_if(addresses, [&](const MemberAddress& address) {
+    return EtcdMembership(gateway_, address).has_quorum();
+  });
+  std::ranges::partition(members, [&](const RaftMember& member) {
+    return contains_peer_url(addresses, member.peer_url);
+  });
+  for (const RaftMember& member : members) remove_member(member.id);
 }
 
 std::string EtcdMembership::add_learner(const std::string& peer_url) {

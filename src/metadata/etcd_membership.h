@@ -18,6 +18,8 @@ struct RaftMember {
   bool is_learner = false;
 };
 
+bool contains_peer_url(const std::vector<MemberAddress>& members, const std::string& peer_url);
+
 /// Methods throw Error on failure, unless they return bool.
 class EtcdMembership {
  public:
@@ -34,6 +36,9 @@ class EtcdMembership {
 
   std::vector<RaftMember> list_members();
   void remove_member(const std::string& id);
+  /// Starts with those of `addresses` that do not answer, since removing a live member before a
+  /// dead one could end the quorum.
+  void remove_members(std::vector<RaftMember> members, std::vector<MemberAddress> addresses);
 
   /// Returns the id of the new member.
   std::string add_learner(const std::string& peer_url);

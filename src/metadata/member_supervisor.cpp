@@ -65,10 +65,6 @@ std::string find_published_obstacle(const MemberStates& states) {
   return {};
 }
 
-bool contains_peer_url(const std::vector<MemberAddress>& members, const std::string& peer_url) {
-  return std::ranges::find(members, peer_url, format_peer_url) != members.end();
-}
-
 bool can_resolve_host(const std::string& peer_url) {
   const std::size_t start = peer_url.rfind('/') + 1;
   const std::string host = peer_url.substr(start, peer_url.rfind(':') - start);
@@ -466,15 +462,7 @@ void MemberSupervisor::finish_member_change() {
     return !member.is_learner && contains_peer_url(member_set.members, member.peer_url);
   });
   if (voter_count < member_set.members.size()) return;
-  // Removing a live member before a dead one could end the quorum.
-  std::vector<MemberAddress> dead_members = member_set.previous_members;
-  std::erase_if(dead_members, [&](const MemberAddress& member) {
-    return EtcdMembership(gateway_, member).has_quorum();
-  });
-  std::ranges::partition(obsolete, [&](const RaftMember& member) {
-    return contains_peer_url(dead_members, member.peer_url);
-  });
-  for (const RaftMember& member : obsolete) membership.remove_member(member.id);
+  membership.remove_members(std::move(obsolete), member_set.previous_members);
 
   const MemberSet finished{.version = member_set.version + 1,
                            .members = member_set.members,

@@ -58,6 +58,29 @@ struct MetadataService::Implementation {
     return std::ranges::any_of(probes, [](std::future<bool>& probe) { return probe.get(); });
   }
 
+  /// Removes the members of an unfinished change from Raft if they do not participate in `next`.
+  /// They stop their etcd when they learn of it, so the quorum must not need them by then.
+  void remove_abandoned_members(std::vector<MemberAddress> members, const MemberSet& next) {
+    const std::vector<MemberAddress> participants = list_participants(next);
+    std::erase_if(members, [&](const MemberAddress& member) {
+      return contains_member(participants, member.name);
+    });
+    if (members.empty()) return;
+    for (const MemberAddress& contact : participants) {
+      EtcdMembership membership(gateway, contact);
+      if (!membership.has_quorum()) continue;
+      try {
+        std::vector<RaftMember> abandoned = membership.list_members();
+        std::erase_if(abandoned, [&](const RaftMember& member) {
+          return !contains_peer_url(members, member.peer_url);
+        });
+        return membership.remove_members(std::move(abandoned), members);
+      } catch (const Error& error) {
+        throw MetadataUnavailableError("{}", error.what());
+      }
+    }
+  }
+
   /// `initial_states` precede the forced recovery. Withdraws it, and throws Error, if it fails.
   void wait_for_recovery(MemberStates initial_states) {
     const auto deadline = std::chrono::steady_clock::now() + kForcedRecoveryDuration;
@@ -126,6 +149,7 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members,
         current.version + 1, members,
         current.previous_members.empty() ? current.members : current.previous_members,
         current.recovery_lineage, current.earlier_recovery_ids};
+    implementation_->remove_abandoned_members(current.members, next);
     // The next iteration reads the outcome back.
     std::ignore = get_store().commit_transaction(
         {.conditions = {{kMemberSetKey, entry ? entry->revision : kAbsentRevision}, fence},

@@ -161,5 +161,17 @@ TEST_F(MemberLifecycleTest, GrowsToThreeMembersAndShrinksToOne) {
   EXPECT_EQ(read_value(2, "key"), "value");
 }
 
+TEST_F(MemberLifecycleTest, ReplacedChangeKeepsTheQuorumWithoutItsNewVoter) {
+  initial_members_ = {0};
+  start_nodes({0, 1});
+  write_value(0, "key", "first");
+  get_service(1).set_members(get_addresses({0, 1, 2}), {"fence", kAbsentRevision});
+  wait_for_description({1}, "voter");
+  get_service(1).set_members(get_addresses({0, 2, 3}), {"fence", kAbsentRevision});
+  wait_for_description({1}, "not a member");
+  write_value(0, "key", "second");
+  EXPECT_EQ(read_value(1, "key"), "second");
+}
+
 }  // namespace
 }  // namespace orbitwarp
