@@ -1,5 +1,6 @@
 """The properties that define goodput, on seeded random scenarios."""
 
+import json
 import random
 
 import pytest
@@ -324,3 +325,20 @@ def test_goodput_of_requests_and_replies_can_exceed_one_uplink(tmp_path):
         ],
     }
     assert run_scenario(tmp_path / "run", settings)["traffic"][0]["goodput_bps"] > 1e6
+
+
+def test_disk_estimate_covers_the_link_bytes_of_many_tables(tmp_path):
+    load = {"pattern": "terminal_pairs", "flows": 100, "rate_pps": 1}
+    settings = {
+        "duration_s": 30,
+        "epoch_s": 1,
+        "shells": [SHELL],
+        "terminals": {"count": 200},
+        "output": {"warmup_s": 1, "packet_sample": 0, "hop_sample": 0, "series_flows": 0},
+        "traffic": [load | {"name": f"t{index}"} for index in range(50)],
+    }
+    scenario = write_scenario(tmp_path / "input", settings)
+    run_orbitwarp("run", scenario, "--output", tmp_path / "run", "--processes=1")
+    trace_bytes = sum(path.stat().st_size for path in tmp_path.glob("run/objects/*.trace"))
+    estimate = json.loads(run_orbitwarp("check", scenario, "--json").stdout)
+    assert trace_bytes < estimate["disk_bytes"] < 4 * trace_bytes
