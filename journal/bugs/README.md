@@ -99,8 +99,10 @@ The README lists those that are still open.
 - [Two of three nodes do not restart a cluster by themselves](113-restart-needs-three-members.md)
 - [Three checks could pass without checking](114-weak-tests.md)
 - [The timestamps of a ping flow's capture decreased](115-pcap-order.md)
+- [`cluster add` chose ports of runs or of a removed node](added-node-reuses-ports.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
 - [An imported satellite's name was taken for a summary row](catalog-name-as-summary.md)
+- [`check` counted routes over secondary links](check-routes-over-secondary-link.md)
 - [`sweep --cluster` outlived SIGTERM](cluster-sweep-outlives-sigterm.md)
 - [`delete`, `cancel` and `fetch` mishandled a recomputation](commands-during-recomputation.md)
 - [Commits stalled without a fault on a saturated network](commit-stalls.md)
@@ -110,15 +112,21 @@ The README lists those that are still open.
 - [A preempted run that crashed shared the cores of its preemptor](crashed-victim-shares-cores.md)
 - [The names `=x` and `'=x` had the same CSV field](csv-apostrophe.md)
 - [A category `Average`, or a title that names columns, makes a CSV file be refused](csv-false-summary-row.md)
+- [A delayed attempt deleted a run that was reported as unchanged](delayed-filtered-deletion.md)
 - [A confirmed deletion was on one disk only](deletion-on-one-disk.md)
+- [The derived TCP goodput of an earlier release's run differed from that of a new run](derived-tcp-goodput.md)
 - [A replay held too little disk space, and full copy targets blamed another node](disk-accounting-after-replay.md)
 - [A deleted run returned from a copy of the history that had diverged](diverged-history.md)
+- [A drain did not copy the files of a run without a record or a manifest](drain-skips-lost-runs.md)
 - [`cluster drain` waited for a gap in a sweep](drain-starves-under-sweep.md)
 - [Different runs of 0.2.0 were one variant](duplicate-table-labels.md)
 - [Runs were resized without end on nodes with unequal memory](endless-resizing-with-unequal-memory.md)
+- [Episodes failed after `socket.setdefaulttimeout`](episode-default-socket-timeout.md)
 - [An episode replaced the working directory](episode-replaces-working-directory.md)
 - [Different records of one version never merged](equal-record-versions.md)
 - [New terms of the memory estimate refused runs that fit](estimate-refuses-fitting-runs.md)
+- [`explain` gave an ended failure the drops of an overlapping one](explain-overlapping-failures.md)
+- [A restore lease was renewed although the node with a run's external marker was gone](external-marker-outlives-node.md)
 - [A fenced writer still wrote `stats/`, and a fenced sweep continued](fenced-writer-continues.md)
 - [One cut link made a healthy run seem halted](follower-reports-false-halt.md)
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
@@ -126,10 +134,12 @@ The README lists those that are still open.
 - [A foreign directory of an earlier release was accepted if its node ran no etcd](foreign-directory-without-etcd.md)
 - [etcd could not be restored from the disk of a former member](former-member-cannot-restore.md)
 - [A handover sweep of 0.1.0 could be continued only once](handover-sweep-continues-once.md)
+- [A leader that reached etcd but no other node kept its term](isolated-leader-keeps-term.md)
 - [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
 - [Large submissions failed on a slow network](large-submission-times-out.md)
 - [A transfer lacked its last `tcp` row](last-tcp-row.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
+- [A run whose commit could not get its markers showed `running`](marker-stall-shows-running.md)
 - [`cluster recover`, `remove` and `add` succeeded without their effect](membership-commands-without-effect.md)
 - [`status` reported a replicated run as partitioned at its start](mode-lags-simulated-time.md)
 - [A new node of another release stopped the cluster](node-of-another-release.md)
@@ -147,22 +157,33 @@ The README lists those that are still open.
 - [A preemptor took an idle node without room for its second copy](relocation-ignores-second-copy.md)
 - [A removal dropped healthy etcd members, or waited for a dead successor](removal-chooses-wrong-members.md)
 - [`cluster remove` and the history waited for each other](remove-waits-for-history.md)
+- [An old disk of the only etcd member brought a removed node back](removed-node-returns-with-old-disk.md)
+- [Removing a node that had failed to join etcd ended the quorum](replaced-change-ends-quorum.md)
 - [`replace-credentials` could leave no key, or one that the nodes cannot read](replaced-credentials-unreadable.md)
+- [A replay ignored the action of a terminal without candidates](replay-ignores-unfit-action.md)
+- [A report took 3 GB for a run of a million epochs](report-memory-for-many-epochs.md)
+- [The report's dashed path used secondary links](report-path-on-secondary-link.md)
+- [A region of the report counted a flow twice](report-region-counts-twice.md)
 - [An overdue run waited a minute for a run without a predicted end](reservation-waits-for-unpredicted-run.md)
 - [The automatic restore after two lost disks could lose confirmed writes](restore-loses-confirmed-writes.md)
 - [`min_hop` and `load_aware` failed on scenarios within the limits](routing-weight-overflow.md)
 - [Short terms of the leader never scrubbed the oldest runs](scrub-restarts-with-newest-run.md)
+- [Admission counted a run's second copy on the wrong node](second-copies-in-admission.md)
 - [The Slurm script left directories and processes after SIGTERM](slurm-script-cleanup.md)
 - [One empty disk lost a run if three nodes had one etcd member](sole-member-confirmation.md)
 - [Nodes with little CPU time had no leader for over a minute](starved-start.md)
+- [`StateArchive` lost members of a struct with `begin()` and `end()`](state-archive-iterable-struct.md)
 - [`cluster remove` waited for a successor that could not run etcd](successor-fails-to-join.md)
 - [The tarball did not build](tarball-does-not-build.md)
 - [Third copies stay after a node returns](third-copies-stay.md)
 - [Two old disks of one lineage counted as intact](two-old-disks.md)
 - [Stored runs with TCP or `mesh` could not be resumed or recomputed](unaffected-runs-refused.md)
+- [A file that a node could not remove stopped its history](undeletable-file-stops-history.md)
 - [A run was unknown after `cluster recover` until its nodes registered again](unknown-run-after-recovery.md)
+- [A `history.db` that could not be opened ended its node](unopenable-history.md)
 - [One unreadable file kept a cluster from restarting](unreadable-files-stop-restart.md)
+- [`cluster remove` of a lost etcd member never ended if its host no longer resolved](unresolvable-member-blocks-removal.md)
 - [A run without its inputs made `compare` fail](unsaved-inputs.md)
 - [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)
-- [Another program can take the space that `delete` frees](writer-takes-freed-space.md)
+- [Another program took the space that `delete` freed](writer-takes-freed-space.md)
