@@ -39,6 +39,8 @@ LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
     overrides.insert(overrides.begin(), setting);
     return load_scenario(request.scenario_file, overrides);
   };
+  // The warm-up changes only the statistics, and may be longer than `epoch_count` epochs.
+  overrides.insert(overrides.begin(), "output.warmup_s=0");
   const TimeNs duration_ns =
       request.epoch_count * load_with_default("output.packet_sample=1").scenario.epoch_ns;
   const RunEstimate estimate =

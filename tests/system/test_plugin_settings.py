@@ -2,7 +2,7 @@
 
 import pytest
 from plugin_projects import build_library
-from program import run_orbitwarp
+from program import SCENARIOS, run_orbitwarp
 from studies import compare_as_json
 
 SOURCE = """
@@ -59,3 +59,9 @@ def test_routing_keys_without_effect_are_reported(scenario, revised, expected_co
     settings = ["replan=false", "update_delay_ms=5", f"custom.revised={revised}"]
     result = run_orbitwarp("check", scenario, *(f"--set=routing.{setting}" for setting in settings))
     assert result.stderr.count("has no effect with this routing.scheme") == expected_count
+
+
+def test_plugin_test_accepts_a_warmup_beyond_its_epochs(tmp_path):
+    path = tmp_path / "warmup.toml"
+    path.write_text("output.warmup_s = 30\n" + (SCENARIOS / "small.toml").read_text())
+    run_orbitwarp("plugin", "test", path, "--epochs=2", expected_status=0)
