@@ -81,9 +81,11 @@ class Node:
         output = subprocess.check_output(["ip", "netns", "pids", self.name])
         return [int(pid) for pid in output.split()]
 
-    def drop_packets_from(self, senders: Iterable["Node"]) -> None:
+    def drop_packets_from(self, senders: Iterable["Node"], min_size_bytes: int = 0) -> None:
         """Replaces the previous list of senders."""
-        rules = "".join(f"ip saddr {sender.address} drop;" for sender in senders)
+        rules = "".join(
+            f"ip saddr {sender.address} meta length >= {min_size_bytes} drop;" for sender in senders
+        )
         chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
         ruleset = f"flush ruleset\ntable ip faults {{\n{chain}\n}}"
         run_tool(f"{self.enter_network} nft -f -", ruleset)
