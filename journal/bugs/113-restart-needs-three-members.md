@@ -12,6 +12,8 @@ on all three nodes, and then no node could fail.
 
 **Change.** The error now names `cluster recover`, with which the operator, who knows whether a disk is old, restarts the two. If none is, they
 have every acknowledged write. The manual says so.
+The same holds if one member restarts while another is down. The error then names only the member that is down, and the running one gives the advice too,
+as `SurvivorOfTwoDestroyedNodesRecoversOnCommand` checks.
 
 **Tests.** `StaleMajorityWaitsForTheNewestMember` builds that state, and `ForcedRecoverySupersedesAnAbsentMember` shows the loss.
 `test_two_of_three_nodes_restart_by_themselves` is expected to fail.

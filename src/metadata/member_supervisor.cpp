@@ -294,10 +294,12 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
   const bool is_forced = exchange_.is_recovery_forced();
   if (!missing.empty() && !(is_forced && stopped.size() == states.size())) {
     publish_obstacle("");
+    // A voter stops for the restore only once all others answer.
+    const std::vector<std::string> unreachable = find_missing_members(member_set, states);
     report_status(
         fmt::format("no quorum; waiting for members {}. Start them, or accept the loss of their "
                     "latest writes with `orbitwarp cluster recover {}`",
-                    fmt::join(missing, ", "), self_.name));
+                    fmt::join(unreachable.empty() ? missing : unreachable, ", "), self_.name));
     return false;
   }
   const std::optional<std::string> source = select_restore_source(stopped);
@@ -390,6 +392,10 @@ void MemberSupervisor::supervise_voter() {
   // etcd serves clients only once it has applied a proposal of its own. If that proposal reaches a
   // new member within a snapshot, the member votes but repeats it only after 7 s.
   bool has_served = false;
+  const std::string no_quorum_description = fmt::format(
+      "voter without a quorum. Start the members that are down, or if they are lost, run "
+      "`orbitwarp cluster recover {}`",
+      self_.name);
   do {
     if (etcd_.get_pid() == 0) throw Error("etcd exited; see {}", etcd_.get_log_path().string());
     etcd_.limit_log_size();
@@ -411,7 +417,7 @@ void MemberSupervisor::supervise_voter() {
     }
     has_served |= member_set.has_value();
     report_status(member_set   ? "voter"
-                  : has_served ? "voter without a quorum"
+                  : has_served ? no_quorum_description
                                : "starting as a voter");
     try {
       if (member_set) {

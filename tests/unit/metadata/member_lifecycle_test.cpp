@@ -50,6 +50,11 @@ TEST_F(MemberLifecycleTest, SurvivorOfTwoDestroyedNodesRecoversOnCommand) {
   start_voters({0, 1, 2});
   write_value(0, "key", "value");
   stop_nodes({1, 2});
+  start_nodes({1});
+  wait_for_description({1}, "no quorum; waiting for members node2");
+  wait_for_description({0}, "voter without a quorum");
+  EXPECT_THAT(get_service(0).get_status().description, testing::HasSubstr("cluster recover node0"));
+  stop_nodes({1});
   get_service(0).force_recovery();
   write_value(0, "other", "value");
   EXPECT_EQ(read_value(0, "key"), "value");
