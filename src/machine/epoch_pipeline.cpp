@@ -1,6 +1,7 @@
 #include "machine/epoch_pipeline.h"
 
 #include "base/compression.h"
+#include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/serialization.h"
 #include "results/topology_blocks.h"
@@ -68,6 +69,7 @@ void EpochPipeline::prepare_first_epoch() {
   const Epoch epoch = job_.first_epoch;
   std::vector<Bytes> checkpoints;
   for (const ObjectInfo& object : job_.checkpoints) {
+    pause_at_failpoint("before_checkpoint_read");
     checkpoints.push_back(read_object(job_.object_directory, object));
     for_each_checkpoint_chunk(checkpoints.back(), epoch, CheckpointChunkKind::kPlanner,
                               [&](ByteView state) { plans_.restore_checkpoint(state); });

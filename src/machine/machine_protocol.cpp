@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "storage/corrupt_object_error.h"
 #include "storage/json_fields.h"
 #include "transport/peer_mesh.h"
 
@@ -38,6 +39,7 @@ MachineFailed::Kind classify_exception(const std::exception& error) {
   using Kind = MachineFailed::Kind;
   if (dynamic_cast<const PeerLostError*>(&error) != nullptr) return Kind::kPeerLost;
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) return Kind::kCrash;
+  if (dynamic_cast<const CorruptObjectError*>(&error) != nullptr) return Kind::kCrash;
   const auto* system_error = dynamic_cast<const std::system_error*>(&error);
   if (system_error == nullptr) return Kind::kFatal;
   const int code = system_error->code().value();

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "storage/corrupt_object_error.h"
 #include "storage/direct_file.h"
 
 namespace orbitwarp {
@@ -32,11 +33,11 @@ class StreamingChecksum {
     return {name, size_bytes_, format_checksum(XXH3_128bits_digest(state_.get()))};
   }
 
-  /// Throws Error, starting with `description`, unless the content is that of `expected`.
+  /// Throws CorruptObjectError, starting with `description`, unless the content is `expected`.
   void check_content(const ObjectInfo& expected, std::string_view description) const {
     const ObjectInfo actual = describe_object(expected.name);
     if (actual == expected) return;
-    throw Error(
+    throw CorruptObjectError(
         "{} is corrupt: expected {} bytes with checksum {}, found {} bytes with checksum {}",
         description, expected.size_bytes, expected.checksum, actual.size_bytes, actual.checksum);
   }

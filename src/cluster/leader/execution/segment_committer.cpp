@@ -29,6 +29,18 @@ std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects) {
   return size_bytes;
 }
 
+/// A repeated copy to `copy_node` reads nothing from `holder`, which may have lost `objects` since.
+void restore_holder_copies(NodeDirectory& nodes, const std::string& run_id, const NodeState& holder,
+                           const std::string& copy_node, const std::vector<ObjectInfo>& objects) {
+  const RunInventory inventory = nodes.call_node(holder.endpoint, ListObjectsRequest{run_id});
+  CopyObjectsRequest request{run_id};
+  for (const ObjectInfo& object : objects) {
+    if (!inventory.has_object(object))
+      request.objects.push_back({object, {nodes.get_node(copy_node).endpoint}});
+  }
+  if (!request.objects.empty()) nodes.call_node(holder.endpoint, request, kTransferTimeout);
+}
+
 }  // namespace
 
 std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
@@ -38,6 +50,8 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
   const NodeState source = nodes.get_node(holder);
   // The copy on a draining node does not count.
   const std::size_t copy_count = kCopyCount - (source.membership == Membership::kActive ? 1 : 0);
+  if (copy_count < kCopyCount && preferred.has_copy && !preferred.node_name.empty())
+    restore_holder_copies(nodes, run_id, source, preferred.node_name, objects);
   CopyObjectsRequest request{run_id};
   for (const ObjectInfo& object : objects) request.objects.push_back({object, {source.endpoint}});
   std::vector<NodeRecord> targets = nodes.rank_copy_targets(holder);
