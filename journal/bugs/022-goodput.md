@@ -37,8 +37,12 @@ sent the bytes, and every flow has a path through it, over links that sent bytes
 a burst of 12 Mbit/s got 10.5. Link counters do not say whose bytes they count. Workers now count each table's bytes at each link, and the search uses only those of its tables. That is needed only
 if there are several tables, and only for one with a warm-up or an early stop. The counts are trace blocks, because the statistics are merged at every commit, and the search is rare.
 
-The count includes packets of the table that were lost behind the link, and whole epochs. So a link that sent as many bytes of a table as arrived is taken for common,
+An independent model-run test of that fix found two effects of a route that changes in the warm-up. The lower rate included the warm-up's bytes, so a flow got 11.5 Mbit/s over a link of 10: it now has only measured bytes.
+And the last epoch of the warm-up qualified a link that had failed in it: a count is now limited to what the link can have sent since the earliest creation of a measured packet.
+
+**Open.** The count includes packets of the table that were lost behind the link. So a link that sent as many bytes of a table as arrived is taken for common,
 if every flow had a path through it, even if they were not the same bytes. Telling those apart needs each packet's path at its delivery, for which an event has no room.
+`test_goodput_can_exceed_a_link_that_only_some_flows_of_the_table_cross` is expected to fail.
 
 These definitions were rejected:
 

@@ -9,8 +9,11 @@
 **Fix.** `trace_reassembly.cpp` reassembles each flow from the saved sequence numbers. `measured.goodput_bytes` keeps its stored value.
 
 **Limits.** A sampled trace does not show which segments were duplicates or filled a gap, and no stored counter does. Such a run keeps the rule of its last known delivery, and `compare` refuses to mix it with new runs.
-The trace has no timestamps, so a reordered segment that PAWS discarded counts as received.
 
-**Cost.** Deriving reads all packets of a TCP table with `stop_s`, and those of the warm-up for any other TCP table.
+**Open.** An independent model-run test showed that reordered segments, which PAWS had discarded, counted as received: 16 of 30 seeds differed, one by 59%. A copy now counts as discarded if a later ACK
+still requested it. Two of those seeds still differ, by 0.7 and 1.5%. The trace has neither timestamps nor SACK blocks, so it cannot show a discard behind a gap.
+`test_any_discarded_segment_gives_the_goodput_of_a_new_run` is expected to fail.
+
+**Cost.** Deriving reads all packets of a TCP table with `stop_s` or a warm-up, twice.
 
 **Test.** `test_complete_trace_of_lossy_tcp_gives_the_goodput_of_a_new_run`.

@@ -11,6 +11,7 @@
 #include "results/run_reader.h"
 #include "results/table_link_bytes.h"
 #include "scenario/counted_tables.h"
+#include "scenario/limits.h"
 #include "scenario/link_classes.h"
 
 namespace orbitwarp {
@@ -163,6 +164,10 @@ class CommonLinkSearch {
     const std::int64_t rate_bps =
         get_link_parameters(catalog_, find_link_class(catalog_, sender, receiver)).rate_bps;
     if (!is_in_rate_range(query_, rate_bps)) return;
+    // The counts cover whole epochs, also the time before the query. One packet may span its start.
+    const TimeNs interval_ns = catalog_.get_boundary_ns(epoch + 1) - query_.start_ns;
+    bytes = std::min<__int128_t>(
+        bytes, __int128_t{rate_bps} * interval_ns / (8 * kSecond) + kMaxPacketBytes);
     const auto add_to_candidate = [&](const CandidateKey& key, bool is_shared) {
       Candidate& candidate = candidates_[key];
       candidate.rate_bps = rate_bps;

@@ -18,8 +18,6 @@ struct Arrivals {
   std::uint64_t measured_bytes = 0;
   /// With Statistics::warmup_buffer_bytes.
   std::uint64_t stored_bytes = 0;
-  /// With the warm-up, of the flows that have measured bytes.
-  std::uint64_t all_bytes = 0;
   /// The first start and the last stop of the flows.
   TimeNs start_ns = kInfiniteTime;
   TimeNs stop_ns = 0;
@@ -51,7 +49,6 @@ void Arrivals::add_table(const Scenario& catalog, const Statistics& statistics, 
     if (bytes == 0) continue;
     measured_bytes += bytes;
     table_bytes[index] += bytes;
-    all_bytes += statistics.flows[id].get_goodput_bytes(table.protocol);
     // The fastest packet of TCP can be a SYN or a duplicate, and that of ping has one direction.
     const FlowStatistics& row = statistics.flows[id];
     const TimeNs delay_ns = table.protocol == Protocol::kUdp ? row.delay.min_ns : row.delay.max_ns;
@@ -98,6 +95,7 @@ void derive_tcp_goodput(const RunReader& reader, std::size_t index, Statistics& 
   const TimeNs warmup_ns = catalog.output.warmup_ns;
   TableStatistics& totals = statistics.tables[index];
   totals.late_goodput.clear();
+  if (!has_stopped && warmup_ns == 0) return;
   const auto count_segment = [&](const ReceivedSegment& segment) {
     if (segment.release_ns < warmup_ns) return;
     if (segment.arrival_ns < warmup_ns) {
@@ -108,8 +106,7 @@ void derive_tcp_goodput(const RunReader& reader, std::size_t index, Statistics& 
       totals.add_late_goodput(stop_ns, segment.release_ns, segment.payload_bytes);
   };
   visit_received_segments(reader, {table.first_flow, table.first_flow + table.flow_count},
-                          has_stopped ? reader.get_epoch_count() : catalog.get_warmup_epoch_count(),
-                          count_segment);
+                          reader.get_epoch_count(), count_segment);
 }
 
 }  // namespace
@@ -151,10 +148,9 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
     const TimeNs interval_ns = std::max(
         {sending_ns, interval_end_ns - std::max(arrivals.shifted_start_ns, warmup_ns), TimeNs{1}});
     active_ns = std::min(active_ns, scale_time_ns(interval_ns, bytes, bytes - later_bytes));
-    min_link_rate_bps = std::max(
-        {min_link_rate_bps,
-         compute_rate_bps(bytes - later_bytes, interval_end_ns - earliest_creation_ns),
-         compute_rate_bps(arrivals.all_bytes - later_bytes, interval_end_ns - arrivals.start_ns)});
+    min_link_rate_bps =
+        std::max(min_link_rate_bps,
+                 compute_rate_bps(bytes - later_bytes, interval_end_ns - earliest_creation_ns));
   };
   const TimeNs first_end_ns = std::min(std::max(arrivals.shifted_stop_ns, warmup_ns), end_ns);
   std::ranges::sort(arrivals.late_buckets, std::greater(), &GoodputBucket::last_ns);

@@ -13,7 +13,7 @@ struct ReceivedSegment {
   FlowId flow = 0;
   std::uint32_t payload_bytes = 0;
   bool has_fin = false;
-  /// Of its first copy.
+  /// Of the copy that the receiver accepted.
   TimeNs arrival_ns = kInfiniteTime;
   /// When it and all earlier segments had arrived. Infinite if a gap remains.
   TimeNs release_ns = kInfiniteTime;

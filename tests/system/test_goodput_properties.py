@@ -238,7 +238,7 @@ def test_goodput_after_a_warmup_does_not_depend_on_a_busy_link_of_a_shorter_path
     assert table["goodput_bps"] == pytest.approx(12e6, rel=1e-3)
 
 
-def test_total_goodput_can_exceed_a_link_that_only_one_table_crosses(tmp_path):
+def make_triangle_with_downstream_loss():
     settings = make_triangle(11, 0.1, {"stop_s": 1})
     settings["terrestrial_links"] += [
         {"pairs": [["gateway-2", "gateway-3"]], "delay_ms": 200, "loss_probability": 0.95},
@@ -246,7 +246,27 @@ def test_total_goodput_can_exceed_a_link_that_only_one_table_crosses(tmp_path):
     ]
     settings["traffic"][1] |= {"pairs": [["gateway-0", "gateway-3"]], "rate_pps": 2000}
     settings["traffic"][2] |= {"pairs": [["gateway-2", "gateway-4"]], "start_s": 0.5}
-    assert run_scenario(tmp_path / "run", settings)["total"]["goodput_bps"] > 12e6
+    return settings
+
+
+def test_total_goodput_can_exceed_a_link_that_only_one_table_crosses(tmp_path):
+    summary = run_scenario(tmp_path / "run", make_triangle_with_downstream_loss())
+    assert summary["total"]["goodput_bps"] > 12e6
+
+
+@pytest.mark.xfail(
+    reason="a link that a table filled with packets that were lost later can lower its goodput",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_goodput_can_exceed_a_link_that_only_some_flows_of_the_table_cross(tmp_path):
+    settings = make_triangle_with_downstream_loss()
+    direct, lossy, undelivered = settings["traffic"]
+    pairs = direct["pairs"] + 2 * lossy["pairs"] + undelivered["pairs"]
+    settings["traffic"] = [direct | {"pairs": pairs}]
+    goodput_bps = run_scenario(tmp_path / "run", settings)["total"]["goodput_bps"]
+    if goodput_bps <= 12e6:
+        pytest.fail(f"goodput_bps is {goodput_bps}, expected over 12e6")
 
 
 @pytest.mark.parametrize(
@@ -271,6 +291,36 @@ def test_link_that_sent_exactly_the_bytes_of_a_table_bounds_it_on_any_layout(tmp
     scenario = write_scenario(tmp_path / "input", make_terrestrial_network(links, 4) | settings)
     run_orbitwarp("run", scenario, "--output", tmp_path / "run", *options.split())
     assert orbitwarp.Run(tmp_path / "run").read_summary()["traffic"][1]["goodput_bps"] == 10e6
+
+
+def measure_rerouted_goodput_bps(directory, links, settings):
+    """12 Mbit/s go from gateway 0 to gateway 2."""
+    load = {"name": "load", "pattern": "pairs", "arrivals": "periodic", "rate_pps": 1250}
+    traffic = [load | {"pairs": [["gateway-0", "gateway-2"]]}]
+    network = make_terrestrial_network(links, 4)
+    summary = run_scenario(directory, network | settings | {"traffic": traffic})
+    return summary["total"]["goodput_bps"]
+
+
+def make_link_failure(a, b, **times):
+    return {"links": [[FIRST_GATEWAY + a, FIRST_GATEWAY + b]], **times}
+
+
+def test_faster_path_in_the_warmup_does_not_lift_goodput_above_the_link(tmp_path):
+    fast = {"rate_mbps": 100, "delay_ms": 1}
+    links = [(0, 1, fast | {"rate_mbps": 10}), (1, 3, fast | {"delay_ms": 300})]
+    links += [(a, 2, fast) for a in (0, 1, 3)]
+    failures = [make_link_failure(0, 2, start_s=2), make_link_failure(1, 2, stop_s=5)]
+    settings = {"duration_s": 6, "epoch_s": 1, "output": {"warmup_s": 4}, "failures": failures}
+    assert measure_rerouted_goodput_bps(tmp_path / "run", links, settings) == 10e6
+
+
+def test_link_that_only_the_warmup_used_does_not_lower_goodput(tmp_path):
+    fast = {"rate_mbps": 100, "delay_ms": 150}
+    links = [(0, 2, {"rate_mbps": 10.5, "delay_ms": 5}), (0, 1, fast), (1, 2, fast)]
+    failures = [make_link_failure(0, 2, start_s=10, detection_s=1)]
+    settings = {"duration_s": 17, "output": {"warmup_s": 15}, "failures": failures}
+    assert measure_rerouted_goodput_bps(tmp_path / "run", links, settings) == 12e6
 
 
 def test_access_delay_leaves_no_time_for_a_detour_over_a_slower_link(tmp_path):
