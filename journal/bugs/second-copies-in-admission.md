@@ -17,3 +17,6 @@ Comparing only the sums of the nodes was rejected: copies fill the partner first
 
 **Tests.** `RunOnOneMachineNeedsOneCopyAndItsUncommittedCheckpointsThere`, `RunAndTheCopiesFromItsPartnerDoNotTakeTheSameSpace`, `LaterRunLeavesTheSpaceForTheCopiesOfABlockedOne`,
 `RecomputationNeedsSpaceOnlyForTheSavedOutput`, `RecomputationWaitsForTheSpaceOfOutputThatExceedsItsEstimate`.
+
+**A regression**, found by an independent model-run test of this fix: a preferred node with room for only one share ruled out all partners. A second pass now takes the nodes by free space:
+`PreferredNodeWithoutRoomForItsPartnersCopiesIsSkipped`.

@@ -94,6 +94,15 @@ TEST(AdmissionTest, RunAndTheCopiesFromItsPartnerDoNotTakeTheSameSpace) {
   }
 }
 
+TEST(AdmissionTest, PreferredNodeWithoutRoomForItsPartnersCopiesIsSkipped) {
+  NodeResources nodes = create_nodes(3, 8);
+  nodes["0"].cores = 16;
+  nodes["0"].disk_bytes = 150 << 20;
+  const RunDemand demand{.process_count = 2, .machine_count = 2, .disk_bytes = 200 << 20};
+  EXPECT_THAT(choose_layout(demand, nodes, nodes).layout,
+              ElementsAre(testing::Key("1"), testing::Key("2")));
+}
+
 TEST(AdmissionTest, CopiesOfOnePairLeaveTheSpaceOfAnother) {
   const NodeResources nodes = create_nodes(4, 1);
   NodeResources free = nodes;

@@ -101,16 +101,10 @@ std::string describe_copy_shortage(const NodeResources& layout, const NodeResour
                      ((missing_bytes - 1) >> 20) + 1);
 }
 
-Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
-                       const NodeResources& capacities, const NodeResources& free) {
-  std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
-  std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
-    const double load =
-        static_cast<double>(node.second.requested_cores) / capacities.at(node.first).cores;
-    return std::tuple(-load, !capacities.at(node.first).is_suspect, node.second.cores,
-                      node.second.slots, !capacities.at(node.first).runs_etcd,
-                      node.second.disk_bytes >> 30);
-  });
+/// Takes the first of `candidates`, which are the elements of `free`, that have room.
+Admission take_first_nodes(const RunDemand& demand, std::size_t machine_count,
+                           const std::vector<std::pair<std::string, Resources>>& candidates,
+                           const NodeResources& capacities, const NodeResources& free) {
   NodeResources layout;
   std::string shortage = fmt::format("{} are available", capacities.size());
   std::string copy_shortage;
@@ -140,6 +134,25 @@ Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
   }
   return {.reason = fmt::format("{} of the {} nodes needed have room: {}", layout.size(),
                                 machine_count, copy_shortage.empty() ? shortage : copy_shortage)};
+}
+
+Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
+                       const NodeResources& capacities, const NodeResources& free) {
+  std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
+  std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
+    const double load =
+        static_cast<double>(node.second.requested_cores) / capacities.at(node.first).cores;
+    return std::tuple(-load, !capacities.at(node.first).is_suspect, node.second.cores,
+                      node.second.slots, !capacities.at(node.first).runs_etcd,
+                      node.second.disk_bytes >> 30);
+  });
+  Admission preferred = take_first_nodes(demand, machine_count, candidates, capacities, free);
+  if (!preferred.layout.empty() || machine_count == 1) return preferred;
+  // A node that has room for its own output alone rules out each node that would send it copies.
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [](const auto& node) { return node.second.disk_bytes; });
+  Admission alternative = take_first_nodes(demand, machine_count, candidates, capacities, free);
+  return alternative.layout.empty() ? preferred : alternative;
 }
 
 /// What the `range_count` time ranges of one machine hold beyond its share of the saved output.
