@@ -15,3 +15,5 @@ again competes for the space. No fix is unbounded: the record of a deleted run s
 **Cost.** 1 MiB and 256 inodes per node, instead of 256 KiB.
 
 **Tests.** `test_delete_works_while_another_program_takes_all_freed_space`, `SpareFilePoolTest`.
+
+**A regression**, found by an independent model-run test of this fix: the overwrite changed a backup made of hard links. Such a spare file is now discarded: `HardLinkToAReplacedFileKeepsItsContent`.

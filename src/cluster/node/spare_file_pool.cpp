@@ -43,6 +43,11 @@ void SpareFilePool::write_file(const fs::path& path, ByteView content) {
 
 bool SpareFilePool::try_write_through_spare(const fs::path& path, ByteView content) {
   const fs::path spare_path = get_path(--file_count_);
+  // A backup may share the blocks.
+  if (hard_link_count(spare_path) > 1) {
+    fs::remove(spare_path);
+    return false;
+  }
   try {
     write_all(open_file(spare_path, O_WRONLY).get(), content, path.native());
     resize_file(spare_path, content.size());

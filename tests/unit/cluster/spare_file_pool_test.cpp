@@ -41,6 +41,16 @@ TEST_F(SpareFilePoolTest, ReplacedFileTakesTheNextWrite) {
   EXPECT_TRUE(fs::equivalent(path_, fmt::format("/proc/self/fd/{}", first_file.get())));
 }
 
+TEST_F(SpareFilePoolTest, HardLinkToAReplacedFileKeepsItsContent) {
+  pool_.write_file(path_, "first");
+  const fs::path backup_path = directory_.get_path() / "backup";
+  create_hard_link(path_, backup_path);
+  write_on_full_disk("second");
+  write_on_full_disk("third");
+  EXPECT_EQ(read_file(path_), "third");
+  EXPECT_EQ(read_file(backup_path), "first");
+}
+
 TEST_F(SpareFilePoolTest, WriteThatDoesNotFitTakesFurtherSpareFiles) {
   make_spare_full(spare_directory_ / "255");
   write_on_full_disk("content");
