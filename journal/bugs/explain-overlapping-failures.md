@@ -11,3 +11,6 @@
 **Cost.** Up to three times as many groups in an epoch with failures.
 
 **Test.** `test_overlapping_failure_gets_the_drops_after_the_first_one_ends`.
+
+**A regression**, found by an independent model-run test of this fix: the drops between a repair and its route update went to an earlier failure. The search now starts with the latest
+ended one: `test_drops_after_a_repair_belong_to_the_latest_failure`.

@@ -103,6 +103,19 @@ def test_overlapping_failure_gets_the_drops_after_the_first_one_ends(tmp_path, e
     assert last_times_ms == pytest.approx({"failures.0": 299, "failures.1": 999}, abs=1)
 
 
+def test_drops_after_a_repair_belong_to_the_latest_failure(tmp_path):
+    extent = "links=[[0, 1], [0, 23]], detection_s=0"
+    tables = [f"{{{extent}, start_s=0.{tenth}, stop_s=0.{tenth + 2}}}" for tenth in (1, 6)]
+    settings = ["duration_s=1", "routing.update_delay_ms=100", f"failures=[{', '.join(tables)}]"]
+    explanation = explain_run(RingRun(tmp_path, *settings).output_directory)
+    last_times_ms = {
+        entry["downtime"]: entry["last_ns"] / MILLISECOND
+        for entry in explanation["drop_locations"]
+        if entry["reason"] == "no_route"
+    }
+    assert last_times_ms == pytest.approx({"failures.0": 399, "failures.1": 899}, abs=1)
+
+
 def test_explain_attributes_drops_of_old_packets_to_failure(tmp_path):
     settings = [*CONGESTED_TERMINAL[:2], "handover.scheme=longest_visibility"]
     settings += ["epoch_s=0.1", "duration_s=7"]
