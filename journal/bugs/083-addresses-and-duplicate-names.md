@@ -18,3 +18,5 @@ Exiting was rejected, since systemd would repeat the check. A process that start
 
 **Tests.** `test_stored_members_follow_new_addresses_in_the_cluster_file`, `test_second_process_with_the_name_of_the_leader_has_no_effect`,
 `test_refused_processes_do_not_take_the_names_of_silent_nodes`.
+
+An independent model-run test once saw the permanent refusal hit the first process, after a duplicate had registered during its pause. It now spares a process that has registered under a leader. That has no test.

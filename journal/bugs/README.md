@@ -138,6 +138,8 @@ The README lists those that are still open.
 - [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
 - [Large submissions failed on a slow network](large-submission-times-out.md)
 - [A transfer lacked its last `tcp` row](last-tcp-row.md)
+- [A copy that was lost between its verification and its use](late-object-loss.md)
+- [A leader that loses only large packets keeps its term](leader-behind-mtu-black-hole.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
 - [A run whose commit could not get its markers showed `running`](marker-stall-shows-running.md)
 - [`cluster recover`, `remove` and `add` succeeded without their effect](membership-commands-without-effect.md)
@@ -147,6 +149,7 @@ The README lists those that are still open.
 - [A failed submission left inputs that no command removed](orphaned-inputs.md)
 - [A run's own output kept it from continuing](own-output-blocks-replay.md)
 - [`plugin test` named a packet instead of the link that differed](plugin-test-queued-hop.md)
+- [`plugin test` refused a scenario with a long warm-up](plugin-test-refuses-warmup.md)
 - [Python returned the statistics of an earlier stop](python-stale-statistics.md)
 - [`status` failed once a disk quota refused a commit marker](quota-blocks-status.md)
 - [A recomputation changed the goodput of an earlier release's run](recomputation-changes-goodput.md)
@@ -167,6 +170,7 @@ The README lists those that are still open.
 - [An overdue run waited a minute for a run without a predicted end](reservation-waits-for-unpredicted-run.md)
 - [The automatic restore after two lost disks could lose confirmed writes](restore-loses-confirmed-writes.md)
 - [`min_hop` and `load_aware` failed on scenarios within the limits](routing-weight-overflow.md)
+- [`delete --state queued` deleted running runs during a failover](running-run-shown-as-queued.md)
 - [Short terms of the leader never scrubbed the oldest runs](scrub-restarts-with-newest-run.md)
 - [Admission counted a run's second copy on the wrong node](second-copies-in-admission.md)
 - [The Slurm script left directories and processes after SIGTERM](slurm-script-cleanup.md)

@@ -6,9 +6,7 @@
 
 **Cause.** A removal is stored only in etcd. The markers restore runs, but no memberships.
 
-**Fix.** If etcd has one member, a new leader removes the `removed_nodes` of its cluster file again. That file could predate a readmission, so this needs all its nodes to be active and to have been up
-at the restore, and it spares a record that was written since.
+**Open: the fix was undone.** A new leader removed the `removed_nodes` of its cluster file again. An independent model-run test of that fix showed that it removed a readmitted node
+that held output, without a drain, since the file can predate the readmission. That is worse than the bug.
 
-**Cost.** A node that was admitted again but never ran beside both others needs another `undrain`, if the member restarts with the cluster file from before that.
-
-**Tests.** `test_removed_node_stays_removed_after_the_only_member_returns_with_an_old_disk`.
+**Test.** `test_removed_node_stays_removed_after_the_only_member_returns_with_an_old_disk` is expected to fail.

@@ -6,10 +6,9 @@
 
 **Cause.** Only corrupt content led to the quarantine. And SQLite limits the path of its journal to 512 bytes.
 
-**Fix.** Such a file is quarantined like a corrupt one. It stays there until it can be read, and does not delay the salvage of other files. If it may be the last copy, the history stays unavailable until then:
-treating it as empty was rejected, since wrong permissions on all nodes would deny every run. `node` and `cluster up` refuse a path of more than 493 bytes before they write.
+**Fix of the path.** `node` and `cluster up` refuse a path of more than 493 bytes before they write. That limit always applied.
 
-**Cost.** None. The limit of the path is the one that always applied.
+**Open: the fix of the file was undone.** It was quarantined like a corrupt one. An independent model-run test of that fix gave the other of two nodes an old disk. The history then counted
+as complete without its only current copy, and a reused key replaced a finished run. A node that exits loses nothing.
 
-**Tests.** `FileThatCannotBeOpenedIsQuarantined`, `FileWithAReadErrorIsQuarantined`, `test_nodes_start_with_a_history_that_cannot_be_opened`,
-`test_history_survives_corruption_of_one_and_then_of_all_copies`, `test_data_path_works_up_to_its_limit_and_is_refused_beyond`.
+**Tests.** `test_data_path_works_up_to_its_limit_and_is_refused_beyond`. `test_node_starts_with_a_history_that_cannot_be_opened` is expected to fail.

@@ -47,6 +47,31 @@ TEST_F(LeaderTest, OrphanOfAnEarlierGenerationDoesNotPreventAnAdoption) {
   EXPECT_EQ(cluster_.get_record(id).restarts, 0U);
 }
 
+TEST_F(LeaderTest, StateFilterDeletesNoRunThatIsBeingAdopted) {
+  const std::size_t leader = cluster_.find_leader();
+  // Without a commit, only the generation in its record shows that the run has started.
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).blocks_segment_writes = true;
+  const std::string id = cluster_.submit_run("key", kLongRunEpochs);
+  wait_until("the start", [&] { return cluster_.get_status(id).state == RunState::kRunning; });
+  // The new leader gets no report.
+  cluster_.get_machine(list_nodes_of(id).at(0)).failing_method = PollMachineRequest::kMethod;
+  cluster_.crash_node(leader);
+  const RunFilter filter{.states = {RunState::kQueued, RunState::kRecovering, RunState::kHalted}};
+  wait_until("the next leader", [&] {
+    const auto& entries = cluster_.get_etcd().entries;
+    return entries.contains(kLeaderReadyKey) &&
+           entries.at(kLeaderReadyKey).value.find(cluster_.get_machine(leader).name) ==
+               std::string::npos;
+  });
+  EXPECT_EQ(cluster_.get_status(id).state, RunState::kRecovering);
+  ASSERT_FALSE(cluster_.call_leader(CancelRunRequest{id, true, filter}));
+  // Its generation then fails, and the filter applies.
+  wait_until("the deletion", [&] {
+    return cluster_.call_leader(CancelRunRequest{id, true, filter});
+  });
+}
+
 TEST_F(LeaderTest, LeaderThatNobodyCanConnectToResigns) {
   const std::size_t leader = cluster_.find_leader();
   cluster_.get_machine(leader).drops_connections = true;

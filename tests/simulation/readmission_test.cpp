@@ -136,5 +136,28 @@ TEST_F(ReadmissionTest, DelayedAttemptOfARejectedRequestLeavesARequeuedRun) {
   EXPECT_TRUE(cluster_.call_leader(CancelRunRequest{id, /*deletes_data=*/true, filter}));
 }
 
+TEST_F(ReadmissionTest, ResumedRunIsNotQueuedDuringAChangeOfTheLeader) {
+  const std::string id = start_run(kLongRunEpochs, /*machine_count=*/8);
+  const std::string preemptor_id = submit_run(
+      {.process_count = 8 * FakeNode::kCoreCount, .machine_count = 8}, kLongRunEpochs, 1);
+  wait_until("the suspension", [&] { return cluster_.get_status(id).suspensions == 1; });
+  cluster_.call_leader(CancelRunRequest{preemptor_id});
+  wait_until("it runs", [&] { return cluster_.get_status(id).state == RunState::kRunning; });
+  ASSERT_EQ(cluster_.get_status(id).restarts, 0U);
+  const std::size_t leader = cluster_.find_leader();
+  cluster_.crash_node(leader);
+  std::size_t answer_count = 0;
+  // Requests overlap, since the state lasts only until the generation is adopted or replaced.
+  run_concurrently(200, [&](std::size_t index) {
+    for (sleep_for(index * 5ms); answer_count < 200; sleep_for(1ms)) {
+      const std::optional<RunStatus> status =
+          cluster_.query_status((leader + 1 + index % 2) % 3, id);
+      if (!status) continue;
+      EXPECT_NE(status->state, RunState::kQueued);
+      if (status->state == RunState::kRunning) ++answer_count;
+    }
+  });
+}
+
 }  // namespace
 }  // namespace orbitwarp

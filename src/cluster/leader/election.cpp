@@ -60,7 +60,8 @@ void Election::check_previous_endpoint(const Endpoint& endpoint) {
   if (transport_->call_method(endpoint, request, kHeartbeatTimeout).store_version ==
       transport_->call_method(get_endpoint(host_.self), request, kHeartbeatTimeout).store_version)
     return;
-  has_name_conflict_ = true;
+  // A process that had the name first gets it back once the other one stops.
+  has_name_conflict_ = registered_revision_ == kAbsentRevision;
   throw Error("{}", describe_name_conflict(request.name, endpoint.host, endpoint.port));
 }
 

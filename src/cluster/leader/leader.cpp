@@ -72,9 +72,6 @@ const LeaderContext& Leader::recover_state(const NodeNames& unreachable_nodes) {
     refresh_nodes();
     nodes_.wait_for_first_contact(unreachable_nodes);
     try {
-      // The only member may have returned with an old disk, and a removal has no markers.
-      if (host_.metadata.get_status().members.size() == 1)
-        node_table_.restore_removals(host_.cluster);
       history_.survey_nodes();
       if (history_.is_incomplete()) history_.update_lagging_nodes();
       adopt_markers(context_);
@@ -313,8 +310,10 @@ bool Leader::cancel_run(const CancelRunRequest& request) {
     const bool is_repeated =
         request.deletes_data ? record.is_deleted : record.end_state == RunState::kCancelled;
     // During a recomputation, an ended run shows the state of an unfinished one.
-    const bool is_protected = record.needs_recomputation && record.end_state &&
-                              !request.filter.matches_state(*record.end_state);
+    const bool is_protected =
+        (record.needs_recomputation && record.end_state &&
+         !request.filter.matches_state(*record.end_state)) ||
+        (scheduler_.is_adopting(record.id) && !request.filter.matches_state(RunState::kRunning));
     is_matched = is_repeated || (!is_protected && !record.rejected_nonces.contains(request.nonce) &&
                                  request.filter.matches_status(scheduler_.get_status(record)));
     if (!is_matched) {

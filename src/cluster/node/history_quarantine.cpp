@@ -127,7 +127,6 @@ class RecordScanner {
 }  // namespace
 
 SalvagedRecords scan_history_file(const fs::path& path, std::uint64_t first_page_index) {
-  if (is_directory(path)) return {};
   const RecordScanner scanner(path);
   const std::uint64_t end_index =
       std::min(first_page_index + kPagesPerRequest, scanner.get_page_count());
@@ -142,7 +141,7 @@ HistoryQuarantine::HistoryQuarantine(fs::path database_path)
     : database_path_(std::move(database_path)) {}
 
 void HistoryQuarantine::add_database() const {
-  if (!exists(symlink_status(database_path_))) return;
+  if (!exists(database_path_)) return;
   rename_durably(database_path_, fmt::format("{}.{:016x}{}", database_path_.string(),
                                              generate_nonce(), kQuarantineExtension));
 }
@@ -170,7 +169,7 @@ SalvagedRecords HistoryQuarantine::salvage_records(const SalvageHistoryRequest& 
 
 void HistoryQuarantine::release_file(const ReleaseHistoryRequest& request) const {
   const fs::path path = get_path(request.file_name);
-  if (request.keeps_file || is_directory(path)) {
+  if (request.keeps_file) {
     rename_durably(path, fs::path(path).replace_extension(kSalvagedExtension));
   } else {
     fs::remove(path);

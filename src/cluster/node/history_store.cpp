@@ -1,6 +1,5 @@
 #include "cluster/node/history_store.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
@@ -52,17 +51,6 @@ RunRecord decode_record_column(const SqliteDatabase::Row& row) {
     throw CorruptDatabaseError("a record of the history is corrupt: {}", error.what());
   }
   return decode_run_record(text);
-}
-
-/// Throws CorruptDatabaseError if `path` exists but cannot be opened for reading and writing.
-void check_file_access(const std::filesystem::path& path) {
-  if (!exists(symlink_status(path))) return;
-  try {
-    open_file(path, O_RDWR);
-  } catch (const std::system_error& error) {
-    if (!is_file_fault(error)) throw;
-    throw CorruptDatabaseError("{}", error.what());
-  }
 }
 
 /// Reads two fields of SQLite's header, so that no single flipped bit changes the answer to true.
@@ -135,7 +123,6 @@ void migrate_from_version_2(SqliteDatabase& database) {
 
 HistoryStore::HistoryStore(std::filesystem::path path) : path_(std::move(path)) {
   try {
-    check_file_access(path_);
     if (has_format_version_1(path_)) migrate_from_version_1(path_);
     open_database();
   } catch (const CorruptDatabaseError& error) {

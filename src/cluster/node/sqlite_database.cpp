@@ -68,11 +68,9 @@ void SqliteDatabase::roll_back_transaction() {
 void SqliteDatabase::check_result(int result) const {
   if (result == SQLITE_OK || result == SQLITE_DONE) return;
   const std::string message = fmt::format("{}: {}", path_, sqlite3_errmsg(connection_.get()));
-  const int extended_code = sqlite3_extended_errcode(connection_.get());
   // An emptied file, or a corrupt schema without checksums, shows only as an invalid statement.
   if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR ||
-      extended_code == SQLITE_READONLY_DBMOVED || extended_code == SQLITE_IOERR_READ ||
-      extended_code == SQLITE_IOERR_CORRUPTFS)
+      sqlite3_extended_errcode(connection_.get()) == SQLITE_READONLY_DBMOVED)
     throw CorruptDatabaseError("{}", message);
   throw Error("{}", message);
 }

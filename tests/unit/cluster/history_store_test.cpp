@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
-#include <sqlite3.h>
 
 #include <fstream>
 #include <random>
@@ -251,34 +250,6 @@ TEST_F(HistoryStoreTest, EmptiedOrRemovedFileIsReplaced) {
   }
   store_records(0, 1);
   EXPECT_THAT(list_indices({}), ElementsAre(0));
-}
-
-TEST_F(HistoryStoreTest, FileThatCannotBeOpenedIsQuarantined) {
-  // These cause ELOOP and EISDIR, also for root.
-  for (const char* target : {"history.db", "."}) {
-    store_.reset();
-    remove(path_);
-    create_symlink(target, path_);
-    ASSERT_NO_THROW(store_.emplace(path_)) << target;
-    EXPECT_EQ(store_->get_reset_count(), 1U) << target;
-    store_records(0, 1);
-    EXPECT_THAT(list_indices({}), ElementsAre(0));
-  }
-  EXPECT_EQ(store_->get_status().quarantined_files.size(), 2U);
-}
-
-TEST_F(HistoryStoreTest, FileWithAReadErrorIsQuarantined) {
-  store_records(0, 1);
-  const auto fail_read = +[](int, void*, std::size_t, off_t) -> ssize_t {
-    errno = EIO;
-    return -1;
-  };
-  sqlite3_vfs* const vfs = sqlite3_vfs_find(nullptr);
-  vfs->xSetSystemCall(vfs, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(fail_read));
-  EXPECT_NO_THROW(store_.emplace(path_));
-  vfs->xSetSystemCall(vfs, "pread64", nullptr);
-  ASSERT_TRUE(store_);
-  EXPECT_THAT(salvage_ids(), ElementsAre("run-0"));
 }
 
 TEST_F(HistoryStoreTest, MigratesFormatVersion1) {

@@ -83,6 +83,7 @@ void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
   run.is_progress_recorded = false;
   run.is_preempted = false;
   run.is_fenced = false;
+  run.is_adopted = adopted_job.has_value();
   run.coordinator = std::make_unique<Coordinator>(
       leader_, run_id, layout, [this] { notify_change(); }, std::move(adopted_job));
 }
@@ -236,6 +237,8 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   const double remaining_share = get_remaining_share(record);
   if (!run.coordinator) {
     run.layout_share = remaining_share;
+    run.queued_committed_ns =
+        record.is_queued() ? std::optional(record.committed_ns) : std::nullopt;
     return entry;
   }
   entry.layout = run.coordinator->get_layout();
@@ -315,6 +318,13 @@ bool Scheduler::has_coordinator(const std::string& run_id) const {
   return runs_.contains(run_id) && runs_.at(run_id).coordinator;
 }
 
+bool Scheduler::is_adopting(const std::string& run_id) const {
+  const std::scoped_lock lock(mutex_);
+  if (!runs_.contains(run_id)) return false;
+  const ActiveRun& run = runs_.at(run_id);
+  return run.coordinator && run.is_adopted && !has_elapsed(run.start_time, kLossTimeout);
+}
+
 RunStatus Scheduler::get_status(const RunRecord& record) const {
   RunStatus recorded = record.get_status();
   if (!record.needs_execution()) return recorded;
@@ -329,14 +339,13 @@ RunStatus Scheduler::get_status(const RunRecord& record) const {
 
 RunStatus Scheduler::get_generation_status(const RunRecord& record) const {
   RunStatus status = record.get_status();
-  const bool has_failed =
-      record.restarts > 0 || (record.committed_ns > 0 && record.suspensions == 0);
-  status.state = has_failed && !record.is_suspended ? RunState::kRecovering : RunState::kQueued;
+  status.state = record.is_queued() ? RunState::kQueued : RunState::kRecovering;
   status.reason = "starting";
 
   const std::scoped_lock lock(mutex_);
   if (!runs_.contains(record.id)) return status;
   const ActiveRun& run = runs_.at(record.id);
+  if (run.queued_committed_ns == record.committed_ns) status.state = RunState::kQueued;
   if (run.last_failure) {
     status.state = run.is_blocked ? RunState::kHalted : RunState::kRecovering;
     status.reason = run.last_failure->message;

@@ -18,6 +18,8 @@ class Scheduler {
 
   void notify_change() { wakeup_.notify(); }
   RunStatus get_status(const RunRecord& record) const;
+  /// Whether the run has just been adopted, and so may be healthy although it is not `running`.
+  bool is_adopting(const std::string& run_id) const;
   /// The worker processes that runs have on `node_name`.
   std::int64_t count_used_slots(const std::string& node_name) const;
   /// Why runs avoid the node. Empty if they do not.
@@ -38,6 +40,10 @@ class Scheduler {
     bool is_preempted = false;
     /// No coordinator has started with the record's generation.
     bool is_fenced = false;
+    /// An earlier leader started the coordinator's generation.
+    bool is_adopted = false;
+    /// The committed time, if the record was queued before the coordinator started.
+    std::optional<TimeNs> queued_committed_ns;
     SteadyClock::time_point next_start_time;
     /// Why the run has no layout.
     std::string waiting_reason;

@@ -1,7 +1,5 @@
 #include "cluster/leader/records/node_table.h"
 
-#include <spdlog/spdlog.h>
-
 #include "metadata/member_state.h"
 
 namespace orbitwarp {
@@ -62,36 +60,10 @@ void NodeTable::store_membership(const std::string& name, Membership membership)
 }
 
 void NodeTable::remove_unregistered_node(const std::string& name, const Endpoint& endpoint) {
-  store_removal(name, endpoint, kAbsentRevision);
-}
-
-void NodeTable::restore_removals(const ClusterFile& cluster) {
-  if (cluster.removed_nodes.empty()) return;
-  const std::optional<MetadataEntry> survey = store_.get_store().get_entry(kSurveyedNodesKey);
-  if (!survey) return;
-  const std::vector<MemberAddress> surveyed_nodes = decode_addresses(survey->value);
-  const auto is_active = [&](const MemberAddress& node) {
-    return contains_member(surveyed_nodes, node.name) &&
-           nodes_.get_node(node.name).membership == Membership::kActive;
-  };
-  if (cluster.nodes.size() < kCopyCount || !std::ranges::all_of(cluster.nodes, is_active)) return;
-  for (const MemberAddress& node : cluster.removed_nodes) {
-    const std::optional<MetadataEntry> entry =
-        store_.get_store().get_entry(kNodeKeyPrefix + node.name);
-    if (entry && (entry->revision >= survey->revision ||
-                  nodes_.get_node(node.name).membership == Membership::kRemoved))
-      continue;
-    spdlog::warn("removing {} again, as the cluster file lists it as removed", node.name);
-    store_removal(node.name, get_endpoint(node), entry ? entry->revision : kAbsentRevision);
-  }
-}
-
-void NodeTable::store_removal(const std::string& name, const Endpoint& endpoint,
-                              Revision expected_revision) {
   const std::string key = kNodeKeyPrefix + name;
   const NodeRecord record{name, endpoint, Membership::kRemoved};
   register_node(record,
-                store_.write_entry_once(key, encode_json(record), {{key, expected_revision}}));
+                store_.write_entry_once(key, encode_json(record), {{key, kAbsentRevision}}));
 }
 
 }  // namespace orbitwarp

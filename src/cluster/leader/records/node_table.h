@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/cluster_file.h"
 #include "cluster/leader/records/fenced_store.h"
 
 namespace orbitwarp {
@@ -22,12 +21,8 @@ class NodeTable {
   /// Removes a node that has never registered, since the cluster file of a later leader may list
   /// it. Throws UnavailableError if it registers first.
   void remove_unregistered_node(const std::string& name, const Endpoint& endpoint);
-  /// Removes the nodes that `cluster` lists as removed, unless their records are newer than the
-  /// last restore, or the file is outdated. Throws UnavailableError if a write is not confirmed.
-  void restore_removals(const ClusterFile& cluster);
 
  private:
-  void store_removal(const std::string& name, const Endpoint& endpoint, Revision expected_revision);
   /// Ignores `record` if the directory has a later revision.
   void register_node(const NodeRecord& record, Revision revision);
 

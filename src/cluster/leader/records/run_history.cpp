@@ -32,11 +32,8 @@ std::vector<RunRecord> RunHistory::list_page(const RunPageQuery& query) const {
 
 std::vector<RunRecord> RunHistory::query_records(QueryHistoryRequest request) const {
   const std::uint64_t committed_number = committed_number_;
-  if (is_incomplete_) {
-    throw UnavailableError(
-        "the history of ended runs is being restored from corrupt copies, which needs all nodes "
-        "up and their files history.db.*.corrupt readable");
-  }
+  if (is_incomplete_)
+    throw UnavailableError("the history of ended runs is being restored from corrupt copies");
   request.min_number = committed_number;
   return reader_.query_records(request);
 }
@@ -99,7 +96,12 @@ bool RunHistory::update_lagging_nodes() {
   survey_nodes();
   if (send_missing_batches()) return true;
   merge_diverged_copies();
-  return salvage_quarantined_files();
+  try {
+    return salvage_quarantined_files();
+  } catch (const Error& error) {
+    spdlog::warn("cannot salvage a corrupt copy of the history: {}", error.what());
+    return false;
+  }
 }
 
 bool RunHistory::send_missing_batches() {
@@ -166,26 +168,15 @@ bool RunHistory::salvage_quarantined_files() {
       [&](const NodeStatus& entry) { return entry.second.batch_number >= committed_number_; });
   if (current_count < kCopyCount) return false;
   bool has_salvaged = false;
-  NodeNames failed_nodes;
   for (const auto& [node, status] : node_statuses_) {
     for (const std::string& name : status.quarantined_files) {
-      try {
-        const bool keeps_file = salvage_file(node, name) || is_incomplete_;
-        salvaged_files_.insert(name);
-        nodes_.post_request(node.endpoint, ReleaseHistoryRequest{name, keeps_file});
-        has_salvaged = true;
-      } catch (const Error& error) {
-        if (std::exchange(salvage_errors_[name], error.what()) != error.what())
-          spdlog::warn("cannot salvage {} of {}: {}", name, node.name, error.what());
-        failed_nodes.insert(node.name);
-      }
+      const bool keeps_file = salvage_file(node, name) || is_incomplete_;
+      salvaged_files_.insert(name);
+      nodes_.post_request(node.endpoint, ReleaseHistoryRequest{name, keeps_file});
+      has_salvaged = true;
     }
   }
-  // An unreadable file must not stop a cluster in which neither etcd nor two nodes know a batch.
-  const bool is_complete =
-      failed_nodes.empty() ||
-      (state_.reserved_number == 0 && node_statuses_.size() >= failed_nodes.size() + kCopyCount);
-  if (is_incomplete_ && is_complete && node_statuses_.size() == nodes_.list_nodes().size()) {
+  if (is_incomplete_ && node_statuses_.size() == nodes_.list_nodes().size()) {
     is_incomplete_ = false;
     write_state();
   }

@@ -84,8 +84,6 @@ class RunHistory {
   std::vector<NodeStatus> node_statuses_;
   /// A node with a read-only disk cannot release them.
   std::set<std::string> salvaged_files_;
-  /// The last one that was logged, by file name.
-  std::map<std::string, std::string> salvage_errors_;
   /// NodeDirectory::get_change_count at the last survey that found all nodes current, and at the
   /// last one that found two.
   std::uint64_t synchronized_change_count_ = 0;
