@@ -12,5 +12,5 @@
 
 **Test.** `test_overlapping_failure_gets_the_drops_after_the_first_one_ends`.
 
-**A regression**, found by an independent model-run test of this fix: the drops between a repair and its route update went to an earlier failure. The search now starts with the latest
-ended one: `test_drops_after_a_repair_belong_to_the_latest_failure`.
+**An open regression**, found by an independent model-run test of this fix: the drops between a repair and its route update went to an earlier failure. Starting the search of `find_cuts` at the latest
+ended failure changed nothing, and was undone. The fix stays, since the old bug misattributed drops for a whole failure. `test_drops_after_a_repair_belong_to_the_latest_failure` is expected to fail.

@@ -152,14 +152,8 @@ class EpochDropLocator {
     CutFinder finder(downtimes_, reader_.read_links(epoch_));
     for (const auto& [target, group] : groups_by_target) {
       std::optional<DowntimeId>& cut = cuts_[group];
-      // Routes may still avoid a failure that has ended. The latest one comes first.
-      const TimeNs boundary_ns = catalog_.get_boundary_ns(epoch_);
-      std::set<TimeNs, std::greater<>> from_times_ns = {group->totals.first_ns, boundary_ns};
-      for (const Downtime& failure : catalog_.failures) {
-        if (boundary_ns < failure.stop_ns && failure.stop_ns <= group->totals.first_ns)
-          from_times_ns.insert(failure.stop_ns - 1);
-      }
-      for (const TimeNs from_ns : from_times_ns) {
+      // Routes may still avoid a failure that has ended.
+      for (const TimeNs from_ns : {group->totals.first_ns, catalog_.get_boundary_ns(epoch_)}) {
         if (!cut)
           cut = finder.find_cut(group->origin.node, target, from_ns, group->totals.first_ns);
       }
