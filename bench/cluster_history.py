@@ -32,7 +32,7 @@ PAGE_BYTES = 4096
 
 
 def write_page_checksums(path: Path) -> None:
-    """As src/cluster/node/checksum_vfs.h defines them."""
+    """As src/cluster/node/records/checksum_vfs.h defines them."""
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
         for offset in range(0, len(content), PAGE_BYTES):
             end = offset + PAGE_BYTES - 8

@@ -19,30 +19,33 @@ function(add_test_shards name shard_count)
   endforeach()
 endfunction()
 
-# One GoogleTest program per directory of tests/unit.
-foreach(module IN LISTS ORBITWARP_MODULES)
-  file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
-  if(NOT sources)
-    continue()
-  endif()
-  add_executable(test_${module} EXCLUDE_FROM_ALL ${sources})
-  target_include_directories(test_${module} PRIVATE .)
-  target_compile_definitions(test_${module}
+# One GoogleTest program per directory of tests/unit: unit/model/plan becomes test_model_plan.
+file(GLOB_RECURSE directories RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit CONFIGURE_DEPENDS
+     unit/*.cpp)
+list(TRANSFORM directories REPLACE "/[^/]+$" "")
+list(REMOVE_DUPLICATES directories)
+foreach(directory IN LISTS directories)
+  string(REGEX MATCH "^[^/]+" module ${directory})
+  string(REPLACE "/" "_" name ${directory})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${directory}/*.cpp)
+  add_executable(test_${name} EXCLUDE_FROM_ALL ${sources})
+  target_include_directories(test_${name} PRIVATE .)
+  target_compile_definitions(test_${name}
                              PRIVATE ORBITWARP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(test_${module} PRIVATE orbitwarp_${module} GTest::gmock_main rapidcheck
-                                               rapidcheck_gtest)
-  if(module STREQUAL "plan" OR module STREQUAL "scenario")
-    target_link_libraries(test_${module} PRIVATE orbitwarp_schemes)
+  target_link_libraries(test_${name} PRIVATE orbitwarp_${module} GTest::gmock_main rapidcheck
+                                             rapidcheck_gtest)
+  if(module STREQUAL "model")
+    target_link_libraries(test_${name} PRIVATE orbitwarp_schemes)
   endif()
-  if(module STREQUAL "metadata")
-    add_test_shards(${module} 4)
+  if(name STREQUAL "cluster_metadata")
+    add_test_shards(${name} 4)
   else()
-    add_test_shards(${module} 1)
+    add_test_shards(${name} 1)
   endif()
-  add_dependencies(test_programs test_${module})
+  add_dependencies(test_programs test_${name})
 endforeach()
 
-# The leader in virtual time: virtual_time.cpp keeps src/run/concurrency.cpp unlinked.
+# The leader in virtual time: virtual_time.cpp keeps src/base/concurrency.cpp unlinked.
 file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(test_simulation EXCLUDE_FROM_ALL ${sources})
 target_include_directories(test_simulation PRIVATE .)
@@ -54,7 +57,7 @@ add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.c
                                                     reference/reference_network.cpp
                                                     reference/reference_routes.cpp
                                                     reference/reference_simulator.cpp)
-target_link_libraries(reference_simulator PRIVATE orbitwarp_schemes orbitwarp_tcp)
+target_link_libraries(reference_simulator PRIVATE orbitwarp_schemes orbitwarp_engine)
 add_dependencies(test_programs reference_simulator)
 
 # ThreadSanitizer cannot be combined with AddressSanitizer.

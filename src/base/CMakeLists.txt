@@ -1,2 +1,3 @@
-orbitwarp_add_module(base fmt::fmt cereal::cereal PkgConfig::sleef PkgConfig::xxhash 
-                     OpenSSL::Crypto zstd::libzstd_shared Threads::Threads)
+orbitwarp_add_module(base fmt::fmt cereal::cereal nlohmann_json::nlohmann_json PkgConfig::sleef
+                     PkgConfig::xxhash OpenSSL::SSL OpenSSL::Crypto zstd::libzstd_shared
+                     Threads::Threads)

@@ -9,8 +9,8 @@
 #include "cli/commands.h"
 #include "cli/connectivity_output.h"
 #include "cli/run_arguments.h"
-#include "plan/route_profile.h"
-#include "scenario/loader.h"
+#include "model/estimate/route_profile.h"
+#include "model/scenario/loader.h"
 
 namespace orbitwarp {
 namespace {

@@ -2,13 +2,13 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "base/tls/credentials.h"
 #include "cli/commands.h"
 #include "cli/run_arguments.h"
 #include "cluster/client/leader_connection.h"
-#include "cluster/local_cluster.h"
+#include "cluster/client/local_cluster.h"
+#include "cluster/metadata/member/member_exchange.h"
 #include "cluster/node/node_daemon.h"
-#include "metadata/credentials.h"
-#include "metadata/member_exchange.h"
 
 namespace orbitwarp {
 namespace {

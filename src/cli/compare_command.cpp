@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/flow_option.h"
-#include "study/compare.h"
+#include "tools/compare/compare.h"
 
 namespace orbitwarp {
 

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "plan/connectivity.h"
+#include "model/estimate/connectivity.h"
 
 namespace orbitwarp {
 

@@ -1,7 +1,7 @@
 #include "base/errors.h"
 #include "base/standard_streams.h"
 #include "cli/commands.h"
-#include "results/derived_files.h"
+#include "results/summary/derived_files.h"
 
 namespace orbitwarp {
 namespace {

@@ -3,11 +3,11 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "analysis/explain.h"
 #include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/flow_option.h"
 #include "cli/run_arguments.h"
+#include "tools/explain/explain.h"
 
 namespace orbitwarp {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <cmath>
 
-#include "analysis/export.h"
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/flow_option.h"
+#include "tools/export/export.h"
 
 namespace orbitwarp {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/files.h"
 #include "base/standard_streams.h"
 #include "cli/commands.h"
-#include "scenario/presets.h"
+#include "model/scenario/presets.h"
 
 namespace orbitwarp {
 namespace {

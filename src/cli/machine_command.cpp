@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "machine/machine_process.h"
+#include "parallel/machine/machine_process.h"
 
 namespace orbitwarp {
 

@@ -4,9 +4,9 @@
 #include "cli/commands.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
-#include "plan/registry/scheme_registry.h"
-#include "plugins/determinism_check.h"
-#include "plugins/plugin_project.h"
+#include "model/plan/registry/scheme_registry.h"
+#include "tools/plugin/determinism_check.h"
+#include "tools/plugin/plugin_project.h"
 
 namespace orbitwarp {
 namespace {

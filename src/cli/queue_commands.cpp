@@ -3,13 +3,13 @@
 
 #include "base/errors.h"
 #include "base/standard_streams.h"
+#include "base/storage/json_fields.h"
 #include "cli/commands.h"
 #include "cli/progress_printer.h"
 #include "cli/queue_options.h"
 #include "cli/run_arguments.h"
 #include "cli/status_table.h"
 #include "cluster/client/cluster_client.h"
-#include "storage/json_fields.h"
 
 namespace orbitwarp {
 namespace {

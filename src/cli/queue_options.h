@@ -3,7 +3,7 @@
 
 #include <CLI/App.hpp>
 
-#include "cluster/run_filter.h"
+#include "cluster/protocol/run_filter.h"
 
 namespace orbitwarp {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "model/scenario/loader.h"
 #include "run/run_options.h"
-#include "scenario/loader.h"
 
 namespace orbitwarp {
 

@@ -2,9 +2,9 @@
 
 #include "base/standard_streams.h"
 #include "cli/commands.h"
-#include "plan/registry/scheme_registry.h"
-#include "scenario/loader.h"
-#include "scenario/scheme_options.h"
+#include "model/plan/registry/scheme_registry.h"
+#include "model/scenario/loader.h"
+#include "model/scenario/scheme_options.h"
 
 namespace orbitwarp {
 namespace {

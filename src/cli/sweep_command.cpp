@@ -5,7 +5,7 @@
 #include "cli/queue_options.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
-#include "study/sweep/sweep.h"
+#include "tools/sweep/sweep.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
-#include "analysis/verify.h"
 #include "base/parallel.h"
 #include "base/standard_streams.h"
 #include "cli/commands.h"
+#include "tools/verify/verify.h"
 
 namespace orbitwarp {
 

@@ -1,2 +1,2 @@
-orbitwarp_add_module(cluster orbitwarp_metadata orbitwarp_run)
+orbitwarp_add_module(cluster orbitwarp_run PkgConfig::httplib spdlog::spdlog)
 target_link_libraries(orbitwarp_cluster PRIVATE SQLite::SQLite3 tomlplusplus::tomlplusplus)

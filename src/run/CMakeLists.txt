@@ -1,1 +1,1 @@
-orbitwarp_add_module(run orbitwarp_machine)
+orbitwarp_add_module(run orbitwarp_parallel)

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "machine/machine_protocol.h"
+#include "parallel/machine/machine_protocol.h"
 
 namespace orbitwarp {
 

@@ -7,17 +7,17 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "base/storage/json_fields.h"
 #include "base/temporary_directory.h"
-#include "policy/handover_observation.h"
-#include "policy/policy_schemes.h"
-#include "policy/policy_socket.h"
-#include "policy/routing_observation.h"
+#include "model/scenario/document.h"
+#include "model/scenario/input_files.h"
+#include "model/scenario/limits.h"
+#include "parallel/policy/handover_observation.h"
+#include "parallel/policy/policy_schemes.h"
+#include "parallel/policy/policy_socket.h"
+#include "parallel/policy/routing_observation.h"
 #include "run/local_run.h"
 #include "run/run_directory.h"
-#include "scenario/document.h"
-#include "scenario/input_files.h"
-#include "scenario/limits.h"
-#include "storage/json_fields.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,5 +1,5 @@
 // An episode is a local run in which a policy outside the program chooses the satellites of the
-// terminals or the weights of the links. See policy/policy_socket.h.
+// terminals or the weights of the links. See parallel/policy/policy_socket.h.
 #pragma once
 
 #include <filesystem>

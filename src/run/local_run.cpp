@@ -6,13 +6,13 @@
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "base/parallel.h"
-#include "plan/mesh_changes.h"
+#include "base/storage/object_file.h"
+#include "model/plan/mesh_changes.h"
+#include "model/scenario/model_changes.h"
 #include "run/local_generation.h"
 #include "run/run_directory.h"
 #include "run/time_ranges/local_range_host.h"
 #include "run/time_ranges/range_execution.h"
-#include "scenario/model_changes.h"
-#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {

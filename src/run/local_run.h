@@ -3,9 +3,9 @@
 
 #include <filesystem>
 
+#include "model/scenario/loader.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
-#include "scenario/loader.h"
 
 namespace orbitwarp {
 

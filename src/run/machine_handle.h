@@ -7,12 +7,12 @@
 
 #include "base/child_process.h"
 #include "base/files.h"
-#include "machine/machine_protocol.h"
+#include "parallel/machine/machine_protocol.h"
 
 namespace orbitwarp {
 
-/// The control plane's end of machine/machine_protocol.h. The machine process and its workers end
-/// with this object. Not thread-safe.
+/// The control plane's end of parallel/machine/machine_protocol.h. The machine process and its
+/// workers end with this object. Not thread-safe.
 class MachineHandle {
  public:
   /// `options` may add descriptors.

@@ -4,11 +4,11 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/storage/disk_reserve.h"
+#include "base/storage/object_file.h"
 #include "base/version.h"
-#include "results/derived_files.h"
-#include "results/summary_files.h"
-#include "storage/disk_reserve.h"
-#include "storage/object_file.h"
+#include "results/summary/derived_files.h"
+#include "results/summary/summary_files.h"
 
 namespace orbitwarp {
 namespace {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/storage/manifest.h"
+#include "model/scenario/loader.h"
 #include "run/directory_lock.h"
-#include "scenario/loader.h"
-#include "storage/manifest.h"
 
 namespace orbitwarp {
 
@@ -19,8 +19,9 @@ void write_input_files(const std::filesystem::path& directory, const InputBundle
 /// The manifest of a run of `loaded` that has committed nothing.
 Manifest create_initial_manifest(const LoadedScenario& loaded);
 
-/// Exclusive write access to an output directory, as storage/manifest.h describes it. The manifest
-/// is the first file written, so that a directory identifies its run after a crash at any moment.
+/// Exclusive write access to an output directory, as base/storage/manifest.h describes it. The
+/// manifest is the first file written, so that a directory identifies its run after a crash at any
+/// moment.
 class RunDirectory {
  public:
   /// Creates and locks `path`. Throws InputError if another process has locked it.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "plan/planner.h"
+#include "model/plan/planner.h"
 
 namespace orbitwarp {
 namespace {

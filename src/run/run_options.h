@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <optional>
 
-#include "machine/machine_protocol.h"
+#include "model/estimate/estimate.h"
+#include "parallel/machine/machine_protocol.h"
 #include "run/time_ranges/range_plan.h"
-#include "scenario/estimate.h"
 
 namespace orbitwarp {
 

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/errors.h"
-#include "storage/json_fields.h"
+#include "base/storage/json_fields.h"
 
 namespace orbitwarp {
 namespace {

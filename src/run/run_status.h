@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "base/storage/manifest.h"
 #include "orbitwarp/types.h"
 #include "run/run_tags.h"
-#include "storage/manifest.h"
 
 namespace orbitwarp {
 

@@ -2,7 +2,7 @@
 // compared with that of another machine.
 #pragma once
 
-#include "run/concurrency.h"
+#include "base/concurrency.h"
 
 namespace orbitwarp {
 

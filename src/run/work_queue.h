@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "run/concurrency.h"
+#include "base/concurrency.h"
 
 namespace orbitwarp {
 

@@ -1,7 +1,7 @@
 # The modules whose threads share memory, compiled once more with ThreadSanitizer. These definitions
 # keep those in the libraries unlinked. The other modules are left out because the resolvers of their
 # target_clones functions would call the sanitizer before it is initialized.
-set(patterns base engine placement transport sync worker machine run)
+set(patterns base engine/core parallel run)
 list(TRANSFORM patterns REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp ${patterns})
 list(FILTER sources EXCLUDE REGEX "/worker_pool\\.cpp$")

@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "base/temporary_directory.h"
+#include "base/tls/credentials.h"
 #include "cluster/rpc/tls_connection.h"
-#include "machine/machine_process.h"
-#include "metadata/credentials.h"
+#include "parallel/machine/machine_process.h"
 #include "run/generation_monitor.h"
 #include "run/local_run.h"
 #include "run/machine_handle.h"

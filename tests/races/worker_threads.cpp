@@ -1,11 +1,11 @@
-// Replaces src/machine/worker_pool.cpp. ThreadSanitizer sees only one process, so the workers run
-// as threads of the machine process. An exception in one of them aborts that process.
+// Replaces src/parallel/machine/worker_pool.cpp. ThreadSanitizer sees only one process, so the
+// workers run as threads of the machine process. An exception in one of them aborts that process.
 #include <unistd.h>
 
 #include <thread>
 
 #include "base/errors.h"
-#include "machine/worker_pool.h"
+#include "parallel/machine/worker_pool.h"
 
 namespace orbitwarp {
 

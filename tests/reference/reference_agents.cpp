@@ -1,7 +1,7 @@
 #include "reference_agents.h"
 
 #include "base/random.h"
-#include "results/record_hash.h"
+#include "results/trace/record_hash.h"
 
 namespace orbitwarp::reference {
 namespace {

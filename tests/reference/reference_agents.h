@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "plan/routes/revised_routes.h"
+#include "model/plan/routes/revised_routes.h"
 #include "reference_network.h"
 
 namespace orbitwarp::reference {

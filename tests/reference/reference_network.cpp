@@ -1,7 +1,7 @@
 #include "reference_network.h"
 
 #include "base/random.h"
-#include "orbit/cell_grid.h"
+#include "model/orbit/cell_grid.h"
 
 namespace orbitwarp::reference {
 

@@ -6,10 +6,10 @@
 #include <map>
 #include <variant>
 
+#include "model/plan/planner.h"
 #include "orbitwarp/distributed.h"
-#include "plan/planner.h"
 #include "reference_routes.h"
-#include "results/records.h"
+#include "results/trace/records.h"
 
 namespace orbitwarp::reference {
 

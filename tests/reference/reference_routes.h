@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "plan/epoch_plan.h"
+#include "model/plan/epoch_plan.h"
 
 namespace orbitwarp::reference {
 

@@ -8,10 +8,10 @@
 #include <functional>
 
 #include "base/random.h"
+#include "engine/host/tcp/tcp_endpoint.h"
+#include "model/scenario/arrivals.h"
+#include "model/scenario/loader.h"
 #include "reference_agents.h"
-#include "scenario/arrivals.h"
-#include "scenario/loader.h"
-#include "tcp/tcp_endpoint.h"
 
 namespace orbitwarp::reference {
 namespace {

@@ -1,8 +1,8 @@
 // Requests whose condition can become false before their write. All times are virtual.
+#include "base/storage/object_file.h"
 #include "base/version.h"
-#include "cluster/input_bundle_codec.h"
+#include "cluster/protocol/input_bundle_codec.h"
 #include "simulation/simulation_checks.h"
-#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {

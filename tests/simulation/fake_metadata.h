@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "metadata/metadata_service.h"
+#include "cluster/metadata/member/metadata_service.h"
 #include "simulation/virtual_time.h"
 
 namespace orbitwarp {

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "base/disk_probe.h"
-#include "cluster/describe_object_request.h"
-#include "cluster/node/record_checks.h"
-#include "cluster/restore_lease_requests.h"
+#include "cluster/node/records/record_checks.h"
+#include "cluster/protocol/describe_object_request.h"
+#include "cluster/protocol/restore_lease_requests.h"
 #include "run/timing.h"
 
 namespace orbitwarp {

@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "cluster/bandwidth_probe.h"
-#include "cluster/node/history_store.h"
+#include "cluster/node/records/history_store.h"
 #include "cluster/node/report_log.h"
-#include "cluster/orphan_requests.h"
-#include "cluster/range_requests.h"
+#include "cluster/protocol/bandwidth_probe.h"
+#include "cluster/protocol/orphan_requests.h"
+#include "cluster/protocol/range_requests.h"
 #include "simulation/storage_checker.h"
 #include "simulation/virtual_time.h"
 

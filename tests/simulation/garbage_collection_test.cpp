@@ -1,4 +1,4 @@
-#include "cluster/input_bundle_codec.h"
+#include "cluster/protocol/input_bundle_codec.h"
 #include "simulation/simulation_checks.h"
 
 namespace orbitwarp {

@@ -1,6 +1,6 @@
 // Copies of the history that have other records under the same batch numbers. All times are
 // virtual.
-#include "metadata/member_state.h"
+#include "cluster/metadata/member/member_state.h"
 #include "simulation/simulation_checks.h"
 
 namespace orbitwarp {

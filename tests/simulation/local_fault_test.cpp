@@ -2,7 +2,7 @@
 #include <random>
 
 #include "base/version.h"
-#include "cluster/input_bundle_codec.h"
+#include "cluster/protocol/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
 
 namespace orbitwarp {

@@ -1,6 +1,6 @@
 // Failures during a preemption. All times are virtual.
 #include "base/version.h"
-#include "cluster/input_bundle_codec.h"
+#include "cluster/protocol/input_bundle_codec.h"
 #include "simulation/simulation_checks.h"
 
 namespace orbitwarp {

@@ -1,8 +1,8 @@
 // Runs that wait or replay, and their disk space. All times are virtual.
+#include "base/storage/disk_reserve.h"
 #include "base/version.h"
-#include "cluster/input_bundle_codec.h"
+#include "cluster/protocol/input_bundle_codec.h"
 #include "simulation/eight_node_fixture.h"
-#include "storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {

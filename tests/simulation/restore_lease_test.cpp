@@ -1,6 +1,6 @@
 // What clients learn while the nodes that are no etcd members hold a restore lease. All times are
 // virtual.
-#include "metadata/member_state.h"
+#include "cluster/metadata/member/member_state.h"
 #include "simulation/simulation_checks.h"
 
 namespace orbitwarp {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/version.h"
-#include "cluster/input_bundle_codec.h"
+#include "cluster/protocol/input_bundle_codec.h"
 
 namespace orbitwarp {
 namespace {

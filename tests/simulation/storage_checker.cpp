@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/compression.h"
-#include "cluster/metadata_keys.h"
+#include "cluster/protocol/metadata_keys.h"
 
 namespace orbitwarp {
 

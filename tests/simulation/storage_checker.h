@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "cluster/run_record.h"
-#include "metadata/metadata_store.h"
+#include "cluster/metadata/client/metadata_store.h"
+#include "cluster/protocol/run_record.h"
 
 namespace orbitwarp {
 

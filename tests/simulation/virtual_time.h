@@ -1,10 +1,10 @@
-// Replaces src/run/concurrency.cpp. Each Thread is a coroutine that runs until it waits, and the
+// Replaces src/base/concurrency.cpp. Each Thread is a coroutine that runs until it waits, and the
 // clock jumps to the next deadline, so a seed determines every interleaving.
 #pragma once
 
 #include <cstdint>
 
-#include "run/concurrency.h"
+#include "base/concurrency.h"
 
 namespace orbitwarp {
 

@@ -55,7 +55,7 @@ def compute_digests(output_directory, *arguments):
 
 def copy_built_in_schemes(directory, suffix, edit_source=str):
     """Returns one source file with all built-in schemes, whose names end with `suffix`."""
-    shutil.copytree(REPOSITORY / "src/schemes", directory)
+    shutil.copytree(REPOSITORY / "src/model/schemes", directory)
     for path in [*directory.rglob("*.cpp"), *directory.rglob("*.h")]:
         text = re.sub(r'(return \{\s*\.name = "\w+)"', rf'\1{suffix}"', path.read_text())
         if path.suffix == ".cpp" and "ORBITWARP_REGISTER_SCHEME" in text:

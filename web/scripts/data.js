@@ -1,4 +1,4 @@
-// The data that `orbitwarp compare` embeds in the page. src/study/report/ writes it.
+// The data that `orbitwarp compare` embeds in the page. src/tools/report/ writes it.
 
 export function readEmbeddedJson(elementId) {
   return JSON.parse(document.getElementById(elementId).textContent);

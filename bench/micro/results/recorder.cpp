@@ -4,8 +4,8 @@
 
 #include <ctime>
 
-#include "results/epoch_recorder.h"
-#include "results/run_reader.h"
+#include "results/statistics/epoch_recorder.h"
+#include "results/summary/run_reader.h"
 
 namespace orbitwarp {
 namespace {

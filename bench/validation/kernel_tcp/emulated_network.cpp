@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/random.h"
-#include "results/records.h"
+#include "results/trace/records.h"
 
 namespace orbitwarp {
 namespace {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "plan/planner.h"
+#include "model/plan/planner.h"
 
 namespace orbitwarp {
 

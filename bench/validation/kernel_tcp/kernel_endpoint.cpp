@@ -15,7 +15,7 @@
 #include <sstream>
 
 #include "base/byte_stream.h"
-#include "tcp/flow_settings.h"
+#include "engine/host/tcp/flow_settings.h"
 
 namespace orbitwarp {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/files.h"
-#include "scenario/scenario.h"
+#include "model/scenario/scenario.h"
 
 namespace orbitwarp {
 

@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "emulated_network.h"
+#include "engine/host/tcp/tcp_endpoint.h"
 #include "kernel_endpoint.h"
-#include "scenario/loader.h"
-#include "tcp/tcp_endpoint.h"
+#include "model/scenario/loader.h"
 
 namespace orbitwarp {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/nonce.h"
 #include "cluster/client/leader_connection.h"
 #include "cluster/client/run_fetch.h"
-#include "cluster/input_bundle_codec.h"
-#include "plan/route_profile.h"
+#include "cluster/protocol/input_bundle_codec.h"
+#include "model/estimate/route_profile.h"
 #include "run/run_directory.h"
 
 namespace orbitwarp {

@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "cluster/run_filter.h"
-#include "cluster/run_record.h"
+#include "cluster/protocol/run_filter.h"
+#include "cluster/protocol/run_record.h"
+#include "model/scenario/loader.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
-#include "scenario/loader.h"
 
 namespace orbitwarp {
 

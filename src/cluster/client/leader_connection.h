@@ -3,8 +3,8 @@
 #include <atomic>
 #include <optional>
 
-#include "cluster/cluster_file.h"
-#include "cluster/metadata_keys.h"
+#include "cluster/protocol/cluster_file.h"
+#include "cluster/protocol/metadata_keys.h"
 #include "cluster/rpc/rpc_client_pool.h"
 
 namespace orbitwarp {

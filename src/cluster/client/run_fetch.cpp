@@ -4,13 +4,13 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "base/storage/object_file.h"
+#include "base/tls/credentials.h"
 #include "cluster/client/leader_connection.h"
 #include "cluster/client/source_selector.h"
-#include "cluster/input_bundle_codec.h"
-#include "cluster/object_download.h"
-#include "metadata/credentials.h"
+#include "cluster/protocol/input_bundle_codec.h"
+#include "cluster/protocol/object_download.h"
 #include "run/run_directory.h"
-#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <mutex>
 
-#include "cluster/object_download.h"
+#include "cluster/protocol/object_download.h"
 
 namespace orbitwarp {
 

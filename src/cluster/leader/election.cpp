@@ -4,7 +4,7 @@
 
 #include "cluster/leader/leader.h"
 #include "cluster/leader/leader_transport.h"
-#include "metadata/member_state.h"
+#include "cluster/metadata/member/member_state.h"
 
 namespace orbitwarp {
 namespace {

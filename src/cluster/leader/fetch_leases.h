@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "run/concurrency.h"
-#include "storage/manifest.h"
+#include "base/concurrency.h"
+#include "base/storage/manifest.h"
 
 namespace orbitwarp {
 

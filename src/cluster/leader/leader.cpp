@@ -2,14 +2,14 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/storage/object_file.h"
 #include "base/version.h"
-#include "cluster/input_bundle_codec.h"
 #include "cluster/leader/records/marker_adoption.h"
 #include "cluster/leader/records/placeholder_record.h"
-#include "cluster/orphan_requests.h"
+#include "cluster/metadata/member/member_state.h"
+#include "cluster/protocol/input_bundle_codec.h"
+#include "cluster/protocol/orphan_requests.h"
 #include "cluster/rpc/queue_full_error.h"
-#include "metadata/member_state.h"
-#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {

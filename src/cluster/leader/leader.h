@@ -1,11 +1,11 @@
 #pragma once
 
 #include "cluster/leader/leader_host.h"
-#include "cluster/leader/queue/scheduler.h"
 #include "cluster/leader/records/node_table.h"
 #include "cluster/leader/records/restore_lease_issuer.h"
 #include "cluster/leader/replication/orphan_collector.h"
 #include "cluster/leader/replication/replicator.h"
+#include "cluster/scheduler/scheduler.h"
 
 namespace orbitwarp {
 

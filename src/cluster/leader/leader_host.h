@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/cluster_file.h"
 #include "cluster/leader/leader_context.h"
-#include "metadata/metadata_service.h"
+#include "cluster/metadata/member/metadata_service.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 

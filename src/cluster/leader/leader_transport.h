@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/node_transport.h"
+#include "cluster/protocol/node_transport.h"
 
 namespace orbitwarp {
 

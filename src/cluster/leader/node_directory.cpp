@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/bandwidth_probe.h"
+#include "cluster/protocol/bandwidth_probe.h"
 
 namespace orbitwarp {
 namespace {

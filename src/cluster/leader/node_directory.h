@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "cluster/metadata_keys.h"
-#include "cluster/node_transport.h"
+#include "cluster/protocol/metadata_keys.h"
+#include "cluster/protocol/node_transport.h"
 
 namespace orbitwarp {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "run/concurrency.h"
+#include "base/concurrency.h"
 
 namespace orbitwarp {
 

@@ -4,12 +4,12 @@
 
 #include <thread>
 
-#include "cluster/metadata_keys.h"
-#include "cluster/node/marker_store.h"
+#include "base/tls/credentials.h"
 #include "cluster/node/node_identity.h"
 #include "cluster/node/node_lock.h"
-#include "cluster/node_transport.h"
-#include "metadata/credentials.h"
+#include "cluster/node/records/marker_store.h"
+#include "cluster/protocol/metadata_keys.h"
+#include "cluster/protocol/node_transport.h"
 #include "run/timing.h"
 
 namespace orbitwarp {

@@ -1,7 +1,7 @@
 // Identifies the cluster of a data directory without a cluster id by the runs that it holds.
 #pragma once
 
-#include "cluster/cluster_file.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 

@@ -5,12 +5,12 @@
 
 #include <thread>
 
-#include "cluster/input_bundle_codec.h"
+#include "base/storage/object_file.h"
 #include "cluster/node/report_log.h"
+#include "cluster/protocol/input_bundle_codec.h"
 #include "run/generation_monitor.h"
 #include "run/machine_handle.h"
 #include "run/run_directory.h"
-#include "storage/object_file.h"
 
 namespace orbitwarp {
 namespace {

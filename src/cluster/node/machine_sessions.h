@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
-#include "cluster/cluster_file.h"
 #include "cluster/node/node_store.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster_file.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 

@@ -4,10 +4,10 @@
 
 #include "base/errors.h"
 #include "base/files.h"
-#include "metadata/credentials.h"
-#include "metadata/etcd_instance.h"
-#include "storage/json_file.h"
-#include "transport/credential_files.h"
+#include "base/storage/json_file.h"
+#include "base/tls/credential_files.h"
+#include "base/tls/credentials.h"
+#include "cluster/metadata/member/etcd_instance.h"
 
 namespace orbitwarp {
 namespace {

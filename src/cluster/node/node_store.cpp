@@ -7,12 +7,12 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/nonce.h"
+#include "base/storage/direct_file.h"
+#include "base/storage/disk_reserve.h"
+#include "base/storage/object_file.h"
 #include "cluster/node/node_identity.h"
 #include "cluster/node/node_lock.h"
-#include "cluster/node/record_checks.h"
-#include "storage/direct_file.h"
-#include "storage/disk_reserve.h"
-#include "storage/object_file.h"
+#include "cluster/node/records/record_checks.h"
 
 namespace orbitwarp {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <atomic>
 
-#include "cluster/describe_object_request.h"
-#include "cluster/node/marker_store.h"
 #include "cluster/node/object_quarantine.h"
+#include "cluster/node/records/marker_store.h"
 #include "cluster/node/run_log.h"
-#include "cluster/orphan_requests.h"
+#include "cluster/protocol/describe_object_request.h"
+#include "cluster/protocol/orphan_requests.h"
 
 namespace orbitwarp {
 

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/node_requests.h"
-#include "storage/object_file.h"
+#include "base/storage/object_file.h"
+#include "cluster/protocol/node_requests.h"
 
 namespace orbitwarp {
 namespace {

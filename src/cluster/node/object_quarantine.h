@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "storage/manifest.h"
+#include "base/storage/manifest.h"
 
 namespace orbitwarp {
 

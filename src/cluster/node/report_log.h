@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "cluster/node_requests.h"
-#include "machine/machine_protocol.h"
+#include "cluster/protocol/node_requests.h"
+#include "parallel/machine/machine_protocol.h"
 
 namespace orbitwarp {
 

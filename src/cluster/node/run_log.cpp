@@ -7,7 +7,7 @@
 
 #include "base/files.h"
 #include "base/hash.h"
-#include "storage/disk_reserve.h"
+#include "base/storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {

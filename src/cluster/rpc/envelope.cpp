@@ -1,9 +1,9 @@
 #include "cluster/rpc/envelope.h"
 
 #include "base/version.h"
+#include "cluster/metadata/client/metadata_store.h"
 #include "cluster/rpc/queue_full_error.h"
-#include "machine/machine_protocol.h"
-#include "metadata/metadata_store.h"
+#include "parallel/machine/machine_protocol.h"
 
 namespace orbitwarp {
 namespace {

@@ -4,9 +4,9 @@
 // request, or precedes a response, as further messages.
 #pragma once
 
+#include "base/storage/json_fields.h"
+#include "cluster/metadata/member/leader_term.h"
 #include "cluster/rpc/tls_connection.h"
-#include "metadata/leader_term.h"
-#include "storage/json_fields.h"
 
 namespace orbitwarp {
 

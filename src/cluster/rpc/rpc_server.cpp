@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "transport/tls_acceptor.h"
+#include "base/tls/tls_acceptor.h"
 
 namespace orbitwarp {
 namespace {

@@ -5,9 +5,9 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include "transport/openssl_error.h"
-#include "transport/tls_acceptor.h"
-#include "transport/tls_context.h"
+#include "base/tls/openssl_error.h"
+#include "base/tls/tls_acceptor.h"
+#include "base/tls/tls_context.h"
 
 namespace orbitwarp {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <filesystem>
 
-#include "results/run_statistics.h"
-#include "run/concurrency.h"
+#include "base/concurrency.h"
+#include "base/storage/object_file.h"
+#include "parallel/worker/state_comparison.h"
+#include "results/statistics/run_statistics.h"
 #include "run/machine_handle.h"
 #include "run/time_ranges/range_host.h"
-#include "storage/object_file.h"
-#include "worker/state_comparison.h"
 
 namespace orbitwarp {
 

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "machine/machine_protocol.h"
+#include "parallel/machine/machine_protocol.h"
 
 namespace orbitwarp {
 

@@ -3,8 +3,8 @@
 #include <functional>
 #include <stop_token>
 
-#include "machine/machine_protocol.h"
-#include "results/statistics_shape.h"
+#include "parallel/machine/machine_protocol.h"
+#include "results/statistics/statistics_shape.h"
 #include "run/complete_segment.h"
 
 namespace orbitwarp {

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <numeric>
 
-#include "plan/planner.h"
-#include "storage/json_fields.h"
+#include "base/storage/json_fields.h"
+#include "model/plan/planner.h"
 
 namespace orbitwarp {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "results/statistics_shape.h"
-#include "worker/machine_job.h"
+#include "parallel/worker/machine_job.h"
+#include "results/statistics/statistics_shape.h"
 
 namespace orbitwarp {
 

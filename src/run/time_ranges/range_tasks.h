@@ -4,7 +4,7 @@
 #include <mutex>
 #include <utility>
 
-#include "run/concurrency.h"
+#include "base/concurrency.h"
 #include "run/time_ranges/range_host.h"
 
 namespace orbitwarp {

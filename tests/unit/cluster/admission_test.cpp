@@ -1,4 +1,4 @@
-#include "cluster/leader/queue/admission.h"
+#include "cluster/scheduler/admission.h"
 
 #include <gmock/gmock.h>
 

@@ -1,13 +1,13 @@
-#include "cluster/bandwidth_probe.h"
+#include "cluster/protocol/bandwidth_probe.h"
 
 #include <gtest/gtest.h>
 
 #include <csignal>
 
 #include "base/temporary_directory.h"
-#include "cluster/cluster_file.h"
-#include "metadata/credentials.h"
-#include "transport/tls_acceptor.h"
+#include "base/tls/credentials.h"
+#include "base/tls/tls_acceptor.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/node/history_store.h"
+#include "cluster/node/records/history_store.h"
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -9,7 +9,7 @@
 
 #include "base/files.h"
 #include "base/temporary_directory.h"
-#include "cluster/node/checksum_vfs.h"
+#include "cluster/node/records/checksum_vfs.h"
 
 namespace orbitwarp {
 namespace {

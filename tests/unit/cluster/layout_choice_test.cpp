@@ -1,4 +1,4 @@
-#include "cluster/leader/queue/layout_choice.h"
+#include "cluster/scheduler/layout_choice.h"
 
 #include <gtest/gtest.h>
 

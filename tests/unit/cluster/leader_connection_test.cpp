@@ -6,7 +6,7 @@
 #include <future>
 
 #include "base/temporary_directory.h"
-#include "transport/tls_acceptor.h"
+#include "base/tls/tls_acceptor.h"
 
 namespace orbitwarp {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/storage/object_file.h"
 #include "base/temporary_directory.h"
-#include "cluster/input_bundle_codec.h"
-#include "storage/object_file.h"
+#include "cluster/protocol/input_bundle_codec.h"
 
 namespace orbitwarp {
 namespace {

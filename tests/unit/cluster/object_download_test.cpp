@@ -1,15 +1,15 @@
-#include "cluster/object_download.h"
+#include "cluster/protocol/object_download.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
+#include "base/storage/object_file.h"
 #include "base/temporary_directory.h"
-#include "cluster/cluster_file.h"
+#include "base/tls/credentials.h"
+#include "base/tls/tls_acceptor.h"
 #include "cluster/node/node_store.h"
-#include "metadata/credentials.h"
-#include "storage/object_file.h"
-#include "transport/tls_acceptor.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 namespace {

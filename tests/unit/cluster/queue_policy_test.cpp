@@ -1,11 +1,11 @@
-#include "cluster/leader/queue/queue_policy.h"
+#include "cluster/scheduler/queue_policy.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
 #include <random>
 
-#include "cluster/leader/queue/layout_choice.h"
+#include "cluster/scheduler/layout_choice.h"
 
 namespace orbitwarp {
 namespace {

@@ -8,13 +8,13 @@
 #include <thread>
 
 #include "base/temporary_directory.h"
-#include "cluster/cluster_file.h"
+#include "base/tls/credentials.h"
+#include "cluster/protocol/cluster_file.h"
 #include "cluster/rpc/tls_connection.h"
-#include "engine/snapshot.h"
-#include "machine/machine_protocol.h"
-#include "machine/relay.h"
-#include "metadata/credentials.h"
-#include "scenario/loader.h"
+#include "engine/core/snapshot.h"
+#include "model/scenario/loader.h"
+#include "parallel/machine/machine_protocol.h"
+#include "parallel/machine/relay.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/node/spare_file_pool.h"
+#include "cluster/node/records/spare_file_pool.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "results/epoch_recorder.h"
+#include "results/statistics/epoch_recorder.h"
 
 #include <gtest/gtest.h>
 

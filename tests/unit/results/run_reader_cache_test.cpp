@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "base/storage/object_file.h"
 #include "base/temporary_directory.h"
 #include "base/version.h"
-#include "results/run_reader.h"
-#include "storage/object_file.h"
+#include "results/summary/run_reader.h"
 
 namespace orbitwarp {
 namespace {

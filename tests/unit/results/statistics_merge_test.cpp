@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "results/statistics_codec.h"
+#include "results/statistics/statistics_codec.h"
 
 namespace orbitwarp {
 namespace {

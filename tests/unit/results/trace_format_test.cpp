@@ -4,12 +4,12 @@
 
 #include "base/byte_stream.h"
 #include "base/hash.h"
-#include "results/record_hash.h"
-#include "results/row_cursor.h"
-#include "results/row_sort.h"
-#include "results/row_writer.h"
-#include "results/statistics_codec.h"
-#include "results/topology_blocks.h"
+#include "results/statistics/statistics_codec.h"
+#include "results/trace/record_hash.h"
+#include "results/trace/row_cursor.h"
+#include "results/trace/row_sort.h"
+#include "results/trace/row_writer.h"
+#include "results/trace/topology_blocks.h"
 
 namespace orbitwarp {
 namespace {

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "scenario/scenario.h"
+#include "model/scenario/scenario.h"
 
 namespace orbitwarp {
 namespace {

@@ -3,7 +3,7 @@
 #include "cluster/leader/execution/remote_machine.h"
 #include "cluster/leader/execution/segment_committer.h"
 #include "cluster/leader/replication/object_locations.h"
-#include "cluster/range_requests.h"
+#include "cluster/protocol/range_requests.h"
 
 namespace orbitwarp {
 

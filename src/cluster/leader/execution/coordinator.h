@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/leader/execution/segment_committer.h"
-#include "cluster/leader/queue/fault_avoidance.h"
 #include "cluster/leader/replication/object_locations.h"
+#include "cluster/scheduler/fault_avoidance.h"
 #include "run/execution.h"
 #include "run/generation_monitor.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/leader/node_directory.h"
-#include "machine/machine_protocol.h"
+#include "parallel/machine/machine_protocol.h"
 
 namespace orbitwarp {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/leader/node_directory.h"
-#include "metadata/metadata_store.h"
+#include "cluster/metadata/client/metadata_store.h"
 
 namespace orbitwarp {
 

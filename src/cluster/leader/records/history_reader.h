@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/history_requests.h"
 #include "cluster/leader/node_directory.h"
+#include "cluster/protocol/history_requests.h"
 
 namespace orbitwarp {
 

@@ -1,6 +1,6 @@
 #include "cluster/leader/records/node_table.h"
 
-#include "metadata/member_state.h"
+#include "cluster/metadata/member/member_state.h"
 
 namespace orbitwarp {
 

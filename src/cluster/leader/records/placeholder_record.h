@@ -2,7 +2,7 @@
 // listed as lost and can be deleted, and its id is not used again. Any real record replaces it.
 #pragma once
 
-#include "cluster/run_record.h"
+#include "cluster/protocol/run_record.h"
 
 namespace orbitwarp {
 

@@ -1,7 +1,7 @@
 #include "cluster/leader/records/restore_lease_issuer.h"
 
-#include "cluster/restore_lease_requests.h"
-#include "metadata/member_state.h"
+#include "cluster/metadata/member/member_state.h"
+#include "cluster/protocol/restore_lease_requests.h"
 #include "run/work_queue.h"
 
 namespace orbitwarp {

@@ -2,12 +2,13 @@
 
 #include "cluster/leader/leader_context.h"
 #include "cluster/leader/periodic_thread.h"
-#include "metadata/metadata_service.h"
+#include "cluster/metadata/member/metadata_service.h"
 
 namespace orbitwarp {
 
-/// Renews the lease of metadata/restore_lease.h while all nodes that are no etcd members are up,
-/// and keeps its promise with an *external marker*: a commit marker on one of them. Thread-safe.
+/// Renews the lease of cluster/metadata/member/restore_lease.h while all nodes that are no etcd
+/// members are up, and keeps its promise with an *external marker*: a commit marker on one of them.
+/// Thread-safe.
 class RestoreLeaseIssuer {
  public:
   /// A smaller cluster has no lease.

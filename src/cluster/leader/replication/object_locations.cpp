@@ -1,7 +1,7 @@
 #include "cluster/leader/replication/object_locations.h"
 
 #include "base/compression.h"
-#include "storage/object_file.h"
+#include "base/storage/object_file.h"
 
 namespace orbitwarp {
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "cluster/orphan_requests.h"
+#include "cluster/protocol/orphan_requests.h"
 
 namespace orbitwarp {
 namespace {

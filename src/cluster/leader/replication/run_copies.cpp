@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "cluster/describe_object_request.h"
+#include "base/storage/disk_reserve.h"
+#include "cluster/protocol/describe_object_request.h"
 #include "run/generation_monitor.h"
-#include "storage/disk_reserve.h"
 
 namespace orbitwarp {
 namespace {

@@ -1,0 +1,100 @@
+// Times the link half of the planner: everything but routes.
+//
+//   bench_link_planner SCENARIO THREAD_COUNT [KEY=VALUE]...
+
+#include "model/plan/links/link_planner.h"
+
+#include <fmt/core.h>
+
+#include <chrono>
+#include <ctime>
+
+#include "base/hash.h"
+#include "model/scenario/loader.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The CPU and wall times of repeated calls, in milliseconds.
+class Timings {
+ public:
+  template <typename Function>
+  auto measure_call(const Function& function) {
+    const std::clock_t cpu_start = std::clock();
+    const auto wall_start = std::chrono::steady_clock::now();
+    auto result = function();
+    wall_ms_.push_back(
+        std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - wall_start)
+            .count());
+    cpu_ms_.push_back(1e3 * (std::clock() - cpu_start) / CLOCKS_PER_SEC);
+    return result;
+  }
+
+  void print_summary(std::string_view label) {
+    const double first_ms = cpu_ms_.front();
+    std::ranges::sort(cpu_ms_);
+    std::ranges::sort(wall_ms_);
+    fmt::print(
+        "{}: CPU first {:.3f} median {:.3f} total {:.0f} ms; wall min {:.3f} median {:.3f} ms\n",
+        label, first_ms, cpu_ms_[cpu_ms_.size() / 2], std::reduce(cpu_ms_.begin(), cpu_ms_.end()),
+        wall_ms_.front(), wall_ms_[wall_ms_.size() / 2]);
+  }
+
+ private:
+  std::vector<double> cpu_ms_;
+  std::vector<double> wall_ms_;
+};
+
+TimeNs sum_min_delays(const LinkPlan& plan, const Ephemeris& ephemeris) {
+  TimeNs sum_ns = 0;
+  for (const Link& link : plan.links) {
+    sum_ns += plan.get_min_delay_ns(ephemeris, link, plan.start_ns, plan.end_ns);
+  }
+  return sum_ns;
+}
+
+void run_benchmark(const Scenario& scenario, unsigned thread_count) {
+  const Ephemeris ephemeris(scenario);
+  const SchemeRegistry registry(scenario.plugins);
+  LinkPlanner planner(scenario, ephemeris, registry, thread_count);
+  Arena arena(std::size_t{1} << 32);
+  Timings plan_timings;
+  Timings save_timings;
+  Timings bound_timings;
+  // By parity of the epoch, so that each is passed to the planner two epochs after it is sized.
+  std::array<std::vector<LinkCounters>, 2> counters;
+  std::size_t link_count = 0;
+  std::size_t unfitted_count = 0;
+  std::uint64_t hash = 0;
+  for (Epoch epoch = 0; epoch < scenario.get_epoch_count(); ++epoch) {
+    arena.reset();
+    const LinkPlan plan = plan_timings.measure_call(
+        [&] { return planner.plan_next_epoch(arena, counters[epoch % 2]); });
+    save_timings.measure_call([&] { return planner.save_state(); });
+    if (planner.needs_counters())
+      counters[epoch % 2].assign(2 * plan.links.size(), {.bytes = 1200});
+    bound_timings.measure_call([&] { return sum_min_delays(plan, ephemeris); });
+    link_count += plan.links.size();
+    unfitted_count +=
+        std::ranges::count_if(plan.links, [](const Link& link) { return !link.curve.is_fitted(); });
+    hash = hash_bytes(view_bytes(plan.link_hash), hash);
+  }
+  plan_timings.print_summary("plan");
+  save_timings.print_summary("save");
+  bound_timings.print_summary("least delay of every link");
+  fmt::print("{} epochs, {} links per epoch, {:.4f}% unfitted, hash {:016x}\n",
+             scenario.get_epoch_count(), link_count / scenario.get_epoch_count(),
+             100.0 * unfitted_count / link_count, hash);
+}
+
+}  // namespace
+}  // namespace orbitwarp
+
+int main(int argc, char** argv) {
+  if (argc < 3) {
+    fmt::print(stderr, "usage: {} SCENARIO THREAD_COUNT [KEY=VALUE]...\n", argv[0]);
+    return 2;
+  }
+  orbitwarp::run_benchmark(orbitwarp::load_scenario(argv[1], {argv + 3, argv + argc}).scenario,
+                           std::stoi(argv[2]));
+}

@@ -1,1 +1,0 @@
-orbitwarp_add_module(analysis orbitwarp_plan orbitwarp_results orbitwarp_run)

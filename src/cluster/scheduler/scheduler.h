@@ -1,0 +1,90 @@
+#pragma once
+
+#include "cluster/leader/execution/coordinator.h"
+#include "cluster/scheduler/queue_policy.h"
+
+namespace orbitwarp {
+
+/// Starts and suspends coordinators as schedule_runs decides, and restarts failed ones.
+/// Thread-safe.
+class Scheduler {
+ public:
+  explicit Scheduler(const LeaderContext& leader);
+
+  /// Throws InputError, with the numbers, if `demand` exceeds even the idle and complete cluster.
+  void check_demand(const RunDemand& demand) const;
+  /// See describe_slow_layout.
+  std::optional<std::string> check_layout(const RunDemand& demand) const;
+
+  void notify_change() { wakeup_.notify(); }
+  RunStatus get_status(const RunRecord& record) const;
+  /// Whether the run has just been adopted, and so may be healthy although it is not `running`.
+  bool is_adopting(const std::string& run_id) const;
+  /// The worker processes that runs have on `node_name`.
+  std::int64_t count_used_slots(const std::string& node_name) const;
+  /// Why runs avoid the node. Empty if they do not.
+  std::string describe_node_fault(const NodeState& node) const;
+
+ private:
+  struct ActiveRun {
+    std::unique_ptr<Coordinator> coordinator;
+    RestartPolicy restart_policy;
+    FaultAvoidance::RunFailures failures;
+    /// FaultAvoidance knows of the coordinator's progress.
+    bool is_progress_recorded = false;
+    std::optional<MachineFailed> last_failure;
+    /// As Coordinator::is_blocked, for `last_failure`.
+    bool is_blocked = false;
+    /// The last generation was to give its cores to another run, so its failure does not displace
+    /// it.
+    bool is_preempted = false;
+    /// No coordinator has started with the record's generation.
+    bool is_fenced = false;
+    /// An earlier leader started the coordinator's generation.
+    bool is_adopted = false;
+    /// The committed time, if the record was queued before the coordinator started.
+    std::optional<TimeNs> queued_committed_ns;
+    SteadyClock::time_point next_start_time;
+    /// Why the run has no layout.
+    std::string waiting_reason;
+    std::optional<std::uint32_t> queue_position;
+    NodeResources next_layout;
+    /// The share of the run's output for which the coordinator's layout has disk space.
+    double layout_share = 1;
+    std::uint64_t start_index = 0;
+    std::uint64_t pass_count = 0;
+    SteadyClock::time_point start_time;
+  };
+
+  /// Returns the runs whose generations an earlier leader started.
+  std::map<std::string, ActiveRun> adopt_generations();
+  void start_coordinator(ActiveRun& run, const std::string& run_id, const NodeResources& layout,
+                         std::optional<MachineJob> adopted_job = {});
+  void handle_ended_generations();
+  /// Returns the reason for which the run fails, or nothing if it replays.
+  std::optional<std::string> handle_failure(const RunRecord& record, ActiveRun& run,
+                                            const Coordinator& failed);
+  /// Forgets the runs that moved to the history before their coordinators had ended.
+  void remove_archived_runs(const std::vector<RunRecord>& resident_records);
+  void apply_queue_policy();
+  /// The uncommitted objects of a run's last generation may take the disk space that it waits for,
+  /// and only a fence makes them garbage. Fences at most one run, so that starts are not delayed.
+  void fence_blocked_run();
+  QueueEntry create_queue_entry(const RunRecord& record, const NodeResources& capacities);
+  RunStatus get_generation_status(const RunRecord& record) const;
+  bool has_coordinator(const std::string& run_id) const;
+  NodeResources get_capacities() const;
+
+  const LeaderContext& leader_;
+  WakeupEvent wakeup_;
+  mutable std::mutex mutex_;
+  FaultAvoidance fault_avoidance_;
+  std::map<std::string, ActiveRun> runs_;
+  /// QueueEntry::user_rank by user.
+  std::map<std::string, std::uint64_t> user_ranks_;
+  std::uint64_t last_user_rank_ = 0;
+  std::uint64_t start_count_ = 0;
+  Thread thread_;
+};
+
+}  // namespace orbitwarp

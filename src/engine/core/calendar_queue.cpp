@@ -1,0 +1,184 @@
+#include "engine/core/calendar_queue.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/errors.h"
+
+namespace orbitwarp {
+namespace {
+
+int choose_bucket_bits(double events_per_second, int max_bucket_bits) {
+  // At a high rate, larger buckets keep the number of lists that receive events within the TLB.
+  constexpr double kMinEventsPerBucket = 200;
+  constexpr double kMaxEventsPerBucket = 800;
+  constexpr double kPreferredBucketNs = 20 * kMicrosecond;
+  constexpr int kMinBucketBits = 12;
+  const double gap_ns = kSecond / std::max(events_per_second, 1.0);
+  const double bucket_ns =
+      std::clamp(kPreferredBucketNs, kMinEventsPerBucket * gap_ns, kMaxEventsPerBucket * gap_ns);
+  return std::clamp<int>(std::bit_width(static_cast<std::uint64_t>(bucket_ns)), kMinBucketBits,
+                         max_bucket_bits);
+}
+
+}  // namespace
+
+void CalendarQueue::reset(TimeNs start_ns, double events_per_second, int max_bucket_bits) {
+  if (ring_.get_used_capacity() > 0) ring_.clear(get_open_list());
+  bucket_bits_ = choose_bucket_bits(events_per_second, max_bucket_bits);
+  ring_.resize(std::size_t{1} << std::max(kHorizonBits - bucket_bits_, 8));
+  ring_mask_ = ring_.get_list_count() - 1;
+  next_bucket_ = start_ns >> bucket_bits_;
+  clock_ns_ = start_ns;
+}
+
+Event& CalendarQueue::allocate_outside_ring(TimeNs time_ns) {
+  check_causality(time_ns);
+  if (time_ns >= get_bucket_end_ns()) {
+    DistantBucket& bucket =
+        distant_buckets_[round_up(time_ns + 1, (ring_mask_ + 1) / 2 << bucket_bits_)];
+    bucket.earliest_ns = std::min(bucket.earliest_ns, time_ns);
+    return bucket.events.emplace_back();
+  }
+  Event& event = ring_.append(get_open_list());
+  late_events_.push_back({time_ns, &event});
+  late_time_ns_ = std::min(late_time_ns_, time_ns);
+  return event;
+}
+
+void CalendarQueue::throw_causality_violation(TimeNs time_ns) const {
+  throw Error("causality violation: an event has time {} ns, but the worker's clock is at {} ns",
+              time_ns, clock_ns_);
+}
+
+TimeNs CalendarQueue::get_next_time_ns() const {
+  TimeNs next_ns = late_time_ns_;
+  if (!sorted_.is_empty()) next_ns = std::min(next_ns, sorted_.get_next_event().time_ns);
+  if (next_ns != kInfiniteTime) return next_ns;
+  if (!distant_buckets_.empty()) next_ns = distant_buckets_.begin()->second.earliest_ns;
+  if (ring_.get_used_capacity() == 0) return next_ns;
+  for (std::uint64_t bucket = next_bucket_; bucket < next_bucket_ + ring_mask_; ++bucket) {
+    if (ring_.is_empty(bucket & ring_mask_)) continue;
+    ring_.for_each_chunk(bucket & ring_mask_, [&](std::span<const Event> chunk, const Event*) {
+      for (const Event& event : chunk) next_ns = std::min(next_ns, event.time_ns);
+    });
+    break;
+  }
+  return next_ns;
+}
+
+TimeNs CalendarQueue::select_next_bucket(TimeNs limit_ns) {
+  ring_.clear(get_open_list());
+  const std::uint64_t last_bucket = limit_ns >> bucket_bits_;
+  if (ring_.get_used_capacity() == 0 && distant_buckets_.empty())
+    next_bucket_ = std::max(next_bucket_, last_bucket);
+  for (;; ++next_bucket_) {
+    if (!distant_buckets_.empty()) move_distant_events();
+    if (next_bucket_ >= last_bucket || !ring_.is_empty(next_bucket_ & ring_mask_))
+      return get_bucket_end_ns() + get_bucket_ns();
+  }
+}
+
+void CalendarQueue::move_distant_events() {
+  const auto horizon_ns = static_cast<TimeNs>((next_bucket_ + ring_mask_) << bucket_bits_);
+  if (distant_buckets_.begin()->first > horizon_ns) return;
+  for (const Event& event : distant_buckets_.begin()->second.events) schedule(event);
+  distant_buckets_.erase(distant_buckets_.begin());
+}
+
+UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table) {
+  ++next_bucket_;
+  std::size_t count = 0;
+  ring_.for_each_chunk(get_open_list(),
+                       [&](std::span<const Event> chunk, const Event*) { count += chunk.size(); });
+  if (const std::size_t capacity = count + HopBatch::kCapacity; capacity > keys_.size()) {
+    events_.resize(capacity);
+    keys_.resize(capacity);
+    steps_.resize(capacity);
+    unrouted_indices_.resize(capacity);
+    tie_positions_.resize(capacity);
+    sorted_events_.resize(capacity, &padding_event_);
+  }
+  IndexCursor cursor{events_.data(), keys_.data(), steps_.data(), unrouted_indices_.data(), 0,
+                     node_table};
+  ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
+    kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
+  });
+  later_chunks_.clear();
+  ring_.for_each_chunk(next_bucket_ & ring_mask_, [&](std::span<Event> chunk, const Event*) {
+    if (chunk.size() > Lists::kChunkLength / 4) later_chunks_.push_back(chunk.data());
+  });
+  sorted_ = {std::span(sorted_events_).first(count)};
+  return {std::span(events_).first(count),
+          std::span(steps_).first(count),
+          {unrouted_indices_.data(), cursor.unrouted_index}};
+}
+
+void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
+                                Transmitter** sorted_transmitters) {
+  std::uint32_t* const keys = keys_.data();
+  const std::size_t count = sorted_.events.size();
+  const std::uint32_t index_mask = std::bit_ceil(std::max(count, VectorKernel::kPadding)) - 1;
+  if (kernel_.sort_keys(keys, count, index_mask, transmitters)) order_ties(index_mask);
+  Event* const* const events = events_.data();
+  Event** const sorted_events = sorted_events_.data();
+#pragma GCC unroll 4
+  for (std::size_t position = 0; position < count; ++position) {
+    const std::uint32_t index = keys[position] & index_mask;
+    sorted_events[position] = events[index];
+    sorted_transmitters[position] = transmitters[index];
+  }
+}
+
+void CalendarQueue::order_ties(std::uint32_t index_mask) {
+  const std::span keys(keys_.data(), sorted_.events.size());
+  const auto is_tie = [=](std::size_t position) {
+    return (keys[position - 1] ^ keys[position]) <= index_mask;
+  };
+  const auto is_key_before = [=, events = events_.data()](std::uint32_t left, std::uint32_t right) {
+    return is_before(*events[left & index_mask], *events[right & index_mask]);
+  };
+  // Ties are unpredictable, but most are bursts of one sender, which are already in order.
+  std::uint32_t* tie_end = tie_positions_.data();
+#pragma GCC unroll 4
+  for (std::size_t position = 1; position < keys.size(); ++position) {
+    *tie_end = position;
+    tie_end += is_tie(position) ? 1 : 0;
+  }
+  std::size_t end = 0;
+  for (const std::uint32_t position : std::span(tie_positions_.data(), tie_end)) {
+    if (position < end || !is_key_before(keys[position], keys[position - 1])) continue;
+    std::size_t first = position - 1;
+    while (first > 0 && is_tie(first)) --first;
+    for (end = position + 1; end < keys.size() && is_tie(end);) ++end;
+    std::ranges::sort(keys.subspan(first, end - first), is_key_before);
+  }
+}
+
+inline bool CalendarQueue::is_after(const LateEntry& left, const LateEntry& right) {
+  return left.time_ns != right.time_ns ? left.time_ns > right.time_ns
+                                       : is_before(*right.event, *left.event);
+}
+
+[[gnu::flatten]] void CalendarQueue::order_late_events() {
+  while (ordered_late_count_ < late_events_.size())
+    std::push_heap(late_events_.data(), late_events_.data() + ++ordered_late_count_, is_after);
+}
+
+bool CalendarQueue::is_late_event_next() {
+  if (late_events_.empty()) return false;
+  order_late_events();
+  return sorted_.is_empty() || is_before(*late_events_.front().event, sorted_.get_next_event());
+}
+
+[[gnu::flatten]] Event& CalendarQueue::take_late_event() {
+  order_late_events();
+  Event* const event = late_events_.front().event;
+  std::ranges::pop_heap(late_events_, is_after);
+  late_events_.pop_back();
+  ordered_late_count_ = late_events_.size();
+  late_time_ns_ = late_events_.empty() ? kInfiniteTime : late_events_.front().time_ns;
+  return *event;
+}
+
+}  // namespace orbitwarp

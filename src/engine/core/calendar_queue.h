@@ -1,0 +1,179 @@
+// The pending events of one worker.
+//
+// Events are stored by value in a ring of unsorted buckets. The *open* bucket is sorted through
+// 4-byte keys, so that its events do not move. A heap takes the events that are scheduled into the
+// open bucket, and a map of coarse buckets those beyond the ring.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/chunked_lists.h"
+#include "base/large_vector.h"
+#include "base/prefetch.h"
+#include "engine/core/kernel/vector_kernel.h"
+
+namespace orbitwarp {
+
+/// The events of a bucket before sorting. The *index* of an event is its position here.
+struct UnsortedEvents {
+  std::span<Event* const> events;
+  std::span<const RouteStep> steps;
+  /// The indices of the events with kEndCode.
+  std::span<const std::uint32_t> unrouted_indices;
+};
+
+/// The events of the open bucket in order. Those before `position` have been executed.
+struct SortedEvents {
+  /// Followed by valid pointers, up to a multiple of HopBatch::kCapacity.
+  std::span<Event* const> events;
+  std::size_t position = 0;
+
+  bool is_empty() const { return position == events.size(); }
+  Event& get_next_event() const { return *events[position]; }
+};
+
+class CalendarQueue {
+ public:
+  /// The least time that the ring covers.
+  static constexpr int kHorizonBits = 28;
+  /// About 1 ms: most links are longer, so few arrivals fall into the open bucket.
+  static constexpr int kMaxBucketBits = 20;
+
+  using Lists = ChunkedLists<Event, HopBatch::kCapacity * sizeof(Event)>;
+
+  /// The `mask` buckets from `first_bucket` on, each in list `bucket & mask`.
+  struct Ring {
+    Lists::Appender lists;
+    std::uint64_t first_bucket;
+    std::uint64_t mask;
+    int bucket_bits;
+  };
+
+  explicit CalendarQueue(const VectorKernel& kernel = get_vector_kernel(),
+                         std::size_t cache_bytes = 4 << 20)
+      : kernel_(kernel), cache_bytes_(cache_bytes) {
+    reset(0, 0);
+  }
+
+  /// Sets the clock of an empty queue, and sizes the buckets for the expected event rate.
+  void reset(TimeNs start_ns, double events_per_second, int max_bucket_bits = kMaxBucketBits);
+
+  /// Adds an event, which the caller must set at once. Throws Error if `time_ns` precedes the
+  /// clock.
+  Event& allocate(TimeNs time_ns) {
+    const std::uint64_t bucket = time_ns >> bucket_bits_;
+    if (bucket - next_bucket_ >= ring_mask_) [[unlikely]] {
+      return allocate_outside_ring(time_ns);
+    }
+    Event& event = ring_.append(bucket & ring_mask_);
+    prefetch(&event + 1);
+    return event;
+  }
+
+  void schedule(const Event& event) { allocate(event.time_ns) = event; }
+
+  /// For a caller that does the work of allocate itself.
+  Ring get_ring() { return {Lists::Appender(ring_), next_bucket_, ring_mask_, bucket_bits_}; }
+
+  /// True if a new event would leave the cache before its bucket opens.
+  bool exceeds_cache() const { return ring_.get_used_capacity() * sizeof(Event) >= cache_bytes_; }
+
+  TimeNs get_clock_ns() const { return clock_ns_; }
+  /// Both throw Error if `time_ns` precedes the clock.
+  void check_causality(TimeNs time_ns) const {
+    if (time_ns < clock_ns_) [[unlikely]] {
+      throw_causality_violation(time_ns);
+    }
+  }
+  void advance_clock(TimeNs time_ns) {
+    check_causality(time_ns);
+    clock_ns_ = time_ns;
+  }
+
+  TimeNs get_bucket_ns() const { return TimeNs{1} << bucket_bits_; }
+  /// The end of the open bucket.
+  TimeNs get_bucket_end_ns() const { return static_cast<TimeNs>(next_bucket_ << bucket_bits_); }
+
+  /// The time of the earliest event, or kInfiniteTime.
+  TimeNs get_next_time_ns() const;
+
+  /// Closes the open bucket, which must have no event left. Selects the next one that has an event,
+  /// or that of `limit_ns` if it is earlier, and returns its end.
+  TimeNs select_next_bucket(TimeNs limit_ns);
+  /// Opens the selected bucket. `node_table` is that of IndexCursor.
+  UnsortedEvents open_bucket(const std::uint32_t* node_table);
+  /// Follows open_bucket. Also prefetches `transmitters`, which are by index and followed by
+  /// VectorKernel::kPadding more, and writes them to `sorted_transmitters` in order.
+  void sort_bucket(Transmitter* const* transmitters, Transmitter** sorted_transmitters);
+
+  /// The chunk of the next bucket to prefetch during a HopBatch of the open one, or null.
+  const Event* get_later_chunk(std::size_t batch) const {
+    return batch < later_chunks_.size() ? later_chunks_[batch] : nullptr;
+  }
+  /// See ChunkedLists.
+  bool prefault_memory() { return ring_.prefault_memory(); }
+
+  SortedEvents& get_sorted_events() { return sorted_; }
+
+  // A *late* event was scheduled into the open bucket. It is not among the sorted events.
+  /// The time of the earliest one, or kInfiniteTime.
+  TimeNs get_late_time_ns() const { return late_time_ns_; }
+  /// True if a late event precedes all sorted events.
+  bool is_late_event_next();
+  /// The result is valid until the bucket is closed.
+  Event& take_late_event();
+
+ private:
+  struct DistantBucket {
+    TimeNs earliest_ns = kInfiniteTime;
+    std::vector<Event> events;
+  };
+
+  struct LateEntry {
+    TimeNs time_ns;
+    Event* event;
+  };
+
+  /// The one list of the ring that no later bucket uses.
+  std::size_t get_open_list() const { return (next_bucket_ - 1) & ring_mask_; }
+  Event& allocate_outside_ring(TimeNs time_ns);
+  void move_distant_events();
+  /// Orders the sorted keys that differ only in the bits of their index.
+  void order_ties(std::uint32_t index_mask);
+  void order_late_events();
+  static bool is_after(const LateEntry& left, const LateEntry& right);
+  [[noreturn]] void throw_causality_violation(TimeNs time_ns) const;
+
+  Event padding_event_{};
+  const VectorKernel& kernel_;
+  std::size_t cache_bytes_;
+  TimeNs clock_ns_ = 0;
+  int bucket_bits_ = 0;
+  std::uint64_t ring_mask_ = 0;
+  /// The one after the open bucket, or the selected one.
+  std::uint64_t next_bucket_ = 0;
+  Lists ring_;
+
+  // The open bucket.
+  LargeVector<Event*> events_;
+  LargeVector<std::uint32_t> keys_;
+  LargeVector<RouteStep> steps_;
+  std::vector<std::uint32_t> unrouted_indices_;
+  std::vector<std::uint32_t> tie_positions_;
+  std::vector<Event*> sorted_events_;
+  SortedEvents sorted_;
+  std::vector<const Event*> later_chunks_;
+
+  /// The first `ordered_late_count_` are a min-heap. The events are in the open bucket's list.
+  std::vector<LateEntry> late_events_;
+  std::size_t ordered_late_count_ = 0;
+  TimeNs late_time_ns_ = kInfiniteTime;
+
+  /// By their end time. Each is half as long as the ring, and moves there once it fits.
+  std::map<TimeNs, DistantBucket> distant_buckets_;
+};
+
+}  // namespace orbitwarp

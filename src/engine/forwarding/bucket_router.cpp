@@ -1,0 +1,171 @@
+// The kinds of event alternate unpredictably, so each loop lists the events for the next one
+// instead of branching.
+#include "engine/forwarding/bucket_router.h"
+
+namespace orbitwarp {
+namespace {
+
+/// True if the event is a packet that may have a next hop.
+bool is_routable(const Event& event) {
+  return event.is_flow_packet() && !event.is_at_destination() && event.hop_count != kMaxHopCount;
+}
+
+bool reaches_tcp_endpoint(const Event& event) {
+  return event.kind == EventKind::kTcpTimer ||
+         (event.kind == EventKind::kTcpPacket && event.is_at_destination());
+}
+
+}  // namespace
+
+inline Transmitter& BucketRouter::look_up_route(const Event& event) {
+  NextHopSelector& next_hops = state_.next_hops;
+  const NetworkModel& model = state_.model;
+  Transmitter* transmitter = nullptr;
+  ++route_lookup_count_;
+  if (!next_hops.is_converged(event.time_ns)) {
+    if (model.forwarder == nullptr && agents_ == nullptr)
+      transmitter = next_hops.find_converging_transmitter(event);
+  } else if (const NodeId target = next_hops.get_target(event); target == kNoNode) {
+    return unplanned_;
+  } else if ((model.unconditional_forwarder != nullptr || event.has_routing_header) &&
+             next_hops.is_in_transit(event, target)) {
+    return undecided_;
+  } else {
+    transmitter = next_hops.get_planned_transmitter(event, target);
+  }
+  return transmitter == nullptr ? unplanned_ : *transmitter;
+}
+
+ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> events,
+                                                     std::span<const std::uint32_t> indices) {
+  state_.next_hops.copy_routes_if_due(route_lookup_count_);
+  // Routable packets fill the list from the front, and other events from the back.
+  std::uint32_t* const list = selected_indices_.data();
+  std::size_t routable_count = 0;
+  std::size_t other_start = indices.size();
+  for (const std::uint32_t index : indices) {
+    const std::size_t is_packet = is_routable(*events[index]) ? 1 : 0;
+    list[routable_count] = list[other_start - 1] = index;
+    routable_count += is_packet;
+    other_start -= 1 - is_packet;
+  }
+  const std::span packets(list, routable_count);
+  const std::span others(list + routable_count, list + indices.size());
+
+  for (const std::uint32_t index : others) {
+    // A terminal responds over this transmitter.
+    prefetch(std::exchange(transmitters_[index], &unplanned_));
+    if (!reaches_tcp_endpoint(*events[index])) continue;
+    transmitters_[index] = &tcp_endpoint_;
+    state_.endpoints.prefetch_tcp_index(*events[index]);
+  }
+  for (const std::uint32_t index : packets) state_.next_hops.prefetch_target(*events[index]);
+  if (state_.model.unconditional_forwarder == nullptr) {
+    for (const std::uint32_t index : packets) state_.next_hops.prefetch_route(*events[index]);
+  }
+  for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);
+}
+
+void BucketRouter::list_tcp_events() {
+  const std::span events = state_.queue.get_sorted_events().events;
+  if (tcp_events_.size() < events.size()) tcp_events_.resize(events.size());
+  Transmitter* const* const transmitters = sorted_transmitters_.data();
+  const Event** end = tcp_events_.data();
+#pragma GCC unroll 4
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    *end = events[position];
+    end += transmitters[position] == &tcp_endpoint_ ? 1 : 0;
+  }
+  state_.endpoints.begin_tcp_batch({tcp_events_.data(), end});
+}
+
+void BucketRouter::list_likely_decisions() {
+  const std::span events = state_.queue.get_sorted_events().events;
+  const TransmitterTable& table = state_.transmitters;
+  // An earlier packet of the bucket may make a transmitter busy. This hash set finds most of those.
+  std::array<std::uint8_t, 2048> tags{};
+  Transmitter* const* const transmitters = sorted_transmitters_.data();
+  std::uint32_t* const positions = selected_indices_.data();
+  // Two loops, so that no store's address depends on a cache miss.
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    const Transmitter& planned = *transmitters[position];
+    const std::size_t line = reinterpret_cast<std::uintptr_t>(&planned) / sizeof planned;
+    const std::uint8_t tag = line / tags.size() | 128;
+    const int is_repeated = static_cast<int>(std::exchange(tags[line % tags.size()], tag) == tag);
+    positions[position] =
+        static_cast<int>(table.needs_decision(planned, events[position]->time_ns)) |
+        (is_repeated & static_cast<int>(planned.bypass_kind == BypassKind::kIdleOnly));
+  }
+  std::size_t count = 0;
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    const std::uint32_t is_listed = positions[position];
+    positions[count] = position;
+    count += is_listed;
+  }
+  likely_decisions_ = {positions, count};
+  for (const std::uint32_t position : likely_decisions_) {
+    state_.next_hops.prefetch_target(*events[position]);
+    if (agents_ != nullptr) agents_->prefetch_addresses(events[position]->node);
+  }
+  prefetched_count_ = 0;
+  prefetch_decisions();
+}
+
+void BucketRouter::prefetch_decisions() {
+  constexpr std::size_t kDistance = 6;
+  const SortedEvents& sorted = state_.queue.get_sorted_events();
+  for (; prefetched_count_ < likely_decisions_.size() &&
+         (prefetched_count_ < kDistance ||
+          likely_decisions_[prefetched_count_ - kDistance] < sorted.position);
+       ++prefetched_count_) {
+    const Event& packet = *sorted.events[likely_decisions_[prefetched_count_]];
+    if (agents_ != nullptr) {
+      agents_->prefetch_router(packet.node);
+    } else {
+      state_.next_hops.prefetch_forwarder_input(packet.node, state_.next_hops.get_target(packet));
+    }
+  }
+}
+
+void BucketRouter::follow_steps(std::span<const RouteStep> steps) {
+  Transmitter* const array = state_.transmitters.get_array();
+  const std::uint32_t* const first_indices = state_.transmitters.get_first_indices();
+  Transmitter** transmitter = transmitters_.data();
+#pragma GCC unroll 4
+  for (const RouteStep& step : steps)
+    *transmitter++ = array + (first_indices[step.node] + step.offset);
+}
+
+void BucketRouter::open_bucket() {
+  auto [events, steps, unrouted_indices] =
+      state_.queue.open_bucket(state_.transmitters.get_first_indices());
+  likely_decisions_ = {};
+  if (events.empty()) return;
+  if (events.size() > all_indices_.size()) {
+    transmitters_.resize(events.size() + VectorKernel::kPadding, &unplanned_);
+    sorted_transmitters_.resize(events.size() + 2 * HopBatch::kCapacity, &unplanned_);
+    selected_indices_.resize(events.size());
+    while (all_indices_.size() < events.size()) all_indices_.push_back(all_indices_.size());
+  }
+  follow_steps(steps);
+  const TimeNs end_ns = state_.queue.get_bucket_end_ns();
+  if (!state_.next_hops.is_converged(end_ns - state_.queue.get_bucket_ns()) ||
+      !state_.next_hops.is_converged(end_ns - 1)) {
+    for (Event* event : events) event->route_word_count = 0;
+    unrouted_indices = std::span(all_indices_).first(events.size());
+  }
+  if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
+  state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
+  if (has_tcp_) list_tcp_events();
+  if (state_.model.has_packet_decisions) list_likely_decisions();
+}
+
+Transmitter& BucketRouter::find_transmitter(Event& event) {
+  if (!state_.next_hops.is_converged(event.time_ns)) event.route_word_count = 0;
+  const std::uint32_t code = event.get_route_code(event.hop_count);
+  if (code < kDownlinkCode) return state_.transmitters.get_first(event.node)[code];
+  if (code == kDownlinkCode) return *state_.transmitters.get_downlink(event.get_destination());
+  return is_routable(event) ? look_up_route(event) : unplanned_;
+}
+
+}  // namespace orbitwarp

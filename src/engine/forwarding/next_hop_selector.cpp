@@ -1,0 +1,233 @@
+#include "engine/forwarding/next_hop_selector.h"
+
+#include "base/random.h"
+#include "orbitwarp/distributed.h"
+
+namespace orbitwarp {
+namespace {
+
+/// How long after the set-up a standby satellite still delivers the packets that reach it.
+constexpr TimeNs kStandbyDrainNs = kSecond;
+
+}  // namespace
+
+NextHopSelector::NextHopSelector(const NetworkModel& model, TransmitterTable& transmitters)
+    : model_(model),
+      transmitters_(transmitters),
+      local_routes_(model.scenario.get_router_count()),
+      state_bytes_per_router_(model.forwarder != nullptr ? model.forwarder->get_node_state_bytes()
+                                                         : 0),
+      state_arena_(state_bytes_per_router_ * model.scenario.get_router_count() + kCacheLineBytes),
+      // A fresh mapping holds zeros, which is the state at time 0.
+      forwarding_states_(state_arena_.allocate<std::byte>(state_bytes_per_router_ *
+                                                          model.scenario.get_router_count())) {}
+
+void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
+                                  std::span<const NodeId> nodes) {
+  plan_ = &plan;
+  previous_plan_ = previous_plan;
+  routes_ = plan.routes;
+  revised_routes_.select_plan(plan);
+  local_routes_.begin_epoch(plan.routes, nodes);
+  const RoutingSettings& routing = model_.scenario.routing;
+  const TimeNs transition_ns = std::max(routing.update_delay_ns + routing.update_jitter_ns,
+                                        model_.scenario.handover.location_update_ns);
+  standby_end_ns_ = plan.epoch == 0 || plan.secondary_links.empty()
+                        ? 0
+                        : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
+  const bool has_transition = plan.epoch > 0 && transition_ns > 0;
+  convergence_ns_ = std::max(has_transition ? plan.start_ns + transition_ns : 0, standby_end_ns_);
+  first_revision_ns_ = plan.revisions.is_empty()
+                           ? kInfiniteTime
+                           : plan.revisions.revisions.front().start_ns + routing.update_delay_ns;
+  if (convergence_ns_ > plan.start_ns || !plan.revisions.is_empty()) {
+    update_lags_ns_.resize(routes_.router_count);
+    for (const NodeId node : nodes) {
+      if (node >= routes_.router_count) break;
+      update_lags_ns_[node] = draw_update_lag_ns(node, plan.epoch);
+    }
+  }
+}
+
+NextHop NextHopSelector::select_next_hop(Event& packet) {
+  if (packet.time_ns >= convergence_ns_) return follow_route(packet, get_target(packet));
+  const NodeId node = packet.node;
+  const NodeId destination = packet.get_destination();
+  if (packet.time_ns < standby_end_ns_ && get_standby_satellite(destination) == node) {
+    return {transmitters_.find_transmitter(node, destination)};
+  }
+  const std::optional<StaleRoute> stale = find_stale_route(packet);
+  if (!stale) return follow_current_routes(packet);
+  if (stale->target == node) return leave_old_target(packet);
+  return stale->uses_previous_routes ? follow_previous_routes(node, stale->target, packet.time_ns)
+                                     : follow_route(packet, stale->target);
+}
+
+std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
+    const Event& packet) const {
+  const NodeId router_count = routes_.router_count;
+  if (packet.time_ns >= convergence_ns_ || packet.node >= router_count || packet.is_forwarded)
+    return std::nullopt;
+  if (packet.time_ns < plan_->start_ns + update_lags_ns_[packet.node])
+    return StaleRoute{get_access_router(*previous_plan_, packet.get_destination()), true};
+  if (packet.time_ns < plan_->start_ns + model_.scenario.handover.location_update_ns &&
+      packet.get_destination() >= router_count && get_target(packet) != kNoNode) {
+    const NodeId old_target = plan_->previous_satellites[packet.get_destination() - router_count];
+    if (old_target != kNoNode) return StaleRoute{old_target, false};
+  }
+  return std::nullopt;
+}
+
+[[gnu::flatten]] void NextHopSelector::prefetch_converging_route(const Event& packet) const {
+  const std::optional<StaleRoute> stale = find_stale_route(packet);
+  const NodeId router = packet.node;
+  if (packet.time_ns >= first_revision_ns_ && !stale) {
+    const NodeId target = get_target(packet);
+    if (router >= routes_.router_count || target == kNoNode) return;
+    const RouteTable* const routes =
+        revised_routes_.find_table(get_router_revision(router, packet.time_ns));
+    if (routes == nullptr) return;
+    return prefetch(&routes->low_bytes[routes->get_entry(router, routes->columns[target])]);
+  }
+  if (!stale || stale->target == router) return prefetch_planned_route(router, get_target(packet));
+  if (!stale->uses_previous_routes) return prefetch_planned_route(router, stale->target);
+  if (stale->target == kNoNode) return;
+  const RouteTable& routes = previous_plan_->routes;
+  prefetch(&routes.low_bytes[routes.get_entry(router, routes.columns[stale->target])]);
+  prefetch(previous_plan_->get_ports(router).data());
+  prefetch(plan_->get_ports(router).data());
+}
+
+[[gnu::flatten]] Transmitter* NextHopSelector::find_converging_transmitter(const Event& packet) {
+  Event copy = packet;
+  Transmitter* const transmitter = select_next_hop(copy).transmitter;
+  return copy.is_forwarded == packet.is_forwarded ? transmitter : nullptr;
+}
+
+TimeNs NextHopSelector::draw_update_lag_ns(NodeId router, Epoch epoch) const {
+  const DistributedScheme* const scheme = model_.distributed_scheme;
+  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
+  const Scenario& scenario = model_.scenario;
+  const std::uint64_t bits =
+      draw_random_bits(scenario.seed, RandomPurpose::kRouteUpdateJitter, router, epoch)[0];
+  return scenario.routing.update_delay_ns +
+         static_cast<TimeNs>(to_bounded_integer(bits, scenario.routing.update_jitter_ns));
+}
+
+NodeId NextHopSelector::get_standby_satellite(NodeId node) const {
+  return node < routes_.router_count ? kNoNode
+                                     : plan_->get_standby_satellite(node - routes_.router_count);
+}
+
+NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
+  const NodeId standby_satellite = get_standby_satellite(node);
+  const bool is_in_setup =
+      standby_satellite != kNoNode &&
+      time_ns < plan_->start_ns + model_.scenario.terminals.setup_ns &&
+      plan_->links[plan_->terminal_links[node - routes_.router_count]].previous_index == kNoLink;
+  return is_in_setup ? standby_satellite : get_access_router(*plan_, node);
+}
+
+NextHop NextHopSelector::follow_current_routes(Event& packet) {
+  return packet.time_ns < standby_end_ns_ ? follow_serving_links(packet)
+                                          : follow_route(packet, get_target(packet));
+}
+
+NextHop NextHopSelector::follow_serving_links(Event& packet) {
+  const NodeId router = get_serving_router(packet.node, packet.time_ns);
+  const NodeId target = get_serving_router(packet.get_destination(), packet.time_ns);
+  if (router == kNoNode || target == kNoNode) return {};
+  if (packet.node == target)
+    return {transmitters_.find_transmitter(target, packet.get_destination())};
+  if (packet.node == router) return follow_route(packet, target);
+  if (!has_route(router, target)) return {};
+  return {transmitters_.find_transmitter(packet.node, router)};
+}
+
+NextHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
+  if (target == kNoNode) return {};
+  if (!is_in_transit(packet, target)) return {get_planned_transmitter(packet, target)};
+  if (model_.forwarder != nullptr) return {call_forwarder(packet, target)};
+  const std::uint32_t revision = get_router_revision(packet.node, packet.time_ns);
+  const PortIndex port = revision == 0
+                             ? local_routes_.get_next_port(packet.node, routes_.columns[target])
+                             : revised_routes_.get_next_port(revision, packet.node, target);
+  return {.transmitter = port == kNoPort ? nullptr : transmitters_.get_first(packet.node) + port,
+          .agent_target = model_.distributed_scheme != nullptr ? target : kNoNode};
+}
+
+NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
+  if (target == kNoNode) return {};
+  const RevisionList& revisions = previous_plan_->revisions;
+  const std::uint32_t revision =
+      revisions.is_empty()
+          ? 0
+          : revisions.find_revision(time_ns - draw_update_lag_ns(router, previous_plan_->epoch));
+  previous_routes_.select_plan(*previous_plan_);
+  const PortIndex port = previous_routes_.get_next_port(revision, router, target);
+  if (port == kNoPort) return {};
+  const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
+  const std::span<const Port> ports = plan_->get_ports(router);
+  if (port < ports.size() && ports[port].neighbor == neighbor)
+    return {transmitters_.get_first(router) + port};
+  return {transmitters_.find_transmitter(router, neighbor), Outcome::kStaleRoute};
+}
+
+NextHop NextHopSelector::leave_old_target(Event& packet) {
+  Transmitter* const downlink =
+      transmitters_.find_transmitter(packet.node, packet.get_destination());
+  if (downlink != nullptr || !model_.scenario.handover.forward)
+    return {downlink, Outcome::kStaleRoute};
+  packet.is_forwarded = true;
+  return follow_current_routes(packet);
+}
+
+void NextHopSelector::prefetch_forwarder_input(NodeId router, NodeId target) const {
+  model_.forwarder->prefetch_route(*plan_, router, routes_.columns[target]);
+  const std::size_t port_count = plan_->get_ports(router).size();
+  for (const Transmitter& transmitter : std::span(transmitters_.get_first(router), port_count)) {
+    prefetch(&transmitter);
+  }
+}
+
+Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target) {
+  const NodeId router = packet.node;
+  Transmitter* const first = transmitters_.get_first(router);
+  const std::size_t port_count = plan_->get_ports(router).size();
+  if (port_count > queue_delays_ns_.size()) queue_delays_ns_.resize(port_count);
+  for (std::size_t port = 0; port < port_count; ++port) {
+    queue_delays_ns_[port] = first[port].get_wait_ns(packet.time_ns);
+  }
+  const PortIndex port = model_.forwarder->choose_port(
+      *plan_, {.router = router,
+               .target = target,
+               .flow = packet.get_flow(),
+               .packet = packet.get_packet(),
+               .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
+               .time_ns = packet.time_ns,
+               .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
+               .node_state = get_forwarding_state(router),
+               .revision = get_router_revision(router, packet.time_ns)});
+  return port == kNoPort ? nullptr : first + port;
+}
+
+std::span<std::byte> NextHopSelector::get_forwarding_state(NodeId router) const {
+  return forwarding_states_.subspan(router * state_bytes_per_router_, state_bytes_per_router_);
+}
+
+void NextHopSelector::save_snapshots(std::span<const NodeId> nodes, SnapshotWriter& writer) const {
+  if (state_bytes_per_router_ == 0) return;
+  for (const NodeId node : nodes) {
+    if (node >= routes_.router_count) break;
+    writer.write_record(node, SnapshotKind::kForwardingState, [&](Bytes& payload) {
+      payload.append(view_range_bytes(get_forwarding_state(node)));
+    });
+  }
+}
+
+void NextHopSelector::restore_snapshot(NodeId router, ByteReader& payload) {
+  const ByteView state = payload.read_bytes(state_bytes_per_router_);
+  std::memcpy(get_forwarding_state(router).data(), state.data(), state.size());
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/core/event.h"
+#include "engine/forwarding/local_routes.h"
+#include "engine/link/transmitter_table.h"
+#include "model/plan/routes/revised_routes.h"
+#include "model/plan/routes/route_target.h"
+#include "results/trace/records.h"
+
+namespace orbitwarp {
+
+/// A transmitter, or the reason why there is none.
+struct NextHop {
+  Transmitter* transmitter = nullptr;
+  Outcome drop_reason = Outcome::kNoRoute;
+  /// The packet's target if the agent of the router decides. `transmitter` is then the planned one.
+  NodeId agent_target = kNoNode;
+};
+
+/// Implements "Next hop" of docs/packet-rules.md for the nodes of one worker.
+class NextHopSelector {
+ public:
+  NextHopSelector(const NetworkModel& model, TransmitterTable& transmitters);
+
+  /// `previous_plan` is null unless route updates take time. The plans must outlive the epoch.
+  void begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
+                   std::span<const NodeId> nodes);
+
+  /// True while select_next_hop is get_planned_transmitter, unless a forwarder decides.
+  bool is_converged(TimeNs time_ns) const {
+    return convergence_ns_ <= time_ns && time_ns < first_revision_ns_;
+  }
+
+  /// The revision of this epoch's routes that `router` has received by `time_ns`.
+  std::uint32_t get_router_revision(NodeId router, TimeNs time_ns) const {
+    if (time_ns < first_revision_ns_) return 0;
+    return plan_->revisions.find_revision(time_ns - update_lags_ns_[router]);
+  }
+  const RevisedRoutes& get_revised_routes() const { return revised_routes_; }
+
+  /// The router at which the current routes to the destination of `packet` end, or kNoNode.
+  NodeId get_target(const Event& packet) const {
+    return get_access_router(*plan_, packet.get_destination());
+  }
+
+  void prefetch_target(const Event& packet) const {
+    prefetch_access_router(*plan_, routes_.router_count, packet.get_destination());
+  }
+
+  /// True at a router other than `target`.
+  bool is_in_transit(const Event& packet, NodeId target) const {
+    return packet.node < routes_.router_count && packet.node != target;
+  }
+
+  /// The transmitter on the planned route to `target`, or null.
+  Transmitter* get_planned_transmitter(const Event& packet, NodeId target) const {
+    if (packet.node == target) return transmitters_.get_downlink(packet.get_destination());
+    Transmitter* const first = transmitters_.get_first(packet.node);
+    if (packet.node >= routes_.router_count)
+      return has_route(get_access_router(*plan_, packet.node), target) ? first : nullptr;
+    const PortIndex port = local_routes_.get_next_port(packet.node, routes_.columns[target]);
+    return port == kNoPort ? nullptr : first + port;
+  }
+
+  /// Starts loading the routes that select_next_hop will read.
+  void prefetch_route(const Event& packet) const {
+    if (!is_converged(packet.time_ns)) return prefetch_converging_route(packet);
+    prefetch_planned_route(packet.node, get_target(packet));
+  }
+
+  /// See LocalRoutes.
+  void copy_routes_if_due(std::uint64_t lookup_count) {
+    local_routes_.copy_rows_if_due(lookup_count);
+  }
+
+  /// Starts loading what call_forwarder will read.
+  void prefetch_forwarder_input(NodeId router, NodeId target) const;
+  /// For a packet in transit. Returns null if the forwarder drops it.
+  Transmitter* call_forwarder(const Event& packet, NodeId target);
+
+  /// The result of select_next_hop unless is_converged, or null if that changes the packet. Only
+  /// for schemes without a forwarder or agents.
+  Transmitter* find_converging_transmitter(const Event& packet);
+
+  /// The general case, for a packet that is not at its destination. May mark it as forwarded.
+  NextHop select_next_hop(Event& packet);
+
+  /// Saves the forwarding state of the routers among `nodes`.
+  void save_snapshots(std::span<const NodeId> nodes, SnapshotWriter& writer) const;
+  void restore_snapshot(NodeId router, ByteReader& payload);
+
+ private:
+  /// How a router that lacks an update of this epoch treats a packet.
+  struct StaleRoute {
+    /// The target in the previous epoch.
+    NodeId target;
+    bool uses_previous_routes;
+  };
+
+  bool has_route(NodeId router, NodeId target) const {
+    return router == target ||
+           (router != kNoNode && routes_.get_next_port(router, routes_.columns[target]) != kNoPort);
+  }
+  void prefetch_planned_route(NodeId node, NodeId target) const {
+    if (node < routes_.router_count && target != kNoNode)
+      local_routes_.prefetch_entry(node, routes_.columns[target]);
+  }
+  void prefetch_converging_route(const Event& packet) const;
+  /// The time that routes planned in `epoch` take to reach `router`.
+  TimeNs draw_update_lag_ns(NodeId router, Epoch epoch) const;
+  std::optional<StaleRoute> find_stale_route(const Event& packet) const;
+  NodeId get_standby_satellite(NodeId node) const;
+  /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
+  NodeId get_serving_router(NodeId node, TimeNs time_ns) const;
+  NextHop follow_current_routes(Event& packet);
+  NextHop follow_serving_links(Event& packet);
+  NextHop follow_route(const Event& packet, NodeId target);
+  NextHop follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns);
+  NextHop leave_old_target(Event& packet);
+  std::span<std::byte> get_forwarding_state(NodeId router) const;
+
+  const NetworkModel& model_;
+  TransmitterTable& transmitters_;
+  const EpochPlan* plan_ = nullptr;
+  const EpochPlan* previous_plan_ = nullptr;
+  RouteTable routes_;
+  LocalRoutes local_routes_;
+  RevisedRoutes revised_routes_;
+  RevisedRoutes previous_routes_;
+  TimeNs convergence_ns_ = 0;
+  /// No router has a revision of this epoch's routes before this time.
+  TimeNs first_revision_ns_ = kInfiniteTime;
+  /// From this time on, no packet is routed onto a secondary link.
+  TimeNs standby_end_ns_ = 0;
+  /// By router of this worker. Valid unless is_converged.
+  std::vector<TimeNs> update_lags_ns_;
+
+  std::size_t state_bytes_per_router_;
+  /// The forwarding state by router. Only the pages of this worker's routers are touched.
+  Arena state_arena_;
+  std::span<std::byte> forwarding_states_;
+  std::vector<TimeNs> queue_delays_ns_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,90 @@
+#include "engine/forwarding/route_tracing.h"
+
+#include <vector>
+
+#include "base/prefetch.h"
+#include "model/plan/routes/route_walk.h"
+
+namespace orbitwarp {
+namespace {
+
+struct Trace : RouteCursor {
+  std::uint16_t hop;
+  PortIndex port;
+  Event* packet;
+};
+
+/// Adds the hop from `trace.router`, and returns true if another may follow.
+bool extend_route(const EpochPlan& plan, Trace& trace) {
+  Event& packet = *trace.packet;
+  // Returns false if the route is full.
+  const auto append_code = [&](std::uint32_t code) {
+    packet.set_route_code(trace.hop++, code);
+    return trace.hop < packet.route_word_count * kRouteCodesPerWord;
+  };
+  if (trace.port < kDownlinkCode) {
+    if (!append_code(trace.port)) return false;
+    trace.follow_port(plan, trace.port);
+    if (!trace.is_at_target()) return true;
+  }
+  if (trace.is_at_target() && packet.get_destination() != trace.target) append_code(kDownlinkCode);
+  return false;
+}
+
+void apply_forwarder(const EpochPlan& plan, const Forwarder& forwarder, std::span<Trace> traces) {
+  for (const Trace& trace : traces) forwarder.prefetch_route(plan, trace.router, trace.column);
+  std::vector<TimeNs> idle_queues;
+  for (Trace& trace : traces) {
+    if (trace.port == kNoPort) continue;
+    idle_queues.resize(plan.get_ports(trace.router).size());
+    trace.port = forwarder.choose_port(plan, {.router = trace.router,
+                                              .target = trace.target,
+                                              .flow = trace.packet->get_flow(),
+                                              .queue_delays_ns = idle_queues});
+  }
+}
+
+}  // namespace
+
+void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
+                  std::span<Event* const> packets) {
+  if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
+  std::vector<Trace> traces;
+  traces.reserve(packets.size());
+  for (const Event* packet : packets)
+    prefetch_access_router(plan, plan.routes.router_count, packet->get_destination());
+  for (Event* packet : packets) {
+    const NodeId router = get_access_router(plan, packet->node);
+    const NodeId target = get_access_router(plan, packet->get_destination());
+    packet->route_word_count = 0;
+    if (router == kNoNode || target == kNoNode) continue;
+    packet->reset_route(packet->kind == EventKind::kTcpPacket ? 1 : kMaxRouteWordCount);
+    // A terminal's uplink is its port 0.
+    const std::uint16_t hop = router == packet->node ? 0 : 1;
+    if (hop == 1) packet->set_route_code(0, 0);
+    traces.push_back({{router, target, plan.routes.columns[target]}, hop, kNoPort, packet});
+  }
+  // All routes advance by one hop at a time, so that their cache misses overlap.
+  for (bool is_first_hop = true; !traces.empty(); is_first_hop = false) {
+    for (const Trace& trace : traces)
+      prefetch(&plan.routes.low_bytes[plan.routes.get_entry(trace.router, trace.column)]);
+    for (Trace& trace : traces) {
+      trace.port = trace.get_planned_port(plan);
+      prefetch(plan.get_ports(trace.router).data());
+    }
+    if (is_first_hop) {
+      // A terminal sends nothing to a satellite that has no route.
+      for (const Trace& trace : traces) {
+        if (trace.port == kNoPort && !trace.is_at_target()) trace.packet->route_word_count = 0;
+      }
+    }
+    if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
+    std::size_t open_count = 0;
+    for (Trace trace : traces) {
+      if (extend_route(plan, trace)) traces[open_count++] = trace;
+    }
+    traces.resize(open_count);
+  }
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,93 @@
+#include "engine/host/congestion/cubic.h"
+
+#include "orbitwarp/math.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::int32_t kMinHyStartWindow = 16;
+constexpr std::int64_t kMinHyStartSampleCount = 8;
+constexpr TimeNs kMaxAckTrainGapNs = 2 * kMillisecond;
+
+/// C, in segments per cubed second.
+constexpr double kCubicCoefficient = 0.4;
+constexpr std::int32_t kBetaPercent = 70;
+constexpr double kRenoFriendlyAlpha = 3.0 * (100 - kBetaPercent) / (100 + kBetaPercent);
+/// Bounds of the growth per round trip: in segments, and as shares of the window.
+constexpr double kMinIncrease = 0.01;
+constexpr double kMinGrowthWithoutMaximum = 0.05;
+constexpr double kMaxGrowth = 0.5;
+
+}  // namespace
+
+bool HyStart::detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns) {
+  if (ack.outstanding.begin > round_end_) {
+    *this = {};
+    round_end_ = ack.outstanding.end;
+    round_start_ns_ = train_end_ns_ = ack.now_ns;
+  }
+  if (ack.now_ns - train_end_ns_ <= kMaxAckTrainGapNs) train_end_ns_ = ack.now_ns;
+  round_min_rtt_ns_ = std::min(round_min_rtt_ns_, ack.shortest_rtt_ns);
+  ++sample_count_;
+  const TimeNs rise_ns = std::clamp(min_rtt_ns / 8, 4 * kMillisecond, 16 * kMillisecond);
+  return train_end_ns_ - round_start_ns_ > (min_rtt_ns + kMillisecond) / 2 ||
+         (sample_count_ > kMinHyStartSampleCount && round_min_rtt_ns_ > min_rtt_ns + rise_ns);
+}
+
+void Cubic::handle_ack(const AckEvent& ack) {
+  // The queue that caused a loss inflates the samples of the next second.
+  if (ack.shortest_rtt_ns > 0 && ack.now_ns - stage_start_ns_ >= kSecond) {
+    if (min_rtt_ns_ == 0 || ack.shortest_rtt_ns < min_rtt_ns_) min_rtt_ns_ = ack.shortest_rtt_ns;
+    if (is_in_slow_start() && !is_hystart_finished_ && ack.phase != RecoveryPhase::kFastRecovery &&
+        hystart_.detect_full_path(ack, min_rtt_ns_) && window_ >= kMinHyStartWindow) {
+      is_hystart_finished_ = true;
+      end_slow_start();
+    }
+  }
+  LossBasedControl::handle_ack(ack);
+}
+
+void Cubic::handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
+                           bool is_new_congestion) {
+  LossBasedControl::handle_timeout(now_ns, in_flight_count, lost_count, is_new_congestion);
+  stage_start_ns_ = kNoStage;
+  min_rtt_ns_ = 0;
+  max_window_ = 0;
+  is_hystart_finished_ = false;
+  hystart_ = {};
+}
+
+void Cubic::serialize_state(TcpStateArchive& archive) {
+  LossBasedControl::serialize_state(archive);
+  archive(stage_start_ns_, min_rtt_ns_, plateau_s_, reno_window_, max_window_, plateau_window_,
+          is_hystart_finished_, hystart_);
+}
+
+std::int32_t Cubic::handle_congestion() {
+  stage_start_ns_ = kNoStage;
+  // Fast convergence: a flow whose share is shrinking aims lower.
+  max_window_ = window_ < max_window_ ? window_ * (100 + kBetaPercent) / 200 : window_;
+  return window_ * kBetaPercent / 100;
+}
+
+std::int32_t Cubic::avoid_congestion(TimeNs now_ns, std::int32_t segment_count) {
+  if (stage_start_ns_ == kNoStage) start_stage(now_ns);
+  reno_window_ += kRenoFriendlyAlpha * segment_count / window_;
+  const double offset_s = (now_ns + min_rtt_ns_ - stage_start_ns_) * (1.0 / kSecond) - plateau_s_;
+  const std::int64_t cubic_window =
+      plateau_window_ +
+      static_cast<std::int64_t>(kCubicCoefficient * offset_s * offset_s * offset_s);
+  const std::int64_t target = std::max(cubic_window, static_cast<std::int64_t>(reno_window_));
+  const double min_increase = max_window_ == 0 ? kMinGrowthWithoutMaximum * window_ : kMinIncrease;
+  return static_cast<std::int32_t>(
+      window_ / std::clamp<double>(target - window_, min_increase, kMaxGrowth * window_));
+}
+
+void Cubic::start_stage(TimeNs now_ns) {
+  stage_start_ns_ = now_ns;
+  reno_window_ = window_;
+  plateau_window_ = std::max(max_window_, window_);
+  plateau_s_ = math::cbrt((plateau_window_ - window_) / kCubicCoefficient);
+}
+
+}  // namespace orbitwarp

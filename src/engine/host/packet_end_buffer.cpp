@@ -1,0 +1,43 @@
+#include "engine/host/packet_end_buffer.h"
+
+#include <bit>
+
+#include "base/parallel.h"
+
+namespace orbitwarp {
+
+PacketEndBuffer::PacketEndBuffer(PartitionState& state) : state_(state) {
+  constexpr std::size_t kEndsPerList = 16384;
+  constexpr std::size_t kMinFlowsPerList = 8;
+  const std::size_t flow_count = state.model.scenario.flows.size();
+  const std::size_t max_list_count = 1 + state.options.max_buffered_ends / kEndsPerList;
+  const int flow_bits = std::bit_width(std::max(flow_count / max_list_count, kMinFlowsPerList));
+  key_shift_ = kPacketIdBits + flow_bits;
+  lists_.resize((flow_count >> flow_bits) + 1);
+}
+
+void PacketEndBuffer::end_packet(const Event& packet, Outcome outcome) {
+  state_.attachments.release(packet);
+  if (!state_.options.records_output || !packet.is_flow_packet()) return;
+  append_end(packet, packet.time_ns, packet.node, packet.hop_count, outcome);
+  if (packet.kind == EventKind::kTcpPacket) state_.endpoints.record_tcp_header(packet);
+}
+
+void PacketEndBuffer::record_packets(TimeNs clock_ns) {
+  const unsigned thread_count = state_.options.choose_thread_count(lists_.get_used_capacity());
+  while (recorders_.size() < thread_count) {
+    recorders_.emplace_back(state_.model, state_.endpoints,
+                            recorders_.empty() ? state_.recorder : state_.recorder.add_shard(),
+                            key_shift_ - kPacketIdBits);
+  }
+  run_in_parallel(lists_.get_list_count(), thread_count, [&](std::size_t list, unsigned thread) {
+    if (!lists_.is_empty(list)) recorders_[thread].record_list(lists_, list, clock_ns);
+  });
+  for (std::size_t list = 0; list < lists_.get_list_count(); ++list) lists_.clear(list);
+  for (PacketEndRecorder& recorder : recorders_) {
+    for (const PacketEnd& end : recorder.finish_pass()) lists_.append(end.key >> key_shift_) = end;
+  }
+  retained_capacity_ = lists_.get_used_capacity();
+}
+
+}  // namespace orbitwarp

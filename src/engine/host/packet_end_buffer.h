@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "engine/host/packet_end_recorder.h"
+#include "engine/partition/partition_state.h"
+
+namespace orbitwarp {
+
+/// Ends packets, and records them later, flow by flow.
+///
+/// An end is appended to the list of its range of flows. Workers differ more in their ends than in
+/// their events, so several threads record the lists: those of the busiest worker then use the
+/// cores of the others.
+class PacketEndBuffer {
+ public:
+  explicit PacketEndBuffer(PartitionState& state);
+
+  /// Ends any packet at its time and node. A control packet leaves no record.
+  void end_packet(const Event& packet, Outcome outcome);
+
+  /// `packet` may still be at the sender of its last hop.
+  void deliver_udp_packet(const Event& packet, TimeNs arrive_ns, std::uint8_t hop_count) {
+    if (!state_.options.records_output) return;
+    const NodeId site = packet.get_destination();
+    const bool is_failed = state_.model.failures.is_failed(site, arrive_ns);
+    append_end(packet, arrive_ns, site, hop_count,
+               is_failed ? Outcome::kNodeFailed : Outcome::kDelivered);
+  }
+
+  /// True if the ends since record_packets are `share` of PartitionOptions::max_buffered_ends.
+  bool is_filled_to(double share) const {
+    return lists_.get_used_capacity() - retained_capacity_ >=
+           share * state_.options.max_buffered_ends;
+  }
+
+  /// See ChunkedLists.
+  bool prefault_memory() { return lists_.prefault_memory(); }
+
+  /// Records the packets that ended before `clock_ns`. No other packet may still end before it.
+  void record_packets(TimeNs clock_ns);
+
+ private:
+  void append_end(const Event& packet, TimeNs ended_ns, NodeId last_node, std::uint8_t hop_count,
+                  Outcome outcome) {
+    PacketEnd& end = lists_.append(packet.key >> key_shift_);
+    // There are more lists than the hardware prefetcher follows.
+    prefetch(&end + 4);
+    end = {packet.key, static_cast<TimeNs>(packet.created_ns),        ended_ns,
+           last_node,  static_cast<std::uint16_t>(packet.size_bytes), hop_count,
+           outcome};
+  }
+
+  PartitionState& state_;
+  /// Turns a packet's key into its list.
+  int key_shift_;
+  PacketEndLists lists_;
+  std::size_t retained_capacity_ = 0;
+  /// By thread.
+  std::deque<PacketEndRecorder> recorders_;
+};
+
+}  // namespace orbitwarp

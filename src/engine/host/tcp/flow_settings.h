@@ -1,0 +1,33 @@
+// Looks up the settings of a TCP flow.
+#pragma once
+
+#include <limits>
+
+#include "engine/host/tcp/tcp_header.h"
+#include "model/scenario/scenario.h"
+
+namespace orbitwarp {
+
+/// Stands for an absent `transfer_bytes` or `receive_window_bytes`.
+inline constexpr std::int64_t kUnlimitedBytes = std::numeric_limits<std::int64_t>::max();
+
+inline const TrafficTable& get_traffic_table(const Scenario& scenario, FlowId flow) {
+  return scenario.traffic[scenario.flows[flow].table];
+}
+
+/// The payload of a full segment. A valid scenario makes it positive.
+inline std::int64_t get_segment_bytes(const Flow& flow) {
+  return flow.packet_bytes - kTcpHeaderBytes;
+}
+
+/// The constants that an endpoint passes to its role. Reading them through the flow would miss the
+/// cache, and storing them in the role would enlarge it.
+struct FlowContext {
+  const Scenario& scenario;
+  FlowId flow;
+  std::uint16_t table;
+
+  const TcpSettings& get_settings() const { return scenario.traffic[table].tcp; }
+};
+
+}  // namespace orbitwarp

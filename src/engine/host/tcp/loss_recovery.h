@@ -1,0 +1,103 @@
+#pragma once
+
+#include "engine/host/congestion/congestion_control.h"
+#include "engine/host/tcp/reordering_window.h"
+#include "engine/host/tcp/rtt_estimator.h"
+#include "engine/host/tcp/scoreboard.h"
+#include "engine/host/tcp/spurious_loss_detector.h"
+
+namespace orbitwarp {
+
+/// Decides which segments of a connection are lost and which to send next, and tells congestion
+/// control when to reduce its window and when to undo that. With SACK it uses RACK-TLP (RFC 8985)
+/// as Linux does, and without SACK RFC 6582.
+class LossRecovery {
+ public:
+  struct AckResult {
+    SegmentNumber segment = kNoSegment;
+    /// The sample that the ACK gave, or 0.
+    TimeNs rtt_ns = 0;
+    bool is_rtt_from_timestamp = false;
+  };
+
+  LossRecovery(bool uses_sack, TimeNs min_rto_ns, CongestionControl& congestion)
+      : congestion_(congestion), rtt_(min_rto_ns), scoreboard_(uses_sack) {}
+
+  const Scoreboard& get_scoreboard() const { return scoreboard_; }
+  const RttEstimator& get_rtt() const { return rtt_; }
+  TimeNs get_timer_ns() const { return timer_ns_; }
+
+  /// Starts the timer, which the caller handles during the handshake.
+  void record_syn(TimeNs now_ns, bool is_retransmission);
+  void finish_handshake(TimeNs now_ns, TimeNs rtt_ns);
+
+  // `has_new_segment` means that there is unsent data and that the receive window permits it. The
+  // caller must send each returned segment other than kNoSegment at once.
+
+  /// `echo_ms` is the echoed timestamp. `has_unsent_data` is passed on to congestion control.
+  AckResult handle_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms,
+                       bool has_unsent_data);
+  SegmentNumber expire_timer(TimeNs now_ns, bool has_new_segment);
+  /// Requires that the congestion window has room.
+  SegmentNumber take_next_segment(TimeNs now_ns, bool has_new_segment);
+  /// Returns false, and records that the window limits the connection, if the window is full.
+  bool check_window();
+
+  void serialize_state(TcpStateArchive& archive);
+
+ private:
+  /// One timer runs at a time.
+  enum class Timer : std::uint8_t { kRetransmission, kLossProbe, kReordering };
+
+  bool is_recovery_complete() const { return scoreboard_.get_first_unacked() >= recovery_end_; }
+  /// The RTO, counted from the latest transmission of the first unacknowledged segment.
+  TimeNs get_timeout_ns() const { return scoreboard_.get_first_sent_ns() + rtt_.get_rto_ns(); }
+  bool can_probe() const;
+  TimeNs get_probe_delay_ns() const;
+
+  AckEvent record_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms);
+  void update_rtt(AckEvent& ack, std::int32_t echo_ms);
+  void count_duplicate_acks(AckSample& ack);
+  void resolve_probe(const AckSample& ack, SegmentNumber duplicate);
+  void continue_fast_recovery(bool is_echo_early);
+  void continue_timeout_recovery(const AckSample& ack, bool is_echo_early);
+  /// Marks losses and begins fast recovery if they call for it. Returns the number of new losses.
+  std::int32_t detect_losses(TimeNs now_ns, bool has_advanced);
+  void begin_fast_recovery(TimeNs now_ns);
+  void enter_phase(RecoveryPhase phase);
+  void undo_reduction();
+
+  void set_timer(Timer timer, TimeNs time_ns);
+  void restart_timer(TimeNs now_ns);
+  /// Replaces another timer by the retransmission timer, without restarting that.
+  void resume_retransmission_timer(TimeNs now_ns);
+  void update_timer_after_ack(const AckEvent& ack);
+  void handle_reordering_timeout(TimeNs now_ns);
+  SegmentNumber send_probe(TimeNs now_ns, bool has_new_segment);
+  SegmentNumber handle_timeout(TimeNs now_ns);
+  SegmentNumber resend_first_segment(TimeNs now_ns);
+
+  CongestionControl& congestion_;
+  TimeNs timer_ns_ = kInfiniteTime;
+  /// The next unsent segment when the latest recovery began.
+  SegmentNumber recovery_end_ = kNoSegment;
+  /// The tail loss probe whose outcome is not known yet.
+  SegmentNumber probe_segment_ = kNoSegment;
+  /// The next unsent segment when the congestion window was last full.
+  SegmentNumber window_limited_end_ = 0;
+  Timer timer_ = Timer::kRetransmission;
+  RecoveryPhase phase_ = RecoveryPhase::kOpen;
+  bool is_probe_retransmission_ = false;
+  /// The cumulative acknowledgment has advanced since the latest recovery began.
+  bool has_partial_ack_ = false;
+  /// F-RTO (RFC 5682) may still find that the latest timeout was spurious.
+  bool is_testing_timeout_ = false;
+  /// The latest ACK casts doubt on the marked losses, so new data goes before retransmissions.
+  bool prefers_new_data_ = false;
+  ReorderingWindow reordering_;
+  SpuriousLossDetector spurious_loss_;
+  RttEstimator rtt_;
+  Scoreboard scoreboard_;
+};
+
+}  // namespace orbitwarp

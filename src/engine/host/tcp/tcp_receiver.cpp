@@ -1,0 +1,121 @@
+#include "engine/host/tcp/tcp_receiver.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Completes the last packet of `output`.
+void echo_timestamp(std::int32_t timestamp_ms, TimeNs latest_send_ns, TcpOutput& output) {
+  output.packets.back().header.set_echo(timestamp_ms, latest_send_ns);
+  if (is_long_echo(timestamp_ms, latest_send_ns)) output.has_long_echo = true;
+}
+
+}  // namespace
+
+void TcpReceiver::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
+  ack_policy_.expire_timer();
+  send_ack(context.get_settings(), now_ns, output);
+}
+
+void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+                                 TcpOutput& output) {
+  const TcpHeader& header = packet.header;
+  // A sender starts a transfer only after the previous one has arrived completely.
+  if (header.kind == TcpPacketKind::kSyn &&
+      header.transfer == static_cast<std::uint16_t>(transfer_ + 1)) {
+    transfer_ = header.transfer;
+    next_expected_ = 0;
+    ack_policy_ = {};
+  }
+  if (header.transfer != transfer_) return;
+  if (header.kind == TcpPacketKind::kSyn) {
+    recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
+    output.append_packet(TcpPacketKind::kSynAck, transfer_);
+    echo_timestamp(header.get_timestamp_ms(), now_ns + context.get_settings().send_jitter_ns,
+                   output);
+    ack_policy_.start_rtt_measurement(now_ns);
+  } else {
+    receive_segment(context.get_settings(), now_ns, header, output);
+  }
+}
+
+void TcpReceiver::serialize_state(FlowContext /*context*/, TcpStateArchive& archive) {
+  bool has_buffer = has_gap();
+  archive(next_expected_, recent_timestamp_ms_, transfer_, segment_bytes_, has_buffer);
+  ack_policy_.serialize_state(archive);
+  if (!has_buffer) return;
+  if (archive.is_restoring()) buffer_ = std::make_unique<ReassemblyBuffer>();
+  buffer_->serialize_state(archive);
+}
+
+void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
+                                  const TcpHeader& header, TcpOutput& output) {
+  const SegmentNumber segment = header.get_segment();
+  // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
+  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) {
+    return send_ack(settings, now_ns, output);
+  }
+  const SegmentNumber last_ack = next_expected_ - (ack_policy_.has_delayed_ack() ? 1 : 0);
+  if (segment <= last_ack) {
+    recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
+  }
+
+  const std::int64_t prior_bytes = get_received_bytes(settings);
+  if (segment == next_expected_ && !has_gap()) {
+    ++next_expected_;
+    ack_policy_.update_timeout(now_ns);
+    if (!settings.delayed_ack || header.kind == TcpPacketKind::kLastData ||
+        ack_policy_.record_in_order_segment(now_ns)) {
+      send_ack(settings, now_ns, output);
+    }
+  } else {
+    receive_out_of_order(settings, now_ns, segment, output);
+  }
+  output.goodput_bytes += get_received_bytes(settings) - prior_bytes;
+  if (get_received_bytes(settings) == settings.transfer_bytes) buffer_.reset();
+}
+
+void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_ns,
+                                       SegmentNumber segment, TcpOutput& output) {
+  if (segment < next_expected_) {
+    ack_policy_.enter_quick_mode();
+    return send_ack(settings, now_ns, output, segment);
+  }
+  if (!buffer_) buffer_ = std::make_unique<ReassemblyBuffer>();
+  if (buffer_->is_empty()) {
+    buffer_->restart_at(next_expected_);
+    ack_policy_.reset_duplicate_count();
+  }
+  // Otherwise a block could leave the ACK before it was ever reported.
+  if (ack_policy_.has_compressed_acks() && buffer_->displaces_recent_block(segment))
+    send_ack(settings, now_ns, output);
+  if (!buffer_->insert_segment(segment)) return send_ack(settings, now_ns, output, segment);
+
+  const std::int64_t end_bytes = get_offset_bytes(settings, segment + 1);
+  if (segment == next_expected_) {
+    next_expected_ = buffer_->get_next_expected();
+    output.released_bytes += get_received_bytes(settings) - end_bytes;
+    ack_policy_.update_timeout(now_ns);
+    ack_policy_.reset_duplicate_count();
+  } else {
+    output.buffered_bytes += end_bytes - get_offset_bytes(settings, segment);
+  }
+  if (!settings.delayed_ack || !settings.sack || !has_gap() ||
+      ack_policy_.record_segment_with_gap(now_ns)) {
+    send_ack(settings, now_ns, output);
+  }
+}
+
+void TcpReceiver::send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput& output,
+                           SegmentNumber duplicate) {
+  TcpHeader& ack = output.append_packet(TcpPacketKind::kAck, transfer_, next_expected_);
+  ack_policy_.handle_sent_ack();
+  if (settings.sack) {
+    if (duplicate != kNoSegment && next_expected_ - duplicate <= kMaxWindowSegments) {
+      ack.set_duplicate_segment(duplicate);
+    }
+    if (has_gap()) buffer_->write_sack_blocks(ack);
+  }
+  echo_timestamp(recent_timestamp_ms_, now_ns + settings.send_jitter_ns, output);
+}
+
+}  // namespace orbitwarp

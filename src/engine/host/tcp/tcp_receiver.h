@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "base/prefetch.h"
+#include "engine/host/tcp/ack_policy.h"
+#include "engine/host/tcp/flow_settings.h"
+#include "engine/host/tcp/reassembly_buffer.h"
+#include "engine/host/tcp/tcp_output.h"
+
+namespace orbitwarp {
+
+/// The destination of a flow. Its application reads in-order data at once. It owns heap memory only
+/// from the first gap of a transfer to the end of that transfer.
+class TcpReceiver {
+ public:
+  explicit TcpReceiver(const Flow& flow) : segment_bytes_(get_segment_bytes(flow)) {}
+  /// Restore a state next.
+  TcpReceiver() = default;
+
+  TimeNs get_timer_ns() const { return ack_policy_.get_timer_ns(); }
+  void prefetch_heap_state() const {
+    if (buffer_) prefetch_object(*buffer_);
+  }
+  void prefetch_window_entry() const {
+    if (buffer_) prefetch(buffer_->get_expected_entry());
+  }
+  void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
+  void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+                      TcpOutput& output);
+  void serialize_state(FlowContext context, TcpStateArchive& archive);
+
+ private:
+  bool has_gap() const { return buffer_ && !buffer_->is_empty(); }
+  /// The payload of the segments below `segment`.
+  std::int64_t get_offset_bytes(const TcpSettings& settings, SegmentNumber segment) const {
+    return std::min(segment * segment_bytes_, settings.transfer_bytes.value_or(kUnlimitedBytes));
+  }
+  std::int64_t get_received_bytes(const TcpSettings& settings) const {
+    return get_offset_bytes(settings, next_expected_);
+  }
+
+  void receive_segment(const TcpSettings& settings, TimeNs now_ns, const TcpHeader& header,
+                       TcpOutput& output);
+  /// Takes a segment that is not the next expected one, or that arrives while there is a gap.
+  void receive_out_of_order(const TcpSettings& settings, TimeNs now_ns, SegmentNumber segment,
+                            TcpOutput& output);
+  void send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput& output,
+                SegmentNumber duplicate = kNoSegment);
+
+  std::unique_ptr<ReassemblyBuffer> buffer_;
+  SegmentNumber next_expected_ = 0;
+  AckPolicy ack_policy_;
+  /// The timestamp that ACKs echo: TS.Recent of RFC 7323.
+  std::int32_t recent_timestamp_ms_ = 0;
+  /// The low bits of the current transfer's index. It starts just before transfer 0.
+  std::uint16_t transfer_ = UINT16_MAX;
+  /// Saved with the state, because reading it from the flow misses the cache.
+  std::uint16_t segment_bytes_ = 0;
+};
+
+}  // namespace orbitwarp

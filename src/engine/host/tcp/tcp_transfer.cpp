@@ -1,0 +1,132 @@
+#include "engine/host/tcp/tcp_transfer.h"
+
+#include "base/random.h"
+#include "engine/host/tcp/flow_settings.h"
+
+namespace orbitwarp {
+
+TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t index)
+    : congestion_(emplace_algorithm(scenario, flow, index)),
+      id_(index),
+      recovery_(get_traffic_table(scenario, flow).tcp.sack,
+                get_traffic_table(scenario, flow).tcp.min_rto_ns, congestion_) {
+  const TcpSettings& settings = get_traffic_table(scenario, flow).tcp;
+  size_bytes_ = settings.transfer_bytes.value_or(kUnlimitedBytes);
+  if (!settings.transfer_bytes) stop_ns_ = scenario.flows[flow].stop_ns;
+  segment_bytes_ = get_segment_bytes(scenario.flows[flow]);
+  receive_window_segments_ = std::clamp<std::int64_t>(
+      settings.receive_window_bytes.value_or(kUnlimitedBytes) / segment_bytes_, 1,
+      kMaxWindowSegments);
+  segment_count_ = (size_bytes_ - 1) / segment_bytes_ + 1;
+}
+
+template <typename TakeSegment>
+bool TcpTransfer::send_segment(TimeNs now_ns, TcpOutput& output, TakeSegment take_segment) {
+  const SegmentNumber next_unsent = get_scoreboard().get_next_unsent();
+  const SegmentNumber segment = take_segment();
+  if (segment == kNoSegment) return false;
+  if (segment < next_unsent) {
+    ++retransmission_count_;
+    ++output.retransmission_count;
+  }
+  next_send_ns_ = congestion_.handle_transmission(now_ns, segment);
+
+  const std::int64_t remaining_bytes = size_bytes_ - segment * segment_bytes_;
+  const bool is_last = remaining_bytes <= segment_bytes_;
+  output
+      .append_packet(is_last ? TcpPacketKind::kLastData : TcpPacketKind::kData, id_, segment,
+                     is_last ? remaining_bytes : segment_bytes_)
+      .set_timestamp(now_ns);
+  return true;
+}
+
+void TcpTransfer::send_first_syn(TimeNs now_ns, TcpOutput& output) {
+  started_ns_ = now_ns;
+  output.has_started_transfer = true;
+  send_syn(now_ns, output);
+}
+
+void TcpTransfer::expire_timer(TimeNs now_ns, TcpOutput& output) {
+  apply_stop_time(now_ns);
+  if (is_finished()) return;
+  if (!is_established_) {
+    ++retransmission_count_;
+    ++output.retransmission_count;
+    return send_syn(now_ns, output);
+  }
+  if (now_ns >= recovery_.get_timer_ns()) {
+    send_segment(now_ns, output, [&] { return recovery_.expire_timer(now_ns, has_new_segment()); });
+  }
+  send_permitted_segments(now_ns, output);
+}
+
+void TcpTransfer::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
+  const TcpHeader& header = packet.header;
+  if (header.transfer != id_) return;
+  const std::int32_t echo_ms = header.get_echoed_timestamp_ms(now_ns - packet.delay_ns);
+  if (is_long_echo(echo_ms, now_ns)) output.has_long_echo = true;
+  apply_stop_time(now_ns);
+  if (!is_established_) {
+    finish_handshake(now_ns, echo_ms);
+  } else if (header.kind != TcpPacketKind::kSynAck) {
+    send_segment(now_ns, output, [&] {
+      const auto result = recovery_.handle_ack(now_ns, header, echo_ms, has_unsent_data());
+      output.rtt_ns = result.rtt_ns;
+      output.is_rtt_from_timestamp = result.is_rtt_from_timestamp;
+      return result.segment;
+    });
+  }
+  send_permitted_segments(now_ns, output);
+}
+
+void TcpTransfer::serialize_state(TcpStateArchive& archive) {
+  archive(segment_count_, started_ns_, next_send_ns_, retransmission_count_, is_established_,
+          awaits_pacing_);
+  congestion_.serialize_state(archive);
+  recovery_.serialize_state(archive);
+}
+
+CongestionControl& TcpTransfer::emplace_algorithm(const Scenario& scenario, FlowId flow,
+                                                  std::uint32_t index) {
+  switch (get_traffic_table(scenario, flow).tcp.congestion_control) {
+    case CongestionAlgorithm::kNewReno:
+      return algorithm_.emplace<NewReno>();
+    case CongestionAlgorithm::kCubic:
+      return algorithm_.emplace<Cubic>();
+    case CongestionAlgorithm::kBbr:
+      break;
+  }
+  // Word 0 of this draw is the think time.
+  const std::uint64_t seed = draw_random_bits(scenario.seed, RandomPurpose::kTcp, flow, index)[1];
+  return *algorithm_.emplace<std::unique_ptr<Bbr>>(std::make_unique<Bbr>(seed));
+}
+
+void TcpTransfer::apply_stop_time(TimeNs now_ns) {
+  if (now_ns >= stop_ns_) segment_count_ = get_scoreboard().get_next_unsent();
+}
+
+void TcpTransfer::finish_handshake(TimeNs now_ns, std::int32_t echo_ms) {
+  is_established_ = true;
+  const TimeNs syn_sent_ns = std::max(echo_ms * kMillisecond, started_ns_);
+  const TimeNs rtt_ns = std::max<TimeNs>(now_ns - syn_sent_ns, 1);
+  // RFC 6928, section 2. An answer to the first SYN shows that none was lost.
+  const bool has_lost_syns = retransmission_count_ > 1 && syn_sent_ns > started_ns_;
+  recovery_.finish_handshake(now_ns, rtt_ns);
+  congestion_.finish_handshake(now_ns, rtt_ns, has_lost_syns ? 1 : kInitialWindow);
+}
+
+void TcpTransfer::send_syn(TimeNs now_ns, TcpOutput& output) {
+  output.append_packet(TcpPacketKind::kSyn, id_).set_timestamp(now_ns);
+  recovery_.record_syn(now_ns, retransmission_count_ > 0);
+}
+
+void TcpTransfer::send_permitted_segments(TimeNs now_ns, TcpOutput& output) {
+  const auto take_segment = [&] { return recovery_.take_next_segment(now_ns, has_new_segment()); };
+  awaits_pacing_ = false;
+  while (recovery_.check_window()) {
+    awaits_pacing_ = now_ns < next_send_ns_;
+    if (awaits_pacing_ || !send_segment(now_ns, output, take_segment)) return;
+  }
+}
+
+}  // namespace orbitwarp

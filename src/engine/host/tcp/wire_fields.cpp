@@ -1,0 +1,50 @@
+#include "engine/host/tcp/wire_fields.h"
+
+#include <algorithm>
+#include <functional>
+#include <span>
+
+#include "engine/host/tcp/flow_settings.h"
+
+namespace orbitwarp {
+
+TcpWireEncoder::TcpWireEncoder(const Scenario& scenario) : scenario_(scenario) {
+  for (const TrafficTable& table : scenario.traffic) {
+    const auto flows = std::span(scenario.flows).subspan(table.first_flow, table.flow_count);
+    const bool is_shared =
+        table.protocol == Protocol::kTcp && !flows.empty() &&
+        std::ranges::adjacent_find(flows, std::not_equal_to(), &Flow::packet_bytes) == flows.end();
+    shared_segment_bytes_.push_back(is_shared ? get_segment_bytes(flows[0]) : 0);
+  }
+}
+
+TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
+                                            const TcpHeader& header) const {
+  const auto transfer_bytes = scenario_.traffic[table].tcp.transfer_bytes;
+  std::int64_t segment_bytes = shared_segment_bytes_[table];
+  if (segment_bytes == 0) segment_bytes = get_segment_bytes(scenario_.flows[flow]);
+  std::int64_t offset_bytes = header.get_segment() * segment_bytes;
+  // The last ACK also covers the FIN.
+  if (transfer_bytes && offset_bytes >= *transfer_bytes) offset_bytes = *transfer_bytes + 1;
+
+  const std::uint32_t receiver_initial = header.transfer;
+  const std::uint32_t sender_initial =
+      receiver_initial * (static_cast<std::uint32_t>(transfer_bytes.value_or(0)) + 2);
+  const auto data_number = static_cast<std::uint32_t>(sender_initial + 1 + offset_bytes);
+  switch (header.kind) {
+    case TcpPacketKind::kSyn:
+      return {sender_initial, 0, TcpWireFields::kSyn};
+    case TcpPacketKind::kSynAck:
+      return {receiver_initial, data_number, TcpWireFields::kSyn | TcpWireFields::kAck};
+    case TcpPacketKind::kData:
+      return {data_number, receiver_initial + 1, TcpWireFields::kAck};
+    case TcpPacketKind::kLastData:
+      return {data_number, receiver_initial + 1, TcpWireFields::kFin | TcpWireFields::kAck};
+    case TcpPacketKind::kAck:
+    case TcpPacketKind::kDsack:
+      break;
+  }
+  return {receiver_initial + 1, data_number, TcpWireFields::kAck};
+}
+
+}  // namespace orbitwarp

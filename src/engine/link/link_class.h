@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "model/scenario/link_classes.h"
+
+namespace orbitwarp {
+
+/// LinkParameters in the form that the event loop reads.
+struct LinkClass {
+  /// The serialization time of a full queue.
+  TimeNs max_wait_ns = 0;
+  double loss_probability = 0;
+  TimeNs setup_ns = 0;
+  bool hold_during_setup = true;
+};
+
+/// By LinkClassIndex.
+std::vector<LinkClass> make_link_classes(const Scenario& scenario);
+
+/// Serialization times by get_serialization_index, which spare each hop a division.
+std::vector<TimeNs> make_serialization_table(const Scenario& scenario);
+
+}  // namespace orbitwarp

@@ -1,0 +1,269 @@
+#include "engine/link/link_propagator.h"
+
+#include <numeric>
+
+#include "base/random.h"
+
+namespace orbitwarp {
+namespace {
+
+static_assert(RandomBatch::kLaneCount == HopBatch::kCapacity);
+
+/// The `hop` of `packet` and the nodes are arguments, since it may be at either end of the link.
+HopRecord make_hop_record(const Event& packet, const Transmission& transmission, TimeNs arrive_ns,
+                          NodeId receiver, std::uint32_t hop) {
+  return {packet.get_packet(),
+          transmission.enqueue_ns,
+          transmission.send_ns,
+          arrive_ns,
+          packet.get_flow(),
+          transmission.peer,
+          receiver,
+          static_cast<std::uint16_t>(packet.size_bytes),
+          static_cast<std::uint8_t>(hop)};
+}
+
+std::uint64_t hash_arrival(const Event& packet, TimeNs arrive_ns, NodeId receiver) {
+  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+  return ((arrive_ns * kOddMultiplier + packet.created_ns) * kOddMultiplier + receiver) ^
+         packet.key;
+}
+
+/// Control packets appear in no link counter.
+std::uint32_t get_counted_bytes(const Event& packet) {
+  return packet.is_flow_packet() ? packet.size_bytes : 0;
+}
+
+}  // namespace
+
+void LinkPropagator::begin_epoch() {
+  sorted_batch_.start_ns = copied_batch_.start_ns = state_.start_ns;
+  sorted_batch_.end_ns = copied_batch_.end_ns = state_.end_ns;
+  std::iota(copy_addresses_.begin(), copy_addresses_.end(), copies_.data());
+  copy_transmitters_.fill(state_.transmitters.get_array());
+  sorted_batch_.later_events = copied_batch_.later_events = copies_.data();
+  sorted_batch_.queues = copied_batch_.queues = state_.transmitters.get_array();
+  copied_batch_.packets = copy_addresses_.data();
+  copied_batch_.transmitters = copy_transmitters_.data();
+  earliest_export_ns_ = kInfiniteTime;
+}
+
+void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns) {
+  const std::size_t hop = copy_count_;
+  const bool leaves_in_epoch = send_ns < state_.end_ns;
+  const bool needs_checks = transmitter.has_flag(LinkEnd::kNeedsChecks);
+  // That flag covers only this epoch. A stored control packet does not have its `enqueue_ns`.
+  const bool may_meet_failure =
+      leaves_in_epoch ? needs_checks || packet.time_ns < state_.start_ns : !packet.is_flow_packet();
+  if (may_meet_failure && state_.model.failures.get_links().is_failed_during(
+                              packet.node, transmitter.link.receiver, packet.time_ns, send_ns)) {
+    return scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkDown);
+  }
+  if (needs_checks && leaves_in_epoch) {
+    copied_batch_.arrive_ns[hop] = send_ns + state_.transmitters.get_delay_ns(transmitter, send_ns);
+    copied_batch_.known_arrivals |= HopMask{1} << hop;
+    earliest_arrival_ns_ = std::min(earliest_arrival_ns_, copied_batch_.arrive_ns[hop]);
+  }
+  transmitter.bytes_sent += get_counted_bytes(packet);
+  copies_[hop] = packet;
+  copy_transmitters_[hop] = &transmitter;
+  copied_batch_.send_ns[hop] = send_ns;
+  if (++copy_count_ == HopBatch::kCapacity) propagate_copies();
+}
+
+void LinkPropagator::drop_lost_packets(HopBatch& batch) {
+  const std::uint64_t seed = state_.model.scenario.seed;
+  for_each_hop(batch.accepted, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    loss_draws_.set_counter(hop, packet.get_flow(), packet.get_packet(), packet.hop_count);
+  });
+  loss_draws_.draw_bits(seed, RandomPurpose::kLinkLoss, std::bit_width(batch.accepted));
+  for_each_hop(batch.accepted, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    Transmitter& transmitter = *batch.transmitters[hop];
+    const TimeNs send_ns = batch.send_ns[hop];
+    const std::uint64_t bits =
+        packet.is_flow_packet() ? loss_draws_.get_bits(hop)
+                                : draw_random_bits(seed, RandomPurpose::kControlLoss, packet.node,
+                                                   send_ns, transmitter.link.receiver)[0];
+    if (to_unit_interval(bits) >=
+            state_.model.link_classes[batch.links[hop].link_class].loss_probability ||
+        send_ns >= state_.end_ns) [[likely]] {
+      return;
+    }
+    if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
+    transmitter.bytes_sent -= get_counted_bytes(packet);
+    scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkLoss);
+    batch.accepted ^= HopMask{1} << hop;
+  });
+}
+
+void LinkPropagator::defer_hop(const HopBatch& batch, std::size_t hop) {
+  const Event& packet = *batch.packets[hop];
+  Transmitter& transmitter = *batch.transmitters[hop];
+  const TimeNs send_ns = batch.send_ns[hop];
+  if (send_ns < state_.end_ns) {
+    Event arrival;
+    batch.copy_arrival(hop, arrival);
+    return scheduler_.defer_packet(
+        arrival, {packet.time_ns, send_ns, packet.node, PacketPhase::kPropagating});
+  }
+  transmitter.bytes_sent -= get_counted_bytes(packet);
+  scheduler_.defer_packet(
+      packet, {packet.time_ns, send_ns, transmitter.link.receiver, PacketPhase::kQueued});
+}
+
+ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
+                                                    const HopResults& results) {
+  packet_event_count_ += std::popcount(results.packet_events);
+  state_.recorder.count_hops(std::popcount(results.packet_events), results.digest);
+  for_each_hop(results.sampled, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    HopRecord& row = state_.recorder.append_hop(packet.get_flow());
+    row = make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
+                          batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count);
+  });
+  for_each_hop(results.delivered, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    packet_ends_.deliver_udp_packet(packet, batch.arrive_ns[hop], packet.hop_count + 1);
+  });
+}
+
+void LinkPropagator::count_table_bytes(const HopBatch& batch) {
+  const CountedTables& tables = state_.model.counted_tables;
+  if (state_.model.model_version < 4 || !tables.has_start_before(state_.end_ns)) return;
+  std::size_t addend_count = 0;
+  for_each_hop(batch.accepted, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    const std::uint16_t table = tables.find_table(packet.get_flow());
+    if (table == CountedTables::kNoTable || batch.send_ns[hop] >= state_.end_ns) return;
+    table_addends_[addend_count++] = {table, packet.node, batch.links[hop].receiver,
+                                      packet.size_bytes};
+  });
+  state_.recorder.count_link_bytes(std::span(table_addends_).first(addend_count));
+}
+
+inline void LinkPropagator::copy_to_outbox(const HopBatch& batch, std::size_t hop,
+                                           ReceiverIndex receiver) {
+  auto* const arrival = reinterpret_cast<Event*>(outbox_.allocate(receiver, sizeof(Event)));
+  prefetch(arrival + 1);
+  batch.copy_arrival(hop, *arrival);
+}
+
+[[gnu::noinline]] void LinkPropagator::export_with_attachment(const HopBatch& batch,
+                                                              std::size_t hop) {
+  const Event& packet = *batch.packets[hop];
+  Event arrival;
+  batch.copy_arrival(hop, arrival);
+  const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
+  for (const ReceiverIndex receiver : receivers.others) {
+    if (receiver == kNoReceiver) continue;
+    state_.attachments.export_fragments(arrival, receiver, outbox_);
+    copy_to_outbox(batch, hop, receiver);
+  }
+  if (receivers.includes_sender) return scheduler_.schedule_arrival(arrival);
+  transfer_balance_ += hash_arrival(packet, arrival.time_ns, arrival.node);
+  state_.attachments.release(packet);
+}
+
+ORBITWARP_HOT_LOOP void LinkPropagator::export_packets(const HopBatch& batch, HopMask hops) {
+  // The kinds of links alternate unpredictably, so each kind gets a loop instead of a branch.
+  HopBatch::Column<std::array<ReceiverIndex, 2>> others;
+  std::array<HopMask, 2> sent{};
+  HopMask kept = 0;
+  for_each_hop(hops, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    earliest_export_ns_ = std::min(earliest_export_ns_, batch.arrive_ns[hop]);
+    if (packet.has_attachment()) [[unlikely]] {
+      return export_with_attachment(batch, hop);
+    }
+    const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
+    others[hop] = receivers.others;
+    sent[0] |= static_cast<HopMask>(receivers.others[0] != kNoReceiver) << hop;
+    sent[1] |= static_cast<HopMask>(receivers.others[1] != kNoReceiver) << hop;
+    const auto kept_bit = static_cast<HopMask>(receivers.includes_sender);
+    kept |= kept_bit << hop;
+    transfer_balance_ +=
+        hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver) & (kept_bit - 1);
+  });
+  for_each_hop(sent[0], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][0]); });
+  for_each_hop(sent[1], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][1]); });
+  for_each_hop(kept, [&](std::size_t hop) {
+    if (batch.packets[hop]->get_destination() != batch.links[hop].receiver)
+      return batch.copy_arrival(hop, state_.queue.allocate(batch.arrive_ns[hop]));
+    Event arrival;
+    batch.copy_arrival(hop, arrival);
+    scheduler_.schedule_arrival(arrival);
+  });
+}
+
+void LinkPropagator::propagate_batch(HopBatch& batch) {
+  if (has_link_loss_) drop_lost_packets(batch);
+  const HopResults results =
+      kernel_.complete_hops(batch, state_.options.records_output, state_.queue);
+  for_each_hop(batch.accepted & ~results.arrived, [&](std::size_t hop) { defer_hop(batch, hop); });
+  state_.load.count_events(std::popcount(batch.accepted), [&](std::size_t ordinal) {
+    HopMask hops = batch.accepted;
+    for (; ordinal > 0; --ordinal) hops &= hops - 1;
+    return batch.packets[std::countr_zero(hops)]->node;
+  });
+  if (state_.options.records_output) {
+    count_table_bytes(batch);
+    record_hops(batch, results);
+  }
+  if (results.exported != 0) export_packets(batch, results.exported);
+  batch.accepted = batch.known_arrivals = 0;
+}
+
+void LinkPropagator::propagate_copies() {
+  kernel_.load_hops(copied_batch_, copy_count_, 0);
+  copied_batch_.accepted = ~HopMask{0} >> (HopBatch::kCapacity - std::exchange(copy_count_, 0));
+  propagate_batch(copied_batch_);
+  earliest_arrival_ns_ = kInfiniteTime;
+}
+
+void LinkPropagator::propagate_packets() {
+  if (sorted_batch_.accepted != 0) propagate_batch(sorted_batch_);
+  if (copy_count_ > 0) propagate_copies();
+}
+
+void LinkPropagator::load_sorted_batch(std::span<Event* const> events,
+                                       Transmitter* const* transmitters, std::uint32_t stop_flags) {
+  if (sorted_batch_.accepted != 0) propagate_batch(sorted_batch_);
+  sorted_batch_.packets = events.data();
+  sorted_batch_.transmitters = transmitters;
+  kernel_.load_hops(sorted_batch_, events.size(), stop_flags);
+}
+
+void LinkPropagator::resume_propagation(const Event& packet, const Transmission& transmission) {
+  if (packet.time_ns >= state_.end_ns) return scheduler_.defer_packet(packet, transmission);
+  if (state_.options.records_output) {
+    ++packet_event_count_;
+    state_.recorder.record_hop(
+        make_hop_record(packet, transmission, packet.time_ns, packet.node, packet.hop_count - 1),
+        packet.is_hop_sampled);
+  }
+  // Every partition that runs the receiver has its own copy of the snapshot.
+  scheduler_.schedule_arrival(packet);
+}
+
+ORBITWARP_HOT_LOOP void LinkPropagator::schedule_imported_packets(std::span<const Event> packets) {
+  for (const Event& packet : packets) {
+    if (packet.kind == EventKind::kFragment) [[unlikely]] {
+      state_.attachments.import_fragment(packet);
+      continue;
+    }
+    transfer_balance_ -= hash_arrival(packet, packet.time_ns, packet.node);
+    if (packet.has_attachment()) [[unlikely]] {
+      state_.attachments.attach_fragments(state_.queue.allocate(packet.time_ns) = packet);
+    } else {
+      scheduler_.schedule_arrival(packet);
+    }
+  }
+}
+
+void LinkPropagator::import_packets(std::span<const Event> packets) {
+  schedule_imported_packets(packets);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <utility>
+
+#include "base/random_batch.h"
+#include "engine/core/outbox.h"
+#include "engine/partition/packet_scheduler.h"
+
+namespace orbitwarp {
+
+/// Carries all kinds of packets from a transmitter to the other end of its link, in batches that
+/// pass through the hop kernel.
+///
+/// The sender records a hop, since it knows all the fields. A hop that arrives in a later epoch
+/// travels with the snapshot of its receiver, which records it then.
+class LinkPropagator {
+ public:
+  /// Events for other partitions go to `outbox`.
+  LinkPropagator(PartitionState& state, PacketScheduler& scheduler, PacketEndBuffer& packet_ends,
+                 Outbox& outbox)
+      : state_(state),
+        scheduler_(scheduler),
+        packet_ends_(packet_ends),
+        outbox_(outbox),
+        has_link_loss_(std::ranges::any_of(
+            state.model.link_classes,
+            [](const LinkClass& link_class) { return link_class.loss_probability > 0; })) {}
+
+  void begin_epoch();
+
+  /// Takes any packet that `transmitter` accepted at the packet's time.
+  void send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns);
+
+  /// Propagates the *sorted batch*, and replaces it by consecutive events of the open bucket.
+  void load_sorted_batch(std::span<Event* const> events, Transmitter* const* transmitters,
+                         std::uint32_t stop_flags);
+  /// The caller may accept its packets of flows whose transmitters lack kNeedsChecks, and must
+  /// count their bytes.
+  HopBatch& get_sorted_batch() { return sorted_batch_; }
+
+  /// Within the open bucket, no packet that awaits propagation arrives before this time.
+  TimeNs get_earliest_arrival_ns() const { return earliest_arrival_ns_; }
+  // These schedule or export the arrivals of send_packet, and of all accepted packets.
+  void propagate_copies();
+  void propagate_packets();
+
+  /// Takes a packet that was on a link at the start of the epoch.
+  void resume_propagation(const Event& packet, const Transmission& transmission);
+
+  /// Schedules arrivals that another partition exported.
+  void import_packets(std::span<const Event> packets);
+
+  /// The hops recorded in this generation.
+  std::uint64_t get_packet_event_count() const { return packet_event_count_; }
+  /// The hashes of the packets that left the partition since the last call, less those that
+  /// entered.
+  std::uint64_t take_transfer_balance() { return std::exchange(transfer_balance_, 0); }
+  /// The earliest arrival that was exported since the last call.
+  TimeNs take_earliest_export_ns() { return std::exchange(earliest_export_ns_, kInfiniteTime); }
+
+ private:
+  void propagate_batch(HopBatch& batch);
+  void drop_lost_packets(HopBatch& batch);
+  /// Takes a hop that does not end within the epoch.
+  void defer_hop(const HopBatch& batch, std::size_t hop);
+  void record_hops(const HopBatch& batch, const HopResults& results);
+  void count_table_bytes(const HopBatch& batch);
+  /// Passes arrivals to all partitions that need the packets of their transmitters.
+  void export_packets(const HopBatch& batch, HopMask hops);
+  void export_with_attachment(const HopBatch& batch, std::size_t hop);
+  void copy_to_outbox(const HopBatch& batch, std::size_t hop, ReceiverIndex receiver);
+  void schedule_imported_packets(std::span<const Event> packets);
+
+  HopBatch sorted_batch_{};
+  /// The packets of send_packet.
+  HopBatch copied_batch_{};
+  std::array<Event, HopBatch::kCapacity> copies_{};
+  std::array<const Event*, HopBatch::kCapacity> copy_addresses_{};
+  std::array<Transmitter*, 2 * HopBatch::kCapacity> copy_transmitters_{};
+  std::size_t copy_count_ = 0;
+  std::array<TableLinkBytes, HopBatch::kCapacity> table_addends_;
+  TimeNs earliest_arrival_ns_ = kInfiniteTime;
+
+  const VectorKernel& kernel_ = get_vector_kernel();
+  PartitionState& state_;
+  PacketScheduler& scheduler_;
+  PacketEndBuffer& packet_ends_;
+  Outbox& outbox_;
+  bool has_link_loss_;
+  RandomBatch loss_draws_;
+  std::uint64_t packet_event_count_ = 0;
+  std::uint64_t transfer_balance_ = 0;
+  TimeNs earliest_export_ns_ = kInfiniteTime;
+};
+
+}  // namespace orbitwarp

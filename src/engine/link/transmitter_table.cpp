@@ -1,0 +1,237 @@
+#include "engine/link/transmitter_table.h"
+
+#include <algorithm>
+
+#include "model/plan/routes/route_target.h"
+#include "model/scenario/serialization_time.h"
+
+namespace orbitwarp {
+
+TransmitterTable::TransmitterTable(const NetworkModel& model)
+    : model_(model),
+      index_arena_(sizeof(std::uint32_t) * model.scenario.get_node_count() + kCacheLineBytes),
+      first_indices_(index_arena_.allocate<std::uint32_t>(model.scenario.get_node_count())) {}
+
+void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
+                                   const ListLinkReceivers& list_receivers, TimeNs bucket_ns) {
+  plan_ = &plan;
+  bucket_ns_ = bucket_ns;
+  transmitters_.clear();
+  details_.clear();
+  cell_rates_.clear();
+  secondary_indices_.clear();
+  receivers_.clear();
+  // `nodes` is sorted, so each satellite precedes its terminals.
+  const std::span terminals(std::ranges::lower_bound(nodes, plan.routes.router_count), nodes.end());
+  // Growing by steps would touch twice the memory. Secondary links may still need more.
+  std::size_t count = 2 * terminals.size();
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
+    count += count_shared_downlinks(router) + plan.get_ports(router).size();
+  if (count > transmitters_.capacity()) {
+    transmitters_.reserve(2 * count);
+    details_.reserve(2 * count);
+  }
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
+    add_router(router, list_receivers);
+  for (std::size_t index = 0; index < terminals.size(); ++index) {
+    constexpr std::size_t kPrefetchDistance = 16;
+    const NodeId later_terminal =
+        terminals[std::min(index + kPrefetchDistance, terminals.size() - 1)];
+    const LinkIndex link = plan.terminal_links[later_terminal - plan.routes.router_count];
+    if (link != kNoLink) {
+      prefetch(&plan.links[link]);
+      prefetch(&view_bytes(plan.links[link]).back());
+    }
+    add_terminal(terminals[index], list_receivers);
+  }
+
+  if (!model_.has_packet_decisions) return;
+  const bool bypasses_idle_ports = model_.forwarder != model_.unconditional_forwarder;
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size())) {
+    for (Transmitter& port : std::span(get_first(router), plan.get_ports(router).size()))
+      set_bypass_limit(port, bypasses_idle_ports ? 0 : kNoBypass);
+  }
+}
+
+void TransmitterTable::set_bypass_limit(Transmitter& port, TimeNs limit_ns) {
+  port.bypass_kind = limit_ns < 0               ? BypassKind::kNone
+                     : limit_ns == 0            ? BypassKind::kIdleOnly
+                     : limit_ns < kInfiniteTime ? BypassKind::kOwnLimit
+                                                : BypassKind::kUnlimited;
+  if (port.bypass_kind != BypassKind::kOwnLimit) return;
+  const std::size_t index = static_cast<std::size_t>(port.bypass_kind) + port.link.queue_index;
+  if (index >= bypass_limits_ns_.size()) bypass_limits_ns_.resize(index + 1);
+  bypass_limits_ns_[index] = limit_ns;
+}
+
+bool TransmitterTable::needs_checks(NodeId sender, const Link& link, bool returns_packets) const {
+  const TimeNs length_ns = plan_->end_ns - plan_->start_ns;
+  const bool is_long = (!returns_packets && link.curve.is_fitted()) ||
+                       link.curve.is_certainly_above(bucket_ns_, length_ns) ||
+                       (link.curve.is_fitted() && link.midpoint_delay_ns > bucket_ns_ &&
+                        link.curve.get_min_delay_ns(0, length_ns) > bucket_ns_);
+  return !is_long || model_.failures.is_failed_after(sender, plan_->start_ns) ||
+         model_.failures.get_links().is_failed_during(link.node_a, link.node_b, plan_->start_ns,
+                                                      plan_->end_ns);
+}
+
+Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index,
+                                               bool returns_packets) {
+  const Link& link = plan_->links[link_index];
+  const bool is_from_node_b = sender == link.node_b;
+  const LinkClassIndex link_class = link.get_class(sender);
+  details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
+  const bool has_setup = link.previous_index == kNoLink && plan_->epoch > 0 &&
+                         model_.link_classes[link_class].setup_ns > 0;
+  return transmitters_.emplace_back(Transmitter{
+      .curve = link.curve,
+      .link = {.receiver = is_from_node_b ? link.node_a : link.node_b,
+               .link_class = link_class,
+               .flags = LinkEnd::kIsLocal | (has_setup ? LinkEnd::kHasSetup : 0) |
+                        (needs_checks(sender, link, returns_packets) ? LinkEnd::kNeedsChecks : 0),
+               .queue_index = static_cast<std::uint32_t>(transmitters_.size())}});
+}
+
+Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkIndex link_index,
+                                                         const ListLinkReceivers& list_receivers) {
+  if (plan_->links[link_index].is_secondary)
+    secondary_indices_[link_index][sender == plan_->links[link_index].node_a ? 0 : 1] =
+        transmitters_.size();
+  const Link& link = plan_->links[link_index];
+  const LinkReceivers receivers =
+      list_receivers(get_access_router(*plan_, sender),
+                     get_access_router(*plan_, link.node_a + link.node_b - sender));
+  Transmitter& transmitter = add_transmitter(sender, link_index, receivers.includes_sender);
+  receivers_.resize(transmitters_.size());
+  receivers_.back() = receivers;
+  if (!receivers.includes_sender || receivers.has_others())
+    transmitter.link.flags ^= LinkEnd::kIsLocal;
+  return transmitter;
+}
+
+Transmitter* TransmitterTable::find_cell_queue(NodeId satellite, CellId cell) {
+  const std::span downlinks = plan_->get_cell_downlinks(satellite);
+  const auto downlink = std::ranges::lower_bound(downlinks, cell, {}, &CellDownlink::cell);
+  if (downlink == downlinks.end() || downlink->cell != cell) return nullptr;
+  return &transmitters_[get_shared_downlink_index(satellite, downlink - downlinks.begin())];
+}
+
+void TransmitterTable::attach_downlink(LinkIndex link) {
+  const NodeId satellite = plan_->links[link].node_a;
+  LinkEnd& link_end = transmitters_.back().link;
+  link_end.queue_index = get_shared_downlink_index(satellite, 0);
+  if (!model_.scenario.beams) return;
+  const CellId cell = plan_->cell_downlinks[plan_->get_downlink_index(link)].cell;
+  link_end.queue_index = find_cell_queue(satellite, cell) - transmitters_.data();
+  link_end.flags |= LinkEnd::kHasCellRate;
+  const LinkParameters parameters = plan_->get_parameters(link, satellite);
+  cell_rates_.resize(transmitters_.size());
+  cell_rates_.back() = {parameters.rate_bps,
+                        get_serialization_ns(parameters.queue_bytes, parameters.rate_bps)};
+}
+
+void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_receivers) {
+  for (std::size_t count = count_shared_downlinks(router); count > 0; --count) {
+    details_.push_back({router});
+    transmitters_.emplace_back();
+  }
+  first_indices_[router] = transmitters_.size();
+  for (const Port& port : plan_->get_ports(router))
+    add_exporting_transmitter(router, port.link, list_receivers);
+  if (plan_->secondary_links.empty()) return;
+  for (const Link& link : std::ranges::equal_range(plan_->links, router, {}, &Link::node_a)) {
+    if (!link.is_secondary) continue;
+    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers);
+    attach_downlink(&link - plan_->links.data());
+  }
+}
+
+void TransmitterTable::add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers) {
+  const LinkIndex link = plan_->terminal_links[terminal - plan_->routes.router_count];
+  first_indices_[terminal] = transmitters_.size();
+  if (link == kNoLink) return;
+  const NodeId satellite = plan_->links[link].node_a;
+  add_transmitter(terminal, link);
+  add_transmitter(satellite, link);
+  attach_downlink(link);
+  const LinkIndex secondary_link = plan_->get_secondary_link(terminal - plan_->routes.router_count);
+  if (secondary_link != kNoLink)
+    add_exporting_transmitter(terminal, secondary_link, list_receivers);
+}
+
+Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) {
+  const auto [satellite, site] = std::minmax(sender, receiver);
+  if (site >= plan_->routes.router_count) {
+    if (get_access_router(*plan_, site) == satellite)
+      return site == receiver ? get_downlink(site) : get_first(site);
+    const LinkIndex link = plan_->get_secondary_link(site - plan_->routes.router_count);
+    if (link == kNoLink || plan_->links[link].node_a != satellite) return nullptr;
+    return &transmitters_[secondary_indices_.at(link)[sender == satellite ? 0 : 1]];
+  }
+  const std::span<const Port> ports = plan_->get_ports(sender);
+  const auto port = std::ranges::lower_bound(ports, receiver, {}, &Port::neighbor);
+  if (port == ports.end() || port->neighbor != receiver) return nullptr;
+  return get_first(sender) + (port - ports.begin());
+}
+
+TimeNs TransmitterTable::get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const {
+  if (transmitter.curve.is_fitted())
+    return transmitter.curve.get_delay_ns(send_ns - plan_->start_ns);
+  const LinkIndex link = details_[&transmitter - transmitters_.data()].counter_index / 2;
+  return plan_->get_delay_ns(model_.ephemeris, plan_->links[link], send_ns);
+}
+
+void TransmitterTable::clear_queues(NodeId node) {
+  const bool is_router = node < plan_->routes.router_count;
+  for (std::size_t index = first_indices_[node] - (is_router ? count_shared_downlinks(node) : 0);
+       index < details_.size() && details_[index].sender == node; ++index) {
+    transmitters_[index].busy_until_ns = 0;
+  }
+  if (is_router) return;
+  const LinkIndex link = plan_->get_secondary_link(node - plan_->routes.router_count);
+  if (link != kNoLink) find_transmitter(node, plan_->links[link].node_a)->busy_until_ns = 0;
+}
+
+void TransmitterTable::write_counters(std::span<LinkCounters> counters) const {
+  for (std::size_t index = 0; index < transmitters_.size(); ++index) {
+    const Transmitter& transmitter = transmitters_[index];
+    const Details& details = details_[index];
+    const bool is_used =
+        transmitter.bytes_sent > 0 || details.drops > 0 || transmitter.max_queue_ns > 0;
+    if (!is_used) continue;
+    counters[details.counter_index] = {transmitter.bytes_sent, details.drops,
+                                       transmitter.max_queue_ns};
+  }
+}
+
+void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
+  for (std::size_t index = 0; index < transmitters_.size(); ++index) {
+    const Transmitter& transmitter = transmitters_[index];
+    if (transmitter.busy_until_ns <= plan_->end_ns) continue;
+    const Details& details = details_[index];
+    writer.write_record(details.sender, SnapshotKind::kTransmitter, [&](Bytes& payload) {
+      const bool is_shared = details.counter_index == kNoCounter;
+      append_value(payload, is_shared ? kNoNode : NodeId{transmitter.link.receiver});
+      append_value(payload, transmitter.busy_until_ns);
+      if (!is_shared || !model_.scenario.beams) return;
+      const std::size_t cell_index = get_shared_downlink_index(details.sender, 0) - index;
+      append_value(payload, plan_->get_cell_downlinks(details.sender)[cell_index].cell);
+    });
+  }
+}
+
+void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
+  const auto receiver = payload.read_value<NodeId>();
+  const auto busy_until_ns = payload.read_value<TimeNs>();
+  Transmitter* transmitter = nullptr;
+  if (receiver != kNoNode) {
+    transmitter = find_transmitter(node, receiver);
+  } else if (model_.scenario.beams) {
+    transmitter = find_cell_queue(node, payload.read_value<CellId>());
+  } else {
+    transmitter = &transmitters_[get_shared_downlink_index(node, 0)];
+  }
+  if (transmitter != nullptr) transmitter->busy_until_ns = busy_until_ns;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/large_vector.h"
+#include "base/prefetch.h"
+#include "engine/core/event.h"
+#include "engine/core/outbox.h"
+#include "engine/core/snapshot.h"
+#include "engine/core/transmitter.h"
+#include "engine/partition/network_model.h"
+#include "model/plan/epoch_plan.h"
+#include "orbitwarp/distributed.h"
+
+namespace orbitwarp {
+
+inline constexpr ReceiverIndex kNoReceiver = std::numeric_limits<ReceiverIndex>::max();
+
+/// The partitions that need the packets on a link.
+struct LinkReceivers {
+  /// Either may be kNoReceiver. Only a replica uses the second one.
+  std::array<ReceiverIndex, 2> others = {kNoReceiver, kNoReceiver};
+  bool includes_sender = false;
+
+  bool has_others() const { return (others[0] & others[1]) != kNoReceiver; }
+};
+/// Takes the routers at both ends of a link.
+using ListLinkReceivers = std::function<LinkReceivers(NodeId sender, NodeId receiver)>;
+
+/// The transmitters of one worker's nodes during one epoch.
+///
+/// A router has one per port, preceded by the queue of its shared downlink, or by those of its
+/// cells in descending order. A terminal has its uplink, followed by the downlink from its
+/// satellite, which runs in the same worker. The ends of a secondary link may run in different
+/// workers, so each direction follows those of its sender.
+class TransmitterTable {
+ public:
+  explicit TransmitterTable(const NetworkModel& model);
+
+  /// Builds idle transmitters for `nodes`. `bucket_ns` is that of their
+  /// CalendarQueue. The arguments must outlive the epoch.
+  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
+                   const ListLinkReceivers& list_receivers, TimeNs bucket_ns);
+
+  /// The first transmitter of `node`, which must run in this worker.
+  Transmitter* get_first(NodeId node) { return transmitters_.data() + first_indices_[node]; }
+
+  /// The transmitter from the primary satellite of `terminal`.
+  Transmitter* get_downlink(NodeId terminal) {
+    return get_first(terminal) + Transmitter::kDownlinkOffset;
+  }
+
+  /// The array that Transmitter::queue_index and get_first_indices refer to.
+  Transmitter* get_array() { return transmitters_.data(); }
+  /// By node.
+  const std::uint32_t* get_first_indices() const { return first_indices_.data(); }
+
+  /// A packet whose planned hop would wait longer needs a decision of the routing scheme.
+  TimeNs get_bypass_limit_ns(const Transmitter& planned) const {
+    const auto kind = static_cast<std::uint32_t>(planned.bypass_kind);
+    return bypass_limits_ns_[kind + (kind + 1) / 4 * planned.link.queue_index];
+  }
+  /// `port` is that of a router.
+  void set_bypass_limit(Transmitter& port, TimeNs limit_ns);
+
+  bool needs_decision(const Transmitter& planned, TimeNs now_ns) const {
+    return planned.get_wait_ns(now_ns) > get_bypass_limit_ns(planned);
+  }
+
+  /// Null if there is no such link.
+  Transmitter* find_transmitter(NodeId sender, NodeId receiver);
+
+  /// The result of ListLinkReceivers for a transmitter between routers or of a secondary link.
+  const LinkReceivers& get_receivers(const Transmitter& transmitter) const {
+    return receivers_[&transmitter - transmitters_.data()];
+  }
+
+  Transmitter& get_queue(const Transmitter& transmitter) {
+    return transmitters_[transmitter.link.queue_index];
+  }
+
+  struct CellRate {
+    std::int64_t rate_bps = 0;
+    /// The serialization time of a full queue.
+    TimeNs max_wait_ns = 0;
+  };
+  /// `transmitter` has LinkEnd::kHasCellRate.
+  const CellRate& get_cell_rate(const Transmitter& transmitter) const {
+    return cell_rates_[&transmitter - transmitters_.data()];
+  }
+  bool has_cell_rates() const { return !cell_rates_.empty(); }
+
+  void count_drop(const Transmitter& transmitter) {
+    ++details_[&transmitter - transmitters_.data()].drops;
+  }
+
+  TimeNs get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const;
+
+  /// Makes all transmitters of `node` idle.
+  void clear_queues(NodeId node);
+
+  /// Stores the counters of this worker's link directions.
+  void write_counters(std::span<LinkCounters> counters) const;
+
+  /// Saves the transmitters that are busy beyond the end of the epoch.
+  void save_snapshots(SnapshotWriter& writer) const;
+  void restore_snapshot(NodeId node, ByteReader& payload);
+
+ private:
+  static constexpr std::uint32_t kNoCounter = std::numeric_limits<std::uint32_t>::max();
+
+  /// The fields of a transmitter that a successful hop does not need.
+  struct Details {
+    NodeId sender = 0;
+    /// kNoCounter for the queue of a shared downlink.
+    std::uint32_t counter_index = kNoCounter;
+    std::uint64_t drops = 0;
+  };
+
+  // `returns_packets` is false if no arrival over the link is scheduled in this worker.
+  bool needs_checks(NodeId sender, const Link& link, bool returns_packets) const;
+  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, bool returns_packets = true);
+  /// Adds one whose packets other partitions may need.
+  Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
+                                         const ListLinkReceivers& list_receivers);
+  void add_router(NodeId router, const ListLinkReceivers& list_receivers);
+  void add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers);
+  /// Gives the last transmitter, which sends over `link` to a terminal, its queue and its rate.
+  void attach_downlink(LinkIndex link);
+  /// `cell_index` refers to LinkPlan::get_cell_downlinks, and is 0 without `[beams]`.
+  std::uint32_t get_shared_downlink_index(NodeId router, std::size_t cell_index) const {
+    return first_indices_[router] - 1 - cell_index;
+  }
+  std::size_t count_shared_downlinks(NodeId router) const {
+    return std::max<std::size_t>(1, plan_->get_cell_downlinks(router).size());
+  }
+  /// Null if `satellite` does not serve `cell` in this epoch.
+  Transmitter* find_cell_queue(NodeId satellite, CellId cell);
+
+  const NetworkModel& model_;
+  const EpochPlan* plan_ = nullptr;
+  TimeNs bucket_ns_ = 0;
+  Arena index_arena_;
+  /// By node, initially 0. Only the entries of this worker's nodes are written, so most pages stay
+  /// untouched.
+  std::span<std::uint32_t> first_indices_;
+  LargeVector<Transmitter> transmitters_;
+  std::vector<Details> details_;
+  /// By BypassKind, which spares most hops a cache miss, and from kOwnLimit on by transmitter.
+  LargeVector<TimeNs> bypass_limits_ns_ = {kInfiniteTime, 0, kNoBypass};
+  /// By the index of a transmitter with LinkEnd::kHasCellRate.
+  std::vector<CellRate> cell_rates_;
+  /// By the index of an exporting transmitter.
+  std::vector<LinkReceivers> receivers_;
+  /// By secondary link: the indices of its local transmitters from node_a and from node_b.
+  std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,55 @@
+#include "engine/partition/arrival_validation.h"
+
+#include "base/errors.h"
+#include "model/plan/routes/route_target.h"
+
+namespace orbitwarp {
+namespace {
+
+void check_index(std::string_view name, std::size_t index, std::size_t count) {
+  if (index >= count)
+    throw Error("a packet from another machine has {} {}; expected one below {}", name, index,
+                count);
+}
+
+void validate_source_route(const EpochPlan& plan, const Event& packet) {
+  NodeId node = packet.node;
+  for (std::uint32_t hop = packet.hop_count;; ++hop) {
+    const std::uint32_t code = packet.get_route_code(hop);
+    if (code == kEndCode) return;
+    check_index("relaying node", node, plan.routes.router_count);
+    if (code == kDownlinkCode && node != packet.get_destination() &&
+        node == get_access_router(plan, packet.get_destination())) {
+      node = packet.get_destination();
+    } else {
+      check_index("port", code, std::min<std::size_t>(plan.get_ports(node).size(), kDownlinkCode));
+      node = plan.get_ports(node)[code].neighbor;
+    }
+  }
+}
+
+void validate_control_arrival(const Scenario& scenario, const Event& packet) {
+  check_index("receiving router", packet.node, scenario.get_router_count());
+  check_index("sending router", packet.get_control_sender(), scenario.get_router_count());
+  if (packet.route_word_count > 0 || !packet.is_at_destination())
+    throw Error("a control packet from another machine has a source route, or is no arrival");
+}
+
+}  // namespace
+
+void validate_arrival(const Scenario& scenario, const EpochPlan& plan, const Event& packet) {
+  if (packet.kind == EventKind::kFragment) return;
+  if (packet.kind == EventKind::kControlPacket) return validate_control_arrival(scenario, packet);
+  check_index("node", packet.node, scenario.get_node_count());
+  check_index("flow", packet.get_flow(), scenario.flows.size());
+  check_index("size", packet.size_bytes, kMaxPacketBytes + 1);
+  const Flow& flow = scenario.flows[packet.get_flow()];
+  if (packet.kind != get_packet_kind(scenario.traffic[flow.table].protocol) ||
+      packet.get_destination() != get_packet_destination(flow, packet.get_packet())) {
+    throw Error("an event from another machine lacks the protocol or the destination of flow {}",
+                packet.get_flow());
+  }
+  validate_source_route(plan, packet);
+}
+
+}  // namespace orbitwarp

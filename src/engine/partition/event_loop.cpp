@@ -1,0 +1,116 @@
+#include "engine/partition/event_loop.h"
+
+namespace orbitwarp {
+
+void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
+  router_.begin_epoch();
+  setup_end_ns_ = state_.start_ns +
+                  std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
+  if (model_.failures.has_failure_during(state_.start_ns, state_.end_ns)) schedule_failures(nodes);
+}
+
+void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    for (const Downtime* failure : model_.failures.get_failures(node)) {
+      if (failure->start_ns < state_.start_ns || failure->start_ns >= state_.end_ns) continue;
+      state_.queue.schedule(
+          Event{.time_ns = failure->start_ns, .node = node, .kind = EventKind::kNodeFailure});
+    }
+  }
+}
+
+void EventLoop::execute_until(TimeNs bound_ns) {
+  CalendarQueue& queue = state_.queue;
+  for (execute_bucket(bound_ns); queue.get_bucket_end_ns() < bound_ns; execute_bucket(bound_ns)) {
+    if (packet_ends_.is_filled_to(1)) packet_ends_.record_packets(queue.get_clock_ns());
+    state_.sources.schedule_packets(
+        queue.select_next_bucket(std::min(bound_ns - 1, state_.sources.get_next_time_ns())));
+    router_.open_bucket();
+    queues_.begin_bucket(
+        router_.get_transmitters(),
+        LinkEnd::kNeedsChecks | (queue.get_clock_ns() < setup_end_ns_ ? LinkEnd::kHasSetup : 0));
+  }
+  queue.advance_clock(std::max(bound_ns, queue.get_clock_ns()));
+}
+
+void EventLoop::execute_bucket(TimeNs bound_ns) {
+  CalendarQueue& queue = state_.queue;
+  SortedEvents& sorted = queue.get_sorted_events();
+  Transmitter* const* const transmitters = router_.get_transmitters();
+  bound_ns = std::min(bound_ns, queue.get_bucket_end_ns());
+  for (;;) {
+    // No other event can precede a sorted one before this time.
+    const TimeNs limit_ns =
+        std::min({bound_ns, queue.get_late_time_ns(), propagator_.get_earliest_arrival_ns()});
+    const TimeNs sorted_ns = sorted.is_empty() ? kInfiniteTime : sorted.get_next_event().time_ns;
+    if (sorted_ns < limit_ns) {
+      if (!queues_.enqueue_sorted_packets(limit_ns)) continue;
+    } else if (limit_ns == bound_ns) {
+      return propagator_.propagate_packets();
+    } else if (limit_ns == propagator_.get_earliest_arrival_ns()) {
+      propagator_.propagate_copies();
+      continue;
+    } else if (sorted_ns > limit_ns || queue.is_late_event_next()) {
+      Event& event = queue.take_late_event();
+      execute_event(event, router_.find_transmitter(event));
+      continue;
+    }
+    const std::size_t position = sorted.position++;
+    if (model_.has_packet_decisions) router_.prefetch_decisions();
+    execute_event(*sorted.events[position], *transmitters[position]);
+  }
+}
+
+inline void EventLoop::execute_event(Event& event, Transmitter& planned) {
+  state_.queue.advance_clock(event.time_ns);
+  if (router_.is_planned(planned)) return forward_packet(event, planned);
+  dispatch_event(event);
+}
+
+void EventLoop::dispatch_event(Event& event) {
+  if (event.is_flow_packet()) return process_packet(event);
+  if (event.kind == EventKind::kTcpTimer)
+    return route_responses(state_.endpoints.expire_timer(event));
+  if (event.kind == EventKind::kNodeFailure) return state_.transmitters.clear_queues(event.node);
+  if (agents_ == nullptr)
+    throw Error("node {} has a control packet but no agent", NodeId{event.node});
+  agents_->execute_event(event);
+}
+
+void EventLoop::forward_packet(Event& packet, Transmitter& planned) {
+  if (planned.has_flag(LinkEnd::kNeedsChecks) &&
+      model_.failures.is_failed(packet.node, packet.time_ns)) {
+    return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
+  }
+  if (!state_.transmitters.needs_decision(planned, packet.time_ns))
+    return queues_.offer_packet(packet, planned);
+  const NodeId target = state_.next_hops.get_target(packet);
+  Transmitter* const chosen = agents_ != nullptr
+                                  ? agents_->choose_transmitter(packet, &planned, target)
+                                  : state_.next_hops.call_forwarder(packet, target);
+  if (chosen == nullptr) return packet_ends_.end_packet(packet, Outcome::kNoRoute);
+  if (packet.route_word_count > 0 && chosen != &planned) packet.route_word_count = 0;
+  queues_.offer_packet(packet, *chosen);
+}
+
+void EventLoop::process_packet(Event& packet) {
+  if (model_.failures.is_failed(packet.node, packet.time_ns))
+    return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
+  if (packet.is_at_destination()) {
+    route_responses(state_.endpoints.deliver_packet(packet));
+    return packet_ends_.end_packet(packet, Outcome::kDelivered);
+  }
+  if (packet.hop_count == kMaxHopCount)
+    return packet_ends_.end_packet(packet, Outcome::kTtlExpired);
+  NextHop next_hop = state_.next_hops.select_next_hop(packet);
+  if (next_hop.agent_target != kNoNode)
+    next_hop = {agents_->choose_transmitter(packet, next_hop.transmitter, next_hop.agent_target)};
+  if (next_hop.transmitter == nullptr) return packet_ends_.end_packet(packet, next_hop.drop_reason);
+  queues_.offer_packet(packet, *next_hop.transmitter);
+}
+
+void EventLoop::route_responses(std::span<Event> responses) {
+  for (Event& response : responses) execute_event(response, router_.find_transmitter(response));
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "engine/forwarding/bucket_router.h"
+#include "engine/link/packet_queues.h"
+
+namespace orbitwarp {
+
+/// Executes the events of a partition in order, bucket by bucket.
+class EventLoop {
+ public:
+  /// `agents` is null unless the routing scheme is distributed.
+  EventLoop(PartitionState& state, PacketQueues& queues, LinkPropagator& propagator,
+            PacketEndBuffer& packet_ends, RouterAgents* agents)
+      : router_(state, agents),
+        model_(state.model),
+        state_(state),
+        queues_(queues),
+        propagator_(propagator),
+        packet_ends_(packet_ends),
+        agents_(agents) {}
+
+  /// Follows begin_epoch of the members of PartitionState.
+  void begin_epoch(std::span<const NodeId> nodes);
+  void execute_until(TimeNs bound_ns);
+
+ private:
+  void schedule_failures(std::span<const NodeId> nodes);
+  /// Executes the events of the open bucket that precede `bound_ns`.
+  void execute_bucket(TimeNs bound_ns);
+  /// `planned` is a result of BucketRouter.
+  void execute_event(Event& event, Transmitter& planned);
+  void dispatch_event(Event& event);
+  /// The rules of "At a node" in docs/packet-rules.md, for a packet with and without a planned hop.
+  void forward_packet(Event& packet, Transmitter& planned);
+  void process_packet(Event& packet);
+  void route_responses(std::span<Event> responses);
+
+  BucketRouter router_;
+  const NetworkModel& model_;
+  PartitionState& state_;
+  PacketQueues& queues_;
+  LinkPropagator& propagator_;
+  PacketEndBuffer& packet_ends_;
+  RouterAgents* agents_;
+  /// From this time on, no link is in set-up.
+  TimeNs setup_end_ns_ = 0;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,60 @@
+#include "engine/partition/network_model.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Groups by node the endpoints for which `is_selected(protocol, direction)`.
+template <typename Predicate>
+GroupedValues<EndpointInfo> group_endpoints(const Scenario& scenario, Predicate is_selected) {
+  return group_values<EndpointInfo>(scenario.get_node_count(), [&](auto emit) {
+    for (FlowId id = 0; id < scenario.flows.size(); ++id) {
+      const Flow& flow = scenario.flows[id];
+      const Protocol protocol = scenario.traffic[flow.table].protocol;
+      const std::array ends = {flow.source, flow.destination};
+      for (const std::uint8_t direction : {0, 1}) {
+        if (!is_selected(protocol, direction)) continue;
+        emit(ends[direction], EndpointInfo{id, ends[1 - direction], flow.table, flow.packet_bytes,
+                                           direction, protocol});
+      }
+    }
+  });
+}
+
+bool is_source(Protocol protocol, unsigned direction) {
+  return protocol != Protocol::kTcp && direction == 0;
+}
+
+bool is_receiver(Protocol protocol, unsigned direction) {
+  return protocol != Protocol::kUdp || direction == 1;
+}
+
+}  // namespace
+
+NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
+                           const Planner& planner, int model_version)
+    : scenario(scenario),
+      ephemeris(ephemeris),
+      model_version(model_version),
+      forwarder(planner.get_forwarder()),
+      unconditional_forwarder(
+          forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder),
+      distributed_scheme(planner.get_distributed_scheme()),
+      has_packet_decisions(distributed_scheme != nullptr ||
+                           (forwarder != nullptr && !forwarder->is_constant_per_flow())),
+      link_classes(make_link_classes(scenario)),
+      serialization_ns(make_serialization_table(scenario)),
+      failures(scenario),
+      counted_tables(scenario),
+      sources(group_endpoints(scenario, is_source)),
+      receivers(group_endpoints(scenario, is_receiver)),
+      receiver_ordinals(2 * scenario.flows.size()) {
+  for (const Flow& flow : scenario.flows) total_source_rate_pps += flow.rate_pps;
+  for (NodeId node = 0; node < scenario.get_node_count(); ++node) {
+    std::uint32_t ordinal = 0;
+    for (const EndpointInfo& endpoint : receivers[node]) {
+      receiver_ordinals[2 * endpoint.flow + endpoint.direction] = ordinal++;
+    }
+  }
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,149 @@
+#include "engine/partition/partition_simulator.h"
+
+#include <algorithm>
+
+#include "model/plan/routes/route_target.h"
+
+namespace orbitwarp {
+
+void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
+  epoch_ = epoch;
+  state_.start_ns = epoch.plan->start_ns;
+  state_.end_ns = epoch.plan->end_ns;
+  state_.load.begin_epoch(epoch.nodes, epoch.host_routers);
+  // A small owner imports most of its events, so long buckets cost it few late ones.
+  constexpr double kSmallOwnerEventsPerSecond = 50'000;
+  constexpr int kSmallOwnerBucketBits = 25;
+  const bool is_small_owner =
+      epoch.is_fed_by_replicas && epoch.predicted_events_per_second < kSmallOwnerEventsPerSecond;
+  state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second,
+                     is_small_owner ? kSmallOwnerBucketBits : CalendarQueue::kMaxBucketBits);
+  state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, epoch.list_receivers,
+                                  state_.queue.get_bucket_ns());
+  state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
+  state_.sources.begin_epoch(*epoch.plan, epoch.nodes);
+  state_.endpoints.begin_epoch(*epoch.plan);
+  propagator_.begin_epoch();
+  event_loop_.begin_epoch(epoch.nodes);
+  if (agents_ != nullptr) agents_->begin_epoch(*epoch.plan, epoch.nodes);
+}
+
+bool PartitionSimulator::run_idle_task() {
+  const TimeNs clock_ns = state_.queue.get_clock_ns();
+  // At the start, snapshots may still be missing.
+  return clock_ns > state_.start_ns && state_.sources.schedule_ahead(clock_ns);
+}
+
+void PartitionSimulator::flush_large_output() {
+  if (packet_ends_.is_filled_to(EpochRecorder::kLargeShare))
+    packet_ends_.record_packets(state_.queue.get_clock_ns());
+  state_.recorder.flush_large_buffers();
+}
+
+TimeNs PartitionSimulator::take_earliest_time_ns() {
+  if (has_suspended_agents()) return state_.start_ns;
+  // The sources know only the slice of their next packet.
+  TimeNs next_ns = state_.queue.get_next_time_ns();
+  if (const TimeNs slice_ns = state_.sources.get_next_time_ns(); slice_ns < next_ns) {
+    state_.sources.schedule_packets(slice_ns + 1);
+    next_ns = state_.queue.get_next_time_ns();
+  }
+  return std::min(next_ns, propagator_.take_earliest_export_ns());
+}
+
+void PartitionSimulator::start_nodes() {
+  for (const NodeId node : epoch_.nodes) {
+    state_.sources.start_site(node);
+    state_.endpoints.start_site(node);
+  }
+}
+
+void PartitionSimulator::restore_snapshots(ByteView records) {
+  for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
+    if (record.kind == SnapshotKind::kPacket ||
+        (record.kind == SnapshotKind::kControlPacket && agents_ != nullptr)) {
+      restore_packet(record);
+    } else if (record.kind != SnapshotKind::kPart) {
+      restore_node_state(record.node, record.kind, ByteReader(record.get_payload()));
+    } else if (const std::optional<Bytes> payload = snapshot_parts_.add_part(record)) {
+      restore_node_state(record.node, record.get_content_kind(), ByteReader(*payload));
+    }
+  });
+  propagator_.propagate_packets();
+}
+
+void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, ByteReader payload) {
+  switch (kind) {
+    case SnapshotKind::kPacketSources:
+      return state_.sources.restore_snapshot(node, payload);
+    case SnapshotKind::kFlowEndpoints:
+      return state_.endpoints.restore_snapshot(node, payload);
+    case SnapshotKind::kTransmitter:
+      return state_.transmitters.restore_snapshot(node, payload);
+    case SnapshotKind::kForwardingState:
+      return state_.next_hops.restore_snapshot(node, payload);
+    case SnapshotKind::kRouterAgent:
+      if (agents_ != nullptr) return agents_->restore_snapshot(node, payload);
+      break;
+    default:
+      break;
+  }
+  throw Error("the snapshot of node {} has a record of unknown kind {}", node,
+              static_cast<int>(kind));
+}
+
+void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
+  auto [packet, transmission, drop_reason] = decode_packet_record(state_, record);
+  if (drop_reason) {
+    scheduler_.schedule_drop(packet, packet.time_ns, *drop_reason);
+  } else if (transmission.phase == PacketPhase::kScheduled) {
+    scheduler_.schedule_packet(packet);
+  } else if (transmission.phase == PacketPhase::kPropagating) {
+    propagator_.resume_propagation(packet, transmission);
+  } else {
+    resume_queued_packet(packet, transmission);
+  }
+}
+
+void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transmission) {
+  const NodeId receiver = transmission.peer;
+  Transmitter* transmitter = state_.transmitters.find_transmitter(packet.node, receiver);
+  if (transmission.phase == PacketPhase::kQueued && transmitter != nullptr) {
+    packet.time_ns = transmission.enqueue_ns;
+    return propagator_.send_packet(packet, *transmitter, transmission.send_ns);
+  }
+  if (!packet.is_flow_packet()) return state_.attachments.release(packet);
+  transmission.phase = PacketPhase::kQueuedOnRemovedLink;
+  if (transmission.send_ns >= state_.end_ns) return scheduler_.defer_packet(packet, transmission);
+
+  const Scenario& scenario = state_.model.scenario;
+  packet.is_forwarded = scenario.handover.forward && receiver >= scenario.get_router_count() &&
+                        get_access_router(*epoch_.plan, receiver) != kNoNode;
+  packet.time_ns = transmission.send_ns;
+  if (packet.is_forwarded) return scheduler_.schedule_packet(packet);
+  packet_ends_.end_packet(packet, Outcome::kLinkDown);
+}
+
+std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
+  packet_ends_.record_packets(state_.end_ns);
+  return state_.endpoints.detach_histories();
+}
+
+std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
+                                                 const KeepsSite& keeps_site) {
+  packet_ends_.record_packets(state_.end_ns);
+  state_.transmitters.save_snapshots(writer);
+  state_.next_hops.save_snapshots(epoch_.nodes, writer);
+  state_.sources.save_snapshots(writer, keeps_site);
+  state_.endpoints.save_snapshots(writer, keeps_site);
+  if (agents_ != nullptr) agents_->save_snapshots(writer);
+  return scheduler_.save_snapshots(writer);
+}
+
+void PartitionSimulator::record_totals(std::span<LinkCounters> counters) const {
+  state_.transmitters.write_counters(counters);
+  state_.sources.record_created_packets();
+  state_.endpoints.record_activity();
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <span>
+
+#include "engine/partition/event_loop.h"
+
+namespace orbitwarp {
+
+/// One partition's share of one epoch. All that it refers to must outlive the epoch.
+struct PartitionEpoch {
+  const EpochPlan* plan = nullptr;
+  /// Null unless route updates take time.
+  const EpochPlan* previous_plan = nullptr;
+  /// Sorted.
+  std::span<const NodeId> nodes;
+  /// By node: the router that it is placed with.
+  std::span<const NodeId> host_routers;
+  ListLinkReceivers list_receivers;
+  double predicted_events_per_second = 0;
+  bool is_fed_by_replicas = false;
+};
+
+/// Simulates the nodes of one partition by the rules of docs/packet-rules.md.
+///
+/// An epoch is: begin_epoch; start_nodes or restore_snapshots; any sequence of receive_events and
+/// execute_until, up to the end of the epoch; record_totals; and save_snapshots.
+class PartitionSimulator {
+ public:
+  /// Events for other partitions go to `outbox`.
+  PartitionSimulator(const NetworkModel& model, const PartitionOptions& options, Outbox& outbox,
+                     EpochRecorder& recorder)
+      : state_(model, options, recorder), propagator_(state_, scheduler_, packet_ends_, outbox) {}
+
+  void begin_epoch(const PartitionEpoch& epoch);
+  /// Starts from an empty network. At time 0, that is the true state.
+  void start_nodes();
+  void restore_snapshots(ByteView records);
+
+  /// Throws Error if an event is in the past.
+  void receive_events(std::span<const Event> events) { propagator_.import_packets(events); }
+  void execute_until(TimeNs bound_ns) {
+    if (has_suspended_agents()) agents_->resume_agents();
+    event_loop_.execute_until(bound_ns);
+  }
+  /// Does a few microseconds of the work that later calls of execute_until would do, and returns
+  /// false if there is none.
+  bool run_idle_task();
+  /// Uses a long wait. See ChunkedLists.
+  bool prefault_memory() {
+    return packet_ends_.prefault_memory() || state_.queue.prefault_memory();
+  }
+  /// True if execution will soon pause to write output.
+  bool is_output_nearly_full() const {
+    return packet_ends_.is_filled_to(0.9) || state_.recorder.is_nearly_full();
+  }
+  /// Writes now the output that would otherwise cause such a pause before long.
+  void flush_large_output();
+  /// See LogicalProcess.
+  TimeNs get_batch_interval_ns() const { return state_.queue.get_bucket_ns(); }
+  TimeNs take_earliest_time_ns();
+
+  /// Precedes save_snapshots at the end of a time range's segment. See FlowEndpoints.
+  std::vector<std::uint64_t> detach_histories();
+  /// Returns the number of packets in the snapshots. The flows of kept sites get no records.
+  std::uint64_t save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
+  /// Writes the link counters, and records the activity of the flows.
+  void record_totals(std::span<LinkCounters> counters) const;
+
+  const LoadSampler& get_load() const { return state_.load; }
+  /// See LinkPropagator.
+  std::uint64_t get_packet_event_count() const { return propagator_.get_packet_event_count(); }
+  std::uint64_t take_transfer_balance() { return propagator_.take_transfer_balance(); }
+
+ private:
+  bool has_suspended_agents() const { return agents_ != nullptr && agents_->is_suspended(); }
+  void restore_node_state(NodeId node, SnapshotKind kind, ByteReader payload);
+  void restore_packet(const SnapshotRecord& record);
+  void resume_queued_packet(Event& packet, Transmission transmission);
+
+  PartitionEpoch epoch_;
+  PartitionState state_;
+  SnapshotAssembler snapshot_parts_;
+  PacketEndBuffer packet_ends_{state_};
+  PacketScheduler scheduler_{state_, packet_ends_};
+  LinkPropagator propagator_;
+  PacketQueues queues_{state_, scheduler_, propagator_};
+  /// Null unless the routing scheme is distributed.
+  std::unique_ptr<RouterAgents> agents_ = state_.model.distributed_scheme == nullptr
+                                              ? nullptr
+                                              : std::make_unique<RouterAgents>(state_, queues_);
+  EventLoop event_loop_{state_, queues_, propagator_, packet_ends_, agents_.get()};
+};
+
+}  // namespace orbitwarp

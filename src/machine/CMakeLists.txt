@@ -1,1 +1,0 @@
-orbitwarp_add_module(machine orbitwarp_policy orbitwarp_worker)

@@ -1,2 +1,0 @@
-orbitwarp_add_module(metadata orbitwarp_storage orbitwarp_transport nlohmann_json::nlohmann_json
-                     PkgConfig::httplib spdlog::spdlog)

@@ -1,0 +1,278 @@
+#include "model/estimate/estimate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "model/scenario/counted_tables.h"
+#include "model/scenario/end_buffer_limit.h"
+#include "model/scenario/limits.h"
+#include "model/scenario/revision_limits.h"
+#include "orbitwarp/math.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Saturates, so that sums of a few estimates cannot overflow.
+std::uint64_t convert_to_bytes(double size_bytes) { return std::min(size_bytes, 1e18); }
+
+/// The rows that a sample of one in `sample` keeps.
+double count_sampled(double row_count, std::uint64_t sample) {
+  return sample == 0 ? 0 : row_count / sample;
+}
+
+/// The packet and hop rows that `output.trace_flows` adds to the samples.
+double count_traced_rows(const Scenario& scenario, const RouteProfile& routes,
+                         double mean_hop_count) {
+  const OutputSettings& output = scenario.output;
+  double packet_count = 0;
+  for (const FlowId flow : output.trace_flows) {
+    packet_count += routes.packet_counts[flow];
+  }
+  return packet_count * (1 - count_sampled(1, output.packet_sample) +
+                         mean_hop_count * (1 - count_sampled(1, output.hop_sample)));
+}
+
+double count_series_rows(const Scenario& scenario, const RouteProfile& routes) {
+  const double interval_count = 1.0 * scenario.duration_ns / scenario.output.series_interval_ns;
+  double row_count = 0;
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    if (scenario.has_series(flow))
+      row_count += std::min(interval_count, routes.packet_counts[flow]);
+  }
+  return row_count;
+}
+
+double count_protocol_packets(const Scenario& scenario, const RouteProfile& routes,
+                              Protocol protocol) {
+  double packet_count = 0;
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    if (scenario.traffic[scenario.flows[flow].table].protocol == protocol)
+      packet_count += routes.packet_counts[flow];
+  }
+  return packet_count;
+}
+
+/// One copy of the histograms of delays, round-trip times and transfer times.
+double estimate_histogram_bytes(const TrafficTable& table) {
+  const bool has_transfer_times = table.protocol == Protocol::kTcp && table.tcp.transfer_bytes;
+  return 50e3 * (count_directions(table.protocol) + (has_transfer_times ? 1 : 0));
+}
+
+/// The links that each counted table uses, summed over at most `max_epoch_count` of its epochs.
+double count_table_link_rows(const Scenario& scenario, const RouteProfile& routes,
+                             double max_epoch_count) {
+  const double hop_count = routes.packet_events / std::accumulate(routes.packet_counts.begin(),
+                                                                  routes.packet_counts.end(), 1.0);
+  const double port_count = 4.0 * scenario.get_satellite_count() +
+                            2.0 * scenario.gateways.sites.size() * scenario.gateways.antennas +
+                            2.0 * scenario.terrestrial_links.size();
+  double row_count = 0;
+  for (const TrafficTable& table : scenario.traffic) {
+    if (!is_counted_table(scenario, table)) continue;
+    double path_count = 0;
+    double epoch_count = 0;
+    for (FlowId id = table.first_flow; id < table.first_flow + table.flow_count; ++id) {
+      const Flow& flow = scenario.flows[id];
+      const double active_ns = std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns;
+      const double flow_epoch_count = std::max(1.0, active_ns / scenario.epoch_ns);
+      epoch_count = std::max(epoch_count, flow_epoch_count);
+      path_count += std::min<double>(routes.packet_counts[id] / flow_epoch_count,
+                                     count_directions(table.protocol));
+    }
+    const double terminal_count = std::min<double>(path_count, scenario.terminals.sites.size());
+    row_count += std::min(epoch_count, max_epoch_count) *
+                 std::min(hop_count * path_count, port_count + 2 * terminal_count);
+  }
+  return row_count;
+}
+
+/// The rows of a TCP flow compress well until congestion disturbs its bursts.
+double estimate_row_bytes(const Scenario& scenario, const Flow& flow, double packet_count) {
+  if (scenario.traffic[flow.table].protocol != Protocol::kTcp) return 6.3;
+  return 7.2 -
+         3 * std::min(1.0, packet_count / std::max(estimate_packet_count(scenario, flow), 1.0));
+}
+
+double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
+                           double packet_count) {
+  const double packet_events = routes.packet_events;
+  // A packet has a row only once it has ended.
+  const double ended_share =
+      1 - std::min(0.9, routes.queued_packet_count / std::max(packet_count, 1.0));
+  double bytes = 16.0 * scenario.get_node_count() + 2500.0 * scenario.traffic.size() +
+                 2.5 * count_sampled(packet_events, scenario.output.hop_sample);
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    const double count = routes.packet_counts[flow];
+    bytes += 115 + estimate_row_bytes(scenario, scenario.flows[flow], count) *
+                       count_sampled(ended_share * count, scenario.output.packet_sample);
+  }
+  bytes += 3 * count_table_link_rows(scenario, routes, scenario.get_epoch_count());
+  const double stable_link_count =
+      2.0 * scenario.get_satellite_count() + scenario.terrestrial_links.size();
+  const double ground_link_count = scenario.terminals.sites.size() * scenario.terminals.antennas +
+                                   scenario.gateways.sites.size() * scenario.gateways.antennas;
+  const double used_link_count = std::min(stable_link_count + ground_link_count,
+                                          packet_events / scenario.get_epoch_count() / 4);
+  return bytes + scenario.get_epoch_count() *
+                     (700 + 0.7 * stable_link_count + 3 * ground_link_count + 5 * used_link_count);
+}
+
+double estimate_agent_bytes(const Scenario& scenario, const RouteProfile& routes) {
+  const double usual_port_count = 4.0 * scenario.get_router_count();
+  const double port_count = std::max<double>(routes.port_count, usual_port_count);
+  const double state_bytes = routes.agent_state_bytes * port_count / usual_port_count;
+  // The agents themselves, their snapshots in inboxes and checkpoints, and the messages that a
+  // flood has in flight on the additional ports.
+  return state_bytes * (6.0 * scenario.get_router_count() + 2.3 * (port_count - usual_port_count));
+}
+
+double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& routes) {
+  double tcp_flow_count = 0;
+  for (const TrafficTable& table : scenario.traffic) {
+    if (table.protocol == Protocol::kTcp) tcp_flow_count += table.flow_count;
+  }
+  // The agents have similar states, which compress well.
+  return 24 * (routes.queued_packet_count + routes.propagating_packet_count) + 90 * tcp_flow_count +
+         0.01 * estimate_agent_bytes(scenario, routes);
+}
+
+double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
+                                     const RunEstimate& run) {
+  // With `[beams]`, a terminal may have a cell's queue and its rate to itself.
+  const double terminal_bytes = scenario.beams ? 1050 : 850;
+  const double node_bytes =
+      3000.0 * scenario.get_router_count() + terminal_bytes * scenario.terminals.sites.size();
+  // Two epochs are in memory, with a port per router and target. A forwarder adds a distance.
+  const double entry_count = 1.0 * scenario.get_router_count() * routes.target_count;
+  const double cache_bytes = 200 * std::min({entry_count, 1.0 * routes.path_hop_count, 5e6});
+  // Short epochs add a table that is planned ahead, and the logs of the searches.
+  const double epoch_count = scenario.epoch_ns <= kMaxShortEpochNs ? 3.25 : 2;
+  const std::size_t revision_count = bound_revision_count(scenario);
+  const std::size_t table_limit = get_revision_table_limit(scenario);
+  const double table_count = epoch_count * (1 + std::min(revision_count, table_limit));
+  // The revisions without a table of their own share one with distances.
+  const double search_bytes = revision_count > table_limit ? 5 * epoch_count * entry_count : 0;
+  const double route_bytes = routes.has_distances ? 5 * table_count * entry_count + cache_bytes
+                                                  : table_count * entry_count;
+  double flow_bytes = 0;
+  double statistics_bytes = 600.0 * scenario.get_epoch_count();
+  for (const TrafficTable& table : scenario.traffic) {
+    flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
+    statistics_bytes += estimate_histogram_bytes(table);
+  }
+  // The first term includes the packets in propagation if hops take a few milliseconds.
+  const double event_bytes =
+      std::max(4 * run.packet_events * kSecond / scenario.duration_ns,
+               (scenario.get_epoch_count() > 1 ? 450 : 160) * routes.propagating_packet_count);
+  // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
+  const double queue_bytes =
+      (scenario.get_epoch_count() > 1 ? 340 : 80) * routes.queued_packet_count;
+  // The end of a packet is buffered even if it gets no row.
+  const double unsampled_count =
+      run.packets - count_sampled(run.packets, scenario.output.packet_sample);
+  const double end_bytes = 48 * std::min<double>(unsampled_count / scenario.get_epoch_count(),
+                                                 get_max_buffered_end_count(scenario));
+  statistics_bytes += 64 * count_table_link_rows(scenario, routes, 1);
+  const double agent_bytes = estimate_agent_bytes(scenario, routes);
+  const double terrestrial_bytes =
+      (scenario.get_epoch_count() > 1 ? 1150.0 : 600.0) * scenario.terrestrial_links.size();
+  return 10e6 + node_bytes + terrestrial_bytes + agent_bytes + route_bytes + search_bytes +
+         flow_bytes + statistics_bytes + event_bytes + end_bytes + queue_bytes;
+}
+
+}  // namespace
+
+std::uint64_t RunEstimate::get_process_memory_bytes(std::uint32_t process_count) const {
+  // The probability that a given flow ends at another worker.
+  const double miss_probability = 1 - 1.0 / std::max(process_count, 1U);
+  double size_bytes = 4e6;
+  for (const TableMemory& table : tables)
+    size_bytes += table.size_bytes * (1 - math::pow(miss_probability, table.flow_count));
+  return convert_to_bytes(size_bytes);
+}
+
+std::uint64_t RunEstimate::get_memory_bytes(std::uint32_t process_count) const {
+  const std::uint64_t buffer_limit_bytes = std::min(process_count, 16U) * 195'000'000ULL;
+  return machine_memory_bytes + process_count * get_process_memory_bytes(process_count) +
+         std::min(row_memory_bytes, buffer_limit_bytes);
+}
+
+double estimate_packet_rate(const Scenario& scenario, const Flow& flow) {
+  const TrafficTable& table = scenario.traffic[flow.table];
+  if (table.protocol != Protocol::kTcp) return flow.rate_pps;
+  std::int64_t laser_bps = scenario.lasers.rate_bps;
+  for (const ShellLaserRate& shell : scenario.lasers.shell_rates) {
+    laser_bps = std::max(laser_bps, shell.rate_bps);
+  }
+  const double bottleneck_bps =
+      std::min({scenario.get_site_table(flow.source).uplink_bps,
+                scenario.get_site_table(flow.destination).downlink_bps, laser_bps});
+  return estimate_tcp_rate(scenario, flow, bottleneck_bps);
+}
+
+double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps) {
+  const TrafficTable& table = scenario.traffic[flow.table];
+  const double peak_pps = bottleneck_bps / (8.0 * flow.packet_bytes);
+  if (!table.tcp.transfer_bytes) return peak_pps;
+  const double segment_count =
+      std::ceil(1.0 * *table.tcp.transfer_bytes / (flow.packet_bytes - kMinPacketBytes)) + 1;
+  const TimeNs pause_ns = table.tcp.think_ns.value_or(scenario.duration_ns);
+  return segment_count / (pause_ns / 1e9 + segment_count / peak_pps);
+}
+
+double estimate_packet_count(const Scenario& scenario, const Flow& flow) {
+  const TimeNs active_ns =
+      std::max<TimeNs>(0, std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns);
+  const int direction_count = count_directions(scenario.traffic[flow.table].protocol);
+  return direction_count * estimate_packet_rate(scenario, flow) * active_ns / 1e9;
+}
+
+RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
+  RunEstimate estimate;
+  for (const double packet_count : routes.packet_counts) estimate.packets += packet_count;
+  estimate.packet_events = routes.packet_events;
+  const double traced_row_count =
+      count_traced_rows(scenario, routes, estimate.packet_events / std::max(estimate.packets, 1.0));
+  const double series_and_rtt_row_count =
+      count_series_rows(scenario, routes) +
+      count_protocol_packets(scenario, routes, Protocol::kPing) / 2;
+  estimate.checkpoint_bytes = convert_to_bytes(estimate_checkpoint_bytes(scenario, routes));
+  const double checkpoint_count = std::min(scenario.get_epoch_count() - 1, kCheckpointsPerCopy);
+  estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
+                                         5 * series_and_rtt_row_count + 3 * traced_row_count +
+                                         checkpoint_count * estimate.checkpoint_bytes);
+  estimate.machine_memory_bytes =
+      convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
+  for (const TrafficTable& table : scenario.traffic)
+    estimate.tables.push_back({1.25 * estimate_histogram_bytes(table), table.flow_count});
+  // A TCP packet has a second row for its header, in a buffer that is flushed sooner.
+  constexpr double kMaxHeaderRowsPerEpoch = 300e3;
+  const double tcp_packet_count = count_protocol_packets(scenario, routes, Protocol::kTcp);
+  const double header_row_count =
+      std::min(count_sampled(tcp_packet_count, scenario.output.packet_sample),
+               kMaxHeaderRowsPerEpoch * scenario.get_epoch_count());
+  const double row_count = header_row_count + traced_row_count + series_and_rtt_row_count +
+                           count_sampled(estimate.packets, scenario.output.packet_sample) +
+                           count_sampled(estimate.packet_events, scenario.output.hop_sample);
+  // Buffers keep their capacity while flows migrate, so they grow during the first epochs.
+  const double bytes_per_row = std::min(70.0 + 10 * scenario.get_epoch_count(), 195.0);
+  estimate.row_memory_bytes =
+      convert_to_bytes(bytes_per_row * row_count / scenario.get_epoch_count());
+  return estimate;
+}
+
+RunEstimate estimate_run(const Scenario& scenario) {
+  const std::size_t target_count =
+      scenario.gateways.sites.size() + scenario.servers.sites.size() +
+      std::min<std::size_t>(scenario.terminals.sites.size(), scenario.get_satellite_count() / 2);
+  constexpr double kTypicalHopCount = 8;
+  RouteProfile routes{.target_count = target_count};
+  for (const Flow& flow : scenario.flows) {
+    routes.packet_counts.push_back(estimate_packet_count(scenario, flow));
+    routes.packet_events += kTypicalHopCount * routes.packet_counts.back();
+  }
+  return estimate_run(scenario, routes);
+}
+
+}  // namespace orbitwarp

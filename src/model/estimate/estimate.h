@@ -1,0 +1,73 @@
+// Predicts the size of a run without planning it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/scenario/scenario.h"
+
+namespace orbitwarp {
+
+/// A machine holds up to eight uncommitted checkpoints, the committed one and its predecessor, and
+/// its partner the last two. This is the mean of both.
+inline constexpr std::uint32_t kCheckpointsPerCopy = 6;
+
+struct RunEstimate {
+  /// What a worker needs for a traffic table if one of the table's flows ends there.
+  struct TableMemory {
+    double size_bytes = 0;
+    FlowId flow_count = 0;
+  };
+
+  double packets = 0;
+  double packet_events = 0;
+  /// One copy of the output, and the checkpoints that exist at one time.
+  std::uint64_t disk_bytes = 0;
+  /// What the packets in flight, TCP flows and the agents take in one checkpoint.
+  std::uint64_t checkpoint_bytes = 0;
+  std::uint64_t machine_memory_bytes = 0;
+  std::vector<TableMemory> tables;
+  /// The rows of one epoch, if the workers could buffer them all.
+  std::uint64_t row_memory_bytes = 0;
+
+  /// The mean of `process_count` workers.
+  std::uint64_t get_process_memory_bytes(std::uint32_t process_count) const;
+  /// What a machine with `process_count` workers needs.
+  std::uint64_t get_memory_bytes(std::uint32_t process_count) const;
+};
+
+/// The properties of the routes that the size of a run depends on.
+struct RouteProfile {
+  /// By flow: the packets of the whole run, in both directions.
+  std::vector<double> packet_counts;
+  double packet_events = 0;
+  /// The most packets that wait in transmitters at one time.
+  double queued_packet_count = 0;
+  /// The most packets that are on links at one time.
+  double propagating_packet_count = 0;
+  /// The sum of the lengths of the flows' routes.
+  std::size_t path_hop_count = 0;
+  /// The routing scheme reads distances per packet.
+  bool has_distances = false;
+  /// The state of one router's agent, if routers have four ports.
+  std::size_t agent_state_bytes = 0;
+  /// Of all routers with an agent.
+  std::size_t port_count = 0;
+  /// The routers at which routes end.
+  std::size_t target_count = 0;
+};
+
+/// The coefficients are fitted to measurements: journal/run-estimates.md.
+RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes);
+/// Assumes typical routes and no congestion, so `packet_events` can be wrong by a factor of 50.
+RunEstimate estimate_run(const Scenario& scenario);
+
+/// The packets that `flow` creates in the whole run, in both directions, without congestion.
+double estimate_packet_count(const Scenario& scenario, const Flow& flow);
+
+/// Mean packets per second from the source of `flow` while it is active, for any protocol.
+double estimate_packet_rate(const Scenario& scenario, const Flow& flow);
+/// The same for a TCP flow that can send at `bottleneck_bps`.
+double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps);
+
+}  // namespace orbitwarp

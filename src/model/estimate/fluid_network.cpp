@@ -1,0 +1,125 @@
+#include "model/estimate/fluid_network.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/grouped_values.h"
+#include "base/parallel.h"
+#include "base/prefetch.h"
+#include "model/estimate/estimate.h"
+#include "model/plan/routes/route_batch.h"
+#include "model/plan/routes/route_walk.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Sets the rate and the backlog of a TCP flow that has its path for itself.
+void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double loss_probability,
+                         double bottleneck_bps, FluidFlow& fluid) {
+  const Flow& flow = scenario.flows[fluid.id];
+  const TcpSettings& tcp = scenario.traffic[flow.table].tcp;
+  double window_packets = 1.0 * tcp.receive_window_bytes.value_or(INT64_MAX) / flow.packet_bytes;
+  // The square-root law of loss-based congestion control.
+  if (loss_probability > 0 && tcp.congestion_control != CongestionAlgorithm::kBbr)
+    window_packets = std::min(window_packets, std::sqrt(1.5 / loss_probability));
+  if (tcp.congestion_control != CongestionAlgorithm::kBbr) {
+    fluid.max_backlog_packets =
+        std::min(window_packets, 1.0 * tcp.transfer_bytes.value_or(INT64_MAX) / flow.packet_bytes);
+  }
+  fluid.demand_pps = estimate_tcp_rate(
+      scenario, flow,
+      std::min(bottleneck_bps, 8.0 * flow.packet_bytes * window_packets / round_trip_s));
+}
+
+}  // namespace
+
+FluidNetwork::FluidNetwork(const Scenario& scenario, const EpochPlan& plan)
+    : scenario_(scenario),
+      plan_(plan),
+      first_downlink_(plan.ports.size() + plan.terminal_links.size()),
+      classes_(first_downlink_ + plan.get_downlink_index_limit()),
+      delays_s_(classes_.size()) {
+  find_link_properties();
+  const std::size_t batch_count = get_max_route_batches(plan);
+  const auto flow_ids = group_values<FlowId>(batch_count, [&](auto emit) {
+    for (FlowId id = 0; id < scenario.flows.size(); ++id) {
+      emit(get_route_batch(plan, scenario.flows[id].destination), id);
+    }
+  });
+  batches_.resize(batch_count);
+  run_in_parallel(batch_count, count_available_cores(), [&](std::size_t index, unsigned) {
+    batches_[index] = trace_flows(flow_ids[index]);
+  });
+}
+
+void FluidNetwork::find_link_properties() {
+  const auto set_properties = [&](std::uint32_t transmitter, const Link& link, NodeId sender) {
+    classes_[transmitter] = link.get_class(sender);
+    delays_s_[transmitter] = static_cast<float>(link.midpoint_delay_ns / 1e9);
+  };
+  for (NodeId router = 0; router < scenario_.get_router_count(); ++router) {
+    for (const Port& port : plan_.get_ports(router))
+      set_properties(&port - plan_.ports.data(), plan_.links[port.link], router);
+  }
+  for (const Link& link : plan_.links) {
+    if (link.node_b < scenario_.get_router_count() || link.is_secondary) continue;
+    set_properties(get_uplink(link.node_b), link, link.node_b);
+    set_properties(get_downlink(&link - plan_.links.data()), link, link.node_a);
+  }
+}
+
+FlowBatch FluidNetwork::trace_flows(std::span<const FlowId> ids) const {
+  constexpr std::size_t kPrefetchDistance = 8;
+  FlowBatch batch;
+  batch.flows.reserve(ids.size());
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    prefetch_object(scenario_.flows[ids[std::min(index + kPrefetchDistance, ids.size() - 1)]]);
+    batch.flows.push_back(trace_flow(ids[index], batch.paths));
+  }
+  return batch;
+}
+
+FluidFlow FluidNetwork::trace_flow(FlowId id, std::vector<std::uint32_t>& paths) const {
+  const Flow& flow = scenario_.flows[id];
+  const TrafficTable& table = scenario_.traffic[flow.table];
+  FluidFlow fluid{.id = id,
+                  .packet_bytes = flow.packet_bytes,
+                  .is_tcp = table.protocol == Protocol::kTcp,
+                  .demand_pps = flow.rate_pps,
+                  .start_ns = flow.start_ns,
+                  .stop_ns = flow.stop_ns};
+  if (table.protocol != Protocol::kUdp)
+    fluid.reply_share = fluid.is_tcp && table.tcp.delayed_ack ? 0.5 : 1;
+
+  double delay_s = 0;
+  double loss_probability = 0;
+  std::int64_t bottleneck_bps = INT64_MAX;
+  const auto add_hop = [&](std::uint32_t transmitter, LinkIndex link) {
+    paths.push_back(transmitter);
+    ++fluid.hop_count;
+    if (!fluid.is_tcp) return;
+    const LinkParameters parameters = get_parameters(transmitter);
+    delay_s +=
+        plan_.links[link].midpoint_delay_ns / 1e9 + 8.0 * flow.packet_bytes / parameters.rate_bps;
+    bottleneck_bps = std::min(bottleneck_bps, parameters.rate_bps);
+    loss_probability += parameters.loss_probability;
+  };
+  const NodeId router_count = plan_.routes.router_count;
+  const NodeId target = get_access_router(plan_, flow.destination);
+  if (flow.source >= router_count && get_access_router(plan_, flow.source) != kNoNode &&
+      target != kNoNode)
+    add_hop(get_uplink(flow.source), plan_.terminal_links[flow.source - router_count]);
+  fluid.is_routed = walk_route(plan_, flow.source, flow.destination, [&](NodeId, const Port& port) {
+                      add_hop(&port - plan_.ports.data(), port.link);
+                    }) == RouteEnd::kTarget;
+  if (!fluid.is_routed) return fluid;
+  if (flow.destination >= router_count) {
+    const LinkIndex link = plan_.terminal_links[flow.destination - router_count];
+    add_hop(get_downlink(link), link);
+  }
+  if (fluid.is_tcp)
+    estimate_tcp_demand(scenario_, 2 * delay_s, loss_probability, bottleneck_bps, fluid);
+  return fluid;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "model/estimate/estimate.h"
+#include "model/plan/planner.h"
+
+namespace orbitwarp {
+
+/// The plan of a scenario's first epoch.
+class FirstEpoch {
+ public:
+  /// `scenario` must outlive it.
+  explicit FirstEpoch(const Scenario& scenario);
+
+  std::span<const Link> get_links() const { return plan_.links; }
+  /// Solves the fluid model on the routes.
+  RouteProfile measure_route_profile() const;
+
+ private:
+  const Scenario& scenario_;
+  Ephemeris ephemeris_;
+  Arena arena_;
+  Planner planner_;
+  EpochPlan plan_;
+};
+
+/// For callers that must survive a faulty plugin: built-in schemes stand in for those of plugins.
+RunEstimate estimate_run_without_plugins(const Scenario& scenario);
+
+}  // namespace orbitwarp

@@ -1,0 +1,51 @@
+// The division of beams among cells, as docs/beams.md defines it. It follows from the links of an
+// epoch, so a run does not store it.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/scenario/scenario.h"
+
+namespace orbitwarp {
+
+/// The FIFO transmitter from one satellite to its terminals in one cell.
+struct CellDownlink {
+  NodeId satellite = 0;
+  CellId cell = 0;
+  /// Before any reduction by `rate_by_elevation`. At least 1.
+  std::int64_t rate_bps = 0;
+};
+
+struct BeamAllocation {
+  /// Sorted by (satellite, cell).
+  std::vector<CellDownlink> downlinks;
+  /// By link: an index into `downlinks`. Meaningful only for a link to a terminal.
+  std::vector<std::uint32_t> downlink_indices;
+};
+
+/// A link from a satellite to a terminal, with its index among the links of the epoch.
+struct TerminalLink {
+  NodeId satellite = 0;
+  NodeId terminal = 0;
+  std::uint32_t index = 0;
+};
+
+/// `links` are sorted by satellite and by index. The result is empty without `[beams]`.
+BeamAllocation allocate_terminal_beams(const Scenario& scenario, Epoch epoch,
+                                       std::span<const TerminalLink> links);
+
+/// The same for any links with `node_a` and `node_b`, in ascending order.
+template <typename Links>
+BeamAllocation allocate_beams(const Scenario& scenario, Epoch epoch, const Links& links) {
+  if (!scenario.beams) return {};
+  const NodeId first_terminal = scenario.get_router_count();
+  std::vector<TerminalLink> terminal_links;
+  for (std::uint32_t index = 0; index < links.size(); ++index) {
+    if (links[index].node_b >= first_terminal)
+      terminal_links.push_back({links[index].node_a, links[index].node_b, index});
+  }
+  return allocate_terminal_beams(scenario, epoch, terminal_links);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "model/orbit/ephemeris.h"
+#include "model/scenario/link_classes.h"
+
+namespace orbitwarp {
+
+/// The class of one direction of a link in `epoch`. With `rate_by_elevation`, that of a ground link
+/// depends on the elevation at the nominal midpoint of the epoch.
+LinkClassIndex find_epoch_link_class(const Scenario& scenario, const Ephemeris& ephemeris,
+                                     Epoch epoch, NodeId from_node, NodeId to_node);
+
+}  // namespace orbitwarp

@@ -1,0 +1,41 @@
+// The angle between a ground link and the geostationary arc.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/orbit/earth.h"
+
+namespace orbitwarp {
+
+/// The cosine of the least angle between the unit vector `direction` and a point of the arc, as
+/// seen from `site`. It may be slightly too small for angles above 70 degrees.
+inline double compute_gso_cosine(const Vector3& site, const Vector3& direction) {
+  // At the least angle, the arc's point has the longitude of `range_km * direction + cosine *
+  // site`. Both factors change slowly along the arc, so a fixed-point iteration converges quickly.
+  constexpr int kIterationCount = 5;
+  double range_km = kGeostationaryRadiusKm;
+  double cosine = 1;
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    Vector3 radial = range_km * direction + cosine * site;
+    radial.z = 0;
+    if (get_squared_length(radial) == 0) radial.x = 1;
+    const Vector3 offset = (kGeostationaryRadiusKm / get_length(radial)) * radial - site;
+    range_km = get_length(offset);
+    cosine = dot(offset, direction) / range_km;
+  }
+  return cosine;
+}
+
+/// An upper bound of compute_gso_cosine, from the declinations that the arc can have.
+inline double bound_gso_cosine(const Vector3& site, const Vector3& direction) {
+  const double radius_km = get_length(site);
+  const double near_sine = -site.z / (kGeostationaryRadiusKm - radius_km);
+  const double far_sine = -site.z / (kGeostationaryRadiusKm + radius_km);
+  const double sine =
+      std::clamp(direction.z, std::min(near_sine, far_sine), std::max(near_sine, far_sine));
+  return direction.z * sine +
+         std::sqrt(std::max(0.0, (1 - direction.z * direction.z) * (1 - sine * sine)));
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,318 @@
+#include "model/plan/links/handover_planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <numeric>
+#include <tuple>
+
+#include "base/prefetch.h"
+#include "base/random.h"
+#include "base/serialization.h"
+#include "model/plan/links/epoch_handover_context.h"
+#include "model/plan/links/handover_history.h"
+
+namespace orbitwarp {
+
+namespace {
+
+SiteRange get_site_range(const Scenario& scenario, NodeKind kind) {
+  const auto [first_site, end_site] = scenario.get_site_range(kind);
+  return {first_site, end_site};
+}
+
+bool has_handover(const SiteSelection& selection) {
+  const std::span<const NodeId> selected = selection.get_selected_satellites();
+  const std::span<const NodeId> previous = selection.get_previous_satellites();
+  return !selected.empty() && !previous.empty() && selected.front() != previous.front();
+}
+
+}  // namespace
+
+HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry,
+                                 NodeKind kind, const std::optional<Located<std::string>>& scheme)
+    : geometry_(geometry),
+      registry_(registry),
+      kind_(kind),
+      table_(kind == NodeKind::kGateway ? geometry.get_scenario().gateways
+                                        : geometry.get_scenario().terminals),
+      sites_(get_site_range(geometry.get_scenario(), kind)),
+      conditions_(geometry, table_, sites_),
+      assignment_(sites_, std::min(table_.antennas, geometry.get_scenario().get_satellite_count())),
+      previous_assignment_(assignment_) {
+  create_instance(scheme.value_or(table_.handover_scheme));
+  if (kind == NodeKind::kTerminal)
+    max_sites_per_satellite_ = geometry.get_scenario().handover.max_terminals_per_satellite;
+  // A sequential choice stores the candidates of a whole batch, so its size bounds the memory.
+  // Only the id order can be split into batches.
+  constexpr NodeId kOrderedBatchSize = 1 << 16;
+  const NodeId batch_size =
+      is_sequential() && !max_sites_per_satellite_ ? kOrderedBatchSize : sites_.get_size();
+  for (NodeId site = sites_.first_site; site < sites_.end_site; site += batch_size) {
+    batches_.emplace_back(SiteRange{site, std::min(site + batch_size, sites_.end_site)});
+  }
+}
+
+void HandoverPlanner::create_instance(const Located<std::string>& scheme) {
+  instance_ = registry_.create_scheme<HandoverSchemeBase>(
+      scheme, geometry_.get_scenario().handover.options);
+  independent_scheme_ = dynamic_cast<const HandoverScheme*>(instance_.scheme.get());
+}
+
+void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
+                                        std::span<const NodePair> gateway_links) {
+  if (batches_.empty()) return;
+  if (geometry_.get_start_ns() != 0 || !geometry_.get_scenario().handover.steady_start)
+    return choose_for_all_sites(measured_links, gateway_links);
+  // Without state or a limit, only the previous satellites carry the past into an epoch. Choices
+  // that have not read them are the same after any history.
+  if (supports_negative_times() && !max_sites_per_satellite_ && !has_scheme_state()) {
+    choose_for_all_sites(measured_links, gateway_links);
+    if (!has_read_previous_) return;
+    create_instance(table_.handover_scheme);
+  }
+  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_);
+  assignment_ = std::move(history.assignment);
+  if (history.scheme_state) instance_.restore_state(*history.scheme_state);
+  choose_for_all_sites(measured_links, gateway_links);
+  // Epoch 0 has no handovers.
+  previous_assignment_.clear();
+}
+
+void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
+                                           std::span<const NodePair> gateway_links) {
+  std::swap(assignment_, previous_assignment_);
+  assignment_.clear();
+  // Epoch 0 has no handovers, and so no old links.
+  retains_old_links_ = kind_ == NodeKind::kTerminal && geometry_.get_start_ns() != 0 &&
+                       geometry_.get_scenario().handover.make_before_break;
+  load_available_satellites(geometry_, available_satellites_);
+  if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
+  for (SiteClusterIndex& batch : batches_)
+    batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
+  std::once_flag listing_flag;
+  const auto get_site_candidates = [&](NodeId site) {
+    std::call_once(listing_flag, [&] { list_candidates(batches_, all_candidate_lists_); });
+    const std::span<const NodeId> candidates = all_candidate_lists_.get_candidates(site);
+    return SiteCandidates(describe_site(site, geometry_.get_ephemeris().get_site_track(site),
+                                        {candidates, candidates}));
+  };
+  const EpochHandoverContext context(
+      geometry_, needs_counters() ? measured_links : MeasuredLinks(),
+      {.conditions = conditions_,
+       .previous_assignment = previous_assignment_,
+       .kind = kind_,
+       .sites = sites_,
+       .max_sites_per_satellite = max_sites_per_satellite_.value_or(sites_.get_size()),
+       .gateway_links = gateway_links,
+       .get_site_candidates = get_site_candidates});
+  instance_.call_with_error_context(geometry_.get_epoch(), [&] {
+    instance_.scheme->begin_epoch(context);
+    for (SiteClusterIndex& batch : batches_) {
+      if (is_sequential()) {
+        choose_sequentially(context, batch);
+      } else {
+        choose_in_parallel(context, batch);
+      }
+    }
+  });
+  add_second_links(std::exchange(deferred_old_links_, {}));
+  add_second_links(std::exchange(deferred_second_choices_, {}));
+}
+
+void HandoverPlanner::retain_old_link(const SiteSelection& selection,
+                                      std::vector<NodeId>& selected) {
+  const NodeId site = selection.get_site();
+  bool is_deferred = false;
+  for (const NodeId satellite : selection.get_previous_satellites()) {
+    if (satellite == selected.front() || !selection.is_candidate(satellite)) continue;
+    const bool is_second_choice = selected.size() > 1 && selected[1] == satellite;
+    if (!max_sites_per_satellite_ || (is_second_choice && !is_deferred)) {
+      selected.resize(2);
+      selected[1] = satellite;
+      return;
+    }
+    deferred_old_links_.push_back({satellite, site});
+    is_deferred = true;
+  }
+  if (!is_deferred || selected.size() < 2) return;
+  deferred_second_choices_.push_back({selected[1], site});
+  selected.pop_back();
+}
+
+void HandoverPlanner::add_second_links(std::span<const NodePair> links) {
+  for (const auto [satellite, site] : links) {
+    const std::span<const NodeId> selected = assignment_.get_satellites(site);
+    if (selected.size() > 1 || site_counts_[satellite] >= *max_sites_per_satellite_) continue;
+    ++site_counts_[satellite];
+    assignment_.set_satellites(site, std::array{selected.front(), satellite});
+  }
+}
+
+template <typename Task>
+void HandoverPlanner::visit_regions(const SiteClusterIndex& index, const Task& task) const {
+  constexpr std::size_t kSiteCostNs = 300;
+  constexpr std::size_t kCullingCostNs = 2;
+  const std::span<const ClusterRegion> regions = index.get_regions();
+  const std::size_t cost_ns =
+      index.get_range().get_size() * kSiteCostNs +
+      regions.size() * geometry_.get_available_satellites().size() * kCullingCostNs;
+  geometry_.get_threads().run_tasks(regions.size(), cost_ns,
+                                    [&](std::size_t region) { task(region, regions[region]); });
+}
+
+void HandoverPlanner::list_candidates(std::span<const SiteClusterIndex> batches,
+                                      CandidateLists& lists) const {
+  std::size_t region_count = 0;
+  for (const SiteClusterIndex& batch : batches)
+    region_count = std::max(region_count, batch.get_regions().size());
+  lists.reset_lists({batches.front().get_range().first_site, batches.back().get_range().end_site},
+                    region_count);
+  for (const SiteClusterIndex& batch : batches) {
+    visit_regions(batch, [&](std::size_t region_index, const ClusterRegion& region) {
+      find_candidates(geometry_, conditions_, available_satellites_, region,
+                      [&](const IndexedSite& site, const Candidates& candidates) {
+                        lists.set_candidates(region_index, site.site, candidates.all);
+                      });
+    });
+  }
+}
+
+SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTrack& track,
+                                                      const Candidates& candidates) const {
+  const SitePose pose = track.get_pose(geometry_.get_start_ns());
+  return {.site = site,
+          .antenna_count = table_.antennas,
+          .position = pose.position,
+          .zenith = pose.zenith,
+          .satellite_positions = geometry_.get_start_positions(),
+          .candidates = candidates.all,
+          .highest_candidates = candidates.highest,
+          .previous_satellites = previous_assignment_.get_satellites(site),
+          .has_read_previous =
+              geometry_.get_start_ns() == 0 && !has_read_previous_ ? &has_read_previous_ : nullptr};
+}
+
+void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
+                                         const SiteClusterIndex& index) {
+  visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
+    for (const SiteCluster& group : region.groups) {
+      for (const IndexedSite& site : group.sites) previous_assignment_.prefetch_site(site.site);
+    }
+    std::vector<NodeId> selected;
+    find_candidates(geometry_, conditions_, available_satellites_, region,
+                    [&](const IndexedSite& site, const Candidates& candidates) {
+                      choose_for_site(context, site.site, site.track, candidates, selected);
+                    });
+  });
+}
+
+void HandoverPlanner::choose_sequentially(const HandoverContext& context,
+                                          const SiteClusterIndex& index) {
+  const SiteRange sites = index.get_range();
+  list_candidates({&index, 1}, candidate_lists_);
+  std::vector<NodeId> selected;
+  const std::vector<NodeId> order = order_sites(sites);
+  for (std::size_t rank = 0; rank < order.size(); ++rank) {
+    constexpr std::size_t kPrefetchDistance = 8;
+    if (rank + kPrefetchDistance < order.size()) {
+      prefetch_bytes(
+          view_range_bytes(candidate_lists_.get_candidates(order[rank + kPrefetchDistance])));
+    }
+    const NodeId site = order[rank];
+    const std::span<const NodeId> candidates =
+        remove_full_satellites(candidate_lists_.get_candidates(site));
+    if (candidates.empty()) continue;
+    choose_for_site(context, site, geometry_.get_ephemeris().get_site_track(site),
+                    {candidates, candidates}, selected);
+    for (const NodeId satellite : selected) ++site_counts_[satellite];
+  }
+}
+
+std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) {
+  std::vector<NodeId> order(sites.get_size());
+  std::iota(order.begin(), order.end(), sites.first_site);
+  if (!max_sites_per_satellite_) return order;
+
+  enum class Priority : std::uint8_t { kCanKeepLink, kMustHandOver, kHasNoLink };
+  std::vector<std::tuple<Priority, std::uint64_t, NodeId>> keys;
+  keys.reserve(order.size());
+  for (const NodeId site : order) {
+    const std::span<const NodeId> previous = previous_assignment_.get_satellites(site);
+    Priority priority = previous.empty() ? Priority::kHasNoLink : Priority::kMustHandOver;
+    const std::span<const NodeId> candidates = candidate_lists_.get_candidates(site);
+    if (!previous.empty() && std::ranges::binary_search(candidates, previous.front()))
+      priority = Priority::kCanKeepLink;
+    const std::uint64_t bits =
+        draw_random_bits(geometry_.get_scenario().seed, RandomPurpose::kTerminalOrder, site,
+                         geometry_.get_epoch())[0];
+    keys.emplace_back(priority, bits, site);
+  }
+  std::ranges::sort(keys);
+  std::ranges::transform(keys, order.begin(),
+                         [](const auto& key) { return std::get<NodeId>(key); });
+  return order;
+}
+
+std::span<const NodeId> HandoverPlanner::remove_full_satellites(
+    std::span<NodeId> candidates) const {
+  if (!max_sites_per_satellite_) return candidates;
+  const std::uint32_t limit = *max_sites_per_satellite_;
+  std::size_t count = 0;
+  for (const NodeId satellite : candidates) {
+    candidates[count] = satellite;
+    count += site_counts_[satellite] < limit;
+  }
+  return candidates.first(count);
+}
+
+void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId site,
+                                      const SiteTrack& track, const Candidates& candidates,
+                                      std::vector<NodeId>& selected) {
+  selected.clear();
+  SiteSelection selection(describe_site(site, track, candidates), selected);
+  if (independent_scheme_ != nullptr) {
+    independent_scheme_->choose_satellites(context, selection);
+  } else {
+    static_cast<SequentialHandoverScheme&>(*instance_.scheme).choose_satellites(context, selection);
+  }
+  validate_selection(selection);
+  if (retains_old_links_ && has_handover(selection)) retain_old_link(selection, selected);
+  assignment_.set_satellites(site, selected);
+}
+
+void HandoverPlanner::validate_selection(const SiteSelection& selection) const {
+  const std::span<const NodeId> selected = selection.get_selected_satellites();
+  if (selected.size() > table_.antennas) {
+    throw Error("cannot link site {} to nodes {}: its antenna count is {}", selection.get_site(),
+                fmt::join(selected, ", "), table_.antennas);
+  }
+  for (auto node = selected.begin(); node != selected.end(); ++node) {
+    const bool is_duplicate = std::find(selected.begin(), node, *node) != node;
+    if (!is_duplicate && selection.is_candidate(*node)) continue;
+    throw Error("cannot link site {} to node {}: {}", selection.get_site(), *node,
+                is_duplicate ? "it is selected twice" : describe_non_candidate(*node));
+  }
+}
+
+std::string_view HandoverPlanner::describe_non_candidate(NodeId node) const {
+  if (node >= geometry_.get_scenario().get_satellite_count()) return "it is not a satellite";
+  if (!geometry_.is_available(node)) return "it is in an outage or a detected failure";
+  if (max_sites_per_satellite_ && site_counts_[node] >= *max_sites_per_satellite_)
+    return "it has reached handover.max_terminals_per_satellite";
+  return "it is not visible throughout the epoch, or its link is in a detected failure";
+}
+
+Bytes HandoverPlanner::save_state() const {
+  return serialize_values(assignment_, instance_.save_state());
+}
+
+void HandoverPlanner::restore_state(ByteView state) {
+  Bytes scheme_state;
+  deserialize_values(state, assignment_, scheme_state);
+  instance_.restore_state(scheme_state);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,82 @@
+#include "model/plan/links/link_planner.h"
+
+#include <numeric>
+
+#include "base/serialization.h"
+#include "model/plan/links/link_plan_builder.h"
+#include "model/plan/links/sorted_links.h"
+
+namespace orbitwarp {
+
+LinkPlanner::LinkPlanner(const Scenario& scenario, const Ephemeris& ephemeris,
+                         const SchemeRegistry& registry, unsigned thread_count)
+    : geometry_(scenario, ephemeris, ThreadBudget(thread_count)),
+      fitter_(geometry_),
+      lasers_(geometry_, registry),
+      gateways_(geometry_, registry, NodeKind::kGateway),
+      terminals_(geometry_, registry, NodeKind::kTerminal) {}
+
+LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
+  std::vector<NodePair> links = choose_next_links(attach_counters(counters));
+  const LinkPlan plan =
+      build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, arena);
+  if (needs_counters()) measured_links_ = std::move(previous_links_);
+  previous_links_ = std::move(links);
+  return plan;
+}
+
+std::vector<NodePair> LinkPlanner::choose_next_links(MeasuredLinks measured_links) {
+  geometry_.set_epoch(next_epoch_++);
+  lasers_.choose_links(measured_links);
+  gateways_.assign_satellites(measured_links);
+  terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
+  return collect_links();
+}
+
+MeasuredLinks LinkPlanner::attach_counters(std::span<const LinkCounters> counters) const {
+  if (!needs_counters()) return {};
+  if (counters.size() != 2 * measured_links_.size()) {
+    throw Error("the plan of epoch {} needs {} link counters, found {}", next_epoch_,
+                2 * measured_links_.size(), counters.size());
+  }
+  return {measured_links_, counters};
+}
+
+std::vector<NodePair> LinkPlanner::collect_links() const {
+  // A stable counting sort by node_a. Each satellite's links are visited in the order of node_b.
+  const auto visit_links = [&](const auto& visit_link) {
+    lasers_.visit_links(visit_link);
+    gateways_.get_assignment().visit_links(visit_link);
+    terminals_.get_assignment().visit_links(visit_link);
+  };
+  std::vector<LinkIndex> next_link(geometry_.get_scenario().get_satellite_count() + 1);
+  visit_links([&](NodeId node_a, NodeId) { ++next_link[node_a + 1]; });
+  std::partial_sum(next_link.begin(), next_link.end(), next_link.begin());
+  std::vector<NodePair> links(next_link.back());
+  visit_links([&](NodeId node_a, NodeId node_b) { links[next_link[node_a]++] = {node_a, node_b}; });
+  for (const TerrestrialLink& link : geometry_.get_scenario().terrestrial_links) {
+    if (!geometry_.is_link_available(link.node_a, link.node_b)) continue;
+    if (geometry_.is_available(link.node_a) && geometry_.is_available(link.node_b)) {
+      links.push_back({link.node_a, link.node_b});
+    }
+  }
+  return links;
+}
+
+Bytes LinkPlanner::save_state() const {
+  return serialize_values(next_epoch_, previous_links_, measured_links_, lasers_.save_state(),
+                          gateways_.save_state(), terminals_.save_state());
+}
+
+void LinkPlanner::restore_state(ByteView state) {
+  Bytes laser_state;
+  Bytes gateway_state;
+  Bytes terminal_state;
+  deserialize_values(state, next_epoch_, previous_links_, measured_links_, laser_state,
+                     gateway_state, terminal_state);
+  lasers_.restore_state(laser_state);
+  gateways_.restore_state(gateway_state);
+  terminals_.restore_state(terminal_state);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,116 @@
+#include "model/plan/planner.h"
+
+#include "base/hash.h"
+#include "base/serialization.h"
+#include "model/plan/links/link_planner.h"
+#include "model/plan/routes/route_planner.h"
+
+namespace orbitwarp {
+
+void validate_schemes(const Scenario& scenario) {
+  SchemeRegistry(scenario.plugins).validate_scenario(scenario);
+}
+
+bool needs_link_counters(const Scenario& scenario) {
+  const SchemeRegistry registry(scenario.plugins);
+  const auto needs_counters = [&](SchemeKind kind, const Located<std::string>& name) {
+    return registry.find_scheme(kind, name).description.needs_link_counters;
+  };
+  for (const SiteTable* table : {&scenario.gateways, &scenario.terminals}) {
+    if (!table->sites.empty() && needs_counters(SchemeKind::kHandover, table->handover_scheme))
+      return true;
+  }
+  return needs_counters(SchemeKind::kRouting, scenario.routing.scheme) ||
+         needs_counters(SchemeKind::kTopology, scenario.lasers.topology);
+}
+
+struct Planner::Implementation {
+  Implementation(const Scenario& scenario, const Ephemeris& ephemeris, unsigned thread_count)
+      : registry(scenario.plugins),
+        link_planner(scenario, ephemeris, registry, thread_count),
+        route_planner(scenario, ephemeris, registry, thread_count) {}
+
+  SchemeRegistry registry;
+  LinkPlanner link_planner;
+  RoutePlanner route_planner;
+};
+
+Planner::Planner(const Scenario& scenario, const Ephemeris& ephemeris, unsigned thread_count)
+    : implementation_(std::make_unique<Implementation>(scenario, ephemeris, thread_count)) {}
+
+Planner::~Planner() = default;
+
+bool Planner::needs_counters() const {
+  return implementation_->link_planner.needs_counters() ||
+         implementation_->route_planner.needs_counters();
+}
+
+const Forwarder* Planner::get_forwarder() const {
+  return implementation_->route_planner.get_forwarder();
+}
+
+const DistributedScheme* Planner::get_distributed_scheme() const {
+  return implementation_->route_planner.get_distributed_scheme();
+}
+
+EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
+  return plan_routes(plan_next_links(arena, counters), arena, counters);
+}
+
+LinkPlan Planner::plan_next_links(Arena& arena, std::span<const LinkCounters> counters) {
+  return implementation_->link_planner.plan_next_epoch(arena, counters);
+}
+
+EpochPlan Planner::plan_routes(const LinkPlan& links, Arena& arena,
+                               std::span<const LinkCounters> counters) {
+  const auto [routes, revisions] =
+      implementation_->route_planner.plan_routes(links, arena, counters);
+  EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
+  // Flooding and saving one byte of state costs about one event: journal/router-agents.md.
+  if (const DistributedScheme* scheme = get_distributed_scheme())
+    plan.agent_events = scheme->estimate_state_bytes(routes.router_count);
+  plan.revisions = revisions;
+  return plan;
+}
+
+void Planner::skip_epoch(Arena& scratch) {
+  if (!implementation_->route_planner.has_scheme_state())
+    return implementation_->link_planner.skip_epoch();
+  scratch.reset();
+  plan_next_epoch(scratch, {});
+}
+
+void Planner::estimate_state(Epoch epoch, Arena& scratch) {
+  const Bytes initial_state = save_state();
+  const auto plan_from = [&](Epoch first_epoch) {
+    restore_state(initial_state);
+    implementation_->link_planner.set_next_epoch(first_epoch);
+    for (Epoch skipped = first_epoch; skipped < epoch; ++skipped) skip_epoch(scratch);
+    return save_state();
+  };
+  // A scheme with a state of its own may rely on having seen every epoch.
+  if (!implementation_->link_planner.has_scheme_state() &&
+      !implementation_->route_planner.has_scheme_state()) {
+    for (Epoch depth = 1; 3 * depth < epoch; depth *= 32) {
+      const Bytes shallow_state = plan_from(epoch - depth);
+      if (plan_from(epoch - 2 * depth) == shallow_state) return;
+    }
+  }
+  plan_from(0);
+}
+
+Bytes Planner::save_link_state() const { return implementation_->link_planner.save_state(); }
+
+Bytes Planner::save_state(const Bytes& link_state) const {
+  return serialize_values(link_state, implementation_->route_planner.save_state());
+}
+
+void Planner::restore_state(ByteView state) {
+  Bytes link_state;
+  Bytes route_state;
+  deserialize_values(state, link_state, route_state);
+  implementation_->link_planner.restore_state(link_state);
+  implementation_->route_planner.restore_state(route_state);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,116 @@
+#include "model/plan/registry/scheme_registry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <system_error>
+#include <tuple>
+
+#include "base/current_exception.h"
+#include "base/suggestion.h"
+#include "model/plugin_loader/plugin_loader.h"
+#include "model/scenario/scheme_options.h"
+
+namespace orbitwarp {
+namespace {
+
+auto get_sort_key(const RegisteredScheme& scheme) {
+  return std::tie(scheme.registration.kind, scheme.description.name);
+}
+
+}  // namespace
+
+std::string_view get_scheme_kind_name(SchemeKind kind) {
+  constexpr std::array kNames = {"routing", "handover", "topology"};
+  return kNames.at(static_cast<std::size_t>(kind));
+}
+
+void rethrow_scheme_exception(SchemeKind kind, std::string_view name, std::string_view context) {
+  const std::string message = fmt::format("{} scheme '{}' in {}: {}", get_scheme_kind_name(kind),
+                                          name, context, describe_current_exception());
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    throw Error("{}", message);
+  } catch (const std::system_error&) {
+    throw Error("{}", message);
+  } catch (...) {
+    throw SchemeError("{}", message);
+  }
+}
+
+SchemeRegistry::SchemeRegistry(const std::vector<Located<PluginFile>>& plugins) {
+  for (const SchemeRegistration& registration : get_built_in_registrations()) {
+    add_scheme(registration, {"built-in", "built-in schemes"});
+  }
+  for (const auto& plugin : plugins) {
+    for (const SchemeRegistration& registration : load_plugin(plugin)) {
+      add_scheme(registration, {plugin.value.path.filename(), plugin.location});
+    }
+  }
+  std::ranges::sort(schemes_, {}, get_sort_key);
+}
+
+void SchemeRegistry::add_scheme(const SchemeRegistration& registration,
+                                const Located<std::string>& origin) {
+  RegisteredScheme scheme{registration, registration.describe_scheme(), origin.value};
+  const auto duplicate = std::ranges::find(schemes_, get_sort_key(scheme), get_sort_key);
+  if (duplicate != schemes_.end()) {
+    throw InputError("{}: {} registers the {} scheme '{}', which already exists ({})",
+                     origin.location, origin.value, get_scheme_kind_name(registration.kind),
+                     scheme.description.name, duplicate->origin);
+  }
+  schemes_.push_back(std::move(scheme));
+}
+
+const RegisteredScheme& SchemeRegistry::find_scheme(SchemeKind kind,
+                                                    const Located<std::string>& name) const {
+  std::vector<std::string> names;
+  for (const RegisteredScheme& scheme : schemes_) {
+    if (scheme.registration.kind != kind) continue;
+    if (scheme.description.name == name.value) return scheme;
+    names.push_back(scheme.description.name);
+  }
+  throw InputError("{}: unknown {} scheme '{}' (available: {}){}", name.location,
+                   get_scheme_kind_name(kind), name.value, fmt::join(names, ", "),
+                   format_suggestion(name.value, names));
+}
+
+void SchemeRegistry::validate_scenario(const Scenario& scenario) const {
+  const auto validate = [&](SchemeKind kind, const Located<std::string>& selected_name,
+                            const SchemeOptionTables& tables) {
+    construct_scheme(find_scheme(kind, selected_name), selected_name, tables);
+    for (const auto& [name, table] : tables) {
+      resolve_options(find_scheme(kind, {name, table.location}).description, table.value);
+    }
+  };
+  validate(SchemeKind::kRouting, scenario.routing.scheme, scenario.routing.options);
+  validate(SchemeKind::kHandover, scenario.terminals.handover_scheme, scenario.handover.options);
+  validate(SchemeKind::kHandover, scenario.gateways.handover_scheme, scenario.handover.options);
+  validate(SchemeKind::kTopology, scenario.lasers.topology, scenario.lasers.options);
+  const LaserSettings& lasers = scenario.lasers;
+  if (!lasers.missing_planes_location.empty() &&
+      find_scheme(SchemeKind::kTopology, lasers.topology).description.needs_planes) {
+    throw InputError(
+        "{}: is required for the topology \"{}\"; for satellites without regular planes, set "
+        "lasers.topology = \"mesh\"",
+        lasers.missing_planes_location, lasers.topology.value);
+  }
+}
+
+std::unique_ptr<Scheme> SchemeRegistry::construct_scheme(const RegisteredScheme& scheme,
+                                                         const Located<std::string>& name,
+                                                         const SchemeOptionTables& tables) {
+  const auto table = tables.find(name.value);
+  const SchemeOptions options = resolve_options(
+      scheme.description, table == tables.end() ? OptionTable() : table->second.value);
+  try {
+    return scheme.registration.create_scheme(options);
+  } catch (...) {
+    throw InputError("{}: cannot construct scheme '{}': {}", name.location, name.value,
+                     describe_current_exception());
+  }
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,115 @@
+#include "model/plan/routes/route_planner.h"
+
+#include "base/serialization.h"
+#include "model/plan/routes/epoch_routing_context.h"
+#include "model/plan/routes/scheme_forwarder.h"
+#include "model/scenario/limits.h"
+#include "model/scenario/revision_use.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The ids of the nodes whose flag is set, in ascending order.
+std::vector<NodeId> list_flagged_nodes(const std::vector<std::uint8_t>& flags) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < flags.size(); ++node) {
+    if (flags[node] != 0) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+/// The sites to which packets are addressed. Echoes and ACKs travel to the source of their flow.
+std::vector<NodeId> find_receivers(const Scenario& scenario) {
+  std::vector<std::uint8_t> is_receiver(scenario.get_node_count());
+  for (const Flow& flow : scenario.flows) {
+    is_receiver[flow.destination] = 1;
+    if (scenario.traffic[flow.table].protocol != Protocol::kUdp) is_receiver[flow.source] = 1;
+  }
+  return list_flagged_nodes(is_receiver);
+}
+
+SchemeInstance<RoutingScheme> create_routing_scheme(const Scenario& scenario,
+                                                    const SchemeRegistry& registry) {
+  return registry.create_scheme<RoutingScheme>(scenario.routing.scheme, scenario.routing.options);
+}
+
+}  // namespace
+
+RoutePlanner::RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris,
+                           const SchemeRegistry& registry, unsigned thread_count)
+    : scenario_(scenario),
+      ephemeris_(ephemeris),
+      thread_count_(thread_count),
+      receivers_(find_receivers(scenario)),
+      instance_(create_routing_scheme(scenario, registry)) {
+  // Worker processes never plan. With its own instance, the scheme behaves the same in all.
+  SchemeInstance worker_instance = create_routing_scheme(scenario, registry);
+  if (dynamic_cast<DistributedScheme*>(worker_instance.scheme.get()) != nullptr) {
+    distributed_scheme_.reset(static_cast<DistributedScheme*>(worker_instance.scheme.release()));
+  } else {
+    forwarder_ = create_forwarder(std::move(worker_instance),
+                                  scenario.get_relay_count() == scenario.get_router_count());
+  }
+}
+
+bool RoutePlanner::needs_distances() const {
+  return forwarder_ != nullptr || (distributed_scheme_ != nullptr &&
+                                   distributed_scheme_->get_plan_use() >= PlanUse::kDistances);
+}
+
+bool RoutePlanner::needs_revisions() const {
+  return scenario_.routing.replan && uses_route_revisions(*instance_.scheme);
+}
+
+PlannedRoutes RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
+                                        std::span<const LinkCounters> counters) {
+  const std::vector<NodeId> targets = find_targets(links);
+  EpochRoutingContext context(
+      {.scenario = scenario_,
+       .ephemeris = ephemeris_,
+       .links = links,
+       .targets = targets,
+       .counters = needs_counters() ? counters : counters.first(0),
+       .counted_links = counted_links_,
+       .needs_distances = needs_distances(),
+       .thread_count = thread_count_,
+       .history = scenario_.epoch_ns <= kMaxShortEpochNs ? &history_ : nullptr},
+      arena);
+  instance_.call_with_error_context(links.epoch, [&] { instance_.scheme->plan_routes(context); });
+  if (needs_counters()) {
+    counted_links_.resize(links.links.size());
+    std::ranges::transform(links.links, counted_links_.begin(), &Link::previous_index);
+  }
+  return {context.get_route_table(), needs_revisions() ? context.plan_revisions() : RevisionList()};
+}
+
+std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {
+  const NodeId router_count = scenario_.get_router_count();
+  std::vector<std::uint8_t> is_target(router_count);
+  for (const NodeId receiver : receivers_) {
+    if (receiver < router_count) {
+      is_target[receiver] = 1;
+      continue;
+    }
+    const NodeId primary_satellite = links.primary_satellites[receiver - router_count];
+    if (primary_satellite != kNoNode) is_target[primary_satellite] = 1;
+    const NodeId standby_satellite = links.get_standby_satellite(receiver - router_count);
+    if (standby_satellite != kNoNode) is_target[standby_satellite] = 1;
+    if (scenario_.handover.location_update_ns == 0) continue;
+    const NodeId previous_satellite = links.previous_satellites[receiver - router_count];
+    if (previous_satellite != kNoNode) is_target[previous_satellite] = 1;
+  }
+  return list_flagged_nodes(is_target);
+}
+
+Bytes RoutePlanner::save_state() const {
+  return serialize_values(counted_links_, instance_.save_state());
+}
+
+void RoutePlanner::restore_state(ByteView state) {
+  Bytes scheme_state;
+  deserialize_values(state, counted_links_, scheme_state);
+  instance_.restore_state(scheme_state);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,148 @@
+#include "model/scenario/arrivals.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/random.h"
+#include "model/scenario/limits.h"
+#include "model/scenario/poisson_gaps.h"
+
+namespace orbitwarp {
+namespace {
+
+TimeNs truncate_time(double time_ns) {
+  return static_cast<TimeNs>(std::min(time_ns, static_cast<double>(kMaxTimeNs)));
+}
+
+/// A difference of two rounded multiples of the period, so that rounding errors do not accumulate.
+TimeNs compute_periodic_gap_ns(double period_ns, std::int64_t packet_index) {
+  return truncate_time(packet_index * period_ns + 0.5) -
+         truncate_time((packet_index - 1) * period_ns + 0.5);
+}
+
+/// Handles `next_ns >= limit_ns`. An `on_off` flow is a Poisson process whose clock stands still
+/// during off periods, so each off period before the packet postpones it by its length.
+void pass_limit(const Scenario& scenario, ArrivalState& state) {
+  const Flow& flow = scenario.flows[state.flow];
+  const TrafficTable& table = scenario.traffic[flow.table];
+  while (state.next_ns >= state.limit_ns) {
+    if (state.next_ns >= std::min(flow.stop_ns, scenario.duration_ns)) {
+      state.next_ns = kInfiniteTime;
+      return;
+    }
+    const auto draw_bits = [&](std::uint32_t sub_index) {
+      return draw_random_bits(scenario.seed, RandomPurpose::kOnOffPeriods, state.flow,
+                              state.period_count, sub_index);
+    };
+    const bool starts_on =
+        state.period_count == 0 &&
+        std::cmp_less(to_bounded_integer(draw_bits(1)[0], table.on_ns + table.off_ns), table.on_ns);
+    const auto bits = draw_bits(0);
+    const TimeNs off_ns =
+        starts_on ? 0 : truncate_time(table.off_ns * poisson::to_exponential(bits[0]) + 0.5);
+    const TimeNs on_ns = truncate_time(table.on_ns * poisson::to_exponential(bits[1]) + 0.5);
+    state.next_ns += off_ns;
+    state.limit_ns = std::min(state.limit_ns + off_ns + on_ns, flow.stop_ns);
+    ++state.period_count;
+  }
+}
+
+/// Passes a whole block of Poisson gaps if that ends before `end_ns` and the state's limit.
+bool try_skip_block(const Scenario& scenario, ArrivalState& state, TimeNs end_ns) {
+  constexpr std::size_t kGapCount = poisson::GapBlock::kCapacity;
+  const TimeNs limit_ns = std::min({end_ns, state.limit_ns, scenario.duration_ns});
+  // This also bounds the gaps, so that their sum cannot overflow.
+  if (state.is_periodic != 0 || limit_ns - state.next_ns < 1.1 * kGapCount * state.mean_gap_ns)
+    return false;
+  poisson::GapBlock block;
+  poisson::draw_gaps({scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns},
+                     kGapCount, block);
+  TimeNs time_ns = state.next_ns;
+#pragma GCC unroll 8
+  for (const double gap_ns : block.gaps_ns) time_ns += static_cast<TimeNs>(gap_ns);
+  if (time_ns >= limit_ns) return false;
+  state.next_ns = time_ns;
+  state.packet_count += kGapCount;
+  return true;
+}
+
+}  // namespace
+
+ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
+  const Flow& flow = scenario.flows[flow_id];
+  const TrafficTable& table = scenario.traffic[flow.table];
+  ArrivalState state{.flow = flow_id,
+                     .is_periodic = table.arrivals == ArrivalProcess::kPeriodic,
+                     .limit_ns = flow.stop_ns};
+  // Such a flow would send its first packet long after any run ends.
+  constexpr double kNegligibleRatePps = 1e-30;
+  if (flow.rate_pps < kNegligibleRatePps) return state;
+
+  state.mean_gap_ns = kSecond / flow.rate_pps;
+  if (table.arrivals == ArrivalProcess::kOnOff) {
+    state.mean_gap_ns *= static_cast<double>(table.on_ns) / (table.on_ns + table.off_ns);
+    state.limit_ns = flow.start_ns;
+  }
+  double offset_ns = 0;
+  if (state.is_periodic == 0) {
+    offset_ns = poisson::draw_gap_ns(scenario.seed, flow_id, 0, state.mean_gap_ns);
+  } else if (table.has_seeded_phase) {
+    const auto bits = draw_random_bits(scenario.seed, RandomPurpose::kArrivals, flow_id, 0);
+    offset_ns = state.mean_gap_ns * to_unit_interval(bits[0]);
+  }
+  state.next_ns = flow.start_ns + truncate_time(offset_ns);
+  pass_limit(scenario, state);
+  return state;
+}
+
+void advance_arrivals(const Scenario& scenario, ArrivalState& state) {
+  ++state.packet_count;
+  state.next_ns += state.is_periodic != 0
+                       ? compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count)
+                       : truncate_time(poisson::draw_gap_ns(scenario.seed, state.flow,
+                                                            state.packet_count, state.mean_gap_ns));
+  if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
+}
+
+std::size_t draw_send_times(const Scenario& scenario, ArrivalState& state, TimeNs end_ns,
+                            SendTimes& times_ns) {
+  static_assert(std::tuple_size_v<SendTimes> == poisson::GapBlock::kCapacity);
+  constexpr std::size_t kGapsPerVector = 8;
+  const TimeNs limit_ns = std::min(end_ns, state.limit_ns);
+  const double expected_count = (limit_ns - state.next_ns) / state.mean_gap_ns;
+  // The surplus usually spares a second call.
+  const std::size_t gap_count =
+      static_cast<std::size_t>(std::min<double>(10 + 1.25 * expected_count, times_ns.size())) /
+      kGapsPerVector * kGapsPerVector;
+  std::size_t count = 0;
+  TimeNs time_ns = state.next_ns;
+  const auto add_gaps = [&](auto get_gap_ns) {
+    for (; count < gap_count && time_ns < limit_ns; ++count) {
+      times_ns[count] = time_ns;
+      time_ns += get_gap_ns();
+    }
+  };
+  if (state.is_periodic != 0) {
+    add_gaps(
+        [&] { return compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count + count + 1); });
+  } else {
+    poisson::GapBlock block;
+    poisson::draw_gaps({scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns},
+                       gap_count, block);
+    add_gaps([&] { return truncate_time(block.gaps_ns[count]); });
+  }
+  state.next_ns = time_ns;
+  state.packet_count += count;
+  if (time_ns >= state.limit_ns) pass_limit(scenario, state);
+  return count;
+}
+
+void skip_arrivals(const Scenario& scenario, ArrivalState& state, TimeNs time_ns) {
+  SendTimes times_ns;
+  while (state.next_ns < time_ns) {
+    if (!try_skip_block(scenario, state, time_ns))
+      draw_send_times(scenario, state, time_ns, times_ns);
+  }
+}
+
+}  // namespace orbitwarp

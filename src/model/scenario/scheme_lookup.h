@@ -1,0 +1,33 @@
+// What the loading of a scenario needs to know about schemes, before they are validated.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "model/scenario/scenario.h"
+#include "orbitwarp/scheme.h"
+
+namespace orbitwarp {
+
+/// Loads the plugins of `scenario`. It omits one that cannot be loaded, which validate_schemes
+/// reports.
+std::vector<SchemeRegistration> list_plugin_registrations(const Scenario& scenario);
+
+/// Searches the built-in schemes, and then `plugin_schemes`.
+std::optional<SchemeRegistration> find_registration(
+    SchemeKind kind, const std::string& name,
+    std::span<const SchemeRegistration> plugin_schemes = {});
+
+/// Constructs the selected routing scheme with its options. Null if find_registration does not find
+/// it, or if its options or its constructor fail, which validate_schemes reports.
+std::unique_ptr<Scheme> try_create_routing_scheme(
+    const RoutingSettings& routing, std::span<const SchemeRegistration> plugin_schemes = {});
+
+/// The default of each option of `schemes`, in the form of LoadedScenario::settings.
+std::map<std::string, std::string> list_option_defaults(
+    std::span<const SchemeRegistration> schemes);
+
+}  // namespace orbitwarp

@@ -1,0 +1,66 @@
+// Readers for the sections of a scenario file. Each takes the root table and throws InputError.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/scenario/flow_generation.h"
+#include "model/scenario/site_generation.h"
+#include "model/scenario/table_reader.h"
+
+namespace orbitwarp {
+
+struct SchemeRegistration;
+
+std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
+                           std::int64_t default_bps);
+/// `rates_bps` are those of the transmitters that the key applies to.
+std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
+                                             const std::vector<std::int64_t>& rates_bps);
+
+/// `[[shells]]`, with their satellites.
+void read_shells(const TableReader& root, Scenario& scenario);
+
+/// `[lasers]`, `[beams]`, `[routing]` and `[handover]`. Needs the epoch length and the shells.
+void read_network_settings(const TableReader& root, Scenario& scenario);
+
+/// Replaces the path in each file option of the scenario's schemes with the file.
+void read_option_files(const TableReader& root, Scenario& scenario);
+
+/// `[gateways]` or `[terminals]`, without the sites. Needs the epoch length.
+SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario);
+
+/// `[servers]`, without the sites.
+SiteSource read_server_table(const TableReader& root, Scenario& scenario);
+
+/// `[[terrestrial_links]]`. Needs the sites.
+void read_terrestrial_links(const TableReader& root, Scenario& scenario);
+
+/// `[[traffic]]`, without the flows.
+std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario);
+
+/// Needs the flows.
+void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSource> sources,
+                               const Scenario& scenario);
+
+/// Warns about keys that other keys leave without an effect. Needs the whole scenario.
+void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource> sources,
+                            const Scenario& scenario,
+                            std::span<const SchemeRegistration> plugin_schemes);
+
+/// The `satellite_fraction` of each table, or 0 for one that lists its nodes.
+struct SatelliteFractions {
+  std::vector<double> outages;
+  std::vector<double> failures;
+};
+
+/// `[[outages]]` and `[[failures]]`, without the drawn satellites.
+SatelliteFractions read_downtimes(const TableReader& root, NodeId node_count, Scenario& scenario);
+
+/// Rejects `links` of `[[failures]]` that can never exist. Needs the terrestrial links.
+void validate_failed_links(const TableReader& root, const Scenario& scenario);
+
+/// Completes the tables of read_downtimes(). Needs the seed and the satellites.
+void draw_downtime_satellites(const SatelliteFractions& fractions, Scenario& scenario);
+
+}  // namespace orbitwarp

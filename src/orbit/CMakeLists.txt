@@ -1,1 +1,0 @@
-orbitwarp_add_module(orbit orbitwarp_scenario)

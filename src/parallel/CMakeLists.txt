@@ -1,0 +1,1 @@
+orbitwarp_add_module(parallel orbitwarp_engine orbitwarp_schemes metis)

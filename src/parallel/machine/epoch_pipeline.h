@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/stopwatch.h"
+#include "parallel/machine/collector.h"
+#include "parallel/machine/load_meter.h"
+#include "parallel/machine/plan_sequence.h"
+#include "parallel/placement/worker_placer.h"
+#include "parallel/policy/policy_session.h"
+
+namespace orbitwarp {
+
+/// The planner thread of a machine process. While the workers execute epoch `k`, it plans and
+/// places epoch `k + 1`, and another thread encodes the links and counters of epoch `k - 1`.
+class EpochPipeline {
+ public:
+  /// `relay` is null in a run on one machine.
+  EpochPipeline(MachineContext& machine, PlanSequence& plans, Collector& collector, Relay* relay);
+
+  void run_epochs();
+
+ private:
+  /// The decisions that the first machine makes for all.
+  struct EpochDirective {
+    std::uint64_t plan_hash = 0;
+    bool ends_segment = false;
+    MachineAssignment assignment;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(plan_hash, ends_segment, assignment);
+    }
+  };
+
+  bool is_first_machine() const { return job_.machine_index == 0; }
+  void prepare_first_epoch();
+  void prepare_epoch(Epoch epoch);
+  std::size_t count_balanced_parts() const;
+  bool decide_segment_end(Epoch epoch);
+  MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
+  void exchange_directive(Epoch epoch, EpochDirective& directive);
+  void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
+                            Arena& arena);
+  void report_to_policy(Epoch epoch);
+  void retire_epoch(Epoch epoch);
+  /// Reads nothing of the slot of `context`, which the next plan overwrites meanwhile.
+  void send_output(const EpochContext& context, MachineEpochOutput output,
+                   const Bytes& planner_state) const;
+  std::vector<LinkCounters> gather_counters(Epoch epoch,
+                                            std::span<const LinkCounters> local_counters);
+
+  MachineContext& machine_;
+  const MachineJob& job_;
+  const Scenario& scenario_;
+  Collector& collector_;
+  Relay* relay_;
+  std::vector<std::uint32_t> process_counts_;
+  std::optional<PolicySession> policy_;
+  PlanSequence& plans_;
+  LoadMeter load_meter_{machine_, relay_};
+  std::optional<MachineAssigner> assigner_;
+  WorkerPlacer placer_;
+  Stopwatch time_since_segment_end_;
+  /// Of the epochs that are prepared and not yet retired.
+  std::map<Epoch, MachineEpochOutput> outputs_;
+  /// send_output for the last retired epoch.
+  std::future<void> output_task_;
+  TaskThread output_thread_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,91 @@
+#include "parallel/machine/load_meter.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/parallel.h"
+#include "base/random.h"
+#include "base/stopwatch.h"
+
+namespace orbitwarp {
+namespace {
+
+/// A machine counts as slow below this share of the median speed. Smaller differences are mostly
+/// noise.
+constexpr double kSpeedTolerance = 0.9;
+
+unsigned count_busy_cores(const RunSettings& settings) {
+  return std::min(settings.layout.owner_count, settings.core_count);
+}
+
+/// Iterations per second of a loop that, like the event loop, mixes arithmetic with cache misses.
+double run_calibration_loop() {
+  constexpr double kDurationS = 0.15;
+  constexpr std::uint64_t kBatchSize = 1024;
+  LargeVector<std::uint64_t> table(1 << 20);
+  const Stopwatch stopwatch;
+  std::uint64_t count = 0;
+  while (stopwatch.get_elapsed_s() < kDurationS) {
+    for (const std::uint64_t end = count + kBatchSize; count < end; ++count) {
+      const auto bits = draw_random_bits(0, RandomPurpose::kPartition, 0, count);
+      *static_cast<volatile std::uint64_t*>(&table[bits[0] % table.size()]) = bits[1];
+    }
+  }
+  return static_cast<double>(count) / stopwatch.get_elapsed_s();
+}
+
+}  // namespace
+
+void LoadMeter::measure_epoch(const EpochContext& context) {
+  WorkerLoad total{.executed_events = 1, .events_s = 1e-3};
+  for (const WorkerLoad& load : context.owner_loads)
+    total = {total.executed_events + load.executed_events, total.events_s + load.events_s};
+  speed_ = count_busy_cores(machine_.settings) * total.executed_events / total.events_s;
+  if (!context.flow_packet_counts.empty()) measure_flows(context);
+}
+
+void LoadMeter::measure_flows(const EpochContext& context) {
+  const EpochPlan& plan = context.plan;
+  std::vector packet_counts(context.flow_packet_counts.begin(), context.flow_packet_counts.end());
+  if (relay_ != nullptr) {
+    for (const auto& [machine, counts] : relay_->exchange_values<std::uint32_t>(
+             FrameKind::kFlowPacketCounts, plan.epoch, packet_counts))
+      std::ranges::transform(packet_counts, counts, packet_counts.begin(), std::plus());
+  }
+  flow_rates_pps_.resize(packet_counts.size(), -1);
+  for (FlowId id = 0; id < packet_counts.size(); ++id) {
+    const Flow& flow = machine_.scenario.flows[id];
+    const TimeNs active_ns =
+        std::min(flow.stop_ns, plan.end_ns) - std::max(flow.start_ns, plan.start_ns);
+    if (active_ns <= 0) continue;
+    const float rate_pps =
+        static_cast<float>(packet_counts[id]) * kSecond / static_cast<float>(active_ns);
+    flow_rates_pps_[id] =
+        flow_rates_pps_[id] < 0 ? rate_pps : std::midpoint(flow_rates_pps_[id], rate_pps);
+  }
+}
+
+std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
+  const RunSettings& settings = machine_.settings;
+  if (!settings.is_compute_bound) return {};
+  // The first two epochs are placed before any has been executed.
+  if (epoch == settings.job.first_epoch) {
+    std::vector<double> speeds(count_busy_cores(settings));
+    run_in_parallel(speeds.size(), speeds.size(),
+                    [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });
+    speed_ = std::reduce(speeds.begin(), speeds.end());
+  }
+  std::vector speeds(settings.layout.machine_count, speed_);
+  for (const auto& [machine, values] :
+       relay_->exchange_values<double>(FrameKind::kSpeed, epoch, {&speed_, 1}))
+    speeds[machine] = values.front();
+  std::vector<double> sorted = speeds;
+  std::ranges::sort(sorted);
+  // A fast machine may soon be slower again, and one with almost no load could never show that it
+  // has recovered.
+  const double typical_speed = kSpeedTolerance * sorted[sorted.size() / 2];
+  for (double& speed : speeds) speed = std::clamp(speed, typical_speed / 8, typical_speed);
+  return speeds;
+}
+
+}  // namespace orbitwarp

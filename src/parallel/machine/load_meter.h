@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "parallel/machine/relay.h"
+#include "parallel/worker/machine_context.h"
+
+namespace orbitwarp {
+
+/// Measures what placement cannot predict: the rates of TCP flows, and the speeds of the machines.
+/// All machines must make the same calls.
+class LoadMeter {
+ public:
+  /// `relay` is null in a run on one machine.
+  LoadMeter(const MachineContext& machine, Relay* relay) : machine_(machine), relay_(relay) {}
+
+  /// Follows the hand-off of the epoch by all local workers.
+  void measure_epoch(const EpochContext& context);
+  /// See predict_load.
+  std::span<const float> get_flow_rates() const { return flow_rates_pps_; }
+
+  /// By machine: its relative speed. Empty unless computing, rather than the network, limits the
+  /// run.
+  std::vector<double> gather_speeds(Epoch epoch);
+
+ private:
+  void measure_flows(const EpochContext& context);
+
+  const MachineContext& machine_;
+  Relay* relay_;
+  std::vector<float> flow_rates_pps_;
+  double speed_ = 0;
+};
+
+}  // namespace orbitwarp

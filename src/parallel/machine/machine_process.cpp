@@ -1,0 +1,155 @@
+#include "parallel/machine/machine_process.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "base/storage/disk_reserve.h"
+#include "parallel/machine/epoch_pipeline.h"
+#include "parallel/machine/worker_pool.h"
+#include "parallel/policy/policy_schemes.h"
+
+namespace orbitwarp {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kHeartbeatInterval = 100ms;
+constexpr auto kPeerHeartbeatTimeout = 1500ms;
+
+/// Never destroyed: its threads run until the process exits.
+class MachineProcess {
+ public:
+  [[noreturn]] void serve_job() {
+    catch_failure([this] {
+      load_job();
+      start_workers();
+      start_threads();
+    });
+    while (!control_.is_closed()) {
+      supervise();
+      const std::optional<std::string> line = control_.read_line(kHeartbeatInterval);
+      if (line && collector_) collector_->acknowledge_commit(std::stoul(*line));
+    }
+    workers_.reset();
+    _exit(EXIT_SUCCESS);
+  }
+
+ private:
+  void load_job() {
+    std::optional<std::string> line;
+    while (!line && !control_.is_closed()) line = control_.read_line(kHeartbeatInterval);
+    if (!line) throw Error("the control socket closed before a job arrived");
+    const MachineJob job = decode_machine_job(*line);
+    // Only the job of a node has credentials.
+    if (!job.credentials_directory.empty()) enable_disk_reserve();
+    if (job.is_episode()) register_policy_schemes();
+    auto loading =
+        std::async(std::launch::async, [&] { return std::make_unique<MachineContext>(job); });
+    while (loading.wait_for(kHeartbeatInterval) != std::future_status::ready) {
+      control_.send_report(Heartbeat());
+    }
+    machine_ = loading.get();
+  }
+
+  void start_workers() {
+    plans_.emplace(*machine_);
+    workers_.emplace(*machine_);
+    for (std::uint32_t index = 0; index < machine_->settings.layout.get_worker_count(); ++index) {
+      workers_->start_worker();
+      if (index % 32 == 31) control_.send_report(Heartbeat());
+    }
+    control_.send_report(workers_->get_process_ids());
+  }
+
+  void start_threads() {
+    collector_.emplace(*machine_, control_);
+    start_thread([this] { collector_->receive_frames(); });
+    start_thread([this] { collector_->merge_epochs(); });
+    start_thread([this] {
+      collector_->finish_segments();
+      is_job_complete_ = true;
+    });
+    if (machine_->settings.layout.machine_count > 1) {
+      relay_.emplace(machine_->settings, machine_->bus);
+      start_thread([this] { relay_->forward_frames(); });
+    }
+    start_thread([this] {
+      EpochPipeline(*machine_, *plans_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
+    });
+  }
+
+  void start_thread(std::function<void()> body) {
+    std::thread([this, body = std::move(body)] { catch_failure(body); }).detach();
+  }
+
+  void catch_failure(const std::function<void()>& body) {
+    try {
+      body();
+    } catch (const std::exception& error) {
+      const std::scoped_lock lock(failure_mutex_);
+      if (!failure_) {
+        failure_ = {classify_exception(error),
+                    std::string(std::string_view(error.what()).substr(0, kMaxFailureMessageBytes))};
+      }
+    }
+  }
+
+  void supervise() {
+    const std::scoped_lock lock(failure_mutex_);
+    if (!failure_) failure_ = workers_->poll_workers();
+    // Peers close their connections after the last commit, which is no failure.
+    if (failure_ && !is_failure_reported_ && !is_job_complete_) {
+      workers_.reset();
+      control_.send_report(*failure_);
+      is_failure_reported_ = true;
+    }
+    control_.send_report(make_heartbeat());
+  }
+
+  Heartbeat make_heartbeat() const {
+    if (!workers_) return {};
+    const MachineBus& bus = machine_->bus;
+    const TimeNs start_ns = machine_->scenario.get_boundary_ns(machine_->settings.job.first_epoch);
+    Heartbeat heartbeat{
+        .simulated_ns = std::max(start_ns, get_promised_time_ns(bus.get_owner_promise())),
+        .unresponsive_pids = workers_->list_paused_workers()};
+    for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
+      heartbeat.packet_events += bus.get_progress(worker).packet_events;
+    }
+    if (collector_) heartbeat.mode = collector_->get_mode();
+    if (relay_ && !is_job_complete_) {
+      heartbeat.unresponsive_machines =
+          relay_->get_mesh().find_unresponsive_peers(kPeerHeartbeatTimeout);
+      heartbeat.is_connected = relay_->get_mesh().is_connected();
+    }
+    return heartbeat;
+  }
+
+  ControlChannel control_;
+  std::unique_ptr<MachineContext> machine_;
+  std::optional<PlanSequence> plans_;
+  std::optional<WorkerPool> workers_;
+  std::optional<Collector> collector_;
+  std::optional<Relay> relay_;
+
+  std::atomic<bool> is_job_complete_ = false;
+  std::mutex failure_mutex_;
+  std::optional<MachineFailed> failure_;
+  bool is_failure_reported_ = false;
+};
+
+}  // namespace
+
+void run_machine_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  // Each epoch allocates the same large buffers again. Keeping them spares their page faults.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 256 << 20);
+  MachineProcess().serve_job();
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "parallel/sync/frame.h"
+
+namespace orbitwarp {
+
+/// A connection to another machine of the run could not be made, or broke.
+class PeerLostError : public Error {
+ public:
+  using Error::Error;
+};
+
+struct PeerAddress {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+struct MeshSettings {
+  /// All machines of the run, this one included.
+  std::vector<PeerAddress> machines;
+  std::uint32_t machine = 0;
+  /// A connection that names another generation is closed.
+  std::string generation;
+  std::filesystem::path credentials_directory;
+  int listener_descriptor = -1;
+};
+
+/// One mutually authenticated TLS connection to each other machine of a run. Frames to one peer
+/// arrive in order. One thread calls send, poll and receive; any thread may call the rest.
+class PeerMesh {
+ public:
+  explicit PeerMesh(MeshSettings settings);
+  ~PeerMesh();
+
+  /// Queues `frame` for `frame.machine`. Never blocks, even before the connection exists.
+  void send(const Frame& frame);
+  /// Like `send`, but the frame may wait for the next `send` to that peer, to share its packet.
+  void enqueue(const Frame& frame);
+
+  /// Transfers data, waiting at most `timeout` for something to happen. All frames queued for a
+  /// peer since the last call leave in one write. Throws PeerLostError.
+  void poll(std::chrono::microseconds timeout);
+
+  /// Passes on the frames that have arrived, with `machine` set to the sender. `visit` may call
+  /// send and poll.
+  void receive(const std::function<void(const Frame&)>& visit);
+
+  /// Whether every peer has answered a ping.
+  bool is_connected() const;
+
+  /// The peers from which nothing has arrived for `timeout`.
+  std::vector<std::uint32_t> find_unresponsive_peers(std::chrono::milliseconds timeout) const;
+
+  /// The median over the peers of the least measured round trip, in seconds. Blocks until each peer
+  /// has answered a few pings.
+  double measure_round_trip_s() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,76 @@
+#include "parallel/machine/plan_sequence.h"
+
+#include <cereal/types/map.hpp>
+
+#include "base/serialization.h"
+#include "model/scenario/limits.h"
+
+namespace orbitwarp {
+
+template <typename Archive>
+static void serialize(Archive& archive, LinkCounters& counters) {
+  archive(counters.bytes, counters.drops, counters.max_queue_ns);
+}
+
+PlanSequence::PlanSequence(MachineContext& machine)
+    : planner_(machine.planner),
+      slots_(machine.slots),
+      end_epoch_(machine.settings.job.end_epoch),
+      // The schemes of a plugin may share data without a lock.
+      plans_links_ahead_(!needs_counters() && !machine.settings.job.is_episode() &&
+                         machine.scenario.plugins.empty()),
+      plans_routes_ahead_(plans_links_ahead_ && machine.scenario.epoch_ns <= kMaxShortEpochNs) {
+  if (plans_routes_ahead_) slots_.add_arena(machine.scenario);
+  while (link_arenas_.size() < (plans_routes_ahead_ ? 5 : 4)) {
+    link_arenas_.emplace_back(get_link_capacity_bytes(machine.scenario),
+                              Arena::Sharing::kSharedWithChildren);
+  }
+}
+
+void PlanSequence::add_counters(Epoch epoch, std::vector<LinkCounters> counters) {
+  counters_[epoch] = std::move(counters);
+  if (epoch >= 3) counters_.erase(epoch - 3);
+}
+
+std::span<const LinkCounters> PlanSequence::get_counters(Epoch epoch) const {
+  if (!needs_counters() || epoch < 2) return {};
+  return counters_.at(epoch - 2);
+}
+
+PlanSequence::PlannedLinks PlanSequence::plan_links(Epoch epoch, bool keep_state) {
+  Arena& arena = get_link_arena(epoch);
+  arena.reset();
+  return {keep_state ? planner_.save_link_state() : Bytes(),
+          planner_.plan_next_links(arena, get_counters(epoch))};
+}
+
+PlanSequence::PlannedEpoch PlanSequence::plan_routes(Epoch epoch, bool keep_state) {
+  const PlannedLinks links =
+      next_links_.valid() ? next_links_.get() : plan_links(epoch, keep_state);
+  if (plans_links_ahead_ && epoch + 1 < end_epoch_)
+    next_links_ = link_thread_.submit_task([this, epoch] { return plan_links(epoch + 1, true); });
+  Arena& arena = slots_.get_arena(epoch);
+  arena.reset();
+  return {keep_state ? planner_.save_state(links.previous_state) : Bytes(),
+          planner_.plan_routes(links.plan, arena, get_counters(epoch))};
+}
+
+EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
+  PlannedEpoch planned = next_epoch_.valid() ? next_epoch_.get() : plan_routes(epoch, keep_state);
+  if (plans_routes_ahead_ && epoch + 1 < end_epoch_)
+    next_epoch_ = route_thread_.submit_task([this, epoch] { return plan_routes(epoch + 1, true); });
+  if (keep_state) kept_states_[epoch] = std::move(planned.previous_state);
+  return planned.plan;
+}
+
+Bytes PlanSequence::take_checkpoint(Epoch epoch) {
+  return serialize_values(kept_states_.extract(epoch).mapped(), counters_);
+}
+
+void PlanSequence::restore_checkpoint(ByteView checkpoint) {
+  Bytes planner_state;
+  deserialize_values(checkpoint, planner_state, counters_);
+  planner_.restore_state(planner_state);
+}
+
+}  // namespace orbitwarp

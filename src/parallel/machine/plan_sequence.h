@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <map>
+#include <vector>
+
+#include "parallel/machine/task_thread.h"
+#include "parallel/worker/machine_context.h"
+
+namespace orbitwarp {
+
+/// Feeds a Planner its delayed link counters, and checkpoints both. If no plan depends on results,
+/// the links of the next epoch are planned on another thread, beside the routes of this one.
+/// With short epochs, a third thread keeps both one epoch ahead of the placement.
+///
+/// The checkpoint after epoch `k` holds the planner as it was before epoch `k`, and the counters of
+/// epochs `k - 2` to `k`. A restart plans epoch `k` again, because routers may still use its
+/// routes.
+class PlanSequence {
+ public:
+  /// Maps shared memory, so it must precede the fork of the workers.
+  explicit PlanSequence(MachineContext& machine);
+
+  bool needs_counters() const { return planner_.needs_counters(); }
+
+  /// `counters` are the sums over all machines. Needed only if needs_counters().
+  void add_counters(Epoch epoch, std::vector<LinkCounters> counters);
+
+  /// Epochs are planned in order. The routes overwrite the arena of the epoch's slot. `keep_state`
+  /// allows take_checkpoint(epoch).
+  EpochPlan plan_epoch(Epoch epoch, bool keep_state);
+  /// Holds the links of a planned `epoch`, and has room for its other data. Unlike the slot, it
+  /// stays valid until plan_epoch(epoch + 3).
+  Arena& get_link_arena(Epoch epoch) { return link_arenas_[epoch % link_arenas_.size()]; }
+
+  /// The checkpoint after `epoch`, whose counters were the last to be added.
+  Bytes take_checkpoint(Epoch epoch);
+  /// Prepares plan_epoch for the epoch that ended at `checkpoint`.
+  void restore_checkpoint(ByteView checkpoint);
+
+ private:
+  struct PlannedLinks {
+    /// Planner::save_link_state before the epoch, if it was kept.
+    Bytes previous_state;
+    LinkPlan plan;
+  };
+  struct PlannedEpoch {
+    /// Planner::save_state before the epoch, if it was kept.
+    Bytes previous_state;
+    EpochPlan plan;
+  };
+
+  std::span<const LinkCounters> get_counters(Epoch epoch) const;
+  PlannedLinks plan_links(Epoch epoch, bool keep_state);
+  PlannedEpoch plan_routes(Epoch epoch, bool keep_state);
+
+  Planner& planner_;
+  EpochSlots& slots_;
+  Epoch end_epoch_;
+  bool plans_links_ahead_;
+  bool plans_routes_ahead_;
+  std::deque<Arena> link_arenas_;
+  std::map<Epoch, std::vector<LinkCounters>> counters_;
+  /// By epoch: the planner's state before it.
+  std::map<Epoch, Bytes> kept_states_;
+  std::future<PlannedLinks> next_links_;
+  std::future<PlannedEpoch> next_epoch_;
+  TaskThread link_thread_;
+  /// Its task waits for `link_thread_`, so it must be destroyed first.
+  TaskThread route_thread_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,40 @@
+#include "parallel/machine/progress_sender.h"
+
+namespace orbitwarp {
+
+void ProgressSender::add_epoch(const SliceGrid& slices, const PeerChannel& channel,
+                               TimeNs promises_per_lookahead) {
+  if (channel.senders.empty()) return;
+  channels_.push_back({slices.get_start_ns(),
+                       slices.get_end_ns(),
+                       channel.lookahead_ns / promises_per_lookahead,
+                       {channel.senders.begin(), channel.senders.end()}});
+}
+
+std::optional<MachineProgress> ProgressSender::take_due_progress(const MachineBus& bus,
+                                                                 Epoch handoff_count) {
+  bool is_due = std::exchange(sent_.handoff_count, handoff_count) != handoff_count;
+  if (!channels_.empty()) {
+    const std::uint64_t flush_count = bus.get_flush_count();
+    is_due |= std::exchange(sent_.flush_count, flush_count) != flush_count;
+    const EpochChannel& channel = channels_.front();
+    const Promise last_promise = make_finished_promise(channel.end_ns);
+    const TimeNs due_ns = get_promised_time_ns(sent_.promise) + channel.step_ns;
+    const bool has_started = sent_.promise >= make_running_promise(channel.start_ns);
+    const Promise due_promise =
+        std::min(make_running_promise(has_started ? due_ns : channel.start_ns), last_promise);
+    Promise promise = last_promise;
+    for (const PartitionIndex sender : channel.senders) {
+      promise = std::min(promise, bus.get_progress(sender).promise.load());
+      if (promise < due_promise) break;
+    }
+    if (promise >= due_promise) {
+      sent_.promise = promise;
+      is_due = true;
+    }
+    if (promise == last_promise) channels_.pop_front();
+  }
+  return is_due ? std::optional(sent_) : std::nullopt;
+}
+
+}  // namespace orbitwarp

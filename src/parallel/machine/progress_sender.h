@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "parallel/placement/placement.h"
+#include "parallel/sync/machine_bus.h"
+
+namespace orbitwarp {
+
+/// The payload of a kProgress frame.
+struct MachineProgress {
+  Promise promise = -1;
+  std::uint64_t handoff_count = 0;
+  /// See MachineBus. A machine that encodes rows stalls its peers, so they encode theirs meanwhile.
+  std::uint64_t flush_count = 0;
+};
+
+/// Decides what this machine promises one peer, and when.
+///
+/// Only the owners with a link to the peer limit the promise, so the others may lag.
+class ProgressSender {
+ public:
+  /// Epochs are added in order.
+  void add_epoch(const SliceGrid& slices, const PeerChannel& channel,
+                 TimeNs promises_per_lookahead);
+
+  /// Returns the progress if it is worth a frame. `handoff_count` is that of all owners.
+  std::optional<MachineProgress> take_due_progress(const MachineBus& bus, Epoch handoff_count);
+
+ private:
+  struct EpochChannel {
+    TimeNs start_ns;
+    TimeNs end_ns;
+    /// The least advance that is sent.
+    TimeNs step_ns;
+    std::vector<PartitionIndex> senders;
+  };
+
+  /// The epochs in which the peer depends on this machine, from the first that is not finished.
+  std::deque<EpochChannel> channels_;
+  MachineProgress sent_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,196 @@
+#include "parallel/machine/relay.h"
+
+#include <sched.h>
+
+#include "base/stopwatch.h"
+#include "parallel/machine/machine_protocol.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The relay polls the workers' progress, so that a worker never makes a system call for it.
+constexpr double kMinPollIntervalS = 100e-6;
+constexpr double kMaxPollIntervalS = 20e-3;
+/// With a core of its own, it polls without sleeping for this long after each frame.
+constexpr double kSpinS = 200e-6;
+/// The planner is at most this many epochs ahead of the slowest local worker.
+constexpr std::size_t kMaxLivePlacements = 3;
+
+MeshSettings make_mesh_settings(const MachineJob& job) {
+  MeshSettings settings{.machine = job.machine_index,
+                        .generation = job.generation,
+                        .credentials_directory = job.credentials_directory,
+                        .listener_descriptor = kPeerListenerDescriptor};
+  for (const MachineInfo& machine : job.machines) {
+    settings.machines.push_back({machine.name, machine.host, machine.port});
+  }
+  return settings;
+}
+
+}  // namespace
+
+Relay::Relay(const RunSettings& settings, const MachineBus& bus)
+    : settings_(settings),
+      bus_(bus),
+      mesh_(make_mesh_settings(settings.job)),
+      snapshots_(bus, SnapshotSender::Source::kExternal, make_progress_),
+      peers_(settings.layout.machine_count) {}
+
+void Relay::add_epoch(Epoch epoch, const Placement& placement) {
+  const std::scoped_lock lock(mutex_);
+  new_node_maps_.emplace(epoch, placement.node_map);
+  if (settings_.job.options.sync == SyncMode::kWindow) return;
+  // More promises cost frames, and fewer cost lookahead.
+  const TimeNs promises_per_lookahead = settings_.is_compute_bound ? 8 : 4;
+  for (MachineIndex machine = 0; machine < peers_.size(); ++machine)
+    peers_[machine].sender.add_epoch(placement.slices, placement.peers[machine],
+                                     promises_per_lookahead);
+}
+
+void Relay::broadcast(const Frame& frame) const {
+  settings_.layout.for_each_other_machine([&](MachineIndex machine) {
+    const PartitionIndex partition = settings_.layout.get_machine_partition(machine);
+    split_frame(frame, bus_.get_inbox(partition).get_capacity_bytes() / 4,
+                [&](const Frame& part) { bus_.send(partition, part, [] {}); });
+  });
+}
+
+std::map<MachineIndex, Bytes> Relay::receive_broadcasts(FrameKind kind, Epoch epoch,
+                                                        std::size_t count) {
+  const std::pair key(kind, epoch);
+  std::unique_lock lock(mutex_);
+  broadcast_received_.wait(lock, [&] { return broadcasts_[key].size() == count; });
+  return std::move(broadcasts_.extract(key).mapped());
+}
+
+std::uint64_t Relay::take_round_count() {
+  std::uint64_t round_count = 0;
+  for (PeerState& peer : peers_) round_count = std::max(round_count, peer.round_count.exchange(0));
+  return round_count;
+}
+
+void Relay::forward_frames() {
+  const double spin_s = settings_.layout.owner_count < settings_.core_count ? kSpinS : 0;
+  for (Stopwatch idle_time;;) {
+    if (send_frames()) idle_time.restart();
+    const double idle_s = idle_time.get_elapsed_s();
+    const std::chrono::duration<double> timeout(
+        idle_s < spin_s ? 0 : std::clamp(idle_s / 32, kMinPollIntervalS, kMaxPollIntervalS));
+    if (receive_frames(duration_cast<std::chrono::microseconds>(timeout))) {
+      idle_time.restart();
+    } else if (idle_s < spin_s) {
+      sched_yield();
+    }
+  }
+}
+
+bool Relay::send_frames() {
+  // Read before the inbox, so that the frames which these values cover leave ahead of them.
+  const std::uint64_t window_round = bus_.get_window().local_round;
+  const Epoch handoff_count = bus_.get_owner_handoff_count();
+  {
+    const std::scoped_lock lock(mutex_);
+    for (PeerState& peer : peers_)
+      peer.due_progress = peer.sender.take_due_progress(bus_, handoff_count);
+  }
+  const bool ends_window = std::exchange(sent_window_round_, window_round) != window_round;
+  const TimeNs window_time_ns = bus_.get_window().local_time_ns;
+
+  bool is_active = ends_window;
+  bus_.get_inbox(settings_.layout.get_machine_partition(0)).receive([&](const Frame& frame) {
+    // Events are of no use before the promise that covers them, so they wait for it.
+    frame.kind == FrameKind::kEncodedEvents ? mesh_.enqueue(frame) : mesh_.send(frame);
+    is_active = true;
+  });
+  settings_.layout.for_each_other_machine([&](std::uint16_t machine) {
+    if (const std::optional<MachineProgress>& progress = peers_[machine].due_progress) {
+      send_round({FrameKind::kProgress, 0, view_bytes(*progress), machine});
+      is_active = true;
+    }
+    if (ends_window) send_round({FrameKind::kWindowTime, 0, view_bytes(window_time_ns), machine});
+  });
+  if (ends_window) peers_[settings_.layout.machine].window_times_ns.push_back(window_time_ns);
+  complete_window();
+  return is_active;
+}
+
+void Relay::send_round(const Frame& frame) {
+  ++peers_[frame.machine].round_count;
+  mesh_.send(frame);
+}
+
+bool Relay::receive_frames(std::chrono::microseconds timeout) {
+  adopt_new_epochs();
+  bool is_active = false;
+  mesh_.poll(timeout);
+  mesh_.receive([&](const Frame& frame) {
+    accept_frame(frame);
+    is_active = true;
+  });
+  return is_active;
+}
+
+void Relay::adopt_new_epochs() {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (new_node_maps_.empty()) return;
+    node_maps_.merge(new_node_maps_);
+  }
+  for (const auto& [epoch, frames] : std::exchange(early_frames_, {})) {
+    for_each_frame(frames, [this](const Frame& frame) { accept_frame(frame); });
+  }
+  while (node_maps_.size() > kMaxLivePlacements) node_maps_.erase(node_maps_.begin());
+  settings_.layout.for_each_other_machine(
+      [this](MachineIndex machine) { publish_progress(machine); });
+}
+
+void Relay::accept_frame(const Frame& frame) {
+  ByteReader payload(frame.payload);
+  if (frame.kind == FrameKind::kEncodedEvents) {
+    if (frame.receiving_worker >= settings_.layout.get_worker_count())
+      throw Error("a frame names unknown worker {}", frame.receiving_worker);
+    bus_.send(frame.receiving_worker, frame, make_progress_);
+  } else if (frame.kind == FrameKind::kSnapshots) {
+    const auto node_map = node_maps_.find(frame.epoch);
+    if (node_map == node_maps_.end()) return append_frame(early_frames_[frame.epoch], frame);
+    snapshots_.send_records(frame.epoch, node_map->second, frame.payload);
+  } else if (frame.kind == FrameKind::kProgress) {
+    peers_[frame.machine].received_progress = payload.read_value<MachineProgress>();
+    publish_progress(frame.machine);
+  } else if (frame.kind == FrameKind::kWindowTime) {
+    peers_[frame.machine].window_times_ns.push_back(payload.read_value<TimeNs>());
+  } else {
+    peers_[frame.machine].broadcast_parts.add_frame(frame, [this](const Frame& broadcast) {
+      const std::scoped_lock lock(mutex_);
+      broadcasts_[{broadcast.kind, broadcast.epoch}].emplace(broadcast.machine, broadcast.payload);
+      broadcast_received_.notify_all();
+    });
+  }
+}
+
+void Relay::publish_progress(MachineIndex machine) {
+  if (node_maps_.empty()) return;
+  const MachineProgress& progress = peers_[machine].received_progress;
+  const PartitionIndex partition = settings_.layout.get_machine_partition(machine);
+  bus_.get_progress(partition).promise = progress.promise;
+  if (progress.flush_count > bus_.get_flush_count()) {
+    bus_.get_flush_count() = progress.flush_count;
+    for (PartitionIndex owner = 0; owner < settings_.layout.owner_count; ++owner)
+      bus_.get_notifier(owner).wake();
+  }
+  // The snapshots of later epochs are still in `early_frames_`, so the count must not cover them.
+  bus_.publish_handoff(
+      partition, std::min<std::uint64_t>(progress.handoff_count, node_maps_.rbegin()->first + 1));
+}
+
+void Relay::complete_window() {
+  TimeNs global_time_ns = kInfiniteTime;
+  for (const PeerState& peer : peers_) {
+    if (peer.window_times_ns.empty()) return;
+    global_time_ns = std::min(global_time_ns, peer.window_times_ns.front());
+  }
+  for (PeerState& peer : peers_) peer.window_times_ns.pop_front();
+  bus_.publish_window_time(global_time_ns);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,212 @@
+#include "parallel/placement/load_prediction.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/grouped_values.h"
+#include "base/parallel.h"
+#include "model/estimate/estimate.h"
+#include "model/plan/routes/route_batch.h"
+#include "model/plan/routes/route_walk.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::size_t kSamplesPerPart = 1000;
+/// A heavy epoch repays a finer prediction.
+constexpr double kPacketsPerSample = 1000;
+constexpr std::size_t kMaxSampleCount = 200'000;
+constexpr std::size_t kSamplesPerTask = 1024;
+/// Each pass corrects the loads for the drops that the previous one found.
+constexpr int kCongestionPasses = 3;
+
+/// A copy of what the passes need, since the samples are scattered over Scenario::flows.
+struct SampledFlow {
+  NodeId source;
+  NodeId destination;
+  float packet_bytes;
+  /// Echoes and acknowledgments return on about the same path.
+  float direction_count;
+  float rate_pps;
+};
+
+/// One transmitter on the path of a flow.
+struct Step {
+  LinkIndex link;
+  /// The directed link, or for a shared downlink, twice the link count plus the satellite.
+  std::uint32_t queue;
+  /// The router that executes the arrival.
+  NodeId router;
+  float seconds_per_byte;
+};
+
+/// The paths of consecutive sampled flows.
+struct PathBatch {
+  std::span<const SampledFlow> flows;
+  std::vector<std::uint16_t> lengths;
+  std::vector<Step> steps;
+};
+
+/// Systematic sampling in proportion to the rate. Heavy flows are all included at their true rate.
+std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan& plan,
+                                      std::size_t part_count,
+                                      std::span<const float> measured_rates_pps) {
+  std::vector<float> rates_pps;
+  rates_pps.reserve(scenario.flows.size());
+  const double per_epoch_ns = 1.0 / static_cast<double>(plan.end_ns - plan.start_ns);
+  for (const Flow& flow : scenario.flows) {
+    const TimeNs active_ns =
+        std::min(flow.stop_ns, plan.end_ns) - std::max(flow.start_ns, plan.start_ns);
+    const float measured_pps =
+        measured_rates_pps.empty() ? -1 : measured_rates_pps[rates_pps.size()];
+    const double rate_pps = flow.rate_pps > 0   ? flow.rate_pps
+                            : measured_pps >= 0 ? measured_pps
+                                                : estimate_packet_rate(scenario, flow);
+    rates_pps.push_back(rate_pps * std::max<TimeNs>(active_ns, 0) * per_epoch_ns);
+  }
+  const double total_pps = std::reduce(rates_pps.begin(), rates_pps.end(), 0.0);
+  const double sample_count = std::max<double>(
+      kSamplesPerPart * part_count, total_pps / (per_epoch_ns * kSecond) / kPacketsPerSample);
+  const double stride_pps = total_pps / std::min<double>(sample_count, kMaxSampleCount);
+  std::vector<SampledFlow> samples;
+  const auto add_sample = [&](const Flow& flow, float rate_pps) {
+    samples.push_back({flow.source, flow.destination, static_cast<float>(flow.packet_bytes),
+                       static_cast<float>(count_directions(scenario.traffic[flow.table].protocol)),
+                       rate_pps});
+  };
+  double unsampled_pps = 0;
+  for (FlowId id = 0; id < rates_pps.size() && stride_pps > 0; ++id) {
+    if (rates_pps[id] >= stride_pps) {
+      add_sample(scenario.flows[id], rates_pps[id]);
+    } else if (unsampled_pps += rates_pps[id]; unsampled_pps >= stride_pps) {
+      unsampled_pps -= stride_pps;
+      add_sample(scenario.flows[id], static_cast<float>(stride_pps));
+    }
+  }
+  return samples;
+}
+
+std::vector<SampledFlow> sort_by_route_batch(const EpochPlan& plan,
+                                             std::span<const SampledFlow> samples) {
+  const auto emit_samples = [&](auto emit) {
+    for (const SampledFlow& sample : samples)
+      emit(get_route_batch(plan, sample.destination), sample);
+  };
+  return group_values<SampledFlow>(get_max_route_batches(plan), emit_samples).values;
+}
+
+/// A path ends where its packets are delivered or dropped.
+void append_path(const EpochPlan& plan, const SampledFlow& flow, std::vector<Step>& steps) {
+  const NodeId first_router = get_access_router(plan, flow.source);
+  if (first_router == kNoNode) return;
+  const NodeId router_count = plan.routes.router_count;
+  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router) {
+    steps.push_back({link, static_cast<std::uint32_t>(queue), router});
+  };
+  const std::size_t first_step = steps.size();
+  if (flow.source >= router_count) {
+    const LinkIndex link = plan.terminal_links[flow.source - router_count];
+    add_step(link, 2 * link + 1, first_router);
+  }
+  const std::size_t first_routed_step = steps.size();
+  const RouteEnd end =
+      walk_route(plan, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
+        add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), port.neighbor);
+      });
+  // A terminal sends nothing if its satellite has no next hop.
+  if (end == RouteEnd::kNoRoute && steps.size() == first_routed_step) steps.resize(first_step);
+  if (end == RouteEnd::kTarget && flow.destination >= router_count) {
+    const NodeId target = get_access_router(plan, flow.destination);
+    const LinkIndex link = plan.terminal_links[flow.destination - router_count];
+    add_step(link, 2 * plan.links.size() + plan.get_downlink_index(link), target);
+  }
+}
+
+/// Calls `visit(flow, step, offered_pps)` for each step, given the share of packets that each queue
+/// accepts.
+template <typename Visit>
+void for_each_step(std::span<const PathBatch> batches, std::span<const float> accepted_shares,
+                   Visit visit) {
+  for (const PathBatch& batch : batches) {
+    auto step = batch.steps.begin();
+    for (std::size_t index = 0; index < batch.flows.size(); ++index) {
+      float rate_pps = batch.flows[index].rate_pps;
+      for (const auto end = step + batch.lengths[index]; step != end; ++step) {
+        visit(batch.flows[index], *step, rate_pps);
+        rate_pps *= accepted_shares[step->queue];
+      }
+    }
+  }
+}
+
+std::vector<float> find_accepted_shares(std::span<const PathBatch> batches,
+                                        std::size_t queue_count) {
+  std::vector<float> accepted_shares(queue_count, 1);
+  std::vector<float> utilizations;
+  for (int pass = 0; pass < kCongestionPasses; ++pass) {
+    utilizations.assign(queue_count, 0);
+    for_each_step(batches, accepted_shares,
+                  [&](const SampledFlow& flow, const Step& step, float offered_pps) {
+                    utilizations[step.queue] +=
+                        offered_pps * flow.packet_bytes * step.seconds_per_byte;
+                  });
+    std::ranges::transform(utilizations, accepted_shares.begin(),
+                           [](float utilization) { return utilization > 1 ? 1 / utilization : 1; });
+  }
+  return accepted_shares;
+}
+
+}  // namespace
+
+PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std::size_t part_count,
+                           unsigned thread_count, std::span<const float> measured_rates_pps) {
+  const std::vector<SampledFlow> samples =
+      sort_by_route_batch(plan, sample_flows(scenario, plan, part_count, measured_rates_pps));
+  std::vector<PathBatch> batches((samples.size() + kSamplesPerTask - 1) / kSamplesPerTask);
+  run_in_parallel(batches.size(), thread_count, [&](std::size_t index, unsigned) {
+    const auto remaining = std::span(samples).subspan(index * kSamplesPerTask);
+    PathBatch batch{remaining.first(std::min(kSamplesPerTask, remaining.size()))};
+    for (const SampledFlow& sample : batch.flows) {
+      const std::size_t first_step = batch.steps.size();
+      append_path(plan, sample, batch.steps);
+      batch.lengths.push_back(batch.steps.size() - first_step);
+    }
+    // In a loop of their own, the cache misses on the links overlap.
+    for (Step& step : batch.steps) {
+      const Link& link = plan.links[step.link];
+      const NodeId sender = step.queue == 2 * step.link + 1 ? link.node_b : link.node_a;
+      step.seconds_per_byte = 8 / static_cast<float>(plan.get_rate_bps(step.link, sender));
+    }
+    batches[index] = std::move(batch);
+  });
+
+  const NodeId router_count = scenario.get_router_count();
+  const std::vector<float> accepted_shares =
+      find_accepted_shares(batches, 2 * plan.links.size() + plan.get_downlink_index_limit());
+  // An idle router still costs its share of each hand-off.
+  constexpr double kIdleEventsPerSecond = 1;
+  const double agent_events_per_second = 1.0 * plan.agent_events * kSecond / scenario.epoch_ns;
+  PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond + agent_events_per_second),
+                     std::vector<float>(plan.links.size())};
+  for_each_step(
+      batches, accepted_shares, [&](const SampledFlow& flow, const Step& step, float offered_pps) {
+        const float rate_pps = flow.direction_count * offered_pps * accepted_shares[step.queue];
+        load.router_events[step.router] += rate_pps;
+        load.link_packets[step.link] += rate_pps;
+      });
+  load.event_rate = std::reduce(load.router_events.begin(), load.router_events.end());
+  // Creating or delivering a packet costs as much as this many hops. A reply adds an endpoint's
+  // work.
+  constexpr double kOneWayEndCost = 1;
+  constexpr double kTwoWayEndCost = 6;
+  for (const SampledFlow& sample : samples) {
+    const double cost = sample.direction_count == 1 ? kOneWayEndCost : kTwoWayEndCost;
+    for (const NodeId site : {sample.source, sample.destination}) {
+      const NodeId router = get_access_router(plan, site);
+      if (router != kNoNode) load.router_events[router] += cost * sample.rate_pps;
+    }
+  }
+  return load;
+}
+
+}  // namespace orbitwarp

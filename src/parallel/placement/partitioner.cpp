@@ -1,0 +1,182 @@
+#include "parallel/placement/partitioner.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "base/random.h"
+#include "parallel/placement/balanced_partition.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Satellites move too little in a shorter time to change the load.
+constexpr TimeNs kRepartitionIntervalNs = 5 * kSecond;
+
+RouterGroups make_single_groups(const RouterGraph& graph, std::span<const NodeId> routers) {
+  RouterGroups result{std::vector(graph.get_router_count(), RouterGroups::kNoGroup)};
+  for (const NodeId router : routers) {
+    result.groups[router] = result.loads.size();
+    result.loads.push_back(graph.get_load().router_events[router]);
+  }
+  return result;
+}
+
+/// By group: the previous part of its busiest router that had one, or else 0. Empty if
+/// `previous_parts` is.
+std::vector<std::uint32_t> find_previous_group_parts(
+    const RouterGraph& graph, const RouterGroups& groups,
+    std::span<const std::uint32_t> previous_parts) {
+  if (previous_parts.empty()) return {};
+  std::vector<std::uint32_t> parts(groups.loads.size());
+  std::vector<double> max_loads(parts.size());
+  for (NodeId router = 0; router < previous_parts.size(); ++router) {
+    const std::uint32_t group = groups.groups[router];
+    const double load = graph.get_load().router_events[router];
+    if (group == RouterGroups::kNoGroup || previous_parts[router] == kNoPart ||
+        load <= max_loads[group])
+      continue;
+    max_loads[group] = load;
+    parts[group] = previous_parts[router];
+  }
+  return parts;
+}
+
+}  // namespace
+
+Partitioner::Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes,
+                         std::size_t parallelism)
+    : mode_(mode), part_sizes_(std::move(part_sizes)), parallelism_(parallelism) {}
+
+const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
+                                                      std::span<const NodeId> routers,
+                                                      bool needs_lookahead) {
+  if (std::ranges::equal(routers, routers_) && needs_lookahead == needs_lookahead_ &&
+      !is_outdated(graph))
+    return parts_;
+  needs_lookahead_ = needs_lookahead;
+  routers_.assign(routers.begin(), routers.end());
+  const auto previous_parts = std::exchange(parts_, std::vector(graph.get_router_count(), kNoPart));
+  for (const NodeId router : routers_) parts_[router] = 0;
+  if (part_sizes_.size() == 1) return parts_;
+
+  assign_routers(graph, previous_parts);
+  supply_satellites(graph);
+  if (mode_ == PartitionMode::kDynamic && !previous_parts.empty()) relabel_parts(previous_parts);
+  computed_ns_ = graph.get_plan().start_ns;
+  computed_lookahead_ns_ = graph.get_min_cut_delay_ns(parts_);
+  return parts_;
+}
+
+bool Partitioner::is_outdated(const RouterGraph& graph) const {
+  if (part_sizes_.size() == 1) return false;
+  if (mode_ != PartitionMode::kDynamic) return mode_ == PartitionMode::kRandom;
+  const TimeNs required_lookahead_ns =
+      computed_lookahead_ns_ >= kShortLinkNs ? kShortLinkNs : computed_lookahead_ns_ / 2;
+  return graph.get_plan().start_ns >= computed_ns_ + kRepartitionIntervalNs ||
+         graph.get_min_cut_delay_ns(parts_) < required_lookahead_ns;
+}
+
+void Partitioner::deal_routers(const RouterGraph& graph) {
+  // Consecutive satellites are an arc of an orbit, whose links stay within the part.
+  const std::size_t arc_length =
+      std::clamp<std::size_t>(routers_.size() / part_sizes_.size() / 32, 1, 32);
+  std::vector<double> relative_loads(part_sizes_.size());
+  std::uint32_t part = 0;
+  for (const NodeId router : routers_) {
+    if (router % arc_length == 0 || !graph.is_satellite(router))
+      part = std::ranges::min_element(relative_loads) - relative_loads.begin();
+    parts_[router] = part;
+    relative_loads[part] += graph.get_load().router_events[router] / speeds_[part];
+  }
+}
+
+void Partitioner::assign_routers(const RouterGraph& graph,
+                                 std::span<const std::uint32_t> previous_parts) {
+  if (is_scattered_) return deal_routers(graph);
+  const std::size_t part_count = part_sizes_.size();
+  if (mode_ == PartitionMode::kById) {
+    for (std::size_t index = 0; index < routers_.size(); ++index) {
+      parts_[routers_[index]] = index * part_count / routers_.size();
+    }
+    return;
+  }
+  const RouterGroups groups = needs_lookahead_
+                                  ? contract_short_links(graph, routers_, part_count, parallelism_)
+                                  : make_single_groups(graph, routers_);
+  std::vector<std::uint32_t> group_parts;
+  if (mode_ == PartitionMode::kRandom) {
+    for (std::uint32_t group = 0; group < groups.loads.size(); ++group) {
+      const auto bits =
+          draw_random_bits(part_count, RandomPurpose::kPartition, group, graph.get_plan().epoch);
+      group_parts.push_back(to_bounded_integer(bits[0], part_count));
+    }
+  } else {
+    GroupPartition partition = partition_groups(
+        graph, groups, speeds_,
+        {find_previous_group_parts(graph, groups, previous_parts), initial_cut_share_});
+    group_parts = std::move(partition.parts);
+    initial_cut_share_ = partition.initial_cut_share;
+  }
+  for (const NodeId router : routers_) parts_[router] = group_parts[groups.groups[router]];
+}
+
+/// Moves satellites to the parts that have too few, choosing those whose links are cheapest to cut.
+void Partitioner::supply_satellites(const RouterGraph& graph) {
+  std::vector<NodeId> satellites;
+  std::vector<std::int64_t> deficits(part_sizes_.begin(), part_sizes_.end());
+  for (const NodeId router : routers_) {
+    if (!graph.is_satellite(router)) break;
+    satellites.push_back(router);
+    --deficits[parts_[router]];
+  }
+  if (std::ranges::max(deficits) <= 0) return;
+
+  std::vector<TimeNs> shortest_links_ns(graph.get_router_count(), 2 * kShortLinkNs);
+  for (const RouterEdge& edge : graph.get_edges()) {
+    for (const NodeId router : {edge.router_a, edge.router_b}) {
+      shortest_links_ns[router] = std::min(shortest_links_ns[router], edge.min_delay_ns);
+    }
+  }
+  std::ranges::sort(satellites, std::greater(), [&](NodeId satellite) {
+    return std::pair(shortest_links_ns[satellite], graph.get_load().router_events[satellite]);
+  });
+  auto satellite = satellites.begin();
+  for (std::uint32_t part = 0; part < deficits.size(); ++part) {
+    for (; deficits[part] > 0 && satellite != satellites.end(); ++satellite) {
+      if (deficits[parts_[*satellite]] >= 0) continue;
+      ++deficits[std::exchange(parts_[*satellite], part)];
+      --deficits[part];
+    }
+  }
+}
+
+/// Renumbers parts of equal size and speed so that many routers keep their previous part.
+void Partitioner::relabel_parts(std::span<const std::uint32_t> previous_parts) {
+  using PartAndLabel = std::pair<std::uint32_t, std::uint32_t>;
+  std::map<PartAndLabel, std::uint32_t> router_counts;
+  for (const NodeId router : routers_) {
+    if (previous_parts[router] != kNoPart)
+      ++router_counts[{parts_[router], previous_parts[router]}];
+  }
+  std::vector<std::pair<PartAndLabel, std::uint32_t>> overlaps(router_counts.begin(),
+                                                               router_counts.end());
+  std::ranges::sort(overlaps, std::greater(), [](const auto& overlap) { return overlap.second; });
+
+  std::vector<std::uint32_t> labels(part_sizes_.size());
+  std::iota(labels.begin(), labels.end(), 0);
+  std::vector<bool> is_final(labels.size());
+  for (const auto& overlap : overlaps) {
+    const auto [part, label] = overlap.first;
+    if (is_final[part] || part_sizes_[part] != part_sizes_[label] ||
+        speeds_[part] != speeds_[label])
+      continue;
+    const std::size_t holder = std::ranges::find(labels, label) - labels.begin();
+    if (is_final[holder]) continue;
+    std::swap(labels[part], labels[holder]);
+    is_final[part] = true;
+  }
+  for (const NodeId router : routers_) parts_[router] = labels[parts_[router]];
+}
+
+}  // namespace orbitwarp

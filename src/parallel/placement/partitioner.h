@@ -1,0 +1,52 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "parallel/placement/partition_mode.h"
+#include "parallel/placement/router_graph.h"
+
+namespace orbitwarp {
+
+/// Divides a set of routers among machines, or among the workers of one machine, epoch after epoch.
+class Partitioner {
+ public:
+  /// Part `p` gets a load in proportion to `part_sizes[p]`, and at least that many satellites if
+  /// there are enough. `parallelism` is the number of parts that can run at a time.
+  Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes, std::size_t parallelism);
+
+  /// Makes each part a sample of the whole constellation, instead of a region.
+  void scatter_parts() { is_scattered_ = true; }
+
+  /// Makes the loads of later partitions proportional to `speeds`, which is indexed by part.
+  void set_speeds(std::vector<double> speeds) { speeds_ = std::move(speeds); }
+
+  /// Returns the part of each router, or kNoPart for those not in the sorted `routers`. Without
+  /// `needs_lookahead`, short links are cut like any others.
+  const std::vector<std::uint32_t>& update(const RouterGraph& graph,
+                                           std::span<const NodeId> routers,
+                                           bool needs_lookahead = true);
+
+ private:
+  bool is_outdated(const RouterGraph& graph) const;
+  void assign_routers(const RouterGraph& graph, std::span<const std::uint32_t> previous_parts);
+  void deal_routers(const RouterGraph& graph);
+  void supply_satellites(const RouterGraph& graph);
+  void relabel_parts(std::span<const std::uint32_t> previous_parts);
+
+  PartitionMode mode_;
+  std::vector<std::uint32_t> part_sizes_;
+  std::vector<double> speeds_{part_sizes_.begin(), part_sizes_.end()};
+  std::size_t parallelism_;
+  bool is_scattered_ = false;
+  bool needs_lookahead_ = true;
+  std::vector<NodeId> routers_;
+  std::vector<std::uint32_t> parts_;
+  /// See GroupPartition.
+  double initial_cut_share_ = 0;
+  /// The start of the epoch for which `parts_` was computed, and its lookahead in that epoch.
+  TimeNs computed_ns_ = 0;
+  TimeNs computed_lookahead_ns_ = 0;
+};
+
+}  // namespace orbitwarp

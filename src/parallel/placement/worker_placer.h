@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "base/arena.h"
+#include "parallel/placement/machine_assigner.h"
+#include "parallel/placement/placement.h"
+
+namespace orbitwarp {
+
+/// Turns the machine assignments of consecutive epochs into the placements of one machine.
+class WorkerPlacer {
+ public:
+  WorkerPlacer(const Scenario& scenario, const MachineLayout& layout, PartitionMode mode,
+               unsigned core_count);
+
+  /// In the first placement, each worker's only snapshot sender is its own machine process, which
+  /// reads the checkpoint.
+  Placement place_next_epoch(const RouterGraph& graph, const MachineAssignment& assignment,
+                             Arena& arena);
+
+ private:
+  bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
+  std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
+  std::vector<PartitionIndex> place_owners(const RouterGraph& graph,
+                                           const MachineAssignment& assignment);
+  void place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
+  void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
+                             std::span<WorkerPlacement> workers) const;
+  /// Returns the number of satellites that moved to a local worker.
+  std::uint32_t remember_owners(const RouterGraph& graph, const MachineAssignment& assignment,
+                                const NodeMap& node_map);
+
+  const Scenario& scenario_;
+  MachineLayout layout_;
+  /// Divides among the owners or, if they are pinned, among the cores.
+  Partitioner owner_partitioner_;
+  /// By core: divides among its pinned owners, whose events then stay in its cache.
+  std::vector<Partitioner> core_partitioners_;
+  Partitioner replica_partitioner_;
+
+  // The previous epoch.
+  std::vector<NodeId> previous_host_routers_;
+  /// The satellite and the terminal of each.
+  std::vector<std::pair<NodeId, NodeId>> previous_secondary_links_;
+  /// By router: the local worker or the other machine that owned it.
+  std::vector<PartitionIndex> previous_owners_;
+  /// By router. Empty if it had none.
+  std::vector<PartitionIndex> previous_replicas_;
+  std::vector<RouterEdge> previous_edges_;
+};
+
+}  // namespace orbitwarp

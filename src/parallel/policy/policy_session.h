@@ -1,0 +1,69 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <vector>
+
+#include "base/files.h"
+#include "model/plan/links/link_plan.h"
+#include "model/schemes/action_file.h"
+#include "parallel/policy/policy_socket.h"
+#include "results/statistics/statistics.h"
+#include "results/trace/topology_blocks.h"
+
+namespace orbitwarp {
+
+/// The links of the last executed epoch, in ascending order. Empty before the first.
+struct LinkLoads {
+  std::vector<LinkRecord> links;
+  /// From compute_link_utilizations.
+  std::vector<double> utilizations;
+};
+
+/// A machine process's exchange with the policy during one episode. Only the planner thread uses
+/// it.
+class PolicySession {
+ public:
+  /// The actions are appended to `action_file`. At most one session exists at a time.
+  PolicySession(const Scenario& scenario, const std::filesystem::path& action_file);
+  PolicySession(const PolicySession&) = delete;
+  PolicySession& operator=(const PolicySession&) = delete;
+  ~PolicySession();
+
+  /// For the schemes, whose constructors receive nothing but options.
+  static PolicySession& get_current();
+
+  const Scenario& get_scenario() const { return scenario_; }
+  /// The columns of a handover observation, or the rows of a routing observation.
+  std::size_t get_padded_length() const { return padded_length_; }
+  const LinkLoads& get_link_loads() const { return link_loads_; }
+
+  /// The shared memory for the next observation. Precedes each request_action().
+  std::span<std::byte> receive_observation_memory() const;
+  /// Sends `observation`, and returns and records the `header.value_count` values of the answer.
+  template <typename Value>
+  std::vector<Value> request_action(const PolicyMessage& observation, const ActionHeader& header) {
+    observation.send_message();
+    std::vector<Value> values(header.value_count);
+    receive_policy_bytes(values.data(), values.size() * sizeof(Value));
+    record_bytes(view_bytes(header));
+    record_bytes(view_range_bytes(values));
+    return values;
+  }
+
+  /// Sends the results of the epoch of `plan`. `statistics` cover only that epoch.
+  void report_epoch(const LinkPlan& plan, std::span<const LinkCounters> counters,
+                    const Statistics& statistics);
+
+ private:
+  void record_bytes(ByteView bytes) const;
+
+  const Scenario& scenario_;
+  FileDescriptor action_file_;
+  std::uint64_t padded_length_ = 0;
+  std::span<std::byte> shared_memory_;
+  std::uint64_t digest_ = 0;
+  LinkLoads link_loads_;
+};
+
+}  // namespace orbitwarp

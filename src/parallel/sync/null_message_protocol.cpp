@@ -1,0 +1,127 @@
+#include "parallel/sync/idle_detection.h"
+#include "parallel/sync/protocols.h"
+#include "parallel/sync/reduction_schedule.h"
+
+namespace orbitwarp {
+namespace {
+
+/// A shorter step costs more in promises than it gains in overlap.
+constexpr TimeNs kMinStepNs = 250 * kMicrosecond;
+/// Keeps the reported progress moving.
+constexpr TimeNs kMaxStepNs = 100 * kMillisecond;
+/// The wake-up intervals by which an owner may lag a replica.
+constexpr TimeNs kMaxLagIntervals = 4;
+
+/// The input that limits the worker, and the promise that it has made.
+struct Limit {
+  TimeNs safe_time_ns;
+  PartitionIndex sender = kNoPartition;
+  Promise promise = 0;
+};
+
+/// No worker executes an event before `idle_end_ns`. The result is at most `horizon_ns`.
+Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_ns) {
+  const SliceGrid& slices = context.placement.slices;
+  const bool is_fed_by_replicas = context.placement.node_map.has_replicas() &&
+                                  context.worker < context.bus.get_layout().owner_count;
+  Limit limit{horizon_ns};
+  for (const Channel& input : context.placement.workers[context.worker].inputs) {
+    const Promise promise = context.bus.get_progress(input.sender).promise;
+    const bool has_started = promise >= make_running_promise(slices.get_start_ns());
+    TimeNs sent_ns = get_promised_time_ns(promise);
+    if (is_fed_by_replicas && sent_ns < slices.get_end_ns())
+      sent_ns = std::max(sent_ns & -context.holding_interval_ns, slices.get_start_ns());
+    const TimeNs safe_time_ns =
+        has_started ? input.lookahead.get_safe_time_ns(slices, std::max(sent_ns, idle_end_ns))
+                    : slices.get_start_ns();
+    if (safe_time_ns < limit.safe_time_ns) limit = {safe_time_ns, input.sender, promise};
+  }
+  return limit;
+}
+
+/// Wakes the workers that wait for this one. A replica then waits for the owners that lag too far,
+/// since they must store its packets. Returns the time of the next call.
+TimeNs begin_wakeup_interval(const SyncContext& context, TimeNs clock_ns) {
+  const MachineBus& bus = context.bus;
+  bus.notify_all(get_progress_topic(context.worker));
+  const TimeNs interval = clock_ns / context.wakeup_interval_ns;
+  if (const std::uint32_t owner_count = bus.get_layout().owner_count;
+      context.worker >= owner_count) {
+    const Promise min_promise =
+        make_finished_promise((interval - kMaxLagIntervals) * context.wakeup_interval_ns);
+    for (PartitionIndex owner = 0; owner < owner_count; ++owner) {
+      context.waiter.wait_until(get_progress_topic(owner),
+                                [&] { return bus.get_progress(owner).promise >= min_promise; });
+    }
+  }
+  return (interval + 1) * context.wakeup_interval_ns;
+}
+
+}  // namespace
+
+SyncCounts run_null_message_protocol(const SyncContext& context) {
+  const MachineBus& bus = context.bus;
+  const auto dependents = context.placement.workers[context.worker].dependents;
+  const TimeNs end_ns = context.placement.slices.get_end_ns();
+  // Two neighbors that each used their whole allowance before promising would take turns instead of
+  // running at the same time. Workers that share a core take turns anyway.
+  const bool is_in_lockstep = !dependents.empty() && context.waiter.has_own_core();
+  const TimeNs lookahead_ns = context.placement.worker_lookahead_ns;
+  // Steps end at multiples of this. It never stops the worker with the least promise.
+  const TimeNs unit_ns =
+      std::min<TimeNs>(context.process.get_batch_interval_ns(),
+                       std::bit_floor<std::uint64_t>(std::min(
+                           lookahead_ns / 2, context.placement.machine_lookahead_ns / 64)));
+  const TimeNs max_step_ns =
+      round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / context.steps_per_lookahead,
+                                           kMinStepNs, kMaxStepNs)
+                              : kMaxStepNs,
+               unit_ns);
+  ReductionSchedule reductions(context);
+  const auto align_time = [&](TimeNs time_ns) {
+    return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
+  };
+
+  TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
+  const bool skips_idle_time = context.placement.machine_lookahead_ns == kInfiniteTime &&
+                               !context.placement.node_map.has_replicas();
+  TimeNs idle_end_ns = 0;
+  SyncCounts counts;
+  const auto publish_promise = [&](Promise promise) {
+    bus.get_progress(context.worker).promise = promise;
+    for (const PartitionIndex dependent : dependents) {
+      bus.get_notifier(dependent).notify(get_progress_topic(context.worker));
+    }
+    counts.promises += dependents.size();
+  };
+  for (TimeNs clock_ns = context.placement.slices.get_start_ns(); clock_ns < end_ns;
+       ++counts.rounds) {
+    publish_promise(make_running_promise(clock_ns));
+    if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
+    const TimeNs horizon_ns = reductions.get_horizon_ns();
+    if (clock_ns == horizon_ns) {
+      clock_ns = idle_end_ns = reductions.skip_idle_time();
+      continue;
+    }
+    Limit limit = find_limit(context, idle_end_ns, horizon_ns);
+    for (; align_time(limit.safe_time_ns) <= clock_ns;
+         limit = find_limit(context, idle_end_ns, horizon_ns)) {
+      context.waiter.wait_until(get_progress_topic(limit.sender), [&] {
+        return bus.get_progress(limit.sender).promise != limit.promise;
+      });
+    }
+    // The promises were read first, so the inbox has every event that precedes them.
+    context.process.receive_events();
+    clock_ns =
+        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns));
+    if (context.process.execute_until(clock_ns) || !skips_idle_time) continue;
+    const TimeNs next_event_ns = std::min(context.process.take_earliest_time_ns(), end_ns);
+    publish_activity(bus.get_activity(context.worker), next_event_ns,
+                     context.process.get_received_frame_count());
+    if (next_event_ns > limit.safe_time_ns) idle_end_ns = find_idle_end_ns(bus, idle_end_ns);
+  }
+  publish_promise(make_finished_promise(end_ns));
+  return counts;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,43 @@
+// The two conservative protocols, explained in docs/synchronization.md.
+#pragma once
+
+#include "parallel/placement/logical_process.h"
+#include "parallel/placement/placement.h"
+#include "parallel/sync/machine_bus.h"
+
+namespace orbitwarp {
+
+/// One worker during one epoch.
+struct SyncContext {
+  const MachineBus& bus;
+  const Placement& placement;
+  PartitionIndex worker;
+  Waiter& waiter;
+  LogicalProcess& process;
+  /// Replicas wake the owners, all together, at the multiples of this time.
+  TimeNs wakeup_interval_ns;
+  /// A power of two. Under null messages, a replica may hold its events for the owners until it
+  /// passes a multiple of this time, or ends the epoch.
+  TimeNs holding_interval_ns = 1;
+  /// For a worker with a core of its own, under null messages. With more steps, the events of one
+  /// travel to other machines during the next.
+  TimeNs steps_per_lookahead = 2;
+};
+
+struct SyncCounts {
+  std::uint64_t rounds = 0;
+  /// Promises made to other workers, with or without events.
+  std::uint64_t promises = 0;
+};
+
+// Each executes all of the worker's events of the epoch. The process must have sent the packets
+// that were queued across the boundary. All workers that depend on each other must use the same
+// protocol.
+
+/// Chandy-Misra-Bryant: executes up to the least safe time of the neighbors' promises.
+SyncCounts run_null_message_protocol(const SyncContext& context);
+
+/// YAWNS: executes up to the safe time of the earliest event anywhere, found by a reduction.
+SyncCounts run_window_protocol(const SyncContext& context);
+
+}  // namespace orbitwarp

@@ -1,0 +1,125 @@
+#include "parallel/worker/event_exchange.h"
+
+#include "engine/partition/arrival_validation.h"
+
+namespace orbitwarp {
+
+EventExchange::EventExchange(const Scenario& scenario, const MachineBus& bus, PartitionIndex worker,
+                             std::function<void()> make_progress)
+    : scenario_(scenario),
+      bus_(bus),
+      layout_(bus.get_layout()),
+      worker_(worker),
+      make_progress_(std::move(make_progress)),
+      outbox_(layout_.get_worker_count(), worker < layout_.owner_count ? 0 : layout_.owner_count) {}
+
+void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placement) {
+  plan_ = &plan;
+  placement_ = &placement;
+  rings_.begin_epoch(placement);
+  streams_.clear();
+  stream_receivers_.clear();
+  decoders_.clear();
+}
+
+LinkReceivers EventExchange::list_receivers(NodeId sender, NodeId receiver) {
+  static_assert(kNoReceiver == kNoPartition);
+  const NodeMap& node_map = placement_->node_map;
+  if (node_map.is_remote(receiver)) {
+    const MachineIndex machine = node_map.owner_machines[receiver];
+    return {{open_stream(machine, placement_->peers[machine].workers[receiver]), kNoReceiver}};
+  }
+  const auto [first, second] = node_map.get_dependent_workers(worker_, sender, receiver);
+  return {{first == worker_ ? kNoReceiver : first, second}, first == worker_};
+}
+
+ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {
+  const auto [entry, is_new] = stream_receivers_.try_emplace(
+      make_stream_key(machine, worker), layout_.get_worker_count() + streams_.size());
+  if (is_new) {
+    streams_.push_back({machine, worker});
+    outbox_.reserve_receivers(entry->second + 1);
+  }
+  return entry->second;
+}
+
+std::size_t EventExchange::send_events(bool includes_owners) {
+  std::size_t receiver_count = 0;
+  std::uint64_t frame_count = 0;
+  const auto send = [&](ReceiverIndex receiver, ByteView bytes) {
+    const std::span events(reinterpret_cast<const Event*>(bytes.data()),
+                           bytes.size() / sizeof(Event));
+    const bool is_local = receiver < layout_.get_worker_count();
+    receiver_count += is_local ? 1 : 0;
+    if (is_local && rings_.try_write_events(receiver, events)) {
+      frame_count += events.size();
+      return;
+    }
+    for (std::size_t first = 0; first < events.size(); first += kMaxEventsPerFrame) {
+      add_frame(receiver,
+                events.subspan(first, std::min(events.size() - first, kMaxEventsPerFrame)));
+      frame_count += is_local ? 1 : 0;
+    }
+  };
+  outbox_.for_each_receiver(send, includes_owners);
+  // No other worker writes this, and an atomic addition would wait for the rings' cache lines.
+  std::atomic<std::uint64_t>& sent_count = bus_.get_activity(worker_).sent_frame_count;
+  if (frame_count > 0) sent_count.store(sent_count + frame_count, std::memory_order_release);
+  bus_.send_all(frames_, make_progress_);
+  frames_.clear();
+  outbox_.clear(includes_owners);
+  rings_.publish_events();
+  return receiver_count;
+}
+
+void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
+  rings_.receive_events([&](std::span<const Event> events) {
+    received_frame_count_ += events.size();
+    simulator.receive_events(events);
+  });
+}
+
+void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> events) {
+  if (receiver < layout_.get_worker_count())
+    return frames_.push_back(
+        {receiver, {FrameKind::kEvents, plan_->epoch, view_range_bytes(events)}});
+  OutgoingStream& stream = streams_[receiver - layout_.get_worker_count()];
+  if (encoded_frames_.size() <= frames_.size()) encoded_frames_.resize(frames_.size() + 1);
+  Bytes& payload = encoded_frames_[frames_.size()];
+  payload.clear();
+  stream.encoder.encode_events(events, payload);
+  frames_.push_back({layout_.get_machine_partition(stream.machine),
+                     {.kind = FrameKind::kEncodedEvents,
+                      .epoch = plan_->epoch,
+                      .payload = payload,
+                      .sending_worker = static_cast<std::uint16_t>(worker_),
+                      .receiving_worker = static_cast<std::uint16_t>(stream.worker)}});
+}
+
+void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simulator) {
+  if (frame.kind == FrameKind::kEvents) {
+    ++received_frame_count_;
+    // The payload is not aligned.
+    std::array<Event, 32> events;
+    for (ByteView bytes = frame.payload; !bytes.empty();) {
+      const std::size_t size = bytes.copy(reinterpret_cast<char*>(&events), sizeof events);
+      simulator.receive_events(std::span(events).first(size / sizeof(Event)));
+      bytes.remove_prefix(size);
+    }
+    return;
+  }
+  decoders_[make_stream_key(frame.machine, frame.sending_worker)].decode_events(
+      frame.payload, [this](const Event& event) { validate_event(event); },
+      [&](const Event& event) {
+        simulator.receive_events({&event, 1});
+      });
+}
+
+void EventExchange::validate_event(const Event& event) const {
+  validate_arrival(scenario_, *plan_, event);
+  if (placement_->node_map.get_workers(event.node).front() != worker_)
+    throw Error("worker {} received a packet at node {}, which it does not run", worker_,
+                NodeId{event.node});
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "engine/partition/partition_simulator.h"
+#include "parallel/placement/placement.h"
+#include "parallel/worker/event_codec.h"
+#include "parallel/worker/event_rings.h"
+
+namespace orbitwarp {
+
+/// Carries events between one worker and all others.
+///
+/// The sender addresses a frame to the worker that needs it, and encodes it if that worker is on
+/// another machine. The receiver decodes it. So the relays only move bytes.
+class EventExchange {
+ public:
+  /// `make_progress` is that of MachineBus::send.
+  EventExchange(const Scenario& scenario, const MachineBus& bus, PartitionIndex worker,
+                std::function<void()> make_progress);
+
+  /// The arguments must outlive the epoch.
+  void begin_epoch(const EpochPlan& plan, const Placement& placement);
+
+  Outbox& get_outbox() { return outbox_; }
+  /// A ListLinkReceivers for that outbox.
+  LinkReceivers list_receivers(NodeId sender, NodeId receiver);
+
+  /// Empties the outbox, and returns the number of local workers that it sent to. Without
+  /// `includes_owners`, a replica keeps the events for the owners.
+  std::size_t send_events(bool includes_owners = true);
+  void receive_events(const Frame& frame, PartitionSimulator& simulator);
+  void receive_ring_events(PartitionSimulator& simulator);
+  /// See WorkerActivity.
+  std::uint64_t get_received_frame_count() const { return received_frame_count_; }
+
+ private:
+  struct OutgoingStream {
+    MachineIndex machine;
+    PartitionIndex worker;
+    EventEncoder encoder;
+  };
+
+  static std::uint32_t make_stream_key(MachineIndex machine, PartitionIndex worker) {
+    return machine << 16 | worker;
+  }
+  ReceiverIndex open_stream(MachineIndex machine, PartitionIndex worker);
+  void add_frame(ReceiverIndex receiver, std::span<const Event> events);
+  void validate_event(const Event& event) const;
+
+  const Scenario& scenario_;
+  const MachineBus& bus_;
+  const MachineLayout& layout_;
+  PartitionIndex worker_;
+  std::function<void()> make_progress_;
+  const EpochPlan* plan_ = nullptr;
+  const Placement* placement_ = nullptr;
+
+  /// Its receivers are the local workers, followed by `streams_`.
+  Outbox outbox_;
+  EventRings rings_{bus_, worker_};
+  std::uint64_t received_frame_count_ = 0;
+  std::vector<OutgoingStream> streams_;
+  // By the key of the worker at the other end.
+  std::unordered_map<std::uint32_t, ReceiverIndex> stream_receivers_;
+  std::unordered_map<std::uint32_t, EventDecoder> decoders_;
+
+  std::vector<MachineBus::AddressedFrame> frames_;
+  /// By the index in `frames_`. They keep their capacity.
+  std::deque<Bytes> encoded_frames_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,39 @@
+#include "parallel/worker/machine_context.h"
+
+#include "model/plan/mesh_changes.h"
+#include "model/scenario/loader.h"
+#include "model/scenario/model_changes.h"
+
+namespace orbitwarp {
+namespace {
+
+/// In a checkpoint of model version 3 or earlier, one record has all flow endpoints of a site.
+std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
+  constexpr std::size_t kBaseBytes = 48 << 20;
+  constexpr std::size_t kBytesPerEndpoint = 4096;
+  std::size_t endpoint_count = 0;
+  for (NodeId node = 0; node < model.scenario.get_node_count(); ++node) {
+    endpoint_count =
+        std::max({endpoint_count, model.sources[node].size(), model.receivers[node].size()});
+  }
+  return std::min<std::size_t>(kBaseBytes + kBytesPerEndpoint * endpoint_count, 1 << 30);
+}
+
+Scenario load_job_scenario(const MachineJob& job) {
+  Scenario scenario = load_input_directory(job.input_directory).scenario;
+  check_model_unchanged(scenario, job.model_version, has_changed_mesh_links, "the run");
+  return scenario;
+}
+
+}  // namespace
+
+MachineContext::MachineContext(const MachineJob& job)
+    : scenario(load_job_scenario(job)),
+      settings(job, scenario),
+      ephemeris(scenario),
+      planner(scenario, ephemeris, settings.core_count),
+      model(scenario, ephemeris, planner, job.model_version),
+      bus(settings.layout, get_inbox_capacity_bytes(model)),
+      slots(scenario) {}
+
+}  // namespace orbitwarp

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "engine/partition/network_model.h"
+#include "model/plan/planner.h"
+#include "parallel/sync/machine_bus.h"
+#include "parallel/worker/epoch_slots.h"
+#include "parallel/worker/run_settings.h"
+
+namespace orbitwarp {
+
+/// All that a machine process builds before it forks its workers, which inherit it.
+struct MachineContext {
+  explicit MachineContext(const MachineJob& job);
+
+  const Scenario scenario;
+  const RunSettings settings;
+  const Ephemeris ephemeris;
+  Planner planner;
+  const NetworkModel model;
+  const MachineBus bus;
+  EpochSlots slots;
+};
+
+}  // namespace orbitwarp

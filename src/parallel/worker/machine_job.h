@@ -1,0 +1,97 @@
+// What a machine process and its workers are asked to execute.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/storage/manifest.h"
+#include "base/version.h"
+#include "parallel/placement/partition_mode.h"
+
+namespace orbitwarp {
+
+enum class SyncMode : std::uint8_t { kAuto, kWindow, kNullMessage };
+
+/// The user's choices of how to execute a run. None can change its result.
+struct ExecutionOptions {
+  SyncMode sync = SyncMode::kAuto;
+  PartitionMode partition = PartitionMode::kDynamic;
+  /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
+  double halo_ms = -1;
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
+  double checkpoint_interval_s = 1;
+
+  std::optional<bool> get_forced_replication() const {
+    if (halo_ms >= 0) return halo_ms > 0;
+    // A window waits for every worker in every round, so replicas would gain nothing.
+    return sync == SyncMode::kWindow ? std::optional(false) : std::nullopt;
+  }
+};
+
+struct MachineInfo {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+  /// Worker processes that own satellites; at least 1. The sum is at most the satellite count.
+  std::uint32_t process_count = 1;
+  /// The cores that this run may expect on the machine; at least 1.
+  std::uint32_t core_count = 1;
+};
+
+/// Where the segments of a time range end.
+struct RangeBoundaries {
+  /// Each boundary is a multiple of this epoch. 0 if the job is no time range.
+  Epoch segment_epochs = 0;
+  /// Between these epochs, every multiple is a boundary. Elsewhere every fourth is, and any other
+  /// at which a checkpoint is due.
+  Epoch dense_first_epoch = 0;
+  Epoch dense_last_epoch = UINT32_MAX;
+
+  /// `epoch` is a multiple of `segment_epochs`.
+  bool is_required(Epoch epoch) const {
+    return (epoch >= dense_first_epoch && epoch <= dense_last_epoch) ||
+           epoch / segment_epochs % 4 == 0;
+  }
+};
+
+/// Equal on all machines of a generation, apart from `machine_index` and the directories.
+struct MachineJob {
+  /// Unique per start of the run, and usable in a file name. Peers of another generation are
+  /// refused.
+  std::string generation;
+  std::vector<MachineInfo> machines;
+  std::uint32_t machine_index = 0;
+  ExecutionOptions options;
+
+  /// That of the program that started the run.
+  int model_version = kModelVersion;
+  std::string input_directory;
+  /// Holds `checkpoints` and `statistics`, and receives the new objects.
+  std::string object_directory;
+  /// With more than one machine: the argument of configure_tls_context.
+  std::string credentials_directory;
+  /// Only for an episode of orbitwarp.Environment: receives the policy's actions.
+  std::string action_file;
+  RangeBoundaries range_boundaries;
+  /// See PartitionOptions.
+  bool retains_agents = false;
+
+  /// A time range runs on one machine, and waits for no commit. The statistics of each of its
+  /// segments cover that segment alone, and its checkpoints can be compared.
+  bool is_time_range() const { return range_boundaries.segment_epochs > 0; }
+
+  /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
+  Epoch first_epoch = 0;
+  Epoch end_epoch = 0;
+  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary. A time range
+  /// gets no statistics, and starts from an empty network if it gets no checkpoints.
+  std::vector<ObjectInfo> checkpoints;
+  std::vector<ObjectInfo> statistics;
+
+  /// An episode plans each epoch from the results of the one before, and has no checkpoints.
+  bool is_episode() const { return !action_file.empty(); }
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,75 @@
+#include "parallel/worker/run_settings.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/affinity.h"
+#include "base/errors.h"
+#include "base/failpoint.h"
+#include "model/estimate/estimate.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Below this many events per second, a second replica costs more in waiting than it gains.
+constexpr double kMinReplicaEventsPerSecond = 200'000;
+/// With more owners per core, and fewer events per owner, context switches cost more than executing
+/// every event twice.
+constexpr unsigned kMaxOwnersPerCore = 10;
+constexpr double kMinOwnerEventsPerSecond = 30'000;
+/// Beside many runnable owners, the relay and the kernel's network work would each get only one
+/// owner's share of a core. So such owners leave them three cores in eight, up to this count.
+constexpr unsigned kMaxNetworkCoreCount = 3;
+/// With fewer events per simulated second and core, a slow machine hardly delays the others.
+constexpr double kMinComputeBoundEventRate = 8e6;
+
+std::optional<bool> resolve_replication(const RunSettings& settings) {
+  const ExecutionOptions& options = settings.job.options;
+  const MachineLayout& layout = settings.layout;
+  if (options.get_forced_replication().has_value()) return options.get_forced_replication();
+  if (layout.machine_count > 1) return std::nullopt;
+  return options.sync == SyncMode::kAuto &&
+         layout.owner_count > kMaxOwnersPerCore * settings.core_count &&
+         settings.events_per_second < kMinOwnerEventsPerSecond * layout.owner_count;
+}
+
+}  // namespace
+
+RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
+    : job(std::move(machine_job)),
+      layout{.owner_count = job.machines.at(job.machine_index).process_count,
+             .machine_count = static_cast<std::uint32_t>(job.machines.size()),
+             .machine = job.machine_index},
+      core_count(job.machines[job.machine_index].core_count),
+      events_per_second(estimate_run(scenario).packet_events * kSecond / scenario.duration_ns) {
+  if (layout.machine_count > kMaxMachinesPerRun) {
+    throw Error("the run has {} machines; the limit is {}", layout.machine_count,
+                kMaxMachinesPerRun);
+  }
+  std::uint32_t total_core_count = 0;
+  for (const MachineInfo& machine : job.machines) total_core_count += machine.core_count;
+  is_compute_bound =
+      layout.machine_count > 1 && events_per_second >= kMinComputeBoundEventRate * total_core_count;
+  is_replicated = resolve_replication(*this);
+  // Only a run that has the whole machine knows which cores are its own.
+  const cpu_set_t cores = get_thread_affinity();
+  const bool has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
+  if (is_replicated == false) {
+    const unsigned network_core_count =
+        layout.machine_count > 1 ? std::min(3 * core_count / 8, kMaxNetworkCoreCount) : 0;
+    // With a core each, pinned workers would all wait for one that another program preempts.
+    if (layout.owner_count >= 2 * core_count && has_all_cores)
+      layout.pinned_core_count = core_count - network_core_count;
+    return;
+  }
+  const double useful_count = is_failpoint_active("overstate_replica_load")
+                                  ? core_count
+                                  : 1 + events_per_second / kMinReplicaEventsPerSecond;
+  // The owners, the network and the planner need one core in four.
+  const unsigned max_count = core_count - core_count / 4;
+  layout.replica_count = std::min<double>(useful_count, max_count);
+  // Other programs can move to the remaining cores.
+  pins_replicas = has_all_cores && layout.replica_count == max_count && max_count < core_count;
+}
+
+}  // namespace orbitwarp

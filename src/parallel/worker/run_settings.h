@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "model/scenario/scenario.h"
+#include "parallel/placement/node_map.h"
+#include "parallel/worker/machine_job.h"
+
+namespace orbitwarp {
+
+/// A job with its automatic choices resolved. All machines of a run make the same choices.
+struct RunSettings {
+  RunSettings(MachineJob machine_job, const Scenario& scenario);
+
+  MachineJob job;
+  MachineLayout layout;
+  unsigned core_count = 1;
+  /// Empty if the load of each epoch decides.
+  std::optional<bool> is_replicated;
+  /// True if replica `i` runs only on core `i`.
+  bool pins_replicas = false;
+  /// Estimated packet events per simulated second, over all machines.
+  double events_per_second = 0;
+  /// True if the run has several machines, and computing limits it more than the network does.
+  bool is_compute_bound = false;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+
+#include "engine/core/outbox.h"
+#include "parallel/sync/machine_bus.h"
+
+namespace orbitwarp {
+
+/// Sends snapshot records to the workers and machines that run their nodes in the next epoch.
+class SnapshotSender {
+ public:
+  /// Where the records come from.
+  enum class Source : std::uint8_t {
+    kOwner,
+    kReplica,
+    /// A checkpoint, or an owner on another machine.
+    kExternal
+  };
+
+  /// `make_progress` is that of MachineBus::send.
+  SnapshotSender(const MachineBus& bus, Source source, std::function<void()> make_progress)
+      : bus_(bus),
+        source_(source),
+        outbox_(bus.get_layout().get_partition_count()),
+        make_progress_(std::move(make_progress)) {}
+
+  /// `epoch` starts from the record, and has `node_map`.
+  void send_record(Epoch epoch, const NodeMap& node_map, NodeId node, ByteView record);
+  /// Follows the last record of `epoch`.
+  void flush(Epoch epoch);
+
+  /// Both steps for a sequence of records. Throws Error if one names an unknown node.
+  void send_records(Epoch epoch, const NodeMap& node_map, ByteView records);
+
+ private:
+  const MachineBus& bus_;
+  Source source_;
+  Outbox outbox_;
+  std::function<void()> make_progress_;
+};
+
+}  // namespace orbitwarp

@@ -1,1 +1,0 @@
-orbitwarp_add_module(placement orbitwarp_plan metis)

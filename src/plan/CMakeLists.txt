@@ -1,1 +1,0 @@
-orbitwarp_add_module(plan orbitwarp_orbit nanoflann::nanoflann ${CMAKE_DL_LIBS})

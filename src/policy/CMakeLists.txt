@@ -1,1 +1,0 @@
-orbitwarp_add_module(policy orbitwarp_plan orbitwarp_results)

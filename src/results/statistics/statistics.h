@@ -1,0 +1,196 @@
+// The counters of a run. All are integers, and merging is commutative and associative, so the
+// totals do not depend on who counted what. The fields' order is the stored one, and a row may
+// gain fields only at its end.
+//
+// Counts cover the whole run. Delays, jitter and histograms cover only what is *measured*: neither
+// the epochs of the warm-up nor ACKs, which are all packets from a TCP flow's destination to its
+// source. The part of a count that is not measured is stored beside it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/large_vector.h"
+#include "results/statistics/histogram.h"
+#include "results/statistics/statistics_shape.h"
+#include "results/trace/records.h"
+
+namespace orbitwarp {
+
+struct FlowStatistics {
+  DurationSummary delay;
+  __uint128_t delay_variation_sum_ns = 0;
+  std::uint64_t packets_created = 0;
+  /// By the direction of the packets.
+  std::array<std::uint64_t, 2> packets_delivered{};
+  std::uint64_t packets_dropped = 0;
+  /// Without ACKs.
+  std::uint64_t packets_reordered = 0;
+  std::uint64_t bytes_delivered = 0;
+  std::uint64_t tcp_goodput_bytes = 0;
+  std::uint64_t retransmissions = 0;
+  std::array<std::uint64_t, 2> unmeasured_deliveries{};
+  std::uint64_t unmeasured_drops = 0;
+  /// For TCP, this includes what the reassembly buffer holds at the end of the warm-up.
+  std::uint64_t unmeasured_goodput_bytes = 0;
+  /// The payload that entered the reassembly buffer, and that left it.
+  std::uint64_t tcp_buffered_bytes = 0;
+  std::uint64_t tcp_released_bytes = 0;
+
+  std::uint64_t count_deliveries() const { return packets_delivered[0] + packets_delivered[1]; }
+  std::uint64_t count_measured_deliveries() const {
+    return count_deliveries() - unmeasured_deliveries[0] - unmeasured_deliveries[1];
+  }
+  std::uint64_t count_measured_drops() const { return packets_dropped - unmeasured_drops; }
+  std::uint64_t get_goodput_bytes(Protocol protocol) const {
+    return protocol == Protocol::kTcp ? tcp_goodput_bytes : bytes_delivered;
+  }
+  std::uint64_t count_measured_goodput_bytes(Protocol protocol) const {
+    const std::uint64_t bytes = get_goodput_bytes(protocol);
+    return bytes - std::min(bytes, unmeasured_goodput_bytes);
+  }
+  /// The goodput by the time of its arrival, even if TCP had to buffer it.
+  std::uint64_t count_arrived_goodput_bytes(Protocol protocol) const {
+    return get_goodput_bytes(protocol) + tcp_buffered_bytes - tcp_released_bytes;
+  }
+  /// The number of terms in `delay_variation_sum_ns`.
+  std::uint64_t count_delay_variations() const;
+  void merge(const FlowStatistics& other);
+};
+
+/// The delays at the two ends of a sequence of deliveries whose neighbors in time were counted
+/// separately, as by another time range. Their difference is the jitter term that neither side has.
+/// Unlike all other statistics, these must be merged in the order of time. -1 stands for none.
+struct DelayEnds {
+  TimeNs first_ns = -1;
+  TimeNs last_ns = -1;
+};
+
+struct TableCounts {
+  /// By Outcome. Deliveries are counted by the flows instead.
+  using DropCounts = std::array<std::uint64_t, kOutcomeNames.size()>;
+
+  DropCounts packets_dropped{};
+  DropCounts unmeasured_drops{};
+  std::uint64_t unmeasured_reordered = 0;
+  std::uint64_t acks_created = 0;
+  std::uint64_t acks_ended = 0;
+  /// Finished in the warm-up, or without a size: `stop_s` sets the duration of such a transfer.
+  std::uint64_t unmeasured_transfers = 0;
+  std::uint64_t sized_transfers_started = 0;
+  std::uint64_t sized_transfers_finished = 0;
+
+  void merge(const TableCounts& other);
+};
+
+/// The goodput of a short interval.
+struct GoodputBucket {
+  std::uint64_t bytes = 0;
+  /// The time of the last delivery.
+  TimeNs last_ns = 0;
+
+  void merge(const GoodputBucket& other) {
+    bytes += other.bytes;
+    last_ns = std::max(last_ns, other.last_ns);
+  }
+};
+
+struct TableStatistics {
+  enum { kDelay, kRtt, kTransferTime, kHistogramCount };
+
+  TableCounts counts;
+  std::array<Histogram, kHistogramCount> histograms;
+  /// The measured goodput from the table's stop on, by the Histogram bucket of the time since then.
+  std::map<std::size_t, GoodputBucket> late_goodput;
+
+  void add_late_goodput(TimeNs stop_ns, TimeNs time_ns, std::uint64_t bytes);
+  void merge(const TableStatistics& other);
+};
+
+/// The warm-up changes none of these values.
+struct EpochStatistics {
+  /// Without ACKs.
+  __uint128_t delay_sum_ns = 0;
+  std::uint64_t links = 0;
+  std::uint64_t links_added = 0;
+  std::uint32_t links_removed = 0;
+  std::uint32_t nodes_changed = 0;
+  std::uint64_t handovers = 0;
+  std::uint64_t packet_events = 0;
+  std::uint64_t hop_digest = 0;
+  std::uint64_t packet_digest = 0;
+  std::uint64_t packets_created = 0;
+  std::uint64_t packets_delivered = 0;
+  std::uint64_t packets_dropped = 0;
+  std::uint64_t packets_in_flight = 0;
+  std::uint64_t bytes_delivered = 0;
+  std::uint64_t acks_delivered = 0;
+  std::uint64_t acks_dropped = 0;
+  std::uint64_t control_packets = 0;
+  std::uint64_t control_bytes = 0;
+  std::uint64_t control_packets_received = 0;
+  std::uint64_t control_digest = 0;
+
+  std::uint64_t get_digest() const { return hop_digest + packet_digest; }
+  void merge(const EpochStatistics& other);
+};
+
+/// The ExecutionProfiles of all processes in one epoch.
+struct EpochProfile {
+  static constexpr std::array kPhaseNames = {"events_s",  "waiting_s", "planning_s",
+                                             "handoff_s", "output_s",  "checkpoint_s"};
+
+  // Sums.
+  std::uint64_t workers = 0;
+  std::uint64_t halo_workers = 0;
+  std::uint64_t owner_events = 0;
+  std::uint64_t halo_events = 0;
+  std::uint64_t null_messages = 0;
+  std::uint64_t migrated_satellites = 0;
+  std::array<std::uint64_t, kPhaseNames.size()> phase_microseconds{};
+  // Maxima.
+  std::uint64_t busiest_owner_events = 0;
+  std::uint64_t busiest_router_events = 0;
+  std::uint64_t rounds = 0;
+  std::uint64_t machine_rounds = 0;
+  // Minima.
+  TimeNs worker_lookahead_ns = kInfiniteTime;
+  TimeNs machine_lookahead_ns = kInfiniteTime;
+  // A sum, and a maximum.
+  std::uint64_t machines = 0;
+  std::uint64_t busiest_machine_events = 0;
+
+  void merge(const EpochProfile& other);
+};
+
+/// Each vector has its full size for the scenario.
+struct Statistics {
+  explicit Statistics(const StatisticsShape& shape);
+  explicit Statistics(const Scenario& scenario) : Statistics(get_statistics_shape(scenario)) {}
+
+  /// `index` is that of `delay_ends`.
+  void append_delay_ends(std::size_t index, const DelayEnds& later);
+  void add_late_delivery(FlowId flow, TimeNs time_ns);
+
+  EpochStatistics sum_epochs(Epoch first_epoch, Epoch end_epoch) const;
+
+  std::vector<EpochStatistics> epochs;
+  std::vector<EpochProfile> profiles;
+  LargeVector<FlowStatistics> flows;
+  std::vector<TableStatistics> tables;
+  /// By `2 * flow + direction`. Empty until the first is appended.
+  LargeVector<DelayEnds> delay_ends;
+  /// What model version 3 stored instead of `late_goodput`. By flow: the time of its last measured
+  /// delivery if its traffic table had stopped by then, and otherwise 0. Empty until one is added.
+  std::vector<TimeNs> late_deliveries_ns;
+  /// By flow: what the reassembly buffer held at the end of the warm-up, which model versions 1 to
+  /// 3 omitted from `unmeasured_goodput_bytes`. Derived from the trace, and empty if all are 0.
+  std::vector<std::uint64_t> warmup_buffer_bytes;
+  /// False if an object of format version 1 was merged. That version measured ACKs like data, and
+  /// did not count started transfers.
+  bool has_tcp_counts = true;
+};
+
+}  // namespace orbitwarp

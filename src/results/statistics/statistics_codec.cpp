@@ -1,0 +1,319 @@
+// A section is one page of sparse rows: an index, a mask of the row's 64-bit words that differ from
+// their defaults, and those words.
+#include "results/statistics/statistics_codec.h"
+
+#include <mutex>
+#include <ranges>
+#include <unordered_map>
+
+#include "base/byte_stream.h"
+#include "base/parallel.h"
+#include "base/prefetch.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::uint32_t kMagic = 0x5453574f;  // "OWST"
+constexpr std::uint32_t kFormatVersion = 4;
+
+enum {
+  kEpochs,
+  kProfiles,
+  kFlows,
+  kTableCounts,
+  kHistogramSummaries,
+  kHistogramBuckets,
+  kDelayEnds,
+  kLateDeliveries,
+  kLateGoodput
+};
+enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
+
+/// The words of a row, by section. Later versions store these numbers.
+constexpr std::array<std::size_t, 6> kVersion1WordCounts = {14, 18, 14, 9, 4, 1};
+
+template <typename Row>
+using Words = std::array<std::uint64_t, sizeof(Row) / 8>;
+
+template <typename Row>
+constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
+
+constexpr std::array kWordCounts = {
+    kWordCount<EpochStatistics>, kWordCount<EpochProfile>,    kWordCount<FlowStatistics>,
+    kWordCount<TableCounts>,     kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
+    kWordCount<DelayEnds>,       kWordCount<TimeNs>,          kWordCount<GoodputBucket>};
+
+/// Decodes the sections of an object in their stored order.
+class SectionReader {
+ public:
+  explicit SectionReader(ByteReader& reader) : reader_(reader) {
+    if (reader_.read_value<std::uint32_t>() != kMagic) throw Error("not a statistics object");
+    version_ = reader_.read_value<std::uint32_t>();
+    if (version_ < 1 || version_ > kFormatVersion) {
+      throw Error("the statistics have format version {}, and this release reads versions 1 to {}",
+                  version_, kFormatVersion);
+    }
+  }
+
+  std::uint32_t get_version() const { return version_; }
+
+  /// Returns the next page, and the number of words of its rows.
+  std::pair<ColumnDecoder, std::size_t> read_page() {
+    const auto [page, word_count] = read_encoded_page();
+    return {ColumnDecoder(Bytes(page), kFirstWordColumn + word_count), word_count};
+  }
+
+  bool has_section() const {
+    constexpr std::array<std::size_t, kFormatVersion> kSectionCounts = {
+        kDelayEnds, kLateDeliveries, kLateGoodput, kWordCounts.size()};
+    return section_ < kSectionCounts[version_ - 1];
+  }
+
+  void skip_sections() {
+    while (has_section()) read_encoded_page();
+  }
+
+ private:
+  std::pair<ByteView, std::size_t> read_encoded_page() {
+    const std::size_t word_count =
+        version_ == 1 ? kVersion1WordCounts[section_] : reader_.read_value<std::uint8_t>();
+    if (word_count > kWordCounts[section_]) {
+      throw Error("section {} of the statistics has rows of {} words, expected at most {}",
+                  section_, word_count, kWordCounts[section_]);
+    }
+    ++section_;
+    return {reader_.read_bytes(reader_.read_value<std::uint64_t>()), word_count};
+  }
+
+  ByteReader& reader_;
+  std::uint32_t version_ = 0;
+  std::size_t section_ = 0;
+};
+
+template <typename Row>
+void append_row(ColumnEncoder& section, std::size_t index, const Row& row) {
+  static_assert(std::has_unique_object_representations_v<Row>);
+  static constexpr auto kDefaults = std::bit_cast<Words<Row>>(Row{});
+  const auto words = std::bit_cast<Words<Row>>(row);
+  std::uint64_t mask = 0;
+#pragma GCC unroll 32
+  for (std::size_t word = 0; word < std::tuple_size_v<Words<Row>>; ++word) {
+    if (words[word] == kDefaults[word]) continue;
+    mask |= 1ULL << word;
+    section.append_value(kFirstWordColumn + word, words[word]);
+  }
+  if (mask == 0) return;
+  section.append_value(kIndexColumn, index);
+  section.append_value(kMaskColumn, mask);
+}
+
+/// Reads the next row into `row`, which holds the defaults, and returns its index.
+template <typename Row>
+std::size_t read_row(ColumnDecoder& section, std::size_t word_count, std::size_t index_count,
+                     Row& row) {
+  const std::size_t index = section.read_value(kIndexColumn);
+  if (index >= index_count) {
+    throw Error("the statistics have index {}, expected one below {}", index, index_count);
+  }
+  for (std::uint64_t mask = section.read_value(kMaskColumn) & ((1ULL << word_count) - 1); mask != 0;
+       mask &= mask - 1) {
+    const std::size_t word = std::countr_zero(mask);
+    const std::uint64_t value = section.read_value(kFirstWordColumn + word);
+    std::memcpy(reinterpret_cast<char*>(&row) + word * sizeof value, &value, sizeof value);
+  }
+  return index;
+}
+
+/// Calls `merge_row(index, row)` for each row of the next section.
+template <typename Row>
+void read_section(SectionReader& reader, std::size_t index_count, auto merge_row) {
+  auto [section, word_count] = reader.read_page();
+  while (section.count_remaining_values(kIndexColumn) > 0) {
+    Row row{};
+    const std::size_t index = read_row(section, word_count, index_count, row);
+    merge_row(index, row);
+  }
+}
+
+/// Holds `mutex` only to add a batch of decoded rows, whose totals are prefetched.
+template <typename Row, typename Allocator>
+void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals, std::mutex& mutex) {
+  constexpr std::size_t kBatchSize = 512;
+  auto [section, word_count] = reader.read_page();
+  std::vector<std::pair<std::size_t, Row>> batch;
+  while (const std::size_t row_count = section.count_remaining_values(kIndexColumn)) {
+    batch.assign(std::min(row_count, kBatchSize), {});
+    for (auto& [index, row] : batch) {
+      index = read_row(section, word_count, totals.size(), row);
+      prefetch_bytes(view_bytes(totals[index]));
+    }
+    const std::scoped_lock lock(mutex);
+    for (const auto& [index, row] : batch) totals[index].merge(row);
+  }
+}
+
+void merge_table_sections(SectionReader& reader, std::vector<TableStatistics>& tables) {
+  constexpr std::size_t kPerTable = TableStatistics::kHistogramCount;
+  const auto get_histogram = [&](std::size_t index) -> Histogram& {
+    return tables[index / kPerTable].histograms[index % kPerTable];
+  };
+  read_section<TableCounts>(
+      reader, tables.size(),
+      [&](std::size_t table, const TableCounts& counts) { tables[table].counts.merge(counts); });
+  read_section<DurationSummary>(reader, tables.size() * kPerTable,
+                                [&](std::size_t index, const DurationSummary& summary) {
+                                  get_histogram(index).summary.merge(summary);
+                                });
+  read_section<std::uint64_t>(reader, tables.size() * kPerTable * Histogram::kMaxBucketCount,
+                              [&](std::size_t index, std::uint64_t count) {
+                                get_histogram(index / Histogram::kMaxBucketCount)
+                                    .add_to_bucket(index % Histogram::kMaxBucketCount, count);
+                              });
+}
+
+}  // namespace
+
+StatisticsEncoder::StatisticsEncoder() {
+  for (const std::size_t word_count : kWordCounts)
+    sections_.emplace_back(kFirstWordColumn + word_count);
+}
+
+void StatisticsEncoder::add_epoch(Epoch epoch, const EpochStatistics& statistics) {
+  append_row(sections_[kEpochs], epoch, statistics);
+}
+
+void StatisticsEncoder::add_profile(Epoch epoch, const EpochProfile& profile) {
+  append_row(sections_[kProfiles], epoch, profile);
+}
+
+void StatisticsEncoder::add_flow(FlowId flow, const FlowStatistics& statistics) {
+  append_row(sections_[kFlows], flow, statistics);
+  if (++flow_row_count_ >= max_flow_row_count_) coalesce_flow_rows();
+}
+
+void StatisticsEncoder::coalesce_flow_rows() {
+  constexpr std::size_t kMaxRowsPerFlow = 4;
+  Bytes page;
+  sections_[kFlows].finish_page(page);
+  ColumnDecoder rows(std::move(page), kFirstWordColumn + kWordCounts[kFlows]);
+  std::unordered_map<std::size_t, FlowStatistics> sums;
+  while (rows.count_remaining_values(kIndexColumn) > 0) {
+    FlowStatistics row;
+    const std::size_t flow = read_row(rows, kWordCounts[kFlows], SIZE_MAX, row);
+    sums[flow].merge(row);
+  }
+  for (const auto& [flow, sum] : sums) append_row(sections_[kFlows], flow, sum);
+  flow_row_count_ = sums.size();
+  max_flow_row_count_ = std::max(max_flow_row_count_, kMaxRowsPerFlow * sums.size());
+}
+
+void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& statistics) {
+  append_row(sections_[kTableCounts], table, statistics.counts);
+  std::size_t index = table * TableStatistics::kHistogramCount;
+  for (const Histogram& histogram : statistics.histograms) {
+    append_row(sections_[kHistogramSummaries], index, histogram.summary);
+    for (std::size_t bucket = Histogram::get_bucket(histogram.summary.min_ns);
+         bucket < histogram.counts.size(); ++bucket) {
+      append_row(sections_[kHistogramBuckets], index * Histogram::kMaxBucketCount + bucket,
+                 histogram.counts[bucket]);
+    }
+    ++index;
+  }
+  for (const auto& [bucket, goodput] : statistics.late_goodput)
+    append_row(sections_[kLateGoodput], table * Histogram::kMaxBucketCount + bucket, goodput);
+}
+
+void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends) {
+  append_row(sections_[kDelayEnds], index, ends);
+}
+
+void StatisticsEncoder::add_late_delivery(FlowId flow, TimeNs time_ns) {
+  append_row(sections_[kLateDeliveries], flow, time_ns);
+}
+
+Bytes StatisticsEncoder::finish_object() {
+  flow_row_count_ = 0;
+  Bytes encoded;
+  append_value(encoded, kMagic);
+  append_value(encoded, kFormatVersion);
+  for (std::size_t section = 0; section < sections_.size(); ++section) {
+    append_value(encoded, kWordCounts[section]);
+    const std::size_t size_offset = encoded.size();
+    std::uint64_t page_size = 0;
+    append_value(encoded, page_size);
+    sections_[section].finish_page(encoded);
+    page_size = encoded.size() - size_offset - sizeof page_size;
+    encoded.replace(size_offset, sizeof page_size, view_bytes(page_size));
+  }
+  return encoded;
+}
+
+using DelayEndRows = std::vector<std::pair<std::size_t, DelayEnds>>;
+
+/// Merges the first object of `encoded`. `mutex` guards `statistics`. Returns the rows that must be
+/// merged in the order of time.
+static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, std::mutex& mutex) {
+  ByteReader bytes(encoded);
+  SectionReader reader(bytes);
+  merge_section(reader, statistics.epochs, mutex);
+  merge_section(reader, statistics.profiles, mutex);
+  merge_section(reader, statistics.flows, mutex);
+  std::unique_lock lock(mutex);
+  if (reader.get_version() == 1) statistics.has_tcp_counts = false;
+  merge_table_sections(reader, statistics.tables);
+  lock.unlock();
+  DelayEndRows rows;
+  if (!reader.has_section()) return rows;
+  read_section<DelayEnds>(
+      reader, 2 * statistics.flows.size(),
+      [&](std::size_t index, const DelayEnds& ends) { rows.emplace_back(index, ends); });
+  if (!reader.has_section()) return rows;
+  lock.lock();
+  read_section<TimeNs>(reader, statistics.flows.size(), [&](std::size_t flow, TimeNs time_ns) {
+    statistics.add_late_delivery(flow, time_ns);
+  });
+  if (!reader.has_section()) return rows;
+  constexpr std::size_t kPerTable = Histogram::kMaxBucketCount;
+  read_section<GoodputBucket>(
+      reader, statistics.tables.size() * kPerTable, [&](std::size_t index, const auto& goodput) {
+        statistics.tables[index / kPerTable].late_goodput[index % kPerTable].merge(goodput);
+      });
+  return rows;
+}
+
+void merge_encoded_statistics(ByteView encoded, Statistics& statistics) {
+  merge_encoded_statistics({&encoded, 1}, statistics, 1);
+}
+
+void merge_encoded_statistics(std::span<const ByteView> parts, Statistics& statistics,
+                              unsigned thread_count) {
+  // About half a millisecond of work, which outweighs starting a thread.
+  constexpr std::size_t kMinBytesPerThread = 1 << 17;
+  std::size_t total_bytes = 0;
+  std::vector<ByteView> objects;
+  for (const ByteView part : parts) {
+    total_bytes += part.size();
+    ByteReader bytes(part);
+    do {
+      objects.push_back(bytes.get_remaining());
+      SectionReader(bytes).skip_sections();
+    } while (!bytes.is_empty());
+  }
+  thread_count = std::min<std::size_t>(thread_count, 1 + total_bytes / kMinBytesPerThread);
+  std::mutex mutex;
+  std::vector<DelayEndRows> delay_ends(objects.size());
+  run_in_parallel(objects.size(), thread_count, [&](std::size_t index, unsigned) {
+    delay_ends[index] = merge_object(objects[index], statistics, mutex);
+  });
+  if (std::ranges::all_of(delay_ends, std::ranges::empty)) return;
+  statistics.delay_ends.resize(2 * statistics.flows.size());
+  const std::size_t flows_per_task = statistics.flows.size() / thread_count + 1;
+  run_in_parallel(thread_count, thread_count, [&](std::size_t task, unsigned) {
+    for (const auto& [index, ends] : std::views::join(delay_ends)) {
+      if (index / 2 - task * flows_per_task < flows_per_task)
+        statistics.append_delay_ends(index, ends);
+    }
+  });
+}
+
+}  // namespace orbitwarp

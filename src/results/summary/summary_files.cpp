@@ -1,0 +1,179 @@
+#include "results/summary/summary_files.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/parallel.h"
+#include "model/orbit/earth.h"
+#include "model/scenario/sphere.h"
+#include "results/summary/csv_writer.h"
+#include "results/summary/link_utilization.h"
+
+namespace orbitwarp {
+namespace {
+
+/// A terminal is in set-up if all its links are new.
+void count_interrupted_terminals(const Scenario& catalog,
+                                 std::span<const LinkRecord> previous_links,
+                                 std::span<const LinkRecord> links, EpochLinkSummary& summary) {
+  enum Service : std::uint8_t { kNone, kInSetup, kEstablished };
+  const NodeId first_terminal = catalog.get_router_count();
+  std::vector<Service> services(catalog.terminals.sites.size(), kNone);
+  auto previous = previous_links.begin();
+  for (const LinkEnds& link : links) {
+    if (link.node_b < first_terminal) continue;
+    while (previous != previous_links.end() && *previous < link) ++previous;
+    const bool is_new = previous == previous_links.end() || *previous != link;
+    Service& service = services[link.node_b - first_terminal];
+    service = std::max(service, is_new ? kInSetup : kEstablished);
+  }
+  summary.terminals_without_service = std::ranges::count(services, kNone);
+  summary.terminals_in_setup = std::ranges::count(services, kInSetup);
+}
+
+void summarize_link_epochs(const RunReader& reader, EpochRange epochs,
+                           std::span<EpochLinkSummary> summaries) {
+  const Scenario& catalog = reader.get_catalog();
+  // The links of epoch 0 have no set-up, so it is compared with itself.
+  std::vector previous_links =
+      reader.read_links_without_counters(std::max<Epoch>(epochs.first, 1) - 1);
+  for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) {
+    EpochLinkSummary& summary = summaries[epoch];
+    std::vector<LinkRecord> links = reader.read_links(epoch);
+    if (!links.empty()) {
+      summary.peak_utilization = std::ranges::max(compute_link_utilizations(catalog, epoch, links));
+    }
+    count_interrupted_terminals(catalog, previous_links, links, summary);
+    previous_links = std::move(links);
+  }
+}
+
+std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
+  const Epoch epoch_count = reader.get_epoch_count();
+  std::vector<EpochLinkSummary> summaries(epoch_count);
+  // Consecutive epochs share a task, since each needs the links of the one before.
+  const std::size_t task_count = std::min(epoch_count, count_available_cores());
+  run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
+    const Epoch first = task * epoch_count / task_count;
+    const Epoch end = (task + 1) * epoch_count / task_count;
+    summarize_link_epochs(reader, {first, end}, summaries);
+  });
+  return summaries;
+}
+
+double compute_great_circle_light_time_ns(const Site& from, const Site& to) {
+  return sphere::compute_distance_km(
+             sphere::make_unit_vector(from.latitude_deg, from.longitude_deg),
+             sphere::make_unit_vector(to.latitude_deg, to.longitude_deg)) *
+         kLightNsPerKm;
+}
+
+std::optional<double> compute_stretch(const Scenario& catalog, const Flow& flow,
+                                      const FlowStatistics& statistics) {
+  if (statistics.count_measured_deliveries() == 0) return std::nullopt;
+  const double light_time_ns = compute_great_circle_light_time_ns(
+      catalog.get_site(flow.source), catalog.get_site(flow.destination));
+  if (light_time_ns < 1) return std::nullopt;
+  return std::round(static_cast<double>(statistics.delay.min_ns) / light_time_ns * 1e6) / 1e6;
+}
+
+Bytes format_flow_rows(const Scenario& catalog, const Statistics& statistics, FlowRange flows) {
+  Bytes text;
+  CsvWriter csv([&](ByteView rows) { text.append(rows); });
+  for (FlowId id = flows.first; id < flows.end; ++id) {
+    const Flow& flow = catalog.flows[id];
+    const TrafficTable& table = catalog.traffic[flow.table];
+    const FlowStatistics& row = statistics.flows[id];
+    const std::uint64_t deliveries = row.count_measured_deliveries();
+    const auto keep_if_delivered = [&](std::uint64_t value) {
+      return deliveries > 0 ? std::optional(value) : std::nullopt;
+    };
+    csv.write_row(id, table.name, flow.source, flow.destination, row.packets_created,
+                  row.count_deliveries(), row.packets_dropped, row.bytes_delivered,
+                  row.get_goodput_bytes(table.protocol), keep_if_delivered(row.delay.min_ns),
+                  compute_mean(row.delay.sum_ns, deliveries), keep_if_delivered(row.delay.max_ns),
+                  compute_mean(row.delay_variation_sum_ns, row.count_delay_variations()),
+                  row.packets_reordered, compute_stretch(catalog, flow, row), deliveries,
+                  row.count_measured_drops());
+  }
+  csv.flush();
+  return text;
+}
+
+void write_flows(const Scenario& catalog, const Statistics& statistics, const ByteSink& sink) {
+  constexpr FlowId kFlowsPerPart = 8192;
+  const FlowId flow_count = catalog.flows.size();
+  std::vector<Bytes> parts((flow_count + kFlowsPerPart - 1) / kFlowsPerPart);
+  run_in_parallel(parts.size(), count_available_cores(), [&](std::size_t part, unsigned) {
+    const FlowId first = part * kFlowsPerPart;
+    parts[part] =
+        format_flow_rows(catalog, statistics, {first, std::min(first + kFlowsPerPart, flow_count)});
+  });
+  sink(
+      "flow,traffic,source,destination,packets_created,packets_delivered,packets_dropped,"
+      "bytes_delivered,goodput_bytes,min_delay_ns,mean_delay_ns,max_delay_ns,jitter_ns,"
+      "packets_reordered,stretch,measured_packets_delivered,measured_packets_dropped\n");
+  for (Bytes& part : parts) sink(std::exchange(part, {}));
+}
+
+void write_epochs(const Scenario& catalog, const Statistics& statistics,
+                  std::span<const EpochLinkSummary> links, ByteSink sink) {
+  CsvWriter csv(std::move(sink),
+                "epoch,links,links_added,links_removed,nodes_changed,handovers,packet_events,"
+                "digest,start_ns,end_ns,packets_created,packets_delivered,packets_dropped,"
+                "packets_in_flight,bytes_delivered,mean_delay_ns,terminals_without_service,"
+                "peak_link_utilization,acks_delivered,acks_dropped");
+  for (Epoch epoch = 0; epoch < links.size(); ++epoch) {
+    const EpochStatistics& row = statistics.epochs[epoch];
+    csv.write_row(epoch, row.links, row.links_added, row.links_removed, row.nodes_changed,
+                  row.handovers, row.packet_events, format_digest(row.get_digest()),
+                  catalog.get_boundary_ns(epoch), catalog.get_boundary_ns(epoch + 1),
+                  row.packets_created, row.packets_delivered, row.packets_dropped,
+                  row.packets_in_flight, row.bytes_delivered,
+                  compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
+                  links[epoch].terminals_without_service, links[epoch].peak_utilization,
+                  row.acks_delivered, row.acks_dropped);
+  }
+  csv.flush();
+}
+
+void write_delay_histograms(const Scenario& catalog, const Statistics& statistics, ByteSink sink) {
+  CsvWriter csv(std::move(sink), "traffic,lower_ns,upper_ns,packets");
+  for (std::size_t table = 0; table < catalog.traffic.size(); ++table) {
+    const Histogram& delays = statistics.tables[table].histograms[TableStatistics::kDelay];
+    for (std::size_t bucket = 0; bucket < delays.counts.size(); ++bucket) {
+      if (delays.counts[bucket] == 0) continue;
+      csv.write_row(catalog.traffic[table].name, Histogram::get_bucket_start_ns(bucket),
+                    Histogram::get_bucket_start_ns(bucket + 1), delays.counts[bucket]);
+    }
+  }
+  csv.flush();
+}
+
+}  // namespace
+
+std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", digest); }
+
+std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count) {
+  if (count == 0) return std::nullopt;
+  return static_cast<std::uint64_t>(sum / count);
+}
+
+std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
+                                                     const Statistics& statistics) {
+  const Scenario& catalog = reader.get_catalog();
+  const std::vector<EpochLinkSummary> links = summarize_links(reader);
+  std::map<std::string, Bytes> files;
+  const auto open_sink = [&](const char* name) {
+    return [&content = files[name]](ByteView bytes) { content.append(bytes); };
+  };
+  files["summary.json"] = format_summary_json(reader, statistics, links);
+  write_epochs(catalog, statistics, links, open_sink("epochs.csv"));
+  write_flows(catalog, statistics, open_sink("flows.csv"));
+  write_delay_histograms(catalog, statistics, open_sink("delay_histogram.csv"));
+  return files;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,104 @@
+#include <algorithm>
+
+#include "base/errors.h"
+#include "results/trace/column_codec.h"
+#include "results/trace/topology_blocks.h"
+
+namespace orbitwarp {
+namespace {
+
+enum { kNodeA, kNodeB, kLinkColumnCount };
+enum { kIsSecondary, kRateReduction, kAttributeColumnCount };
+/// Directions without any load are left out.
+enum { kSkippedDirections, kBytes, kDrops, kMaxQueue, kCounterColumnCount };
+
+void code_link(auto& coder, auto& link, const LinkEnds& previous) {
+  coder.code_offset(kNodeA, link.node_a, previous.node_a);
+  coder.code_offset(kNodeB, link.node_b,
+                    link.node_a == previous.node_a ? previous.node_b : link.node_a);
+}
+
+}  // namespace
+
+Bytes encode_link_block(Epoch epoch, std::span<const LinkEnds> links) {
+  ColumnEncoder columns(kLinkColumnCount);
+  LinkEnds previous;
+  for (const LinkEnds& link : links) code_link(columns, link, std::exchange(previous, link));
+  return encode_single_page_block(BlockKind::kLinks, epoch, columns);
+}
+
+std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scenario& catalog) {
+  ColumnDecoder columns(read_single_page(block), kLinkColumnCount);
+  std::vector<LinkRecord> links(columns.count_remaining_values(kNodeA));
+  const NodeId satellite_count = catalog.get_satellite_count();
+  const NodeId node_count = catalog.get_node_count();
+  LinkEnds previous;
+  for (LinkEnds& link : links) {
+    code_link(columns, link, previous);
+    if (link <= previous || link.node_a >= link.node_b ||
+        (link.node_a >= satellite_count &&
+         catalog.find_terrestrial_link(link.node_a, link.node_b) == nullptr) ||
+        link.node_b >= node_count) {
+      throw Error("{} has an invalid link from node {} to node {} in epoch {}",
+                  block.file->path.string(), link.node_a, link.node_b, block.header.epoch);
+    }
+    previous = link;
+  }
+  return links;
+}
+
+Bytes encode_link_attribute_block(Epoch epoch, std::span<const LinkAttributes> links) {
+  if (std::ranges::count(links, LinkAttributes()) == std::ssize(links)) return {};
+  ColumnEncoder columns(kAttributeColumnCount);
+  for (const LinkAttributes& link : links) {
+    columns.append_value(kIsSecondary, link.is_secondary ? 1 : 0);
+    columns.append_value(kRateReduction, kNominalRatePpm - link.rate_ppm);
+  }
+  return encode_single_page_block(BlockKind::kLinkAttributes, epoch, columns);
+}
+
+void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> links) {
+  ColumnDecoder columns(read_single_page(block), kAttributeColumnCount);
+  for (LinkRecord& link : links) {
+    link.attributes.is_secondary = columns.read_value(kIsSecondary) != 0;
+    const std::uint64_t reduction_ppm = columns.read_value(kRateReduction);
+    if (reduction_ppm >= kNominalRatePpm) {
+      throw Error("{} has an invalid rate from node {} to node {} in epoch {}",
+                  block.file->path.string(), link.node_a, link.node_b, block.header.epoch);
+    }
+    link.attributes.rate_ppm = kNominalRatePpm - reduction_ppm;
+  }
+}
+
+Bytes encode_link_counter_block(Epoch epoch, std::span<const LinkCounters> counters) {
+  ColumnEncoder columns(kCounterColumnCount);
+  std::uint64_t skipped_directions = 0;
+  for (const LinkCounters& direction : counters) {
+    if ((direction.bytes | direction.drops | direction.max_queue_ns) == 0) {
+      ++skipped_directions;
+      continue;
+    }
+    columns.append_value(kSkippedDirections, std::exchange(skipped_directions, 0));
+    columns.append_value(kBytes, direction.bytes);
+    columns.append_value(kDrops, direction.drops);
+    columns.append_value(kMaxQueue, direction.max_queue_ns);
+  }
+  return encode_single_page_block(BlockKind::kLinkCounters, epoch, columns);
+}
+
+void add_link_counter_block(const BlockLocation& block, std::span<LinkRecord> links) {
+  ColumnDecoder columns(read_single_page(block), kCounterColumnCount);
+  for (std::size_t index = 0; columns.count_remaining_values(kBytes) > 0; ++index) {
+    index += columns.read_value(kSkippedDirections);
+    if (index / 2 >= links.size()) {
+      throw Error("{} has counters for link {}, but epoch {} has {} links",
+                  block.file->path.string(), index / 2, block.header.epoch, links.size());
+    }
+    LinkCounters& counters = links[index / 2].counters[index % 2];
+    counters.bytes += columns.read_value(kBytes);
+    counters.drops += columns.read_value(kDrops);
+    counters.max_queue_ns = std::max<TimeNs>(counters.max_queue_ns, columns.read_value(kMaxQueue));
+  }
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,85 @@
+// The hashes behind the digest and the sampling. Their values are part of the model.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <span>
+
+#include "results/trace/records.h"
+
+namespace orbitwarp {
+
+/// The two halves of the 128-bit product, combined.
+inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
+  // With __uint128_t, GCC 12 moves each product through the stack.
+  std::uint64_t high = 0;
+  asm("mulq %2" : "+a"(left), "=d"(high) : "r"(right) : "cc");
+  return left ^ high;
+}
+
+/// The fractional bits of the square roots of the first primes, with the top bit set so that no
+/// time or id can turn a factor into 0.
+inline constexpr std::array<std::uint64_t, 6> kHashConstants = {
+    0xea09e667f3bcc908, 0xbb67ae8584caa73b, 0xbc6ef372fe94f82b,
+    0xa54ff53a5f1d36f1, 0xd10e527fade682d1, 0x9b05688c2b3e6c1f};
+
+/// Four multiplications.
+inline std::uint64_t hash_words(std::uint64_t a, std::uint64_t b, std::uint64_t c, std::uint64_t d,
+                                std::uint64_t e, std::uint64_t f) {
+  const std::uint64_t first = fold_product(a ^ kHashConstants[0], b ^ kHashConstants[1]);
+  const std::uint64_t second = fold_product(c ^ kHashConstants[2], d ^ kHashConstants[3]);
+  const std::uint64_t third = fold_product(e ^ kHashConstants[4], f ^ kHashConstants[5]);
+  return fold_product(first + third, second ^ third);
+}
+
+inline std::uint64_t hash_record(const HopRecord& hop) {
+  return hash_words(
+      hop.packet, hop.enqueue_ns, hop.flow | std::uint64_t{hop.from_node} << 32, hop.send_ns,
+      hop.to_node | std::uint64_t{hop.size_bytes} << 32 | std::uint64_t{hop.hop} << 48,
+      hop.arrive_ns);
+}
+
+inline std::uint64_t hash_record(const PacketRecord& packet) {
+  // The complement is no valid `arrive_ns`, so a packet never has the words of a hop.
+  return hash_words(packet.packet, packet.created_ns,
+                    packet.flow | std::uint64_t{packet.last_node} << 32, packet.ended_ns,
+                    packet.size_bytes | std::uint64_t{packet.hop_count} << 16,
+                    ~static_cast<std::uint64_t>(packet.outcome));
+}
+
+inline std::uint64_t hash_control_arrival(NodeId sender, NodeId receiver, std::size_t size_bytes,
+                                          TimeNs arrive_ns) {
+  return hash_words(sender, receiver, size_bytes, arrive_ns, 0, 0);
+}
+
+/// Keeps one packet in `period`, or none if that is 0, and every packet of the sorted
+/// `traced_flows`, which must outlive it. A longer period keeps a subset.
+class PacketSampler {
+ public:
+  explicit PacketSampler(std::uint64_t period, std::span<const FlowId> traced_flows = {})
+      : threshold_(period == 0 ? 0 : kAll / period), traced_flows_(traced_flows) {
+    if (!traced_flows.empty()) end_complete_flow_ = traced_flows.back() + 1;
+    if (period == 1) end_complete_flow_ = std::numeric_limits<FlowId>::max();
+  }
+
+  bool is_sampled(FlowId flow, PacketId packet) const {
+    return (flow < end_complete_flow_ && (threshold_ == kAll || is_traced(flow))) ||
+           hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_;
+  }
+
+ private:
+  static constexpr std::uint64_t kAll = std::uint64_t{1} << 63;
+
+  [[gnu::noinline]] bool is_traced(FlowId flow) const {
+    return std::ranges::binary_search(traced_flows_, flow);
+  }
+
+  std::uint64_t threshold_;
+  /// No flow from this one on keeps every packet.
+  FlowId end_complete_flow_ = 0;
+  std::span<const FlowId> traced_flows_;
+};
+
+}  // namespace orbitwarp

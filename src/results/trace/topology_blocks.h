@@ -1,0 +1,66 @@
+// The trace blocks that machine processes write.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "model/scenario/scenario.h"
+#include "results/trace/trace_block.h"
+
+namespace orbitwarp {
+
+struct LinkEnds {
+  NodeId node_a = 0;
+  NodeId node_b = 0;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares with 0
+  auto operator<=>(const LinkEnds&) const = default;
+};
+
+/// The properties of a link in one epoch that do not follow from its ends.
+struct LinkAttributes {
+  /// node_b is a terminal, and another link is its primary one.
+  bool is_secondary = false;
+  /// The rates of both directions, relative to their nominal ones.
+  std::uint32_t rate_ppm = kNominalRatePpm;
+
+  bool operator==(const LinkAttributes&) const = default;
+};
+
+struct LinkRecord : LinkEnds {
+  /// From node_a, then from node_b.
+  std::array<LinkCounters, 2> counters;
+  LinkAttributes attributes;
+  /// With `[beams]`, the CellDownlink of a link to a terminal. Set by add_cell_downlinks.
+  CellId cell = kNoCell;
+  std::int64_t cell_bps = 0;
+};
+
+/// The nodes and flows of the run. Written once, by one machine, into the first segment.
+Bytes encode_catalog_block(const Scenario& scenario);
+
+/// The links of `epoch`, sorted by (node_a, node_b). Written by one machine.
+Bytes encode_link_block(Epoch epoch, std::span<const LinkEnds> links);
+
+/// One element per link of `epoch`. Written with the links. Empty if all have their defaults.
+Bytes encode_link_attribute_block(Epoch epoch, std::span<const LinkAttributes> links);
+
+/// Two counters per link of `epoch`: from node_a, then from node_b. Every machine writes one, with
+/// zeros for the directions whose sender it does not own.
+Bytes encode_link_counter_block(Epoch epoch, std::span<const LinkCounters> counters);
+
+// The decoders throw Error on a corrupt block, and on an id that is out of range.
+
+/// The part of the scenario that readers need: times, shells, satellites, sites, link rates, set-up
+/// times, the names and protocols of the traffic tables, flows, and the output settings.
+Scenario decode_catalog_block(const BlockLocation& block);
+
+/// The counters of the result are 0.
+std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scenario& catalog);
+
+void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> links);
+void add_link_counter_block(const BlockLocation& block, std::span<LinkRecord> links);
+
+}  // namespace orbitwarp

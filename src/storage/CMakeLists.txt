@@ -1,1 +1,0 @@
-orbitwarp_add_module(storage orbitwarp_base nlohmann_json::nlohmann_json)

@@ -1,1 +1,0 @@
-orbitwarp_add_module(sync orbitwarp_placement orbitwarp_transport)

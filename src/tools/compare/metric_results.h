@@ -1,0 +1,55 @@
+// The rows of a comparison: each metric of each variant, against a baseline.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tools/compare/comparison.h"
+#include "tools/compare/mean_estimate.h"
+
+namespace orbitwarp {
+
+enum class Verdict : std::uint8_t {
+  kBaseline,
+  kBetter,
+  kWorse,
+  // A significant difference that a Bias may have caused.
+  kBetterButMoreLoss,
+  kWorseButLessLoss,
+  kBetterButMoreInFlight,
+  kWorseButLessInFlight,
+  kBetterButFewerFinished,
+  kWorseButMoreFinished,
+  kBetterButLessService,
+  kWorseButMoreService,
+  kNotSignificant,
+  /// Every common seed gives the same packets, and the same value.
+  kIdenticalRuns,
+  /// The variants have one seed in common.
+  kNoInterval,
+  /// No seed has a value in both variants.
+  kNoCommonSeed,
+};
+
+struct MetricResult {
+  std::string traffic;
+  const Metric* metric = nullptr;
+  const Variant* variant = nullptr;
+  SeedValues values;
+  MeanEstimate estimate;
+  /// The variant's mean loss for the same traffic: for a round-trip time, only ping and TCP.
+  std::optional<double> loss_percent;
+  /// The variant minus the baseline. Absent for kBaseline and kNoCommonSeed.
+  std::optional<MeanEstimate> difference;
+  Verdict verdict = Verdict::kBaseline;
+  /// The one that `verdict` names.
+  std::optional<Bias> bias;
+};
+
+/// Ordered by traffic, metric and variant, without the combinations that have no value, and without
+/// the loss reasons and transfer counts that are 0 in every run. The results point into
+/// `comparison`.
+std::vector<MetricResult> compute_results(const Comparison& comparison, std::size_t baseline_index);
+
+}  // namespace orbitwarp

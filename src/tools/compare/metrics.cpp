@@ -1,0 +1,169 @@
+#include "tools/compare/metrics.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "results/trace/records.h"
+
+namespace orbitwarp {
+namespace {
+
+using nlohmann::json;
+using ValueReader = decltype(Metric::read_value);
+
+/// Reads the number at the JSON pointer `path`, times `factor`.
+ValueReader make_scaled_reader(const std::string& path, double factor) {
+  return [pointer = json::json_pointer(path), factor](const json& object) -> std::optional<double> {
+    if (!object.contains(pointer) || object.at(pointer).is_null()) return std::nullopt;
+    return object.at(pointer).get<double>() * factor;
+  };
+}
+
+std::optional<double> compute_percent(double count, double total) {
+  return total == 0 ? std::nullopt : std::optional(100 * count / total);
+}
+
+double count_drops(const json& measured) {
+  double dropped_count = 0;
+  for (const double count : measured.at("packets_dropped")) dropped_count += count;
+  return dropped_count;
+}
+
+/// The measured packets of all ping and TCP tables.
+struct RoundTripPackets {
+  explicit RoundTripPackets(const json& summary) {
+    for (const json& traffic : summary.at("traffic")) {
+      if (traffic.at("protocol") == "udp") continue;
+      const json& measured = traffic.at("measured");
+      dropped_count += count_drops(measured);
+      ended_count += count_drops(measured) + measured.at("packets_delivered").get<double>();
+      in_flight_count += measured.at("packets_in_flight").get<double>();
+    }
+  }
+
+  double dropped_count = 0;
+  double ended_count = 0;
+  double in_flight_count = 0;
+};
+
+std::optional<double> read_round_trip_loss(const json& summary) {
+  const RoundTripPackets packets(summary);
+  return compute_percent(packets.dropped_count, packets.ended_count);
+}
+
+std::optional<double> read_round_trip_in_flight(const json& summary) {
+  const RoundTripPackets packets(summary);
+  return compute_percent(packets.in_flight_count, packets.ended_count + packets.in_flight_count);
+}
+
+Metric make_loss_reason_metric(const std::string& reason) {
+  const auto read_loss = [reason](const json& traffic) {
+    const json& measured = traffic.at("measured");
+    const double ended_count =
+        measured.at("packets_delivered").get<double>() + count_drops(measured);
+    return compute_percent(measured.at("packets_dropped").at(reason), ended_count);
+  };
+  return {fmt::format("loss_{}_percent", reason),
+          "Loss by " + reason,
+          "%",
+          MetricGroup::kLossReason,
+          read_loss,
+          {Bias::kLoss, Bias::kInFlight}};
+}
+
+std::optional<double> read_reordering(const json& traffic) {
+  const json& measured = traffic.at("measured");
+  return compute_percent(measured.at("packets_reordered"), measured.at("packets_delivered"));
+}
+
+std::optional<double> read_unfinished_percent(const json& traffic) {
+  if (traffic.at("transfers_unfinished").is_null()) return std::nullopt;
+  const double count = traffic.at("transfers_unfinished");
+  return compute_percent(count, count + traffic.at("measured").at("transfers").get<double>());
+}
+
+std::vector<Metric> make_metrics() {
+  using enum MetricGroup;
+  constexpr bool kHeadline = true;
+  constexpr bool kHigherIsBetter = true;
+  constexpr bool kOptional = true;
+  const std::vector<Bias> unbiased;
+  const std::vector by_load = {Bias::kReducedLoad};
+  const std::vector by_in_flight = {Bias::kInFlight};
+  const std::vector by_packets = {Bias::kLoss, Bias::kInFlight};
+  const std::vector by_transfers = {Bias::kUnfinishedTransfers};
+  const std::vector by_service = {Bias::kNoService};
+  const auto read_ms = [](const std::string& path) {
+    return make_scaled_reader(path, 1.0 / kMillisecond);
+  };
+  const auto read_percent = [](const std::string& path) { return make_scaled_reader(path, 100); };
+  const auto read_number = [](const std::string& path) { return make_scaled_reader(path, 1); };
+
+  std::vector<Metric> metrics = {
+      {"delay_mean_ms", "Mean one-way delay", "ms", kDelay, read_ms("/delay_ns/mean"), by_packets},
+      {"delay_p50_ms", "Median one-way delay", "ms", kDelay, read_ms("/delay_ns/p50"), by_packets,
+       kHeadline},
+      {"delay_p95_ms", "p95 one-way delay", "ms", kDelay, read_ms("/delay_ns/p95"), by_packets},
+      {"delay_p99_ms", "p99 one-way delay", "ms", kDelay, read_ms("/delay_ns/p99"), by_packets,
+       kHeadline},
+      {"rtt_mean_ms", "Mean RTT", "ms", kRoundTrip, read_ms("/rtt_ns/mean"), by_packets},
+      {"rtt_p50_ms", "Median RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p50"), by_packets, kHeadline},
+      {"rtt_p95_ms", "p95 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p95"), by_packets},
+      {"rtt_p99_ms", "p99 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p99"), by_packets},
+      {fmt::format("{}loss_percent", kRoundTripTrafficPrefix), "Loss of ping and TCP", "%",
+       kRoundTripLoss, read_round_trip_loss, by_in_flight},
+      {fmt::format("{}in_flight_percent", kRoundTripTrafficPrefix),
+       "Ping and TCP in flight at the end", "%", kRoundTripLoss, read_round_trip_in_flight,
+       by_load},
+      {"loss_percent", "Loss", "%", kLoss, read_percent("/loss"), by_in_flight, kHeadline},
+      {"in_flight_percent", "In flight at the end", "%", kInFlight,
+       read_percent("/in_flight_share"), by_load}};
+  for (const std::string_view reason : std::span(kOutcomeNames).subspan(1)) {
+    metrics.push_back(make_loss_reason_metric(std::string(reason)));
+  }
+  metrics.insert(
+      metrics.end(),
+      {{"goodput_mbps", "Goodput", "Mbit/s", kDelivery, make_scaled_reader("/goodput_bps", 1e-6),
+        unbiased, kHeadline, kHigherIsBetter},
+       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering, by_load},
+       {"transfers", "Finished transfers", "", kTransfer, read_number("/measured/transfers"),
+        unbiased, kHeadline, kHigherIsBetter},
+       {"transfers_unfinished", "Unfinished transfers", "", kTransfer,
+        read_number("/transfers_unfinished"), unbiased, kHeadline},
+       {"transfers_unfinished_percent", "Share of unfinished transfers", "%", kTransfer,
+        read_unfinished_percent},
+       {"transfer_p50_ms", "Median transfer time", "ms", kTransfer,
+        read_ms("/transfer_time_ns/p50"), by_transfers, kHeadline},
+       {"transfer_p95_ms", "p95 transfer time", "ms", kTransfer, read_ms("/transfer_time_ns/p95"),
+        by_transfers},
+       {"handovers", "Handovers", "", kNetwork, read_number("/measured_handovers"), by_service,
+        kHeadline},
+       {"time_without_service_s", "Time without service", "s", kNetwork,
+        read_number("/time_without_service_s"), unbiased, kHeadline},
+       {"time_in_setup_s", "Time in link set-up", "s", kNetwork, read_number("/time_in_setup_s"),
+        by_service},
+       {"peak_link_utilization_percent", "Peak link utilization", "%", kNetwork,
+        read_percent("/peak_link_utilization"), by_load},
+       {"control_packets", "Control packets", "", kNetwork,
+        read_number("/measured_control_packets"), unbiased, kHeadline, !kHigherIsBetter, kOptional},
+       {"control_mbps", "Control traffic", "Mbit/s", kNetwork,
+        make_scaled_reader("/control_bps", 1e-6), unbiased, kHeadline, !kHigherIsBetter,
+        kOptional}});
+  return metrics;
+}
+
+}  // namespace
+
+std::span<const Metric> get_metrics() {
+  static const std::vector<Metric> metrics = make_metrics();
+  return metrics;
+}
+
+const Metric& get_metric(std::string_view key) {
+  return *std::ranges::find(get_metrics(), key, &Metric::key);
+}
+
+}  // namespace orbitwarp

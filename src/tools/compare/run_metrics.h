@@ -1,0 +1,58 @@
+// What a comparison needs from one run directory.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "orbitwarp/types.h"
+#include "tools/compare/metrics.h"
+#include "tools/compare/run_files.h"
+#include "tools/compare/scenario_traits.h"
+
+namespace orbitwarp {
+
+/// Values by the dotted key that `--set` takes.
+using Settings = std::map<std::string, std::string>;
+
+struct TrafficMetrics {
+  std::string name;
+  /// Without the warm-up and without ACKs.
+  std::uint64_t packets_delivered = 0;
+  /// Holds only the defined metrics. The keys point into get_metrics().
+  std::map<const Metric*, double> values;
+};
+
+struct RunMetrics {
+  std::filesystem::path directory;
+  std::string scenario_name;
+  std::uint64_t seed = 0;
+  /// All that determines the result apart from the seed and the model version.
+  Settings settings;
+  Settings plugin_defaults;
+  ScenarioTraits traits;
+  int model_version = 0;
+  /// The result of describe_model_changes: empty if this program gives the same run.
+  std::string model_changes;
+  /// 0 for a run that has not committed an epoch.
+  TimeNs simulated_ns = 0;
+  TimeNs duration_ns = 0;
+  std::string digest;
+  /// kAllTraffic, followed by the traffic tables.
+  std::vector<TrafficMetrics> traffic;
+  // What the report needs of the scenario, beyond the catalog.
+  std::vector<FlowId> traced_flows;
+  /// Scenario::get_relay_count().
+  NodeId relay_count = 0;
+  /// Absent if `simulated_ns` is 0.
+  std::optional<RunFiles> files;
+
+  bool is_finished() const { return simulated_ns > 0 && simulated_ns == duration_ns; }
+};
+
+/// Reads the inputs, and the summary that RunFiles gives.
+RunMetrics read_run_metrics(const std::filesystem::path& run_directory);
+
+}  // namespace orbitwarp

@@ -1,0 +1,234 @@
+#include "tools/sweep/expansion.h"
+
+#include <fmt/format.h>
+
+#include <cctype>
+#include <set>
+
+#include "base/errors.h"
+#include "base/parallel.h"
+#include "base/storage/object_file.h"
+#include "model/plan/mesh_changes.h"
+#include "model/scenario/document.h"
+#include "model/scenario/model_changes.h"
+#include "model/scenario/text.h"
+#include "tools/sweep/handover_cost.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::size_t kMaxLabelLength = 100;
+
+/// One combination of the varied values.
+struct SweepVariant {
+  /// `KEY=VALUE`, in the order of the `--vary` arguments.
+  std::vector<std::string> assignments;
+  Settings settings;
+  /// The values, as part of a file name.
+  std::string label;
+  /// The saved plan has a run of this variant.
+  bool is_saved = false;
+  std::uint64_t first_seed = 0;
+  std::vector<std::string> warnings;
+  std::vector<HandoverChoice> handover_choices;
+};
+
+/// The index of the first comma outside strings and brackets, or the length of `text`.
+std::size_t find_value_end(std::string_view text) {
+  int depth = 0;
+  char quote = 0;
+  for (std::size_t i = 0; i < text.size(); ++i) {
+    const char character = text[i];
+    if (quote != 0) {
+      if (quote == '"' && character == '\\') ++i;
+      if (character == quote) quote = 0;
+    } else if (character == ',' && depth == 0) {
+      return i;
+    } else if ((character == '"' || character == '\'') && (i == 0 || depth > 0)) {
+      quote = character;
+    } else if (character == '[' || character == '{') {
+      ++depth;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    }
+  }
+  return text.size();
+}
+
+std::string remove_quotes(const std::string& value) {
+  const bool is_quoted = value.size() > 1 && (value.front() == '"' || value.front() == '\'');
+  return is_quoted ? value.substr(1, value.size() - 2) : value;
+}
+
+SweepVariant extend_variant(SweepVariant variant, const std::string& key,
+                            const std::string& value) {
+  if (!variant.settings.emplace(key, parse_override_string(value)).second) {
+    throw InputError("--vary {} is given twice", key);
+  }
+  variant.assignments.push_back(fmt::format("{}={}", key, value));
+  // The label keeps the escapes, because it names the runs of stored sweeps.
+  for (const unsigned char character : remove_quotes(value)) {
+    variant.label += std::isalnum(character) != 0 || character == '.' ? character : '_';
+  }
+  variant.label += '-';
+  return variant;
+}
+
+std::vector<SweepVariant> list_variants(const SweepRequest& request) {
+  std::vector<SweepVariant> variants(1);
+  for (const std::string& argument : request.variations) {
+    const Variation variation = parse_variation(argument);
+    const std::size_t run_count = variants.size() * variation.values.size() * request.seed_count;
+    if (run_count > kMaxSweepRuns) {
+      throw InputError("the sweep has at least {} runs; the limit is {}", run_count, kMaxSweepRuns);
+    }
+    for (const SweepVariant& variant : std::exchange(variants, {})) {
+      for (const std::string& value : variation.values) {
+        variants.push_back(extend_variant(variant, variation.key, value));
+      }
+    }
+  }
+  return variants;
+}
+
+std::vector<std::string> list_overrides(const SweepRequest& request, const SweepVariant& variant) {
+  std::vector<std::string> overrides = request.overrides;
+  overrides.insert(overrides.end(), variant.assignments.begin(), variant.assignments.end());
+  return overrides;
+}
+
+LoadedScenario load_validated_scenario(const SweepRequest& request,
+                                       const std::vector<std::string>& overrides) {
+  if (request.is_interrupted()) throw Error("the sweep was interrupted before its first run");
+  try {
+    LoadedScenario loaded = load_scenario(request.scenario_file, overrides);
+    validate_run(loaded.scenario, request.run_options);
+    return loaded;
+  } catch (const InputError& error) {
+    const auto assignments = std::span(overrides).subspan(request.overrides.size());
+    if (assignments.empty()) throw;
+    throw InputError("with {}: {}", fmt::join(assignments, ", "), error.what());
+  }
+}
+
+/// Two keys can name one value, because a table of an array has both a name and an index.
+void check_variations_effective(const SweepRequest& request, const LoadedScenario& loaded) {
+  for (const std::size_t index : loaded.replaced_override_indices) {
+    if (index < request.overrides.size()) continue;
+    throw InputError("--vary {}: a later --vary replaces its values",
+                     parse_variation(request.variations.at(index - request.overrides.size())).key);
+  }
+}
+
+std::string compute_fingerprint(const InputBundle& bundle) {
+  // The prefix is part of the stored format.
+  std::string checksums = "1";
+  for (const auto& [name, content] : bundle) checksums += name + compute_checksum(content);
+  return compute_checksum(checksums);
+}
+
+std::string format_run_name(const SweepVariant& variant, std::size_t variant_index,
+                            std::uint64_t seed) {
+  return fmt::format("{:02}-{:.{}}seed{}", variant_index + 1, variant.label, kMaxLabelLength, seed);
+}
+
+SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
+                    std::size_t variant_index, std::uint64_t seed, int model_version) {
+  SweepRun run{format_run_name(variant, variant_index, seed), variant.settings, seed,
+               list_overrides(request, variant)};
+  run.overrides.push_back(fmt::format("seed={}", seed));
+  const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
+  run.fingerprint = compute_fingerprint(loaded.bundle);
+  run.model_changes =
+      describe_model_changes(loaded.scenario, model_version, has_changed_mesh_links);
+  return run;
+}
+
+/// A key that has no effect in only some variants is there for the others.
+void print_warnings(const std::vector<SweepVariant>& variants) {
+  std::map<std::string, std::size_t> variant_counts;
+  for (const SweepVariant& variant : variants) {
+    for (const std::string& warning : std::set(variant.warnings.begin(), variant.warnings.end()))
+      ++variant_counts[warning];
+  }
+  for (const auto& [warning, variant_count] : variant_counts) {
+    if (variant_count == variants.size() || warning.find(kNoEffectText) == std::string::npos)
+      fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
+}  // namespace
+
+Variation parse_variation(std::string_view argument) {
+  const std::size_t separator = argument.find('=');
+  if (separator == std::string_view::npos) {
+    throw InputError("--vary {}: expected KEY=V1,V2,..., such as routing.scheme=min_hop,multipath",
+                     argument);
+  }
+  Variation variation{std::string(trim_whitespace(argument.substr(0, separator)))};
+  std::set<std::string_view> distinct_values;
+  for (std::string_view rest = argument.substr(separator); !rest.empty();) {
+    rest = trim_whitespace(rest.substr(1));
+    const std::size_t end = find_value_end(rest);
+    const std::string_view value = trim_whitespace(rest.substr(0, end));
+    if (value.empty()) throw InputError("--vary {}: a value is empty", argument);
+    if (!distinct_values.insert(value).second) {
+      throw InputError("--vary {}: the value {} is given twice", argument, value);
+    }
+    variation.values.emplace_back(value);
+    rest.remove_prefix(end);
+  }
+  return variation;
+}
+
+std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan& saved_plan) {
+  const int model_version = saved_plan.model_version;
+  std::vector<SweepVariant> variants = list_variants(request);
+  run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
+    const LoadedScenario loaded =
+        load_validated_scenario(request, list_overrides(request, variants[index]));
+    check_variations_effective(request, loaded);
+    variants[index].first_seed = loaded.scenario.seed;
+    const std::string run_name = format_run_name(variants[index], index, loaded.scenario.seed);
+    variants[index].is_saved = std::ranges::count(saved_plan.runs, run_name, &SweepRun::name) > 0;
+    variants[index].warnings = loaded.warnings;
+    if (const auto warning = describe_missing_warmup(get_scenario_traits(loaded.scenario)))
+      variants[index].warnings.push_back(*warning);
+    if (request.run_options.time_range_count != 1) {
+      if (const auto advice = advise_on_time_ranges(loaded.scenario, request.run_options))
+        variants[index].warnings.push_back(*advice);
+    }
+    variants[index].handover_choices = list_handover_choices(loaded);
+  });
+  std::vector<HandoverChoice> handover_choices;
+  std::vector<HandoverChoice> saved_choices;
+  for (const SweepVariant& variant : variants) {
+    std::ranges::copy(variant.handover_choices, std::back_inserter(handover_choices));
+    if (variant.is_saved)
+      std::ranges::copy(variant.handover_choices, std::back_inserter(saved_choices));
+  }
+  // A sweep of model version 1 may lack setup_ms, and adding it would make it another sweep.
+  if (model_version > 1) check_handover_cost_stated(handover_choices, saved_choices);
+  print_warnings(variants);
+
+  // Each seed is validated too: a traffic region may be empty for one seed only.
+  std::vector<SweepRun> runs(variants.size() * request.seed_count);
+  run_in_parallel(runs.size(), count_available_cores(), [&](std::size_t index, unsigned) {
+    const std::size_t variant_index = index / request.seed_count;
+    const SweepVariant& variant = variants[variant_index];
+    runs[index] = create_run(request, variant, variant_index,
+                             variant.first_seed + index % request.seed_count, model_version);
+  });
+  return runs;
+}
+
+LoadedScenario load_sweep_run(const SweepRequest& request, const SweepRun& run) {
+  LoadedScenario loaded = load_scenario(request.scenario_file, run.overrides);
+  if (compute_fingerprint(loaded.bundle) != run.fingerprint) {
+    throw InputError("{} or a file that it names has changed since the sweep started",
+                     request.scenario_file.string());
+  }
+  return loaded;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,50 @@
+#include "tools/sweep/handover_cost.h"
+
+#include <map>
+#include <set>
+
+#include "base/errors.h"
+
+namespace orbitwarp {
+namespace {
+
+const HandoverChoice* find_unstated_cost(std::span<const HandoverChoice> choices) {
+  std::map<std::string, std::set<std::string>> schemes_by_table;
+  for (const HandoverChoice& choice : choices)
+    schemes_by_table[choice.table_name].insert(choice.scheme);
+  for (const HandoverChoice& choice : choices) {
+    if (!choice.is_setup_stated && schemes_by_table[choice.table_name].size() > 1) return &choice;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+std::vector<HandoverChoice> list_handover_choices(const LoadedScenario& loaded) {
+  std::vector<HandoverChoice> choices;
+  for (const auto& [name, table] : {std::pair("terminals", &loaded.scenario.terminals),
+                                    {"gateways", &loaded.scenario.gateways}}) {
+    if (table->sites.empty()) continue;
+    std::string scheme = table->handover_scheme.value;
+    const std::string option_prefix = fmt::format("handover.{}.", scheme);
+    for (const auto& [key, value] : loaded.settings) {
+      if (key.starts_with(option_prefix)) scheme += fmt::format(" {}={}", key, value);
+    }
+    choices.push_back({name, scheme, table->is_setup_stated});
+  }
+  return choices;
+}
+
+void check_handover_cost_stated(std::span<const HandoverChoice> choices,
+                                std::span<const HandoverChoice> saved_choices) {
+  if (find_unstated_cost(saved_choices) != nullptr) return;
+  if (const HandoverChoice* choice = find_unstated_cost(choices)) {
+    throw InputError(
+        "the sweep varies the handover scheme of the {0}, but {0}.setup_ms is not stated, so a "
+        "handover would take no time; "
+        "state it in the scenario or with --set {0}.setup_ms=50 (0 is allowed)",
+        choice->table_name);
+  }
+}
+
+}  // namespace orbitwarp

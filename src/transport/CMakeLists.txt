@@ -1,1 +1,0 @@
-orbitwarp_add_module(transport orbitwarp_base OpenSSL::SSL)

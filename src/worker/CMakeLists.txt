@@ -1,1 +1,0 @@
-orbitwarp_add_module(worker orbitwarp_network orbitwarp_schemes orbitwarp_sync)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "engine/core/calendar_queue.h"
+
+namespace orbitwarp {
+
+inline std::vector<const VectorKernel*> list_supported_kernels() {
+  std::vector<const VectorKernel*> kernels;
+  for (int set = 0; set <= static_cast<int>(detect_instruction_set()); ++set)
+    kernels.push_back(&get_vector_kernel(static_cast<InstructionSet>(set)));
+  return kernels;
+}
+
+/// Calls `execute(event)` for the events before `bound_ns`, including those that it schedules.
+void execute_until(CalendarQueue& queue, TimeNs bound_ns, auto execute) {
+  for (SortedEvents& sorted = queue.get_sorted_events();;) {
+    while (queue.get_next_time_ns() < std::min(bound_ns, queue.get_bucket_end_ns())) {
+      const Event& event =
+          queue.is_late_event_next() ? queue.take_late_event() : *sorted.events[sorted.position++];
+      queue.advance_clock(event.time_ns);
+      execute(event);
+    }
+    if (queue.get_bucket_end_ns() >= bound_ns) return queue.advance_clock(bound_ns);
+    queue.select_next_bucket(bound_ns - 1);
+    std::vector<Transmitter*> transmitters(queue.open_bucket(nullptr).events.size() +
+                                           VectorKernel::kPadding);
+    queue.sort_bucket(transmitters.data(), transmitters.data());
+  }
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,179 @@
+// Each instruction set against the scalar definitions, with every packed field up to its limit.
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "engine/core/calendar_queue.h"
+#include "model/scenario/limits.h"
+#include "results/trace/record_hash.h"
+#include "unit/engine/core/calendar_execution.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Often 0 or `max_value`.
+std::uint64_t draw_value(std::mt19937_64& random, std::uint64_t max_value) {
+  const std::array values = {std::uint64_t{0}, max_value, random() % max_value,
+                             random() % max_value};
+  return values[random() % values.size()];
+}
+
+constexpr NodeId kMaxNode = (1 << 24) - 1;
+
+Event draw_packet(std::mt19937_64& random, TimeNs time_ns) {
+  Event packet{.time_ns = time_ns, .words = {random(), random(), random(), random()}};
+  packet.node = draw_value(random, kMaxNode);
+  packet.hop_count = random() % 2 == 0 ? random() % 50 : draw_value(random, kMaxHopCount - 1);
+  packet.size_bytes = draw_value(random, kMaxPacketBytes);
+  packet.route_word_count = random();
+  packet.kind = static_cast<EventKind>(random() % 4);
+  packet.is_hop_sampled = random() % 2 == 0;
+  packet.is_forwarded = random() % 2 == 0;
+  packet.has_routing_header = random() % 2 == 0;
+  packet.set_destination(draw_value(random, kMaxNode));
+  packet.created_ns = draw_value(random, kMaxDurationNs);
+  packet.key = make_packet_key(draw_value(random, kFirstControlFlow + kMaxNode),
+                               draw_value(random, kTimerPacketId - 1));
+  return packet;
+}
+
+Transmitter draw_transmitter(std::mt19937_64& random) {
+  // From below the least delay to 10 s.
+  const double delay_ns = std::min<double>(random() % (1ULL << random() % 35), kMaxFixedDelayNs);
+  const auto draw_term = [&](double scale) { return scale * (random() % 2001 - 1000.0); };
+  Transmitter transmitter{
+      .curve = {delay_ns * delay_ns, draw_term(1e3), draw_term(1e2),
+                static_cast<float>(draw_term(1e-3)), static_cast<float>(draw_term(1e-7))},
+      .max_queue_ns = static_cast<TimeNs>(draw_value(random, kMaxTimeNs))};
+  transmitter.link.receiver = draw_value(random, kMaxNode);
+  transmitter.link.link_class = draw_value(random, 255);
+  transmitter.link.flags = random() % 8;
+  transmitter.link.queue_index = draw_value(random, (1 << 28) - 1);
+  return transmitter;
+}
+
+RC_GTEST_PROP(HopKernel, DecodesRoutesAsTheEventDoes, (std::uint32_t seed)) {
+  for (const VectorKernel* kernel : list_supported_kernels()) {
+    std::mt19937_64 random(seed);
+    CalendarQueue queue(*kernel);
+    for (std::size_t count = 1 + random() % 100; count > 0; --count)
+      queue.schedule(draw_packet(random, random() % queue.get_bucket_ns()));
+    queue.select_next_bucket(0);
+    const auto [events, steps, unrouted_indices] = queue.open_bucket(nullptr);
+    std::vector<std::uint32_t> expected_indices;
+    for (std::uint32_t index = 0; index < events.size(); ++index) {
+      const Event& event = *events[index];
+      const std::uint32_t code = event.get_route_code(event.hop_count);
+      RouteStep expected{event.node, code % kEndCode};
+      if (code == kDownlinkCode) expected = {event.get_destination(), Transmitter::kDownlinkOffset};
+      if (code == kEndCode) expected_indices.push_back(index);
+      RC_ASSERT(view_bytes(steps[index]) == view_bytes(expected));
+    }
+    RC_ASSERT(std::ranges::equal(unrouted_indices, expected_indices));
+  }
+}
+
+/// A batch in the longest epoch, at the end of the longest run.
+struct RandomHops {
+  explicit RandomHops(std::mt19937_64& random) {
+    batch.end_ns = kMaxDurationNs;
+    batch.start_ns = kMaxDurationNs - (random() % 2 == 0 ? kMaxEpochNs : kSecond);
+    for (std::size_t hop = 0; hop < HopBatch::kCapacity; ++hop) {
+      packets[hop] = draw_packet(random, kClockNs + random() % kMillisecond);
+      transmitters[hop] = draw_transmitter(random);
+      batch.send_ns[hop] = packets[hop].time_ns + random() % (kMaxTimeNs >> random() % 2 * 30);
+    }
+    std::iota(packet_addresses.begin(), packet_addresses.end(), packets.data());
+    std::iota(transmitter_addresses.begin(), transmitter_addresses.end(), transmitters.data());
+    batch.packets = packet_addresses.data();
+    batch.transmitters = transmitter_addresses.data();
+    batch.accepted = random() << random() % 32 >> random() % 32;
+  }
+
+  static constexpr TimeNs kClockNs = kMaxDurationNs - kSecond;
+
+  HopBatch batch{};
+  HopBatch::Column<Event> packets{};
+  std::array<Transmitter, 2 * HopBatch::kCapacity> transmitters;
+  HopBatch::Column<const Event*> packet_addresses{};
+  std::array<Transmitter*, 2 * HopBatch::kCapacity> transmitter_addresses{};
+};
+
+/// Adds one accepted hop to `results`, and its arrival to `arrivals` if the kernel schedules it.
+void complete_scalar_hop(const HopBatch& batch, std::size_t hop, HopResults& results,
+                         std::multiset<Bytes>& arrivals) {
+  const Event& packet = *batch.packets[hop];
+  const Transmitter& transmitter = *batch.transmitters[hop];
+  const TimeNs send_ns = batch.send_ns[hop];
+  if (send_ns >= batch.end_ns) return;
+  Event arrival = packet;
+  arrival.time_ns = send_ns + transmitter.curve.get_delay_ns(send_ns - batch.start_ns);
+  arrival.node = transmitter.link.receiver;
+  ++arrival.hop_count;
+  if (arrival.time_ns >= batch.end_ns) return;
+
+  const HopMask bit = HopMask{1} << hop;
+  results.arrived |= bit;
+  if (packet.is_hop_sampled) results.sampled |= bit;
+  if (packet.is_flow_packet()) {
+    results.packet_events |= bit;
+    results.digest += hash_record(
+        HopRecord{packet.get_packet(), packet.time_ns, send_ns, arrival.time_ns, packet.get_flow(),
+                  packet.node, arrival.node, static_cast<std::uint16_t>(packet.size_bytes),
+                  static_cast<std::uint8_t>(packet.hop_count)});
+  }
+  if (!transmitter.has_flag(LinkEnd::kIsLocal)) {
+    results.exported |= bit;
+  } else if (packet.kind == EventKind::kUdpPacket && arrival.is_at_destination()) {
+    results.delivered |= bit;
+  } else {
+    arrivals.emplace(view_bytes(arrival));
+  }
+}
+
+RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
+  for (const VectorKernel* kernel : list_supported_kernels()) {
+    std::mt19937_64 random(seed);
+    RandomHops hops(random);
+    kernel->load_hops(hops.batch, HopBatch::kCapacity, LinkEnd::kHasSetup);
+    for (std::size_t hop = 0; hop < HopBatch::kCapacity; ++hop) {
+      const Event& packet = hops.packets[hop];
+      const Transmitter& transmitter = hops.transmitters[hop];
+      const HopBatch::QueueEntry expected{transmitter.link.queue_index,
+                                          get_serialization_index(transmitter, packet)};
+      RC_ASSERT(view_bytes(hops.batch.queue_entries[hop]) == view_bytes(expected));
+      RC_ASSERT(hops.batch.latest_start_ns[hop] ==
+                (transmitter.has_flag(LinkEnd::kHasSetup)
+                     ? -1
+                     : packet.time_ns + transmitter.max_queue_ns));
+    }
+  }
+}
+
+RC_GTEST_PROP(HopKernel, CompletesHopsAsTheScalarDefinitionsDo, (std::uint32_t seed)) {
+  for (const VectorKernel* kernel : list_supported_kernels()) {
+    std::mt19937_64 random(seed);
+    RandomHops hops(random);
+    HopResults expected;
+    std::multiset<Bytes> expected_arrivals;
+    for_each_hop(hops.batch.accepted, [&](std::size_t hop) {
+      complete_scalar_hop(hops.batch, hop, expected, expected_arrivals);
+    });
+
+    CalendarQueue queue(*kernel, /*cache_bytes=*/seed % 2 == 0 ? 0 : SIZE_MAX);
+    queue.reset(RandomHops::kClockNs, 0);
+    kernel->load_hops(hops.batch, HopBatch::kCapacity, 0);
+    const HopResults results = kernel->complete_hops(hops.batch, true, queue);
+    RC_ASSERT(view_bytes(results) == view_bytes(expected));
+    std::multiset<Bytes> arrivals;
+    execute_until(queue, kMaxDurationNs,
+                  [&](const Event& event) { arrivals.emplace(view_bytes(event)); });
+    RC_ASSERT(arrivals == expected_arrivals);
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp

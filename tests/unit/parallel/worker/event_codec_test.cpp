@@ -1,0 +1,154 @@
+#include "parallel/worker/event_codec.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <random>
+
+#include "base/errors.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Each field keeps at most `variable_bits` random low bits, and has ones above them.
+Event draw_arrival(std::mt19937_64& random, unsigned variable_bits) {
+  const auto draw_bits = [&] { return random() | UINT64_MAX << variable_bits; };
+  Event event{.kind = static_cast<EventKind>(draw_bits() % 8)};
+  event.time_ns = draw_bits() % kInfiniteTime;
+  event.key = draw_bits();
+  event.created_ns = draw_bits() % kInfiniteTime;
+  event.node = draw_bits();
+  event.hop_count = draw_bits();
+  event.set_destination(draw_bits());
+  event.route_word_count = draw_bits();
+  event.has_routing_header = draw_bits() % 2 == 0;
+  event.is_hop_sampled = draw_bits() % 2 == 0;
+  event.is_forwarded = draw_bits() % 2 == 0;
+  event.size_bytes = draw_bits();
+  event.words = {random(), random(), random(), random()};
+  return event;
+}
+
+std::vector<Event> draw_arrivals(std::mt19937_64& random, std::size_t count) {
+  const unsigned variable_bits = random() % 64;
+  std::vector<Event> events(count);
+  for (Event& event : events) event = draw_arrival(random, variable_bits);
+  return events;
+}
+
+Bytes encode_frame(const std::vector<Event>& events, EventEncoder& encoder) {
+  Bytes frame;
+  encoder.encode_events(events, frame);
+  return frame;
+}
+
+Bytes encode_first_frame(const std::vector<Event>& events) {
+  EventEncoder encoder;
+  return encode_frame(events, encoder);
+}
+
+std::vector<Event> decode_frame(ByteView frame, EventDecoder& decoder) {
+  std::vector<Event> events;
+  decoder.decode_events(
+      frame, [](const Event&) {}, [&](const Event& event) { events.push_back(event); });
+  return events;
+}
+
+std::vector<Event> decode_first_frame(ByteView frame) {
+  EventDecoder decoder;
+  return decode_frame(frame, decoder);
+}
+
+/// The second frame finds the contexts of the first.
+bool survives_round_trip(std::vector<Event> events) {
+  EventEncoder encoder;
+  EventDecoder decoder;
+  for (int frame = 0; frame < 2; ++frame) {
+    if (view_range_bytes(decode_frame(encode_frame(events, encoder), decoder)) !=
+        view_range_bytes(events))
+      return false;
+    for (Event& event : events) event.key += 2;
+  }
+  return true;
+}
+
+TEST(EventCodec, ValidatesAFlowOnceAndSendsItsLaterPacketsInEightBytes) {
+  EventEncoder encoder;
+  EventDecoder decoder;
+  std::mt19937_64 random(1);
+  std::vector<Event> events(100, draw_arrival(random, 40));
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    events[index].key = 2 * index;
+    events[index].created_ns = index * kMillisecond;
+    events[index].time_ns = (index + 20) * kMillisecond + random() % kMillisecond;
+  }
+  const Bytes frame = encode_frame(events, encoder);
+  EXPECT_LE(frame.size(), sizeof(Event) + 8 * events.size());
+  int validation_count = 0;
+  const auto count_validation = [&](const Event&) { ++validation_count; };
+  decoder.decode_events(frame, count_validation, [](const Event&) {});
+  EXPECT_EQ(validation_count, 1);
+  ++events.back().destination_high;
+  decoder.decode_events(encode_frame(events, encoder), count_validation, [](const Event&) {});
+  EXPECT_EQ(validation_count, 2);
+}
+
+TEST(EventCodec, ValidatesAChangedRouteButNotAChangedPayload) {
+  for (std::size_t word = 0; word < 4; ++word) {
+    std::vector events(2, Event{.route_word_count = 1});
+    events.back().words.at(word) = 1ULL << 63;
+    int validation_count = 0;
+    EventDecoder().decode_events(
+        encode_first_frame(events), [&](const Event&) { ++validation_count; }, [](const Event&) {});
+    EXPECT_EQ(validation_count, word == 0 ? 2 : 1);
+  }
+}
+
+RC_GTEST_PROP(EventCodec, RoundTripKeepsEveryField, (std::uint32_t seed)) {
+  std::mt19937_64 random(seed);
+  for (const std::size_t count : {1, 2, 50})
+    RC_ASSERT(survives_round_trip(draw_arrivals(random, count)));
+}
+
+TEST(EventCodec, RoundTripKeepsAPacketIdThatCarriesIntoItsHighHalf) {
+  std::vector<Event> events(8);
+  for (std::size_t index = 0; index < events.size(); ++index)
+    events[index].key = make_packet_key(5, (PacketId{1} << 32) - 4 + index);
+  EXPECT_TRUE(survives_round_trip(events));
+}
+
+TEST(EventCodec, RoundTripKeepsTheLargestFrame) {
+  std::mt19937_64 random(1);
+  EXPECT_TRUE(survives_round_trip(draw_arrivals(random, kMaxEventsPerFrame)));
+}
+
+RC_GTEST_PROP(EventCodec, RefusesATruncatedFrame, (std::uint32_t seed)) {
+  std::mt19937_64 random(seed);
+  const Bytes encoded = encode_first_frame(draw_arrivals(random, 10));
+
+  const std::size_t size_bytes = random() % encoded.size();
+  RC_ASSERT_THROWS_AS(decode_first_frame(encoded.substr(0, size_bytes)), Error);
+}
+
+RC_GTEST_PROP(EventCodec, MutatedFrameIsRefusedOrGivesEncodableEvents, (std::uint32_t seed)) {
+  std::mt19937_64 random(seed);
+  const Bytes encoded = encode_first_frame(draw_arrivals(random, 1 + random() % 8));
+  for (int mutation = 0; mutation < 50; ++mutation) {
+    Bytes mutated = encoded;
+    do {
+      mutated[random() % mutated.size()] ^= 1 << random() % 8;
+    } while (random() % 4 != 0);
+    std::vector<Event> events;
+    try {
+      events = decode_first_frame(mutated);
+    } catch (const Error&) {
+      continue;
+    }
+    RC_ASSERT(!events.empty());
+    RC_ASSERT(events.size() <= kMaxEventsPerFrame);
+    RC_ASSERT(survives_round_trip(events));
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp

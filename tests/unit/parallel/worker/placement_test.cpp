@@ -1,0 +1,107 @@
+// Places planned epochs, which needs the schemes that the worker module links.
+#include <gtest/gtest.h>
+
+#include "model/plan/planner.h"
+#include "model/scenario/loader.h"
+#include "parallel/placement/worker_placer.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr unsigned kCoreCount = 2;
+
+/// The first epoch of a shipped scenario.
+struct PlannedEpoch {
+  PlannedEpoch(const std::string& name, const std::vector<std::string>& overrides)
+      : scenario(
+            load_scenario(ORBITWARP_SOURCE_DIRECTORY "/scenarios/" + name, overrides).scenario) {}
+
+  MachineAssignment assign_routers(PartitionMode mode,
+                                   const std::vector<std::uint32_t>& process_counts,
+                                   std::optional<bool> is_replicated,
+                                   double round_trip_s = 0) const {
+    const ExecutionModel model{0, static_cast<std::uint32_t>(process_counts.size()), kCoreCount,
+                               round_trip_s};
+    return MachineAssigner(mode, process_counts, is_replicated, model).assign_routers(graph);
+  }
+
+  Scenario scenario;
+  Ephemeris ephemeris{scenario};
+  Arena arena{1 << 30};
+  EpochPlan plan = Planner(scenario, ephemeris, kCoreCount).plan_next_epoch(arena, {});
+  RouterGraph graph{scenario, ephemeris, plan, 8, kCoreCount};
+};
+
+const std::vector<std::string> kFewPolarSites = {"terminals.count=500", "traffic.peer.flows=500"};
+
+TEST(Placement, KeepsPolarLinksWithinAMachine) {
+  const PlannedEpoch epoch("polar.toml", kFewPolarSites);
+  const auto get_lookahead_ns = [&](PartitionMode mode) {
+    return epoch.graph.get_min_cut_delay_ns(
+        epoch.assign_routers(mode, std::vector(8, 32U), false).owners);
+  };
+  EXPECT_GT(get_lookahead_ns(PartitionMode::kDynamic), kMillisecond);
+  EXPECT_LT(get_lookahead_ns(PartitionMode::kById), kMillisecond / 5);
+}
+
+TEST(Placement, GivesEveryWorkerASatellite) {
+  PlannedEpoch epoch("small.toml", {});
+  const NodeId satellite_count = epoch.scenario.get_satellite_count();
+  const std::vector<std::uint32_t> process_counts = {satellite_count - 50, 49, 1};
+  for (const PartitionMode mode :
+       {PartitionMode::kDynamic, PartitionMode::kRandom, PartitionMode::kById}) {
+    const MachineAssignment assignment = epoch.assign_routers(mode, process_counts, false);
+    for (MachineIndex machine = 0; machine < process_counts.size(); ++machine) {
+      WorkerPlacer placer(epoch.scenario, {process_counts[machine], 0, 3, machine}, mode,
+                          kCoreCount);
+      for (const WorkerPlacement& worker :
+           placer.place_next_epoch(epoch.graph, assignment, epoch.arena).workers) {
+        ASSERT_FALSE(worker.nodes.empty());
+        ASSERT_LT(worker.nodes.front(), satellite_count);
+      }
+    }
+  }
+}
+
+TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
+  constexpr std::uint32_t kOwnerCount = 256;
+  PlannedEpoch epoch("polar.toml", kFewPolarSites);
+  const std::vector<double>& loads = epoch.graph.get_load().router_events;
+  WorkerPlacer placer(epoch.scenario, {.owner_count = kOwnerCount, .replica_count = 1},
+                      PartitionMode::kDynamic, kCoreCount);
+  const Placement placement = placer.place_next_epoch(
+      epoch.graph, {std::vector<std::uint32_t>(loads.size()), true}, epoch.arena);
+  std::vector<double> owner_loads(kOwnerCount);
+  for (NodeId router = 0; router < loads.size(); ++router)
+    owner_loads[placement.node_map.workers[router]] += loads[router];
+  const double least_possible_load =
+      std::max(std::reduce(loads.begin(), loads.end()) / kOwnerCount, std::ranges::max(loads));
+  EXPECT_LT(std::ranges::max(owner_loads), 1.3 * least_possible_load);
+}
+
+TEST(Placement, PredictsASurgeThatStartsWithinTheEpoch) {
+  const auto predict_events = [](const std::string& start_s) {
+    const PlannedEpoch epoch("small.toml", {"traffic.peer.start_s=" + start_s});
+    const std::vector<double>& loads = epoch.graph.get_load().router_events;
+    return std::reduce(loads.begin(), loads.end());
+  };
+  const double without_surge = predict_events("15");
+  const double surge = predict_events("0") - without_surge;
+  EXPECT_GT(surge, 1000);
+  EXPECT_NEAR(predict_events("10") - without_surge, surge / 3, surge / 30);
+}
+
+TEST(Placement, ReplicatesOnlyWhereWaitingCostsMoreThanComputing) {
+  const auto is_replicated = [](const std::vector<std::string>& overrides, double round_trip_s) {
+    return PlannedEpoch("small.toml", overrides)
+        .assign_routers(PartitionMode::kDynamic, std::vector(4, 2U), std::nullopt, round_trip_s)
+        .is_replicated;
+  };
+  EXPECT_TRUE(is_replicated({}, 2e-3));
+  EXPECT_FALSE(is_replicated({"traffic.peer.rate_pps=1e5", "lasers.rate_mbps=1e6",
+                              "terminals.uplink_mbps=1e6", "terminals.downlink_mbps=1e6"},
+                             50e-6));
+}
+
+}  // namespace
+}  // namespace orbitwarp
