@@ -7,7 +7,6 @@
 #include "base/failpoint.h"
 #include "base/parallel.h"
 #include "base/storage/object_file.h"
-#include "model/plan/mesh_changes.h"
 #include "model/scenario/model_changes.h"
 #include "run/local_generation.h"
 #include "run/run_directory.h"
@@ -67,8 +66,7 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
         "cannot resume {}: it was started with another scenario, --set or input file ({} differs)",
         path, is_new ? requested_input->name : saved_input->name);
   }
-  if (!saved.is_finished())
-    check_model_unchanged(scenario, saved.model_version, has_changed_mesh_links, path);
+  if (!saved.is_finished()) check_model_unchanged(scenario, saved.model_version, path);
   if (saved.committed_ns > 0 && !saved.is_finished() && saved.checkpoints.empty()) {
     throw InputError("cannot resume {}: it was fetched from a cluster and has no checkpoint", path);
   }

@@ -49,23 +49,11 @@ def test_affected_run_has_another_result_and_is_not_compared_with_a_new_one(tmp_
     assert "version 4 changed the first satellites" in result.stderr
 
 
-def test_checkpoint_with_tcp_and_mesh_resumes_to_the_results_of_its_release(tmp_path):
-    shutil.copytree(TCP_RUN, tmp_path / "resumed")
-    for name in ("resumed", "new"):
-        run_orbitwarp("run", TCP_RUN, "--output", tmp_path / name, "--processes=2", "--resume")
-    summary = read_summary(tmp_path / "resumed")
-    assert summary["digest"] == "7d23f8023888037d"
-    assert summary["total"]["rtt_ns"]["mean"] == 113_323_027
-    assert summary["total"]["measured"]["goodput_bytes"] == 1_201_760
-    run_orbitwarp("verify", tmp_path / "resumed")
-    result = run_orbitwarp("compare", tmp_path / "resumed", tmp_path / "new", expected_status=2)
-    assert "version 4 changed TCP's round-trip times" in result.stderr
-    assert "with which mesh" not in result.stderr
-
-
-def test_resumed_run_fails_at_a_round_trip_time_that_its_release_misread(tmp_path):
-    output = shutil.copytree(LONG_RTT_RUN, tmp_path / "run")
-    result = run_orbitwarp("run", LONG_RTT_RUN, "--output", output, "--resume", expected_status=1)
-    assert "version 4 changed TCP's round-trip times above 65.5 s" in result.stderr
-    assert read_summary(output)["simulated_ns"] <= 80 * 10**9
+@pytest.mark.parametrize("run_directory", [TCP_RUN, LONG_RTT_RUN])
+def test_checkpoint_with_tcp_is_refused_and_stays_readable(run_directory, tmp_path):
+    output = shutil.copytree(run_directory, tmp_path / "run")
+    result = run_orbitwarp("run", run_directory, "--output", output, "--resume", expected_status=2)
+    assert "version 4 changed TCP's round-trip times and goodput" in result.stderr
+    assert read_files(output) == read_files(run_directory)
     run_orbitwarp("verify", output)
+    assert len(orbitwarp.Run(output).read_table("packets")) > 0

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "engine/forwarding/route_tracing.h"
-#include "engine/host/tcp_version_3.h"
 
 namespace orbitwarp {
 namespace {
@@ -157,13 +156,9 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
     const std::uint64_t* const jitter_bits = take_tcp_call(packet.time_ns, endpoint_id);
     Responder& responder = responders_[tcp_indices_[endpoint_id]];
     responder.endpoint->receive_packet(packet.time_ns, segment, tcp_output_, jitter_bits);
-    if (records_output_) {
-      // Version 3 stored the time of the last delivery, even that of a duplicate.
-      const bool counts_any_delivery = model_.model_version <= 3 && id % 2 == 0;
-      recorder_.record_tcp_goodput(
-          responder.traffic_table, packet.time_ns,
-          counts_any_delivery ? segment.size_bytes : tcp_output_.goodput_bytes);
-    }
+    if (records_output_)
+      recorder_.record_tcp_goodput(responder.traffic_table, packet.time_ns,
+                                   tcp_output_.goodput_bytes);
     consume_tcp_output(responder);
   } else if (id % 2 == 0) {
     Responder& responder =
@@ -222,8 +217,6 @@ inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeN
     }
   }
   if (records_output_) {
-    if (model_.model_version <= 3) [[unlikely]]
-      convert_to_version_3(tcp_output_);
     for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : tcp_output_.transfers)
       recorder_.record_transfer(transfer);

@@ -131,7 +131,7 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
 
 void LinkPropagator::count_table_bytes(const HopBatch& batch) {
   const CountedTables& tables = state_.model.counted_tables;
-  if (state_.model.model_version < 4 || !tables.has_start_before(state_.end_ns)) return;
+  if (!tables.has_start_before(state_.end_ns)) return;
   std::size_t addend_count = 0;
   for_each_hop(batch.accepted, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];

@@ -31,10 +31,9 @@ bool is_receiver(Protocol protocol, unsigned direction) {
 }  // namespace
 
 NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
-                           const Planner& planner, int model_version)
+                           const Planner& planner)
     : scenario(scenario),
       ephemeris(ephemeris),
-      model_version(model_version),
       forwarder(planner.get_forwarder()),
       unconditional_forwarder(
           forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder),

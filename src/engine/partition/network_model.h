@@ -25,8 +25,7 @@ struct EndpointInfo {
 
 /// What all workers read and none writes during a run. Built once, before they are forked.
 struct NetworkModel {
-  NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Planner& planner,
-               int model_version);
+  NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris, const Planner& planner);
 
   /// Flow::table without the cache miss.
   std::uint16_t find_traffic_table(FlowId flow) const {
@@ -37,8 +36,6 @@ struct NetworkModel {
 
   const Scenario& scenario;
   const Ephemeris& ephemeris;
-  /// MachineJob::model_version.
-  int model_version;
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* forwarder;
   /// `forwarder`, or null if that decides only at a planned port that is busy.

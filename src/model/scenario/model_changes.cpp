@@ -114,6 +114,9 @@ bool has_router_restart(const Scenario& scenario) {
 
 std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   std::vector<std::string> changes;
+  if (scenario.has_tcp()) changes.emplace_back("TCP's round-trip times and goodput");
+  if (scenario.lasers.topology.value == "mesh")
+    changes.emplace_back("the links with which mesh joins components");
   const std::string& routing_scheme = scenario.routing.scheme.value;
   if (routing_scheme == "link_state" && has_router_restart(scenario))
     changes.emplace_back("the requests of a restarted link_state router");
@@ -151,18 +154,15 @@ bool has_untraced_late_deliveries(const Scenario& scenario) {
   return scenario.output.packet_sample != 1 && std::ranges::any_of(scenario.flows, stops_early);
 }
 
-/// One clause for each later version that gives `scenario` other packets.
-std::string describe_packet_changes(const Scenario& scenario, int model_version,
-                                    MeshPredicate has_changed_mesh) {
+/// One clause for each later version that gives `scenario` other packets or counters.
+std::string describe_packet_changes(const Scenario& scenario, int model_version) {
   if (model_version < 1 || model_version > kModelVersion)
     return fmt::format(", and this program has version {}", kModelVersion);
   constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3,
                                        list_changes_of_version_4};
   std::string text;
   for (int version = model_version + 1; version <= kModelVersion; ++version) {
-    std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
-    if (version == 4 && scenario.lasers.topology.value == "mesh" && has_changed_mesh(scenario))
-      changes.emplace_back("the links with which mesh joins components");
+    const std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
     if (changes.empty()) continue;
     text += fmt::format(", and version {} changed {}", version, fmt::join(changes, ", and "));
   }
@@ -208,19 +208,16 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
   return loaded;
 }
 
-std::string describe_model_changes(const Scenario& scenario, int model_version,
-                                   MeshPredicate has_changed_mesh) {
-  std::string text = describe_packet_changes(scenario, model_version, has_changed_mesh);
-  if (model_version <= 3 && scenario.has_tcp())
-    text += ", and version 4 changed TCP's round-trip times and goodput";
+std::string describe_model_changes(const Scenario& scenario, int model_version) {
+  std::string text = describe_packet_changes(scenario, model_version);
   if (model_version <= 3 && has_untraced_late_deliveries(scenario))
     text += ", and version 4 changed the goodput of traffic with stop_s";
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 
 void check_model_unchanged(const Scenario& scenario, int model_version,
-                           MeshPredicate has_changed_mesh, const std::string& subject) {
-  const std::string changes = describe_packet_changes(scenario, model_version, has_changed_mesh);
+                           const std::string& subject) {
+  const std::string changes = describe_packet_changes(scenario, model_version);
   if (changes.empty()) return;
   throw InputError(
       "cannot resume {}: it has model version {}{}. Its saved output stays readable; start it "

@@ -1,6 +1,5 @@
 #include "parallel/worker/machine_context.h"
 
-#include "model/plan/mesh_changes.h"
 #include "model/scenario/loader.h"
 #include "model/scenario/model_changes.h"
 
@@ -21,7 +20,7 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
 
 Scenario load_job_scenario(const MachineJob& job) {
   Scenario scenario = load_input_directory(job.input_directory).scenario;
-  check_model_unchanged(scenario, job.model_version, has_changed_mesh_links, "the run");
+  check_model_unchanged(scenario, job.model_version, "the run");
   return scenario;
 }
 
@@ -32,7 +31,7 @@ MachineContext::MachineContext(const MachineJob& job)
       settings(job, scenario),
       ephemeris(scenario),
       planner(scenario, ephemeris, settings.core_count),
-      model(scenario, ephemeris, planner, job.model_version),
+      model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
       slots(scenario) {}
 

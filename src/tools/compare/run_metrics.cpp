@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/storage/manifest.h"
-#include "model/plan/mesh_changes.h"
 #include "model/scenario/model_changes.h"
 #include "model/scenario/plugin_defaults.h"
 #include "tools/compare/variant_settings.h"
@@ -52,8 +51,7 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .plugin_defaults = read_plugin_defaults(loaded.bundle),
                  .traits = get_scenario_traits(loaded.scenario),
                  .model_version = model_version,
-                 .model_changes =
-                     describe_model_changes(loaded.scenario, model_version, has_changed_mesh_links),
+                 .model_changes = describe_model_changes(loaded.scenario, model_version),
                  .duration_ns = loaded.scenario.duration_ns,
                  .traced_flows = loaded.scenario.output.trace_flows,
                  .relay_count = loaded.scenario.get_relay_count()};

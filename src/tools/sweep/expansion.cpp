@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "base/parallel.h"
 #include "base/storage/object_file.h"
-#include "model/plan/mesh_changes.h"
 #include "model/scenario/document.h"
 #include "model/scenario/model_changes.h"
 #include "model/scenario/text.h"
@@ -139,8 +138,7 @@ SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
   run.overrides.push_back(fmt::format("seed={}", seed));
   const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
   run.fingerprint = compute_fingerprint(loaded.bundle);
-  run.model_changes =
-      describe_model_changes(loaded.scenario, model_version, has_changed_mesh_links);
+  run.model_changes = describe_model_changes(loaded.scenario, model_version);
   return run;
 }
 

@@ -31,9 +31,8 @@ LossRecovery::AckResult LossRecovery::handle_ack(TimeNs now_ns, const TcpHeader&
     return {};
   }
   AckEvent ack = record_ack(now_ns, header, echo_ms);
-  const bool is_rtt_from_timestamp = ack.shortest_rtt_ns == 0;
   update_rtt(ack, echo_ms);
-  AckResult result{.rtt_ns = ack.shortest_rtt_ns, .is_rtt_from_timestamp = is_rtt_from_timestamp};
+  AckResult result{.rtt_ns = ack.shortest_rtt_ns};
   if (probe_segment_ != kNoSegment) resolve_probe(ack, header.get_duplicate_segment());
 
   prefers_new_data_ = false;

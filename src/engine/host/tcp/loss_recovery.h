@@ -17,7 +17,6 @@ class LossRecovery {
     SegmentNumber segment = kNoSegment;
     /// The sample that the ACK gave, or 0.
     TimeNs rtt_ns = 0;
-    bool is_rtt_from_timestamp = false;
   };
 
   LossRecovery(bool uses_sack, TimeNs min_rto_ns, CongestionControl& congestion)

@@ -31,12 +31,6 @@ struct TcpOutput {
   std::uint64_t released_bytes = 0;
   /// The round-trip time that the sender measured with the received ACK, or 0.
   TimeNs rtt_ns = 0;
-  /// `rtt_ns` is that of a retransmitted segment.
-  bool is_rtt_from_timestamp = false;
-  /// The element of `samples` has the time of the flow's previous sample.
-  bool repeats_sample_time = false;
-  /// A packet echoed a timestamp that its low kEchoBits bits do not identify. Never cleared.
-  bool has_long_echo = false;
   /// The elements of `packets` that were sent before.
   std::uint32_t retransmission_count = 0;
   bool has_started_transfer = false;

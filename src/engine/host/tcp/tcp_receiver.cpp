@@ -6,7 +6,6 @@ namespace {
 /// Completes the last packet of `output`.
 void echo_timestamp(std::int32_t timestamp_ms, TimeNs latest_send_ns, TcpOutput& output) {
   output.packets.back().header.set_echo(timestamp_ms, latest_send_ns);
-  if (is_long_echo(timestamp_ms, latest_send_ns)) output.has_long_echo = true;
 }
 
 }  // namespace

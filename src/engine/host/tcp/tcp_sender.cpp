@@ -60,7 +60,7 @@ void TcpSender::record_sample(FlowContext context, TimeNs now_ns, TcpOutput& out
   const bool is_due = now_ns - last_sample_ns_ >= context.scenario.output.series_interval_ns ||
                       transfer_->is_finished();
   if (!is_due || transfer_->get_smoothed_rtt_ns() == 0) return;
-  output.repeats_sample_time = std::exchange(last_sample_ns_, now_ns) == now_ns;
+  last_sample_ns_ = now_ns;
   output.samples.push_back({.flow = context.flow,
                             .time_ns = now_ns,
                             .cwnd_bytes = transfer_->get_window_bytes(),

@@ -64,7 +64,6 @@ void TcpTransfer::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutp
   const TcpHeader& header = packet.header;
   if (header.transfer != id_) return;
   const std::int32_t echo_ms = header.get_echoed_timestamp_ms(now_ns - packet.delay_ns);
-  if (is_long_echo(echo_ms, now_ns)) output.has_long_echo = true;
   apply_stop_time(now_ns);
   if (!is_established_) {
     finish_handshake(now_ns, echo_ms);
@@ -72,7 +71,6 @@ void TcpTransfer::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutp
     send_segment(now_ns, output, [&] {
       const auto result = recovery_.handle_ack(now_ns, header, echo_ms, has_unsent_data());
       output.rtt_ns = result.rtt_ns;
-      output.is_rtt_from_timestamp = result.is_rtt_from_timestamp;
       return result.segment;
     });
   }

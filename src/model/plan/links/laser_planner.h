@@ -13,7 +13,6 @@ class LaserPlanner {
  public:
   LaserPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry);
 
-  const TopologyScheme& get_scheme() const { return *instance_.scheme; }
   bool has_scheme_state() const { return !instance_.save_state().empty(); }
   bool needs_counters() const { return instance_.description.needs_link_counters; }
 

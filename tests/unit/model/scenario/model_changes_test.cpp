@@ -7,13 +7,9 @@ namespace {
 
 using ModelChangesTest = ScenarioFixture;
 
-std::string describe_changes_since(const Scenario& scenario, int model_version) {
-  return describe_model_changes(scenario, model_version, [](const Scenario&) { return true; });
-}
-
 TEST_F(ModelChangesTest, FailureAffectsVersion2OnlyIfRoutesAreRevised) {
   const auto describe_changes = [&](const std::string& times, const std::string& setting) {
-    return describe_changes_since(
+    return describe_model_changes(
         load_inputs({"failures=[{nodes=[1], " + times + "}]", setting}).scenario, 2);
   };
   EXPECT_THAT(describe_changes("start_s=1", "routing.scheme=fast_reroute"),
@@ -26,7 +22,7 @@ TEST_F(ModelChangesTest, FailureAffectsVersion2OnlyIfRoutesAreRevised) {
 
 TEST_F(ModelChangesTest, SteadyStartAffectsVersion3OnlyIfItsHistoryChanged) {
   const auto is_affected = [&](const std::vector<std::string>& settings) {
-    return describe_changes_since(load_inputs(settings).scenario, 3).find("steady_start") !=
+    return describe_model_changes(load_inputs(settings).scenario, 3).find("steady_start") !=
            std::string::npos;
   };
   const std::string limit = "handover.max_terminals_per_satellite=2";
@@ -40,7 +36,7 @@ TEST_F(ModelChangesTest, SteadyStartAffectsVersion3OnlyIfItsHistoryChanged) {
 TEST_F(ModelChangesTest, CellCapacityAndLimitWithTwoAntennasAffectVersion3) {
   const auto is_affected = [&](std::vector<std::string> settings) {
     settings.emplace_back("handover.steady_start=false");
-    return !describe_changes_since(load_inputs(settings).scenario, 3).empty();
+    return !describe_model_changes(load_inputs(settings).scenario, 3).empty();
   };
   const std::string limit = "handover.max_terminals_per_satellite=2";
   EXPECT_TRUE(is_affected({"handover.scheme=cell_capacity"}));
@@ -51,7 +47,7 @@ TEST_F(ModelChangesTest, CellCapacityAndLimitWithTwoAntennasAffectVersion3) {
 
 TEST_F(ModelChangesTest, RoutingTopologyAndStatisticsAffectVersion3OnlyWhereTheyChanged) {
   const auto is_affected = [&](const std::vector<std::string>& settings) {
-    return !describe_changes_since(load_inputs(settings).scenario, 3).empty();
+    return !describe_model_changes(load_inputs(settings).scenario, 3).empty();
   };
   EXPECT_FALSE(is_affected({}));
   EXPECT_TRUE(is_affected({"lasers.topology=mesh"}));

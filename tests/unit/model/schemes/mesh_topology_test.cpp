@@ -4,7 +4,6 @@
 #include <random>
 
 #include "model/estimate/connectivity.h"
-#include "model/plan/mesh_changes.h"
 #include "unit/model/plan/link_test_network.h"
 
 namespace orbitwarp {
@@ -82,7 +81,6 @@ TEST(MeshTopologyTest, ReleasesLasersToJoinTwoCompleteGrids) {
 }
 
 TEST(MeshTopologyTest, ReleasesAnyLinkOnACycleWhateverTheSatelliteOrder) {
-  int changed_count = 0;
   for (int center = 0; center < 9; ++center) {
     // A grid of 3 by 3, and a satellite above it that can reach only its center.
     Scenario scenario = create_mesh_scenario(false);
@@ -96,10 +94,7 @@ TEST(MeshTopologyTest, ReleasesAnyLinkOnACycleWhateverTheSatelliteOrder) {
     }
     scenario.satellites.push_back({7125, 0, 90, 0, 0, 0});
     scenario.outages = {{.nodes = {9}, .stop_ns = scenario.epoch_ns}};
-    scenario.duration_ns = scenario.epoch_ns;
-    EXPECT_FALSE(has_changed_mesh_links(scenario));
     scenario.duration_ns = 2 * scenario.epoch_ns;
-    if (has_changed_mesh_links(scenario)) ++changed_count;
     LinkTestNetwork network(scenario);
     ASSERT_EQ(network.plan_next_epoch().get_ports(center).size(), 4U);
     EXPECT_THAT(
@@ -107,9 +102,6 @@ TEST(MeshTopologyTest, ReleasesAnyLinkOnACycleWhateverTheSatelliteOrder) {
         ElementsAre(10))
         << center;
   }
-  // Model version 3 joined the satellite in only some orders.
-  EXPECT_GT(changed_count, 0);
-  EXPECT_LT(changed_count, 9);
 }
 
 TEST(MeshTopologyTest, SatelliteIsLinkedAgainAfterAnOutageAndARestart) {

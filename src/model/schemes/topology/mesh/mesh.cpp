@@ -6,7 +6,6 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 
-#include "join_counter.h"
 #include "pair_search.h"
 
 namespace orbitwarp::mesh {
@@ -73,26 +72,24 @@ class MeshBuilder {
   }
 
   /// Links the connected components of each group, whatever the direction and the lifetime.
-  /// Returns the number of new links.
-  std::size_t join_components(SearchSpace space, Redundancy redundancy) {
-    if (list_disconnected_satellites().empty()) return 0;
+  void join_components(SearchSpace space, Redundancy redundancy) {
+    if (list_disconnected_satellites().empty()) return;
     if (redundancy == Redundancy::kAnyCycle) mark_links_on_cycles();
     const auto is_eligible = [&](NodePair pair) {
       const auto [a, b] = pair;
       return groups_[a] == groups_[b] && !is_connected(pair) && can_release_laser(a) &&
              can_release_laser(b) && context_.is_feasible(a, b);
     };
-    for (std::size_t join_count = 0;;) {
+    while (true) {
       const std::vector<NodePair> pairs =
           find_nearest_pairs(motion_, {space, context_.get_max_range_km(),
                                        list_disconnected_satellites(), satellites_, is_eligible});
-      if (pairs.empty()) return join_count;
+      if (pairs.empty()) return;
       for (const NodePair pair : pairs) {
         if (!is_eligible(pair)) continue;
         release_laser(pair.node_a);
         release_laser(pair.node_b);
         add_link(pair);
-        ++join_count;
         if (redundancy == Redundancy::kAnyCycle) mark_links_on_cycles();
       }
     }
@@ -202,7 +199,7 @@ class MeshBuilder {
   boost::disjoint_sets_with_storage<> components_;
 };
 
-class MeshTopology : public TopologyScheme, public JoinCounter {
+class MeshTopology : public TopologyScheme {
  public:
   static SchemeDescription describe_scheme() {
     return {
@@ -223,7 +220,7 @@ class MeshTopology : public TopologyScheme, public JoinCounter {
     builder.fill_directions();
     builder.join_components(SearchSpace::kPhase, Redundancy::kOutsideForest);
     builder.join_components(SearchSpace::kPosition, Redundancy::kOutsideForest);
-    forest_join_count = builder.join_components(SearchSpace::kPosition, Redundancy::kAnyCycle);
+    builder.join_components(SearchSpace::kPosition, Redundancy::kAnyCycle);
     builder.submit_links();
   }
 
