@@ -3,6 +3,8 @@ find_package(rapidcheck REQUIRED)
 
 # Builds every program that the tests need.
 add_custom_target(test_programs DEPENDS orbitwarp)
+# Builds those that scripts/test-engine needs.
+add_custom_target(engine_test_programs DEPENDS orbitwarp orbitwarp_failpoints reference_simulator)
 
 # The program with working failpoints: this definition keeps the one in orbitwarp_base unlinked.
 add_executable(orbitwarp_failpoints EXCLUDE_FROM_ALL failpoints/failpoint.cpp)
@@ -43,6 +45,9 @@ foreach(directory IN LISTS directories)
     add_test_shards(${name} 1)
   endif()
   add_dependencies(test_programs test_${name})
+  if(module MATCHES "^(engine|parallel)$")
+    add_dependencies(engine_test_programs test_${name})
+  endif()
 endforeach()
 
 # The leader in virtual time: virtual_time.cpp keeps src/base/concurrency.cpp unlinked.
