@@ -6,6 +6,8 @@ import shutil
 
 import pytest
 
+pytest_plugins = ["isolation", "scheduling"]
+
 # These configure the program, or a tool that the tests run.
 CALLER_SETTING = re.compile(
     r"(ORBITWARP|ETCD|ETCDCTL|CMAKE|GIT|PIP)_.*|(C|CXX|LD|MAKE)FLAGS|(HTTPS?|ALL)_PROXY",

@@ -124,6 +124,7 @@ def test_member_with_a_long_data_path_starts_and_keeps_no_socket_file(tmp_path):
         assert not [path for path in tmp_path.rglob("*") if path.is_socket()]
 
 
+@pytest.mark.wall_clock
 def test_slow_handshake_is_closed(tmp_path):
     with LoopbackCluster(tmp_path, 1) as cluster:
         with socket.create_connection(("127.0.0.1", cluster.get_node_port(0))) as connection:

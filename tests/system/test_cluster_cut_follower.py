@@ -31,6 +31,7 @@ def query_statuses(directory):
 
 
 @pytest.mark.release_only
+@pytest.mark.wall_clock
 def test_status_comes_from_the_leader_if_the_client_reaches_it(tmp_path):
     answers = call_in_namespaces(query_statuses, tmp_path)
     assert any(status["coordinator"] for status, _ in answers)

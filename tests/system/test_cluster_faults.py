@@ -39,6 +39,7 @@ def run_campaign(name, directory, *options):
     ],
 )
 @pytest.mark.long_running
+@pytest.mark.wall_clock
 def test_promises_hold(name, workloads, tmp_path):
     directory = tmp_path / name
     check = run_campaign(name, directory, *([f"--workloads={workloads}"] if workloads else []))
@@ -106,6 +107,7 @@ def test_promises_hold_across_down_and_up(tmp_path):
 
 @pytest.mark.release_only
 @pytest.mark.long_running
+@pytest.mark.wall_clock
 def test_checker_catches_a_build_that_reports_before_the_second_copy(tmp_path):
     check = run_campaign("lost-disk", tmp_path / "campaign", "--failpoint=skip_second_copy")
     assert check.returncode == 1

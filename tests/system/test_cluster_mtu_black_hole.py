@@ -28,6 +28,7 @@ def try_submission(directory):
     raises=pytest.fail.Exception,
     strict=False,
 )
+@pytest.mark.wall_clock
 def test_submission_succeeds_while_the_leader_loses_large_packets(tmp_path):
     if not call_in_namespaces(try_submission, tmp_path):
         pytest.fail("submit did not succeed within 15 s")

@@ -8,7 +8,7 @@ from isolated_cluster import IsolatedCluster, run_tool, wait_until
 from namespace_call import call_in_namespaces
 from program import PROGRAM, SCENARIOS
 
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, pytest.mark.wall_clock]
 RUN_ARGUMENTS = [SCENARIOS / "small.toml", "--set=output.hop_sample=1", "--processes=1"]
 
 

@@ -72,6 +72,7 @@ def blocked_run(tmp_path):
 
 
 @pytest.mark.release_only  # A slower build may miss heartbeats by itself.
+@pytest.mark.wall_clock
 def test_no_range_is_discarded_if_all_are_briefly_unresponsive(blocked_run):
     machine_pids = list_child_pids(blocked_run.pid)
     assert len(machine_pids) == 2
