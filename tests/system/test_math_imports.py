@@ -7,7 +7,7 @@ from plugin_projects import build_new_plugin
 from program import BUILD_DIRECTORY
 
 CHECK_SCRIPT = BUILD_DIRECTORY / "lib/cmake/OrbitWarp/CheckMathImports.cmake"
-MODEL_MODULES = "base scenario orbit plan schemes results engine tcp network".split()
+MODEL_MODULES = ["base", "model", "results", "engine"]
 
 
 @pytest.mark.parametrize("module", MODEL_MODULES)

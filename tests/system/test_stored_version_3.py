@@ -56,4 +56,4 @@ def test_checkpoint_with_tcp_is_refused_and_stays_readable(run_directory, tmp_pa
     assert "version 4 changed TCP's round-trip times and goodput" in result.stderr
     assert read_files(output) == read_files(run_directory)
     run_orbitwarp("verify", output)
-    assert len(orbitwarp.Run(output).read_table("packets")) > 0
+    assert len(orbitwarp.Run(output).read_table("links")) > 0
