@@ -54,6 +54,8 @@ ROWS = {
     "storm-all-cores": Row("storm", 1200, 240, "wall s", uses_all_cores=True),
     "hotspot-all-cores": Row("hotspot", 300, 60, "wall s", uses_all_cores=True),
     "polar-all-cores": Row("polar", 300, 60, "wall s", uses_all_cores=True),
+    "subscribers-all-cores": Row("subscribers", 17, 1, "wall s", uses_all_cores=True),
+    "backbone-all-cores": Row("backbone", 17, 1, "wall s", uses_all_cores=True),
     "tcp-100k": Row("tcp-100k", 8, 0.7),
     "queue-aware": Row("reference", 120, 30, options="--set routing.scheme=queue_aware"),
     "update-delays": Row(

@@ -5,7 +5,8 @@ orbitwarp_embed_files(orbitwarp_model data ${PROJECT_SOURCE_DIR}/data cities.csv
                       preset_traffic.toml)
 file(GLOB constellations CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/data/presets/*.toml)
 orbitwarp_embed_files(orbitwarp_model preset ${PROJECT_SOURCE_DIR} ${constellations}
-                      scenarios/reference.toml scenarios/small.toml scenarios/starlink-beams.toml)
+                      scenarios/backbone.toml scenarios/reference.toml scenarios/small.toml
+                      scenarios/starlink-beams.toml scenarios/subscribers.toml)
 target_compile_options(orbitwarp_model PRIVATE -fopenmp-simd)
 
 add_subdirectory(schemes)
