@@ -4,12 +4,15 @@ import contextlib
 import os
 import resource
 import select
+import signal
 import socket
 import ssl
+import time
 from pathlib import Path
 
 import pytest
 from loopback_cluster import LONG_RUN, LoopbackCluster
+from process_signals import send_signal
 from program import run_orbitwarp, wait_until
 from test_cluster_security import PORT_OFFSETS, find_run_port, open_connection
 
@@ -46,10 +49,12 @@ def create_client_hello():
 @contextlib.contextmanager
 def hold_connections(port, payload):
     with contextlib.ExitStack() as stack:
+        connections = []
         for _ in range(CONNECTION_COUNT):
             connection = stack.enter_context(socket.create_connection(("127.0.0.1", port), 30))
             connection.sendall(payload)
-        yield
+            connections.append(connection)
+        yield connections
 
 
 def list_node_pids(cluster):
@@ -63,6 +68,7 @@ def check_etcd_answers(cluster, port, timeout_s=30):
 
 
 @pytest.mark.parametrize("port_offset", [*PORT_OFFSETS, "run"])
+@pytest.mark.wall_clock  # A node that sends no heartbeat for some seconds restarts the run.
 def test_incomplete_handshakes_disturb_no_client_node_or_run(cluster, port_offset):
     run_id = cluster.submit_run(*LONG_RUN, "--machines=2")
     cluster.wait_for_commit(run_id)
@@ -80,6 +86,30 @@ def test_incomplete_handshakes_disturb_no_client_node_or_run(cluster, port_offse
             assert len(os.listdir(f"/proc/{node_pids[0][0]}/task")) < 150
     assert cluster.get_run_status(run_id)["restarts"] == 0
     assert list_node_pids(cluster) == node_pids
+
+
+def is_answered(connection):
+    try:
+        return bool(connection.recv(1))
+    except ConnectionResetError:
+        return False
+
+
+def test_delayed_flood_is_closed_without_answers_and_the_next_client_is_served(cluster):
+    node_pid, port = list_node_pids(cluster)[0][0], cluster.get_node_port(0)
+    client_hello = create_client_hello()
+    assert send_signal([node_pid], signal.SIGSTOP, "node")
+    with contextlib.ExitStack() as stack:
+        try:
+            flood = stack.enter_context(hold_connections(port, client_hello))
+            last_client = stack.enter_context(socket.create_connection(("127.0.0.1", port), 30))
+            last_client.sendall(client_hello)
+            time.sleep(0.5)
+        finally:
+            send_signal([node_pid], signal.SIGCONT, "node")
+        assert is_answered(last_client)
+        # The node keeps DESCRIPTOR_LIMIT / 8 handshakes, and accepts connections in batches.
+        assert sum(map(is_answered, flood)) < DESCRIPTOR_LIMIT / 4
 
 
 def list_listening_addresses(pid):

@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/tls/openssl_error.h"
 
 namespace orbitwarp {
@@ -25,6 +26,16 @@ constexpr int kPollTimeoutMs = 250;
 constexpr auto kRetryDelay = 10ms;
 /// The handshakes in progress advance after at most this many new connections.
 constexpr unsigned kAcceptBatchCount = 16;
+/// The wait in the listen queue that a flood may cause. It is well below the timeouts of clients.
+constexpr unsigned kMaxQueueDelayMs = 250;
+
+tcp_info read_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0)
+    throw_system_error("cannot read the TCP_INFO of a socket");
+  return info;
+}
 
 struct Handshake {
   /// It has no session until its first byte arrives.
@@ -95,10 +106,23 @@ class TlsAcceptor {
         if (errno != EAGAIN) std::this_thread::sleep_for(kRetryDelay);
         break;
       }
+      if (is_delayed_by_flood(socket, address.sin_addr.s_addr)) continue;
       handshakes_.push_back(
           {{std::move(socket)}, address.sin_addr.s_addr, Clock::now() + limits_.timeout});
     }
     if (handshakes_.size() > limits_.max_count) evict_handshakes();
+  }
+
+  /// Each answer to a ClientHello costs a key exchange and a signature. Answering a whole flood
+  /// would keep the clients behind it in the listen queue until their timeouts.
+  bool is_delayed_by_flood(const FileDescriptor& socket, in_addr_t address) const {
+    if (handshakes_.size() < limits_.max_count) return false;
+    const std::size_t answered_count =
+        std::ranges::count(handshakes_, std::pair(address, true), &Handshake::get_group);
+    // For a listening socket, tcpi_unacked is the length of its queue.
+    return 2 * answered_count > limits_.max_count &&
+           read_tcp_info(socket.get()).tcpi_last_data_recv > kMaxQueueDelayMs &&
+           read_tcp_info(listener_).tcpi_unacked > kAcceptBatchCount;
   }
 
   void evict_handshakes() {

@@ -35,7 +35,9 @@ struct HandshakeLimits {
 /// shuts down `listener`, and makes the call return.
 ///
 /// Beyond `limits.max_count`, handshakes are grouped by the client's address and by whether its
-/// ClientHello has arrived, and the oldest of the largest group is closed.
+/// ClientHello has arrived, and the oldest of the largest group is closed. If one address has
+/// most of the handshakes and a long listen queue forms, its delayed connections are closed without
+/// an answer.
 void accept_tls_clients(SSL_CTX* context, int listener, const HandshakeLimits& limits,
                         const std::stop_token& stop_token,
                         const std::function<void(AuthenticatedClient)>& handle_client);
