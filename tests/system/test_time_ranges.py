@@ -1,6 +1,9 @@
 """--time-ranges gives the bytes of a normal run, with any layout and through faults."""
 
+import os
 import signal
+import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -8,7 +11,7 @@ from inspection import read_json, read_results
 from loopback_cluster import FailpointCluster, SavedRun
 from plugin_projects import build_example_plugins
 from process_signals import send_signal
-from program import SCENARIOS, run_orbitwarp, wait_until
+from program import FAILPOINT_PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 from reference_comparison import run_with_failpoints
 
 SCENARIO = Path(__file__).with_name("time_ranges.toml")
@@ -22,6 +25,27 @@ def run_normally(directory, *arguments):
 
 def assert_results(directory, expected):
     assert not {name for name, _ in read_results(directory).items() ^ expected.items()}
+
+
+def run_with_overlap(output_directory, *options):
+    """Holds the front in epoch 1 until the second range has written epochs 2 and 3.
+
+    The front could otherwise overtake every later range before that range reports an event.
+    """
+    with tempfile.TemporaryDirectory() as failpoint_directory:
+        front_pause = Path(failpoint_directory, "before_epoch_1")
+        front_pause.touch()
+        Path(failpoint_directory, "slow_epochs").touch()
+        with subprocess.Popen(
+            [FAILPOINT_PROGRAM, "run", SCENARIO, "--output", output_directory, *options],
+            env=os.environ | {"ORBITWARP_FAILPOINTS": failpoint_directory},
+        ) as process:
+            try:
+                wait_until(lambda: list(output_directory.glob("objects/00000003-*.statistics")))
+                front_pause.unlink()
+                assert process.wait(timeout=600) == 0
+            finally:
+                process.kill()
 
 
 @pytest.fixture(scope="module")
@@ -41,10 +65,9 @@ def expected_results(tmp_path_factory):
         "--time-ranges=1000 --processes=8",
     ],
 )
+@pytest.mark.wall_clock  # A range that sends no heartbeat for 2 s is discarded.
 def test_results_do_not_depend_on_time_ranges(tmp_path, expected_results, layout):
-    arguments = [SCENARIO, "--output", tmp_path, *layout.split()]
-    result = run_with_failpoints(["slow_epochs"], "run", *arguments)
-    assert result.returncode == 0, result.stderr
+    run_with_overlap(tmp_path, *layout.split())
     assert_results(tmp_path, expected_results)
     execution = read_json(tmp_path / "run.json")
     assert execution["mode"] == "time_ranges"
