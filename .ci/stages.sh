@@ -35,6 +35,8 @@ print_row() {
 start_stage() {
   local prerequisite
   {
+    # A background job would ignore Ctrl-C, and start its command later.
+    trap 'exit 130' INT QUIT
     for prerequisite in $2; do
       tail --follow --sleep-interval=0.2 --pid="${stage_pids[$prerequisite]}" /dev/null
     done

@@ -9,7 +9,10 @@ foreach(file OrbitWarpConfig.cmake CheckMathImports.cmake)
 endforeach()
 write_basic_package_version_file(${package_directory}/OrbitWarpConfigVersion.cmake
                                  COMPATIBILITY SameMinorVersion)
-file(CREATE_LINK ${PROJECT_SOURCE_DIR}/include ${PROJECT_BINARY_DIR}/include SYMBOLIC)
+# CREATE_LINK first removes an existing link, which the build of a plugin may be using.
+if(NOT EXISTS ${PROJECT_BINARY_DIR}/include)
+  file(CREATE_LINK ${PROJECT_SOURCE_DIR}/include ${PROJECT_BINARY_DIR}/include SYMBOLIC)
+endif()
 
 install(DIRECTORY include/orbitwarp DESTINATION include)
 install(DIRECTORY ${package_directory} DESTINATION lib/cmake)

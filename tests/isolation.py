@@ -1,7 +1,7 @@
-"""A pytest plugin that gives each worker its own ports, and each wall_clock test its own disk.
+"""A pytest plugin that isolates the workers of a parallel session from each other.
 
-Both need the privilege to create namespaces, which root has. Other users' workers share the ports
-and the disk of the machine.
+Each worker gets its own ports, and each wall_clock test its own disk. Both
+need the privilege to create namespaces, which root has.
 """
 
 import ctypes
@@ -18,11 +18,11 @@ IS_ISOLATED_KEY = pytest.StashKey[bool]()
 
 
 def pytest_configure(config):
-    """In a shared network namespace, a new cluster can take the ports of a stopped one."""
-    is_worker = hasattr(config, "workerinput")
-    is_isolated = is_worker and ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0
-    config.stash[IS_ISOLATED_KEY] = is_isolated
-    if is_isolated:
+    if not hasattr(config, "workerinput"):
+        return
+    # In a shared network namespace, a new cluster can take the ports of a stopped one.
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0:
+        config.stash[IS_ISOLATED_KEY] = True
         subprocess.run(["mount", "--make-rslave", "/"], check=True)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
@@ -30,7 +30,8 @@ def pytest_configure(config):
 @pytest.fixture(autouse=True)
 def mount_private_disk(request):
     """Mounts a tmpfs on tmp_path, where no fsync waits for the writes of other processes."""
-    if not (request.config.stash[IS_ISOLATED_KEY] and request.node.get_closest_marker("wall_clock")):
+    is_bounded = request.node.get_closest_marker("wall_clock")
+    if not (is_bounded and IS_ISOLATED_KEY in request.config.stash):
         yield
         return
     directory = request.getfixturevalue("tmp_path")

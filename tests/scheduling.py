@@ -28,8 +28,6 @@ DEDICATED_CORE_COUNT = 2
 # The mean CPU time of the other tests, per second of their duration.
 SHARED_CORE_USAGE = 0.7
 
-CORES_KEY = pytest.StashKey[list[int]]()
-
 
 @dataclass
 class WorkUnit:
@@ -132,6 +130,28 @@ class DurationRecorder:
         DURATIONS_PATH.write_text(json.dumps(summary, indent=0) + "\n")
 
 
+class CoreAllocator:
+    """Pins a worker before each test. The dedicated cores of a unit are shared after its end."""
+
+    def __init__(self, units, cores, session_directory):
+        self.units = [unit for unit in units if unit.dedicated_cores]
+        self.cores = cores
+        self.session_directory = session_directory
+
+    def get_end_marker_path(self, unit):
+        return self.session_directory / f"core-{unit.dedicated_cores[0]}-released"
+
+    @pytest.hookimpl(hookwrapper=True)
+    def pytest_runtest_protocol(self, item):
+        own_unit = next((unit for unit in self.units if item in unit.items), None)
+        active_units = [unit for unit in self.units if not self.get_end_marker_path(unit).exists()]
+        shared_cores = set(self.cores).difference(*(unit.dedicated_cores for unit in active_units))
+        os.sched_setaffinity(0, own_unit.dedicated_cores if own_unit else shared_cores)
+        yield
+        if own_unit and item is own_unit.items[-1]:
+            self.get_end_marker_path(own_unit).touch()
+
+
 def pytest_addoption(parser):
     parser.addoption(
         "--record-durations",
@@ -158,17 +178,11 @@ def pytest_collection_modifyitems(config, items):
     durations_s = {item: predict_duration_s(item, recorded_durations_s) for item in items}
     cores = sorted(os.sched_getaffinity(0))
     units = create_work_units(durations_s, cores)
-    shared_cores = sorted(set(cores).difference(*(unit.dedicated_cores for unit in units)))
+    # The base directory of each worker is in that of the session.
+    config.pluginmanager.register(CoreAllocator(units, cores, Path(config.option.basetemp).parent))
     for index, unit in enumerate(units):
-        for item in unit.items:
-            item.stash[CORES_KEY] = unit.dedicated_cores or shared_cores
-            if len(unit.items) > 1:
+        if len(unit.items) > 1:
+            for item in unit.items:
                 # LoadGroupScheduling sends the tests with one such suffix to one worker.
                 item._nodeid += f"@unit{index}"
     items[:] = [item for unit in units for item in unit.items]
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_runtest_setup(item):
-    if CORES_KEY in item.stash:
-        os.sched_setaffinity(0, item.stash[CORES_KEY])

@@ -1,5 +1,6 @@
 """A cluster from `orbitwarp cluster up`, driven through the command line."""
 
+import glob
 import json
 import os
 import signal
@@ -21,6 +22,12 @@ LONG_RUN = [
     "--set=output.series_flows=0",
     "--checkpoint-interval-s=0.1",
 ]
+
+
+def list_matching_paths(directory, pattern):
+    """Unlike Path.glob, this tolerates a directory that a node removes meanwhile."""
+    paths = glob.glob(pattern, root_dir=directory, include_hidden=True)
+    return sorted(directory / path for path in paths)
 
 
 class LoopbackCluster:
@@ -98,7 +105,7 @@ class LoopbackCluster:
         wait_until(lambda: self.get_run_status(run_id)["committed_ns"] > after_ns)
 
     def list_copies(self, run_id, object_name="*"):
-        return sorted(self.directory.glob(f"*/runs/{run_id}/objects/{object_name}"))
+        return list_matching_paths(self.directory, f"*/runs/{run_id}/objects/{object_name}")
 
 
 class FailpointCluster(LoopbackCluster):

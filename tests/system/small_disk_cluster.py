@@ -1,13 +1,12 @@
 """A loopback cluster whose nodes each have a small tmpfs, in a private mount namespace."""
 
 import errno
-import glob
 import os
 import shutil
 import subprocess
 from pathlib import Path
 
-from loopback_cluster import LoopbackCluster
+from loopback_cluster import LoopbackCluster, list_matching_paths
 from program import PROGRAM, run_orbitwarp
 
 
@@ -70,5 +69,4 @@ class SmallDiskCluster(LoopbackCluster):
     def list_copies(self, run_id, object_name="*"):
         disks = map(self.get_disk, range(self.node_count))
         pattern = f"runs/{run_id}/objects/{object_name}"
-        # Unlike Path.glob, this tolerates a directory that the node removes meanwhile.
-        return [disk / path for disk in disks for path in glob.glob(pattern, root_dir=disk)]
+        return [path for disk in disks for path in list_matching_paths(disk, pattern)]
