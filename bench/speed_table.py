@@ -62,7 +62,7 @@ ROWS = {
         "reference",
         120,
         30,
-        options="--set routing.update_delay_ms=1000 --set routing.update_jitter_ms=1000 "
+        options="--set routing.boundary_delay_ms=1000 --set routing.boundary_jitter_ms=1000 "
         "--set handover.location_update_ms=1000 --set handover.forward=true",
     ),
     "failures-and-loss": Row(

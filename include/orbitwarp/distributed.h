@@ -159,7 +159,7 @@ class RouterAgent {
 
 /// What the agents of a scheme read of the result of plan_routes.
 enum class PlanUse : std::uint8_t {
-  /// Nothing, so `routing.update_delay_ms` and `update_jitter_ms` do not apply.
+  /// Nothing, so no router waits for `routing.update_delay_ms` or `boundary_delay_ms`.
   kNone,
   kNextHops,
   /// The next hops and the distances.

@@ -28,9 +28,10 @@ enum class NodeKind : std::uint8_t { kSatellite, kGateway, kTerminal, kServer };
 
 /// Load on one direction of a link during one epoch.
 struct LinkCounters {
-  /// Bytes of the packets sent in the epoch, by `send_ns`. Dropped packets do not count.
+  /// Bytes of the packets and control packets sent in the epoch, by `send_ns`. Dropped ones do not
+  /// count.
   std::uint64_t bytes = 0;
-  /// `queue_full` drops by `enqueue_ns`, plus `link_loss` drops by `send_ns`.
+  /// `queue_full` and `setup_overflow` drops by `enqueue_ns`, plus `link_loss` drops by `send_ns`.
   std::uint64_t drops = 0;
   /// Greatest `start_ns - enqueue_ns` of the packets that the transmitter accepted in the epoch.
   TimeNs max_queue_ns = 0;

@@ -7,8 +7,8 @@ namespace orbitwarp::reference {
 namespace {
 
 /// Messages follow the packets of all flows, in the order of their senders, and timers come last.
-constexpr FlowId kFirstMessageRank = 1U << 31;
-constexpr FlowId kTimerRank = UINT32_MAX;
+constexpr EventRank kFirstMessageRank = 1U << 31;
+constexpr EventRank kTimerRank = UINT32_MAX;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ Agents::Agents(const Scenario& scenario, Network& network, ScheduleEvent schedul
   for (const Downtime& failure : scenario.failures) {
     for (const TimeNs time_ns :
          {failure.start_ns, failure.start_ns + failure.detection_ns, failure.stop_ns}) {
-      schedule_event_(time_ns, 0, 0, [=, this] {
+      schedule_event_(time_ns, kStatusRank, 0, [=, this] {
         for (NodeId node = 0; node < routers_.size(); ++node) update_router(node, time_ns, false);
       });
     }
@@ -129,20 +129,23 @@ void Agents::offer_message(const Message& message, TimeNs now_ns) {
   const std::optional<TimeNs> send_ns = network_.enqueue_packet(
       message.from, message.to, kControlHeaderBytes + message.content.size(), now_ns);
   if (!send_ns || network_.get_next_failure_ns(message.from, now_ns) <= *send_ns) return;
+  const std::uint64_t step_count = network_.count_rounding_steps(message.from, message.to);
   schedule_event_(*send_ns, kFirstMessageRank, 0,
-                  [=, this] { transmit_message(message, now_ns, *send_ns); });
+                  [=, this] { transmit_message(message, now_ns, *send_ns, step_count); });
 }
 
-void Agents::transmit_message(const Message& message, TimeNs enqueue_ns, TimeNs send_ns) {
+void Agents::transmit_message(const Message& message, TimeNs enqueue_ns, TimeNs send_ns,
+                              std::uint64_t rounding_step_count) {
   const NodeId from = message.from;
   const NodeId to = message.to;
-  const auto bits =
-      draw_random_bits(scenario_.seed, RandomPurpose::kControlLoss, from, send_ns, to);
+  const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kControlLoss, from,
+                                     send_ns + (rounding_step_count << 59), to);
   if (!network_.has_link_since(from, to, enqueue_ns) ||
       network_.has_link_failed(from, to, enqueue_ns, send_ns) ||
       to_unit_interval(bits[0]) < network_.get_link_settings(from, to).loss_probability) {
     return;
   }
+  network_.get_counters(from, to).bytes += kControlHeaderBytes + message.content.size();
   const TimeNs arrive_ns = send_ns + network_.get_delay_ns(from, to, send_ns);
   schedule_event_(arrive_ns, kFirstMessageRank + from, send_ns, [=, this] {
     if (network_.has_failed(to, arrive_ns)) return;

@@ -9,6 +9,11 @@
 
 namespace orbitwarp::reference {
 
+/// Orders the events of one nanosecond. That of a flow's packet is its FlowId.
+using EventRank = std::int64_t;
+inline constexpr EventRank kStatusRank = -2;
+inline constexpr EventRank kHeldPacketRank = -1;
+
 struct ControlTotals {
   std::uint64_t packets = 0;
   std::uint64_t bytes = 0;
@@ -19,9 +24,9 @@ struct ControlTotals {
 class Agents final : private RouterContext {
  public:
   /// Events with equal arguments run in the order of the calls.
-  using ScheduleEvent = std::function<void(TimeNs, FlowId, PacketId, std::function<void()>)>;
+  using ScheduleEvent = std::function<void(TimeNs, EventRank, PacketId, std::function<void()>)>;
 
-  /// Must schedule its events before any packet's.
+  /// Schedules the changes of status of all failures.
   Agents(const Scenario& scenario, Network& network, ScheduleEvent schedule_event);
 
   void start_epoch();
@@ -44,7 +49,8 @@ class Agents final : private RouterContext {
   Router& select_router(NodeId router, TimeNs now_ns);
   void update_router(NodeId node, TimeNs now_ns, bool starts_epoch);
   void offer_message(const Message& message, TimeNs now_ns);
-  void transmit_message(const Message& message, TimeNs enqueue_ns, TimeNs send_ns);
+  void transmit_message(const Message& message, TimeNs enqueue_ns, TimeNs send_ns,
+                        std::uint64_t rounding_step_count);
   /// The selected router has the routes that were planned by this time.
   TimeNs get_route_time_ns() const {
     return time_ns_ - network_.get_update_lag_ns(router_, network_.get_epoch());

@@ -1,5 +1,7 @@
 #include "reference_network.h"
 
+#include <cmath>
+
 #include "base/random.h"
 #include "model/orbit/cell_grid.h"
 
@@ -32,8 +34,8 @@ EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
     return {scenario_, plan, nullptr};
   }
   return {scenario_, plan, [&](NodeId node, NodeId other_node, TimeNs time_ns) {
-            return is_known_down(node, other_node, time_ns) ||
-                   is_known_down(other_node, node, time_ns);
+            return is_known_down(node, other_node, time_ns, plan.start_ns) ||
+                   is_known_down(other_node, node, time_ns, plan.start_ns);
           }};
 }
 
@@ -190,9 +192,10 @@ bool Network::has_link_failed(NodeId from, NodeId to, TimeNs from_ns, TimeNs to_
   });
 }
 
-bool Network::is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns) const {
+bool Network::is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns, TimeNs ended_ns) const {
   return std::ranges::any_of(scenario_.failures, [&](const Downtime& failure) {
-    return now_ns - failure.start_ns >= failure.detection_ns && now_ns < failure.stop_ns &&
+    return now_ns - failure.start_ns >= failure.detection_ns &&
+           std::max(now_ns, ended_ns) < failure.stop_ns &&
            (std::ranges::binary_search(failure.nodes, neighbor) ||
             includes_link(failure, router, neighbor));
   });
@@ -222,7 +225,7 @@ Network::Transmitter& Network::get_transmitter(NodeId from, NodeId to) {
 TimeNs Network::get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns) {
   const Transmitter& transmitter = get_transmitter(from, to);
   if (get_next_failure_ns(from, transmitter.last_enqueue_ns) <= now_ns) return 0;
-  return std::max(now_ns, transmitter.busy_until_ns) - now_ns;
+  return std::max(now_ns, transmitter.get_busy_until_ns()) - now_ns;
 }
 
 std::int64_t Network::scale_by_elevation(__int128_t value, NodeId from, NodeId to) const {
@@ -254,31 +257,90 @@ std::optional<TimeNs> Network::enqueue_packet(NodeId from, NodeId to, int size_b
   const LinkRate rate = get_link_rate(from, to);
   const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
   if (queue_ns > rate.get_serialization_ns(rate.queue_bytes)) return std::nullopt;
-  const TimeNs send_ns = now_ns + queue_ns + rate.get_serialization_ns(size_bytes);
-  get_transmitter(from, to) = {now_ns, send_ns};
-  return send_ns;
+  TimeNs& max_queue_ns = get_counters(from, to).max_queue_ns;
+  max_queue_ns = std::max(max_queue_ns, queue_ns);
+  const FineTime duration =
+      std::max(static_cast<FineTime>(std::ldexp(8e9 * size_bytes / rate.rate_bps, 32)),
+               (rate.get_serialization_ns(size_bytes) - 1) * kFineUnitsPerNs + 1);
+  Transmitter& transmitter = get_transmitter(from, to);
+  transmitter.last_enqueue_ns = now_ns;
+  if (queue_ns == 0) transmitter.busy_until = now_ns * kFineUnitsPerNs;
+  transmitter.busy_until += duration;
+  return transmitter.get_busy_until_ns();
 }
 
-std::optional<TimeNs> Network::offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
-  const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
-  const std::optional<TimeNs> send_ns = enqueue_packet(from, to, size_bytes, now_ns);
-  LinkCounters& counters = get_counters(from, to);
-  if (send_ns) {
-    counters.max_queue_ns = std::max(counters.max_queue_ns, queue_ns);
-  } else {
-    ++counters.drops;
+std::uint64_t Network::count_rounding_steps(NodeId from, NodeId to) {
+  const Transmitter& transmitter = get_transmitter(from, to);
+  return 32 * (transmitter.get_busy_until_ns() * kFineUnitsPerNs - transmitter.busy_until) /
+         kFineUnitsPerNs;
+}
+
+Network::SetupBacklog& Network::get_backlog(NodeId from, NodeId to) {
+  SetupBacklog& backlog = get_transmitter(from, to).backlog;
+  if (backlog.epoch != get_epoch()) backlog = {get_epoch()};
+  return backlog;
+}
+
+Network::SetupBacklog& Network::open_backlog(NodeId from, NodeId to, TimeNs start_ns,
+                                             TimeNs setup_ns) {
+  const LinkRate rate = get_link_rate(from, to);
+  SetupBacklog& backlog = get_backlog(from, to);
+  backlog.start_ns = start_ns;
+  backlog.end_ns = start_ns + setup_ns + rate.get_serialization_ns(rate.queue_bytes);
+  return backlog;
+}
+
+void Network::add_held_packet(const Packet& packet, NodeId to) {
+  const NodeId from = packet.last_node;
+  open_backlog(from, to, get_setup_end_ns(from, to),
+               scenario_.get_site_table(std::max(from, to)).setup_ns)
+      .size_bytes += packet.size_bytes;
+}
+
+bool Network::is_site_in_setup(NodeId site, TimeNs time_ns) const {
+  if (is_terminal(site)) {
+    const NodeId satellite = get_serving_target(site, time_ns);
+    return satellite != kNoNode && time_ns < get_setup_end_ns(site, satellite);
   }
-  return send_ns;
+  const bool is_server = site >= scenario_.get_first_server();
+  return std::ranges::any_of(epochs_.back().plan.get_ports(site), [&](const Port& port) {
+    if (!is_server) return time_ns < get_setup_end_ns(site, port.neighbor);
+    return port.neighbor < scenario_.get_first_server() && is_site_in_setup(port.neighbor, time_ns);
+  });
+}
+
+Outcome Network::count_overflow(const Packet& packet, NodeId to, TimeNs now_ns) {
+  const NodeId from = packet.last_node;
+  ++get_counters(from, to).drops;
+  const NodeId source = get_packet_source(scenario_.flows[packet.flow], packet.packet);
+  const SiteTable& sites = scenario_.get_site_table(source);
+  const TimeNs boundary_ns = get_epoch() * scenario_.epoch_ns;
+  if (sites.hold_during_setup && packet.created_ns >= boundary_ns &&
+      now_ns >= boundary_ns + sites.setup_ns && is_site_in_setup(source, packet.created_ns)) {
+    SetupBacklog& backlog = open_backlog(from, to, now_ns, sites.setup_ns);
+    backlog.size_bytes =
+        std::max(backlog.size_bytes - packet.size_bytes, get_link_rate(from, to).queue_bytes);
+    return Outcome::kSetupOverflow;
+  }
+  SetupBacklog& backlog = get_backlog(from, to);
+  if (now_ns < backlog.start_ns || now_ns > backlog.end_ns || backlog.size_bytes <= 0)
+    return Outcome::kQueueFull;
+  backlog.size_bytes -= packet.size_bytes;
+  return Outcome::kSetupOverflow;
 }
 
 TimeNs Network::get_update_lag_ns(NodeId router, Epoch epoch) const {
+  return draw_route_lag_ns(router, epoch, scenario_.routing.update_delay_ns,
+                           scenario_.routing.update_jitter_ns);
+}
+
+TimeNs Network::draw_route_lag_ns(NodeId router, Epoch epoch, TimeNs delay_ns,
+                                  TimeNs jitter_ns) const {
   const DistributedScheme* const scheme = get_distributed_scheme();
   if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
-  const RoutingSettings& routing = scenario_.routing;
   const auto bits =
       draw_random_bits(scenario_.seed, RandomPurpose::kRouteUpdateJitter, router, epoch);
-  const TimeNs jitter_ns = to_bounded_integer(bits[0], routing.update_jitter_ns);
-  return routing.update_delay_ns + jitter_ns;
+  return delay_ns + static_cast<TimeNs>(to_bounded_integer(bits[0], jitter_ns));
 }
 
 NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns) {
@@ -323,8 +385,9 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
     const bool awaits_location_update =
         target != kNoNode && previous_target != kNoNode &&
         now_ns < epoch * scenario_.epoch_ns + scenario_.handover.location_update_ns;
-    if (now_ns < epoch * scenario_.epoch_ns + get_update_lag_ns(node, epoch))
-      route_epoch = epoch - 1;
+    const TimeNs lag_ns = draw_route_lag_ns(node, epoch, scenario_.routing.boundary_delay_ns,
+                                            scenario_.routing.boundary_jitter_ns);
+    if (now_ns < epoch * scenario_.epoch_ns + lag_ns) route_epoch = epoch - 1;
     if (route_epoch != epoch || awaits_location_update) target = previous_target;
   }
   if (target == kNoNode) return Outcome::kNoRoute;

@@ -82,22 +82,41 @@ class Network {
 
   /// Returns `send_ns`, or nothing if the transmitter is full.
   std::optional<TimeNs> enqueue_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
-  /// Also updates the link's counters.
-  std::optional<TimeNs> offer_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
+  /// By how many 32nds of a nanosecond `send_ns` of the last accepted packet was rounded up.
+  std::uint64_t count_rounding_steps(NodeId from, NodeId to);
+  void add_held_packet(const Packet& packet, NodeId to);
+  /// Counts a packet that found the transmitter full, and returns the reason of its drop.
+  Outcome count_overflow(const Packet& packet, NodeId to, TimeNs now_ns);
 
   const DistributedScheme* get_distributed_scheme() const {
     return planner_.get_distributed_scheme();
   }
-  /// The time that routes planned in `epoch` take to reach `router`.
+  /// The time that a revision of the routes of `epoch` takes to reach `router`.
   TimeNs get_update_lag_ns(NodeId router, Epoch epoch) const;
   /// The next hop from `packet.last_node`, or why there is none.
   std::variant<NodeId, Outcome> choose_next_hop(
       Packet& packet, TimeNs now_ns, const std::function<NodeId(NodeId target)>& ask_agent);
 
  private:
+  /// A time in units of 2^-32 ns.
+  using FineTime = __int128_t;
+  static constexpr FineTime kFineUnitsPerNs = FineTime{1} << 32;
+
+  struct SetupBacklog {
+    Epoch epoch = 0;
+    TimeNs start_ns = 0;
+    TimeNs end_ns = 0;
+    std::int64_t size_bytes = 0;
+  };
+
   struct Transmitter {
     TimeNs last_enqueue_ns = 0;
-    TimeNs busy_until_ns = 0;
+    FineTime busy_until = 0;
+    SetupBacklog backlog;
+
+    TimeNs get_busy_until_ns() const {
+      return (busy_until + kFineUnitsPerNs - 1) / kFineUnitsPerNs;
+    }
   };
 
   struct LinkRate {
@@ -114,13 +133,18 @@ class Network {
   CellId get_cell(NodeId terminal) const;
   void divide_beams();
   Transmitter& get_transmitter(NodeId from, NodeId to);
+  SetupBacklog& get_backlog(NodeId from, NodeId to);
+  SetupBacklog& open_backlog(NodeId from, NodeId to, TimeNs start_ns, TimeNs setup_ns);
+  bool is_site_in_setup(NodeId site, TimeNs time_ns) const;
+  TimeNs draw_route_lag_ns(NodeId router, Epoch epoch, TimeNs delay_ns, TimeNs jitter_ns) const;
   LinkRate get_link_rate(NodeId from, NodeId to) const;
   bool includes_link(const Downtime& failure, NodeId from, NodeId to) const;
   /// The other satellite of a terminal with a handover if that link is from an earlier epoch, or
   /// kNoNode.
   NodeId get_standby_satellite(NodeId site) const;
   NodeId get_serving_target(NodeId site, TimeNs now_ns) const;
-  bool is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns) const;
+  /// Ignores the failures that end by `ended_ns`.
+  bool is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns, TimeNs ended_ns = 0) const;
   EpochRoutes revise_routes(const EpochPlan& plan) const;
   NodeId call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns);
 

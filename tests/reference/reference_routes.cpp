@@ -12,8 +12,7 @@ EpochRoutes::EpochRoutes(const Scenario& scenario, const EpochPlan& plan,
     times_ns.insert({failure.start_ns + failure.detection_ns, failure.stop_ns});
 
   Revision last;
-  for (auto time = times_ns.upper_bound(plan.start_ns);
-       time != times_ns.end() && *time < plan.end_ns; ++time) {
+  for (auto time = times_ns.begin(); time != times_ns.end() && *time < plan.end_ns; ++time) {
     Revision revision;
     for (NodeId router = 0; router < router_count; ++router) {
       for (const Port& port : plan.get_ports(router)) {

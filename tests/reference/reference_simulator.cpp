@@ -79,8 +79,9 @@ class Simulator {
     return scenario_.traffic[scenario_.flows[flow].table].protocol;
   }
 
-  void schedule_event(TimeNs time_ns, FlowId flow, PacketId packet, std::function<void()> action) {
-    events_.emplace(std::tuple(time_ns, flow, packet), std::move(action));
+  void schedule_event(TimeNs time_ns, EventRank rank, PacketId packet,
+                      std::function<void()> action) {
+    events_.emplace(std::tuple(time_ns, rank, packet), std::move(action));
   }
 
   void add_row(const std::string& table, const Packet& packet, std::string row) {
@@ -147,19 +148,23 @@ class Simulator {
       if (!scenario_.get_site_table(std::max(node, next_hop)).hold_during_setup) {
         return end_packet(packet, Outcome::kLinkSetup);
       }
-      return hold_packet(packet, setup_end_ns, [=, this] { route_packet(packet); });
+      network_.add_held_packet(packet, next_hop);
+      // Events with equal keys run in the order of their scheduling.
+      return hold_packet(packet, setup_end_ns, {kHeldPacketRank, 0},
+                         [=, this] { route_packet(packet); });
     }
-    const auto send_ns = network_.offer_packet(node, next_hop, packet.size_bytes, now_ns_);
-    if (!send_ns) return end_packet(packet, Outcome::kQueueFull);
-    hold_packet(packet, *send_ns,
+    const auto send_ns = network_.enqueue_packet(node, next_hop, packet.size_bytes, now_ns_);
+    if (!send_ns) return end_packet(packet, network_.count_overflow(packet, next_hop, now_ns_));
+    hold_packet(packet, *send_ns, {packet.flow, packet.packet},
                 [=, this, enqueue_ns = now_ns_] { send_packet(packet, next_hop, enqueue_ns); });
   }
 
   /// Runs `action` at `until_ns`, unless the packet's node fails first.
-  void hold_packet(const Packet& packet, TimeNs until_ns, std::function<void()> action) {
+  void hold_packet(const Packet& packet, TimeNs until_ns, std::pair<EventRank, PacketId> order,
+                   std::function<void()> action) {
     const TimeNs failure_ns = network_.get_next_failure_ns(packet.last_node, now_ns_);
     if (failure_ns <= until_ns) action = [=, this] { end_packet(packet, Outcome::kNodeFailed); };
-    schedule_event(std::min(failure_ns, until_ns), packet.flow, packet.packet, std::move(action));
+    schedule_event(std::min(failure_ns, until_ns), order.first, order.second, std::move(action));
   }
 
   void send_packet(Packet packet, NodeId to, TimeNs enqueue_ns) {
@@ -228,7 +233,7 @@ class Simulator {
   const Scenario& scenario_;
   Network network_;
   TimeNs now_ns_ = 0;
-  std::multimap<std::tuple<TimeNs, FlowId, PacketId>, std::function<void()>> events_;
+  std::multimap<std::tuple<TimeNs, EventRank, PacketId>, std::function<void()>> events_;
   Agents agents_{scenario_, network_, std::bind_front(&Simulator::schedule_event, this)};
   /// By flow and direction.
   std::map<std::pair<FlowId, unsigned>, TcpSite> tcp_sites_;

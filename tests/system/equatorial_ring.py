@@ -20,7 +20,7 @@ TARGET = 25
 TERMINALS = "name,latitude_deg,longitude_deg\nsource,0,0\ntarget,0,37.526\n"
 PAIR = 'pattern = "pairs"\npairs = [["source", "target"]]\n'
 # One packet every 2 ms.
-PERIODIC_TRAFFIC = PAIR + 'arrivals = "periodic"\nrate_pps = 500\n'
+PERIODIC_TRAFFIC = PAIR + 'arrivals = "periodic"\ntiming_noise = false\nrate_pps = 500\n'
 SCENARIO = """
 duration_s = 4
 epoch_s = 1

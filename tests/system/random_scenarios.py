@@ -237,6 +237,18 @@ def add_timing_options(scenario, generator):
     scenario["handover"]["steady_start"] = generator.choice([None, None, False])
 
 
+def add_periodic_and_boundary_options(scenario, generator):
+    """Evenly spaced packets and equal delays make events coincide, so both are frequent."""
+    for table in scenario["traffic"]:
+        if table.get("arrivals") == "periodic":
+            table["timing_noise"] = generator.choice([None, False, False])
+    routing = scenario["routing"]
+    for part in ("delay", "jitter"):
+        update_ms = routing.get(f"update_{part}_ms")
+        other_ms = scenario["epoch_s"] * generator.choice([0, 0, 200]) if update_ms else None
+        routing[f"boundary_{part}_ms"] = generator.choice([update_ms, update_ms, other_ms])
+
+
 def add_ground_segment(scenario, generator):
     """Adds servers, terrestrial links and an access delay, and varies the orbits and lasers."""
     delays_ms = [0, 0.3, 4, 35]
@@ -337,6 +349,7 @@ def write_random_scenario(
     generator = (DenseScenarioGenerator if is_dense else ScenarioGenerator)(seed)
     scenario = generator.draw_scenario()
     add_timing_options(scenario, random.Random(f"timing {seed}"))
+    add_periodic_and_boundary_options(scenario, random.Random(f"boundaries {seed}"))
     if varies_ground_links:
         add_ground_link_options(scenario, random.Random(f"ground links {seed}"))
     if has_servers:

@@ -156,7 +156,7 @@ def test_warmup_changes_no_step_and_applies_to_the_saved_run(tmp_path):
     "control, settings, policy",
     [
         ("handover", {"handover.scheme": "highest_elevation"}, choose_highest),
-        ("handover", {"handover.scheme": "nearest", "routing.update_delay_ms": 90}, choose_nearest),
+        ("handover", {"handover.scheme": "nearest", "routing.boundary_delay_ms": 90}, choose_nearest),
         ("handover", LONGEST_VISIBILITY, choose_longest_visible),
         ("handover", SOFT_HANDOVER, choose_two_highest),
         ("routing", {}, lambda observation: observation["delay_ms"]),

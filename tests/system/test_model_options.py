@@ -71,8 +71,8 @@ def test_forward_applies_to_packets_queued_at_the_old_satellite(tmp_path, forwar
     assert results == 27 * [("delivered", OLD_PATH)] + 73 * [expected]
 
 
-def test_relays_keep_old_routes_for_the_update_delay(tmp_path):
-    run = RingRun(tmp_path, "routing.update_delay_ms=300", tables=OUTAGE_FROM_2_S)
+def test_relays_keep_old_routes_for_the_boundary_delay(tmp_path):
+    run = RingRun(tmp_path, "routing.boundary_delay_ms=300", tables=OUTAGE_FROM_2_S)
     packets = run.export_packets()
     assert get_results(packets, 3, 1, 1.3) == {("stale_route", (0, 1, 2, 3))}
     assert get_results(packets, 2, 1.3, 2) == {("delivered", NEW_PATH)}
@@ -80,8 +80,8 @@ def test_relays_keep_old_routes_for_the_update_delay(tmp_path):
     assert get_results(packets, 0, 2.3, 3.8) == {("delivered", DETOUR_PATH)}
 
 
-def test_update_jitter_switches_each_relay_once_and_forms_loops(tmp_path):
-    settings = ["routing.update_delay_ms=100", "routing.update_jitter_ms=600"]
+def test_boundary_jitter_switches_each_relay_once_and_forms_loops(tmp_path):
+    settings = ["routing.boundary_delay_ms=100", "routing.boundary_jitter_ms=600"]
     run = RingRun(tmp_path, *settings, tables=OUTAGE_FROM_2_S)
     hops = run.export_table("hops").query(f"enqueue_ns >= {2 * SECOND} and from_node < 24")
     is_eastward = hops.to_node == (hops.from_node + 1) % 24
@@ -130,7 +130,7 @@ def test_link_loss_drops_on_each_hop_at_its_send_time(tmp_path, table, serializa
     assert links.bytes_a_to_b.sum() + links.bytes_b_to_a.sum() == 1200 * len(hops)
 
 
-@pytest.mark.parametrize("detection_s, first_excluded_epoch", [(0, 3), (0.75, 3), (0.76, 4)])
+@pytest.mark.parametrize("detection_s, first_excluded_epoch", [(0, 3), (0.74, 3), (0.75, 4)])
 def test_failed_node_drops_packets_until_the_plan_excludes_it(
     tmp_path, detection_s, first_excluded_epoch
 ):
@@ -162,7 +162,8 @@ def test_traffic_matrix_sets_each_flow(tmp_path):
         "source,target,100,0,3,500\n"
         "target,source,20,1.5,2.5,9000\n"
     )
-    run = RingRun(tmp_path, traffic='pattern = "file"\nfile = "matrix.csv"\narrivals = "periodic"')
+    traffic = 'pattern = "file"\nfile = "matrix.csv"\narrivals = "periodic"\ntiming_noise = false'
+    run = RingRun(tmp_path, traffic=traffic)
     packets = run.export_table("packets")
     assert packets.value_counts(["flow", "source", "destination", "size_bytes"]).to_dict() == {
         (0, SOURCE, TARGET, 500): 300,

@@ -82,7 +82,7 @@ def test_corrupt_input_is_detected(tmp_path, ships, command):
         ("shells.0.laser_rate_mbps=100", "lasers.rate_mbps=1"),
         ("lasers.topology=none", "lasers.acquisition_s=1"),
         ("terminals.setup_ms=0", "terminals.during_setup=drop"),
-        ("routing.scheme=link_state", "routing.update_delay_ms=500"),
+        ("routing.scheme=link_state", "routing.boundary_delay_ms=500"),
         ("routing.scheme=geographic", "routing.replan=false"),
         ("duration_s=1", "traffic.peer.start_s=1"),
         ("failures=[{nodes=[1]}]", "failures.0.start_s=1"),

@@ -18,7 +18,8 @@ enum class EventKind : std::uint8_t {
   /// A message between the agents of two neighbors. Its sender is in the key.
   kControlPacket,
   kTcpTimer,
-  kNodeFailure,
+  /// The node fails, which empties its transmitters, or else a set-up of its links ends.
+  kTransmitterTimer,
   /// See RouterAgents.
   kAgentWakeup,
   /// `size_bytes` bytes of an attachment, on their way to another partition.
@@ -149,11 +150,11 @@ inline constexpr std::uint32_t kNodeHashFactor = 0x9E3779B1;
 constexpr std::uint32_t hash_node(NodeId node) { return node * kNodeHashFactor; }
 
 /// The execution order. It depends only on the content of the events. Simultaneous events of
-/// different nodes are independent, so they take the order that is cheapest to sort. With key 0, an
-/// event that is no packet precedes all packets.
+/// different nodes are independent, so they take the order that is cheapest to sort. With key 0, a
+/// kAgentWakeup precedes a kTransmitterTimer, and both precede all packets.
 inline bool is_before(const Event& left, const Event& right) {
-  return std::tuple(left.time_ns, hash_node(left.node), left.key, left.is_flow_packet()) <
-         std::tuple(right.time_ns, hash_node(right.node), right.key, right.is_flow_packet());
+  return std::tuple(left.time_ns, hash_node(left.node), left.key, EventKind{right.kind}) <
+         std::tuple(right.time_ns, hash_node(right.node), right.key, EventKind{left.kind});
 }
 
 }  // namespace orbitwarp

@@ -2,6 +2,7 @@
 
 #include "base/arena.h"
 #include "model/plan/links/delay_curve.h"
+#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -35,15 +36,27 @@ struct alignas(kCacheLineBytes) Transmitter {
   static constexpr std::uint32_t kDownlinkOffset = 1;
 
   DelayCurve curve;
+  /// When the last queued bit leaves, rounded up by `busy_excess`. See SerializationTime.
   TimeNs busy_until_ns = 0;
+  std::uint32_t busy_excess = 0;
+  /// Modulo 2^32. See TransmitterTable::add_sent_bytes.
+  std::uint32_t bytes_sent = 0;
   BypassKind bypass_kind : 2 = BypassKind::kUnlimited;
-  std::uint64_t bytes_sent : 62 = 0;
-  TimeNs max_queue_ns = 0;
+  std::uint64_t max_queue_ns : 62 = 0;
   LinkEnd link;
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }
   /// How long a packet offered to this queue at `now_ns` waits.
   TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
+
+  /// Queues a packet at `now_ns`, and returns its `send_ns`. Free of branches.
+  TimeNs append_packet(TimeNs now_ns, SerializationTime time) {
+    const std::uint64_t busy_mask = (now_ns - busy_until_ns) >> 63;
+    const std::uint64_t excess = (busy_excess & busy_mask) + time.excess;
+    busy_excess = static_cast<std::uint32_t>(excess);
+    return busy_until_ns = std::max(busy_until_ns, now_ns) + time.rounded_ns -
+                           static_cast<TimeNs>(excess >> kTimeFractionBits);
+  }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 

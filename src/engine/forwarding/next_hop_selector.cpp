@@ -30,7 +30,7 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
   revised_routes_.select_plan(plan);
   local_routes_.begin_epoch(plan.routes, nodes);
   const RoutingSettings& routing = model_.scenario.routing;
-  const TimeNs transition_ns = std::max(routing.update_delay_ns + routing.update_jitter_ns,
+  const TimeNs transition_ns = std::max(routing.boundary_delay_ns + routing.boundary_jitter_ns,
                                         model_.scenario.handover.location_update_ns);
   standby_end_ns_ = plan.epoch == 0 || plan.secondary_links.empty()
                         ? 0
@@ -41,10 +41,10 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
                            ? kInfiniteTime
                            : plan.revisions.revisions.front().start_ns + routing.update_delay_ns;
   if (convergence_ns_ > plan.start_ns || !plan.revisions.is_empty()) {
-    update_lags_ns_.resize(routes_.router_count);
+    route_lags_.resize(routes_.router_count);
     for (const NodeId node : nodes) {
       if (node >= routes_.router_count) break;
-      update_lags_ns_[node] = draw_update_lag_ns(node, plan.epoch);
+      route_lags_[node] = draw_route_lags(node, plan.epoch);
     }
   }
 }
@@ -68,7 +68,7 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
   const NodeId router_count = routes_.router_count;
   if (packet.time_ns >= convergence_ns_ || packet.node >= router_count || packet.is_forwarded)
     return std::nullopt;
-  if (packet.time_ns < plan_->start_ns + update_lags_ns_[packet.node])
+  if (packet.time_ns < plan_->start_ns + route_lags_[packet.node].boundary_ns)
     return StaleRoute{get_access_router(*previous_plan_, packet.get_destination()), true};
   if (packet.time_ns < plan_->start_ns + model_.scenario.handover.location_update_ns &&
       packet.get_destination() >= router_count && get_target(packet) != kNoNode) {
@@ -104,14 +104,18 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
   return copy.is_forwarded == packet.is_forwarded ? transmitter : nullptr;
 }
 
-TimeNs NextHopSelector::draw_update_lag_ns(NodeId router, Epoch epoch) const {
+NextHopSelector::RouteLags NextHopSelector::draw_route_lags(NodeId router, Epoch epoch) const {
   const DistributedScheme* const scheme = model_.distributed_scheme;
-  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return 0;
+  if (scheme != nullptr && scheme->get_plan_use() == PlanUse::kNone) return {};
   const Scenario& scenario = model_.scenario;
   const std::uint64_t bits =
       draw_random_bits(scenario.seed, RandomPurpose::kRouteUpdateJitter, router, epoch)[0];
-  return scenario.routing.update_delay_ns +
-         static_cast<TimeNs>(to_bounded_integer(bits, scenario.routing.update_jitter_ns));
+  const auto add_jitter = [&](TimeNs delay_ns, TimeNs jitter_ns) {
+    return delay_ns + static_cast<TimeNs>(to_bounded_integer(bits, jitter_ns));
+  };
+  const RoutingSettings& routing = scenario.routing;
+  return {add_jitter(routing.boundary_delay_ns, routing.boundary_jitter_ns),
+          add_jitter(routing.update_delay_ns, routing.update_jitter_ns)};
 }
 
 NodeId NextHopSelector::get_standby_satellite(NodeId node) const {
@@ -162,7 +166,8 @@ NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, Ti
   const std::uint32_t revision =
       revisions.is_empty()
           ? 0
-          : revisions.find_revision(time_ns - draw_update_lag_ns(router, previous_plan_->epoch));
+          : revisions.find_revision(time_ns -
+                                    draw_route_lags(router, previous_plan_->epoch).update_ns);
   previous_routes_.select_plan(*previous_plan_);
   const PortIndex port = previous_routes_.get_next_port(revision, router, target);
   if (port == kNoPort) return {};

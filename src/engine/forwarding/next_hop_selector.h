@@ -27,7 +27,8 @@ class NextHopSelector {
  public:
   NextHopSelector(const NetworkModel& model, TransmitterTable& transmitters);
 
-  /// `previous_plan` is null unless route updates take time. The plans must outlive the epoch.
+  /// `previous_plan` is null unless the routes of a boundary are delayed. The plans must outlive
+  /// the epoch.
   void begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
                    std::span<const NodeId> nodes);
 
@@ -39,7 +40,7 @@ class NextHopSelector {
   /// The revision of this epoch's routes that `router` has received by `time_ns`.
   std::uint32_t get_router_revision(NodeId router, TimeNs time_ns) const {
     if (time_ns < first_revision_ns_) return 0;
-    return plan_->revisions.find_revision(time_ns - update_lags_ns_[router]);
+    return plan_->revisions.find_revision(time_ns - route_lags_[router].update_ns);
   }
   const RevisedRoutes& get_revised_routes() const { return revised_routes_; }
 
@@ -102,6 +103,13 @@ class NextHopSelector {
     bool uses_previous_routes;
   };
 
+  /// How long the routes of an epoch take to reach a router.
+  struct RouteLags {
+    TimeNs boundary_ns = 0;
+    /// For each revision.
+    TimeNs update_ns = 0;
+  };
+
   bool has_route(NodeId router, NodeId target) const {
     return router == target ||
            (router != kNoNode && routes_.get_next_port(router, routes_.columns[target]) != kNoPort);
@@ -111,8 +119,7 @@ class NextHopSelector {
       local_routes_.prefetch_entry(node, routes_.columns[target]);
   }
   void prefetch_converging_route(const Event& packet) const;
-  /// The time that routes planned in `epoch` take to reach `router`.
-  TimeNs draw_update_lag_ns(NodeId router, Epoch epoch) const;
+  RouteLags draw_route_lags(NodeId router, Epoch epoch) const;
   std::optional<StaleRoute> find_stale_route(const Event& packet) const;
   NodeId get_standby_satellite(NodeId node) const;
   /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
@@ -138,7 +145,7 @@ class NextHopSelector {
   /// From this time on, no packet is routed onto a secondary link.
   TimeNs standby_end_ns_ = 0;
   /// By router of this worker. Valid unless is_converged.
-  std::vector<TimeNs> update_lags_ns_;
+  std::vector<RouteLags> route_lags_;
 
   std::size_t state_bytes_per_router_;
   /// The forwarding state by router. Only the pages of this worker's routers are touched.

@@ -1,7 +1,6 @@
 #include "engine/link/link_class.h"
 
 #include "engine/core/event.h"
-#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -17,15 +16,15 @@ std::vector<LinkClass> make_link_classes(const Scenario& scenario) {
   return classes;
 }
 
-std::vector<TimeNs> make_serialization_table(const Scenario& scenario) {
+std::vector<SerializationTime> make_serialization_table(const Scenario& scenario) {
   static_assert(kMaxPacketBytes < 1 << kSizeBits);
-  std::vector<TimeNs> times_ns;
+  std::vector<SerializationTime> times;
   for (const LinkParameters& parameters : list_link_classes(scenario)) {
     for (int size_bytes = 0; size_bytes <= kMaxPacketBytes; ++size_bytes)
-      times_ns.push_back(get_serialization_ns(size_bytes, parameters.rate_bps));
-    times_ns.resize(round_up(times_ns.size(), 1 << kSizeBits));
+      times.push_back(get_serialization_time(size_bytes, parameters.rate_bps));
+    times.resize(round_up(times.size(), 1 << kSizeBits));
   }
-  return times_ns;
+  return times;
 }
 
 }  // namespace orbitwarp

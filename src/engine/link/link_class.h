@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "model/scenario/link_classes.h"
+#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -19,6 +20,6 @@ struct LinkClass {
 std::vector<LinkClass> make_link_classes(const Scenario& scenario);
 
 /// Serialization times by get_serialization_index, which spare each hop a division.
-std::vector<TimeNs> make_serialization_table(const Scenario& scenario);
+std::vector<SerializationTime> make_serialization_table(const Scenario& scenario);
 
 }  // namespace orbitwarp

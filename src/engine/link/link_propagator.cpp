@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "engine/link/control_ordinal.h"
 
 namespace orbitwarp {
 namespace {
@@ -27,11 +28,6 @@ std::uint64_t hash_arrival(const Event& packet, TimeNs arrive_ns, NodeId receive
   constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
   return ((arrive_ns * kOddMultiplier + packet.created_ns) * kOddMultiplier + receiver) ^
          packet.key;
-}
-
-/// Control packets appear in no link counter.
-std::uint32_t get_counted_bytes(const Event& packet) {
-  return packet.is_flow_packet() ? packet.size_bytes : 0;
 }
 
 }  // namespace
@@ -64,7 +60,7 @@ void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, 
     copied_batch_.known_arrivals |= HopMask{1} << hop;
     earliest_arrival_ns_ = std::min(earliest_arrival_ns_, copied_batch_.arrive_ns[hop]);
   }
-  transmitter.bytes_sent += get_counted_bytes(packet);
+  state_.transmitters.add_sent_bytes(transmitter, packet.size_bytes);
   copies_[hop] = packet;
   copy_transmitters_[hop] = &transmitter;
   copied_batch_.send_ns[hop] = send_ns;
@@ -85,14 +81,15 @@ void LinkPropagator::drop_lost_packets(HopBatch& batch) {
     const std::uint64_t bits =
         packet.is_flow_packet() ? loss_draws_.get_bits(hop)
                                 : draw_random_bits(seed, RandomPurpose::kControlLoss, packet.node,
-                                                   send_ns, transmitter.link.receiver)[0];
+                                                   get_control_loss_index(packet, send_ns),
+                                                   transmitter.link.receiver)[0];
     if (to_unit_interval(bits) >=
             state_.model.link_classes[batch.links[hop].link_class].loss_probability ||
         send_ns >= state_.end_ns) [[likely]] {
       return;
     }
     if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
-    transmitter.bytes_sent -= get_counted_bytes(packet);
+    state_.transmitters.subtract_sent_bytes(transmitter, packet.size_bytes);
     scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkLoss);
     batch.accepted ^= HopMask{1} << hop;
   });
@@ -108,7 +105,7 @@ void LinkPropagator::defer_hop(const HopBatch& batch, std::size_t hop) {
     return scheduler_.defer_packet(
         arrival, {packet.time_ns, send_ns, packet.node, PacketPhase::kPropagating});
   }
-  transmitter.bytes_sent -= get_counted_bytes(packet);
+  state_.transmitters.subtract_sent_bytes(transmitter, packet.size_bytes);
   scheduler_.defer_packet(
       packet, {packet.time_ns, send_ns, transmitter.link.receiver, PacketPhase::kQueued});
 }

@@ -3,7 +3,7 @@
 #include "engine/link/packet_queues.h"
 
 #include "base/errors.h"
-#include "model/scenario/serialization_time.h"
+#include "engine/link/control_ordinal.h"
 
 namespace orbitwarp {
 namespace {
@@ -18,31 +18,48 @@ namespace {
 
 }  // namespace
 
-void PacketQueues::hold_packet(Event& packet, const LinkClass& link_class) {
+void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter) {
+  const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
   const TimeNs setup_end_ns = state_.start_ns + link_class.setup_ns;
   // Only the end of the run can precede that of a set-up.
   if (!link_class.hold_during_setup || (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns))
     return scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kLinkSetup);
+  if (packet.is_flow_packet())
+    setup_backlogs_.add_held_packet(packet, transmitter, link_class.setup_ns);
   if (scheduler_.drop_at_failure(packet, setup_end_ns)) return;
   packet.time_ns = setup_end_ns;
   if (!packet.is_flow_packet()) packet.key = make_control_key(packet.node, held_packet_count_++);
-  scheduler_.schedule_packet(packet);
+  if (!packet.is_flow_packet() || setup_end_ns >= state_.end_ns)
+    return scheduler_.schedule_packet(packet);
+  // As separate events, the packets would run in the order of their flows, and the last flows would
+  // take all the loss.
+  std::vector<Event>& packets = held_packets_[{setup_end_ns, NodeId{packet.node}}];
+  if (packets.empty()) {
+    state_.queue.schedule(
+        Event{.time_ns = setup_end_ns, .node = packet.node, .kind = EventKind::kTransmitterTimer});
+  }
+  packets.push_back(packet);
+}
+
+void PacketQueues::drop_at_full_queue(const Event& packet, const Transmitter& transmitter) {
+  Outcome outcome = Outcome::kQueueFull;
+  if (packet.is_flow_packet()) {
+    state_.transmitters.count_drop(transmitter);
+    outcome = setup_backlogs_.attribute_drop(packet, transmitter);
+  }
+  scheduler_.schedule_drop(packet, packet.time_ns, outcome);
 }
 
 inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmitter,
                                        TimeNs wait_ns) {
-  if (wait_ns <= transmitter.max_queue_ns) return true;
-  const TimeNs max_wait_ns =
-      transmitter.has_flag(LinkEnd::kHasCellRate)
-          ? state_.transmitters.get_cell_rate(transmitter).max_wait_ns
-          : state_.model.link_classes[transmitter.link.link_class].max_wait_ns;
+  if (wait_ns <= static_cast<TimeNs>(transmitter.max_queue_ns)) return true;
+  const TimeNs max_wait_ns = state_.transmitters.get_max_wait_ns(transmitter);
   if (wait_ns <= max_wait_ns) {
-    if (packet.is_flow_packet()) transmitter.max_queue_ns = wait_ns;
+    transmitter.max_queue_ns = wait_ns;
     return true;
   }
   if (max_wait_ns == kInfiniteTime) reject_queue_time_overflow(packet.node);
-  if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
-  scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kQueueFull);
+  drop_at_full_queue(packet, transmitter);
   return false;
 }
 
@@ -50,22 +67,21 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
   if (packet.time_ns < state_.start_ns + link_class.setup_ns &&
       transmitter.has_flag(LinkEnd::kHasSetup)) {
-    return hold_packet(packet, link_class);
+    return hold_packet(packet, transmitter);
   }
   Transmitter& queue = state_.transmitters.get_queue(transmitter);
-  const TimeNs wait_ns = queue.get_wait_ns(packet.time_ns);
-  if (!admit_packet(packet, transmitter, wait_ns)) return;
-  const TimeNs serialization_ns =
+  if (!admit_packet(packet, transmitter, queue.get_wait_ns(packet.time_ns))) return;
+  const SerializationTime time =
       transmitter.has_flag(LinkEnd::kHasCellRate)
-          ? get_serialization_ns(packet.size_bytes,
-                                 state_.transmitters.get_cell_rate(transmitter).rate_bps)
-          : state_.model.serialization_ns[get_serialization_index(transmitter, packet)];
-  const TimeNs send_ns = queue.busy_until_ns = packet.time_ns + wait_ns + serialization_ns;
+          ? get_serialization_time(packet.size_bytes,
+                                   state_.transmitters.get_cell_rate(transmitter).rate_bps)
+          : state_.model.serialization_times[get_serialization_index(transmitter, packet)];
+  const TimeNs send_ns = queue.append_packet(packet.time_ns, time);
   if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns)) {
     return;
   }
-  // Unlike a counter, this id does not depend on the past, so time ranges can converge.
-  if (!packet.is_flow_packet()) packet.key = make_control_key(packet.node, send_ns);
+  if (!packet.is_flow_packet())
+    packet.key = make_control_key(packet.node, make_control_ordinal(queue));
   propagator_.send_packet(packet, transmitter, send_ns);
 }
 
@@ -75,14 +91,14 @@ template <bool kHasBypassLimits, bool kHasCellRates>
   HopBatch& batch = propagator_.get_sorted_batch();
   Transmitter* const* const transmitters = batch.transmitters;
   Transmitter* const queues = state_.transmitters.get_array();
-  const TransmitterTable& table = state_.transmitters;
-  const TimeNs* const serialization_ns = state_.model.serialization_ns.data();
+  TransmitterTable& table = state_.transmitters;
+  const SerializationTime* const times = state_.model.serialization_times.data();
   TimeNs clock_ns = state_.queue.get_clock_ns();
   for (; hop < end_hop; ++hop) {
     const TimeNs now_ns = batch.enqueue_ns[hop];
     const auto [queue_index, serialization_index] = batch.queue_entries[hop];
-    TimeNs& busy_until_ns = queues[queue_index].busy_until_ns;
-    const TimeNs start_ns = std::max(busy_until_ns, now_ns);
+    Transmitter& queue = queues[queue_index];
+    const TimeNs start_ns = std::max(queue.busy_until_ns, now_ns);
     if (now_ns >= limit_ns || now_ns < clock_ns || start_ns > batch.latest_start_ns[hop] ||
         (kHasBypassLimits && start_ns - now_ns > table.get_bypass_limit_ns(*transmitters[hop])))
         [[unlikely]] {
@@ -91,13 +107,12 @@ template <bool kHasBypassLimits, bool kHasCellRates>
     clock_ns = now_ns;
     Transmitter& transmitter = *transmitters[hop];
     const std::uint32_t size_bytes = serialization_index % (1 << kSizeBits);
-    const TimeNs duration_ns =
+    const SerializationTime time =
         kHasCellRates && transmitter.has_flag(LinkEnd::kHasCellRate)
-            ? get_serialization_ns(size_bytes,
-                                   state_.transmitters.get_cell_rate(transmitter).rate_bps)
-            : serialization_ns[serialization_index];
-    batch.send_ns[hop] = busy_until_ns = start_ns + duration_ns;
-    transmitter.bytes_sent += size_bytes;
+            ? get_serialization_time(size_bytes, table.get_cell_rate(transmitter).rate_bps)
+            : times[serialization_index];
+    batch.send_ns[hop] = queue.append_packet(now_ns, time);
+    table.add_sent_bytes(transmitter, size_bytes);
   }
   state_.queue.advance_clock(clock_ns);
   return hop;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "engine/link/link_propagator.h"
+#include "engine/link/setup_backlogs.h"
 
 namespace orbitwarp {
 
@@ -10,8 +13,15 @@ class PacketQueues {
   PacketQueues(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator)
       : state_(state), scheduler_(scheduler), propagator_(propagator) {}
 
+  void begin_epoch() { setup_backlogs_.begin_epoch(); }
+
   /// Offers a packet at its time, which is that of the clock.
   void offer_packet(Event& packet, Transmitter& transmitter);
+
+  /// The packets of flows that `node` held until `time_ns`, in the order in which they came.
+  std::vector<Event> take_held_packets(NodeId node, TimeNs time_ns) {
+    return std::move(held_packets_.extract({time_ns, node}).mapped());
+  }
 
   /// `transmitters` is that of BucketRouter.
   void begin_bucket(Transmitter* const* transmitters, std::uint32_t stop_flags) {
@@ -41,11 +51,15 @@ class PacketQueues {
   bool fill_batches(TimeNs limit_ns);
   /// Returns false, having dropped the packet, if the queue is full.
   bool admit_packet(const Event& packet, Transmitter& transmitter, TimeNs wait_ns);
-  void hold_packet(Event& packet, const LinkClass& link_class);
+  void hold_packet(Event& packet, const Transmitter& transmitter);
+  void drop_at_full_queue(const Event& packet, const Transmitter& transmitter);
 
   PartitionState& state_;
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
+  SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
+  /// By the end of the set-up and the node. Each entry has a kTransmitterTimer.
+  std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;
   Transmitter* const* transmitters_ = nullptr;
   std::uint32_t stop_flags_ = 0;
   /// The position after the last event in the sorted batch.

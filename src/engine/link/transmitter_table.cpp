@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "model/plan/routes/route_target.h"
-#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -181,6 +180,11 @@ TimeNs TransmitterTable::get_delay_ns(const Transmitter& transmitter, TimeNs sen
   return plan_->get_delay_ns(model_.ephemeris, plan_->links[link], send_ns);
 }
 
+std::int64_t TransmitterTable::get_queue_bytes(const Transmitter& transmitter) const {
+  const Details& details = details_[&transmitter - transmitters_.data()];
+  return plan_->get_parameters(details.counter_index / 2, details.sender).queue_bytes;
+}
+
 void TransmitterTable::clear_queues(NodeId node) {
   const bool is_router = node < plan_->routes.router_count;
   for (std::size_t index = first_indices_[node] - (is_router ? count_shared_downlinks(node) : 0);
@@ -196,11 +200,11 @@ void TransmitterTable::write_counters(std::span<LinkCounters> counters) const {
   for (std::size_t index = 0; index < transmitters_.size(); ++index) {
     const Transmitter& transmitter = transmitters_[index];
     const Details& details = details_[index];
-    const bool is_used =
-        transmitter.bytes_sent > 0 || details.drops > 0 || transmitter.max_queue_ns > 0;
-    if (!is_used) continue;
-    counters[details.counter_index] = {transmitter.bytes_sent, details.drops,
-                                       transmitter.max_queue_ns};
+    const std::uint64_t bytes =
+        std::uint64_t{details.bytes_sent_high} << 32 | transmitter.bytes_sent;
+    const TimeNs max_queue_ns = transmitter.max_queue_ns;
+    if (bytes > 0 || details.drops > 0 || max_queue_ns > 0)
+      counters[details.counter_index] = {bytes, details.drops, max_queue_ns};
   }
 }
 
@@ -213,9 +217,11 @@ void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
       const bool is_shared = details.counter_index == kNoCounter;
       append_value(payload, is_shared ? kNoNode : NodeId{transmitter.link.receiver});
       append_value(payload, transmitter.busy_until_ns);
-      if (!is_shared || !model_.scenario.beams) return;
-      const std::size_t cell_index = get_shared_downlink_index(details.sender, 0) - index;
-      append_value(payload, plan_->get_cell_downlinks(details.sender)[cell_index].cell);
+      if (is_shared && model_.scenario.beams) {
+        const std::size_t cell_index = get_shared_downlink_index(details.sender, 0) - index;
+        append_value(payload, plan_->get_cell_downlinks(details.sender)[cell_index].cell);
+      }
+      if (transmitter.busy_excess != 0) append_value(payload, transmitter.busy_excess);
     });
   }
 }
@@ -231,7 +237,9 @@ void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
   } else {
     transmitter = &transmitters_[get_shared_downlink_index(node, 0)];
   }
-  if (transmitter != nullptr) transmitter->busy_until_ns = busy_until_ns;
+  if (transmitter == nullptr) return;
+  transmitter->busy_until_ns = busy_until_ns;
+  transmitter->busy_excess = payload.is_empty() ? 0 : payload.read_value<std::uint32_t>();
 }
 
 }  // namespace orbitwarp

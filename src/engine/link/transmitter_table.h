@@ -46,6 +46,8 @@ class TransmitterTable {
   void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
                    const ListLinkReceivers& list_receivers, TimeNs bucket_ns);
 
+  const EpochPlan& get_plan() const { return *plan_; }
+
   /// The first transmitter of `node`, which must run in this worker.
   Transmitter* get_first(NodeId node) { return transmitters_.data() + first_indices_[node]; }
 
@@ -94,8 +96,25 @@ class TransmitterTable {
   }
   bool has_cell_rates() const { return !cell_rates_.empty(); }
 
-  void count_drop(const Transmitter& transmitter) {
-    ++details_[&transmitter - transmitters_.data()].drops;
+  /// The serialization time of a full queue.
+  TimeNs get_max_wait_ns(const Transmitter& transmitter) const {
+    return transmitter.has_flag(LinkEnd::kHasCellRate)
+               ? get_cell_rate(transmitter).max_wait_ns
+               : model_.link_classes[transmitter.link.link_class].max_wait_ns;
+  }
+  std::int64_t get_queue_bytes(const Transmitter& transmitter) const;
+
+  void count_drop(const Transmitter& transmitter) { ++get_details(transmitter).drops; }
+
+  void add_sent_bytes(Transmitter& transmitter, std::uint32_t size_bytes) {
+    if (__builtin_add_overflow(transmitter.bytes_sent, size_bytes, &transmitter.bytes_sent))
+        [[unlikely]] {
+      ++get_details(transmitter).bytes_sent_high;
+    }
+  }
+  void subtract_sent_bytes(Transmitter& transmitter, std::uint32_t size_bytes) {
+    if (__builtin_sub_overflow(transmitter.bytes_sent, size_bytes, &transmitter.bytes_sent))
+      --get_details(transmitter).bytes_sent_high;
   }
 
   TimeNs get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const;
@@ -119,7 +138,13 @@ class TransmitterTable {
     /// kNoCounter for the queue of a shared downlink.
     std::uint32_t counter_index = kNoCounter;
     std::uint64_t drops = 0;
+    /// The bits above Transmitter::bytes_sent.
+    std::uint32_t bytes_sent_high = 0;
   };
+
+  Details& get_details(const Transmitter& transmitter) {
+    return details_[&transmitter - transmitters_.data()];
+  }
 
   // `returns_packets` is false if no arrival over the link is scheduled in this worker.
   bool needs_checks(NodeId sender, const Link& link, bool returns_packets) const;

@@ -4,6 +4,7 @@ namespace orbitwarp {
 
 void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
   router_.begin_epoch();
+  queues_.begin_epoch();
   setup_end_ns_ = state_.start_ns +
                   std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
   if (model_.failures.has_failure_during(state_.start_ns, state_.end_ns)) schedule_failures(nodes);
@@ -14,7 +15,7 @@ void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
     for (const Downtime* failure : model_.failures.get_failures(node)) {
       if (failure->start_ns < state_.start_ns || failure->start_ns >= state_.end_ns) continue;
       state_.queue.schedule(
-          Event{.time_ns = failure->start_ns, .node = node, .kind = EventKind::kNodeFailure});
+          Event{.time_ns = failure->start_ns, .node = node, .kind = EventKind::kTransmitterTimer});
     }
   }
 }
@@ -71,10 +72,17 @@ void EventLoop::dispatch_event(Event& event) {
   if (event.is_flow_packet()) return process_packet(event);
   if (event.kind == EventKind::kTcpTimer)
     return route_responses(state_.endpoints.expire_timer(event));
-  if (event.kind == EventKind::kNodeFailure) return state_.transmitters.clear_queues(event.node);
+  if (event.kind == EventKind::kTransmitterTimer) return expire_transmitter_timer(event);
   if (agents_ == nullptr)
     throw Error("node {} has a control packet but no agent", NodeId{event.node});
   agents_->execute_event(event);
+}
+
+void EventLoop::expire_transmitter_timer(const Event& timer) {
+  if (model_.failures.is_failed(timer.node, timer.time_ns))
+    return state_.transmitters.clear_queues(timer.node);
+  std::vector<Event> packets = queues_.take_held_packets(timer.node, timer.time_ns);
+  route_responses(packets);
 }
 
 void EventLoop::forward_packet(Event& packet, Transmitter& planned) {

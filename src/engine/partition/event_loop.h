@@ -30,6 +30,7 @@ class EventLoop {
   /// `planned` is a result of BucketRouter.
   void execute_event(Event& event, Transmitter& planned);
   void dispatch_event(Event& event);
+  void expire_transmitter_timer(const Event& timer);
   /// The rules of "At a node" in docs/packet-rules.md, for a packet with and without a planned hop.
   void forward_packet(Event& packet, Transmitter& planned);
   void process_packet(Event& packet);

@@ -41,7 +41,7 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
       has_packet_decisions(distributed_scheme != nullptr ||
                            (forwarder != nullptr && !forwarder->is_constant_per_flow())),
       link_classes(make_link_classes(scenario)),
-      serialization_ns(make_serialization_table(scenario)),
+      serialization_times(make_serialization_table(scenario)),
       failures(scenario),
       counted_tables(scenario),
       sources(group_endpoints(scenario, is_source)),

@@ -46,7 +46,7 @@ struct NetworkModel {
   bool has_packet_decisions;
   std::vector<LinkClass> link_classes;
   /// See make_serialization_table.
-  std::vector<TimeNs> serialization_ns;
+  std::vector<SerializationTime> serialization_times;
   FailureSchedule failures;
   CountedTables counted_tables;
   /// By node: the sources of UDP and ping flows.

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "model/scenario/limits.h"
+#include "model/scenario/noisy_periods.h"
 #include "model/scenario/poisson_gaps.h"
 
 namespace orbitwarp {
@@ -14,10 +15,41 @@ TimeNs truncate_time(double time_ns) {
   return static_cast<TimeNs>(std::min(time_ns, static_cast<double>(kMaxTimeNs)));
 }
 
-/// A difference of two rounded multiples of the period, so that rounding errors do not accumulate.
-TimeNs compute_periodic_gap_ns(double period_ns, std::int64_t packet_index) {
-  return truncate_time(packet_index * period_ns + 0.5) -
-         truncate_time((packet_index - 1) * period_ns + 0.5);
+/// The gaps of a periodic flow after the next packet of its state. Each is a difference of two
+/// rounded offsets from the flow's start, so that rounding errors do not accumulate.
+class PeriodicGaps {
+ public:
+  PeriodicGaps(const Scenario& scenario, const ArrivalState& state)
+      : has_noise_(state.spacing == PacketSpacing::kNoisyPeriods),
+        noise_(scenario.seed, state.flow),
+        period_ns_(state.mean_gap_ns),
+        packet_index_(state.packet_count),
+        offset_ns_(compute_offset_ns()) {}
+
+  TimeNs get_offset_ns() const { return offset_ns_; }
+
+  TimeNs take_gap_ns() {
+    ++packet_index_;
+    const TimeNs previous_ns = std::exchange(offset_ns_, compute_offset_ns());
+    return offset_ns_ - previous_ns;
+  }
+
+ private:
+  TimeNs compute_offset_ns() {
+    return truncate_time(has_noise_ ? noise_.draw_position(packet_index_) * period_ns_
+                                    : packet_index_ * period_ns_ + 0.5);
+  }
+
+  bool has_noise_;
+  NoisyPeriods noise_;
+  double period_ns_;
+  std::int64_t packet_index_;
+  TimeNs offset_ns_;
+};
+
+PacketSpacing get_spacing(const TrafficTable& table) {
+  if (table.arrivals != ArrivalProcess::kPeriodic) return PacketSpacing::kExponential;
+  return table.has_timing_noise ? PacketSpacing::kNoisyPeriods : PacketSpacing::kEven;
 }
 
 /// Handles `next_ns >= limit_ns`. An `on_off` flow is a Poisson process whose clock stands still
@@ -52,7 +84,8 @@ bool try_skip_block(const Scenario& scenario, ArrivalState& state, TimeNs end_ns
   constexpr std::size_t kGapCount = poisson::GapBlock::kCapacity;
   const TimeNs limit_ns = std::min({end_ns, state.limit_ns, scenario.duration_ns});
   // This also bounds the gaps, so that their sum cannot overflow.
-  if (state.is_periodic != 0 || limit_ns - state.next_ns < 1.1 * kGapCount * state.mean_gap_ns)
+  if (state.spacing != PacketSpacing::kExponential ||
+      limit_ns - state.next_ns < 1.1 * kGapCount * state.mean_gap_ns)
     return false;
   poisson::GapBlock block;
   poisson::draw_gaps({scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns},
@@ -71,9 +104,7 @@ bool try_skip_block(const Scenario& scenario, ArrivalState& state, TimeNs end_ns
 ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
   const Flow& flow = scenario.flows[flow_id];
   const TrafficTable& table = scenario.traffic[flow.table];
-  ArrivalState state{.flow = flow_id,
-                     .is_periodic = table.arrivals == ArrivalProcess::kPeriodic,
-                     .limit_ns = flow.stop_ns};
+  ArrivalState state{.flow = flow_id, .spacing = get_spacing(table), .limit_ns = flow.stop_ns};
   // Such a flow would send its first packet long after any run ends.
   constexpr double kNegligibleRatePps = 1e-30;
   if (flow.rate_pps < kNegligibleRatePps) return state;
@@ -84,8 +115,10 @@ ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
     state.limit_ns = flow.start_ns;
   }
   double offset_ns = 0;
-  if (state.is_periodic == 0) {
+  if (state.spacing == PacketSpacing::kExponential) {
     offset_ns = poisson::draw_gap_ns(scenario.seed, flow_id, 0, state.mean_gap_ns);
+  } else if (state.spacing == PacketSpacing::kNoisyPeriods) {
+    offset_ns = PeriodicGaps(scenario, state).get_offset_ns();
   } else if (table.has_seeded_phase) {
     const auto bits = draw_random_bits(scenario.seed, RandomPurpose::kArrivals, flow_id, 0);
     offset_ns = state.mean_gap_ns * to_unit_interval(bits[0]);
@@ -96,11 +129,11 @@ ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
 }
 
 void advance_arrivals(const Scenario& scenario, ArrivalState& state) {
+  state.next_ns += state.spacing != PacketSpacing::kExponential
+                       ? PeriodicGaps(scenario, state).take_gap_ns()
+                       : truncate_time(poisson::draw_gap_ns(
+                             scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns));
   ++state.packet_count;
-  state.next_ns += state.is_periodic != 0
-                       ? compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count)
-                       : truncate_time(poisson::draw_gap_ns(scenario.seed, state.flow,
-                                                            state.packet_count, state.mean_gap_ns));
   if (state.next_ns >= state.limit_ns) pass_limit(scenario, state);
 }
 
@@ -122,9 +155,9 @@ std::size_t draw_send_times(const Scenario& scenario, ArrivalState& state, TimeN
       time_ns += get_gap_ns();
     }
   };
-  if (state.is_periodic != 0) {
-    add_gaps(
-        [&] { return compute_periodic_gap_ns(state.mean_gap_ns, state.packet_count + count + 1); });
+  if (state.spacing != PacketSpacing::kExponential) {
+    PeriodicGaps gaps(scenario, state);
+    add_gaps([&] { return gaps.take_gap_ns(); });
   } else {
     poisson::GapBlock block;
     poisson::draw_gaps({scenario.seed, state.flow, state.packet_count + 1, state.mean_gap_ns},

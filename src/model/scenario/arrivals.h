@@ -8,6 +8,9 @@
 
 namespace orbitwarp {
 
+/// The numeric values are stored in checkpoints.
+enum class PacketSpacing : std::uint32_t { kExponential, kEven, kNoisyPeriods };
+
 /// The position of a flow in its arrival process. Trivially copyable and free of padding.
 struct ArrivalState {
   /// Send time of the next packet, or kInfiniteTime after the last one. Never decreases. Times
@@ -16,8 +19,7 @@ struct ArrivalState {
   /// The number of packets before that one.
   std::uint64_t packet_count = 0;
   FlowId flow = 0;
-  /// 0 or 1.
-  std::uint32_t is_periodic = 0;
+  PacketSpacing spacing = PacketSpacing::kExponential;
   /// The mean time between packets; for `on_off`, while the flow is on.
   double mean_gap_ns = 0;
   /// The earlier of the flow's stop time and the end of its current on period.

@@ -21,9 +21,11 @@ class LinkFailures {
     });
   }
 
-  bool is_detected(NodeId node, NodeId other_node, TimeNs time_ns) const {
+  /// See Scenario::is_failure_planned.
+  bool is_planned(NodeId node, NodeId other_node, TimeNs boundary_ns) const {
     return std::ranges::any_of(failures_, [&](const Downtime* failure) {
-      return failure->is_detected(time_ns) && includes_link(*failure, node, other_node);
+      return scenario_.is_failure_planned(*failure, boundary_ns) &&
+             includes_link(*failure, node, other_node);
     });
   }
 

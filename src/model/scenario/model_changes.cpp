@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <vector>
 
 #include "base/errors.h"
@@ -16,7 +17,7 @@
 namespace orbitwarp {
 namespace {
 
-static_assert(kModelVersion == 4, "list the changes of the new model version in this file");
+static_assert(kModelVersion == 5, "list the changes of the new model version in this file");
 
 bool has_scaled_queue(const Scenario& scenario) {
   const auto is_scaled = [](std::optional<std::int64_t> stated_bytes, std::int64_t rate_bps) {
@@ -147,11 +148,96 @@ std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   return changes;
 }
 
-/// Versions 3 and 4 changed the goodput of such traffic, and only a complete trace gives the new
-/// value of an earlier run: see derive_late_goodput_from_trace.
-bool has_untraced_late_deliveries(const Scenario& scenario) {
-  const auto stops_early = [&](const Flow& flow) { return flow.stop_ns < scenario.duration_ns; };
-  return scenario.output.packet_sample != 1 && std::ranges::any_of(scenario.flows, stops_early);
+bool may_send_control_packets(const Scenario& scenario) {
+  const std::string& scheme = scenario.routing.scheme.value;
+  return scheme == "link_state" || scheme == "elb" ||
+         !find_registration(SchemeKind::kRouting, scheme);
+}
+
+/// The rates that a link can have, except for those of cells.
+std::vector<std::int64_t> list_link_rates_bps(const Scenario& scenario) {
+  std::vector<std::int64_t> rates_bps;
+  if (const LaserSettings& lasers = scenario.lasers; lasers.topology.value != "none") {
+    if (lasers.shell_rates.size() < scenario.shells.size()) rates_bps.push_back(lasers.rate_bps);
+    for (const ShellLaserRate& shell : lasers.shell_rates) rates_bps.push_back(shell.rate_bps);
+  }
+  for (const TerrestrialTable& table : scenario.terrestrial_tables)
+    rates_bps.push_back(table.rate_bps);
+  for (const SiteTable* table : {&scenario.gateways, &scenario.terminals}) {
+    if (table->sites.empty()) continue;
+    for (const std::int64_t rate_bps : {table->uplink_bps, table->downlink_bps}) {
+      if (table->rate_steps.empty()) rates_bps.push_back(rate_bps);
+      for (const RateStep& step : table->rate_steps)
+        rates_bps.push_back(scale_rate_bps(rate_bps, step.rate_ppm));
+    }
+  }
+  return rates_bps;
+}
+
+/// True if some packet may take a time to send that is no whole number of nanoseconds.
+bool may_have_fractional_serialization(const Scenario& scenario) {
+  if (scenario.flows.empty()) return false;
+  if (scenario.beams && !scenario.terminals.sites.empty()) return true;
+  // Divides every packet's size.
+  std::int64_t unit_bytes = scenario.has_tcp() ? 1 : 0;
+  for (const Flow& flow : scenario.flows) unit_bytes = std::gcd(unit_bytes, flow.packet_bytes);
+  return std::ranges::any_of(list_link_rates_bps(scenario), [&](std::int64_t rate_bps) {
+    return 8 * kSecond * unit_bytes % rate_bps != 0;
+  });
+}
+
+bool may_hold_packets(const Scenario& scenario) {
+  const auto holds_packets = [](const SiteTable& table) {
+    return !table.sites.empty() && table.setup_ns > 0 && table.hold_during_setup;
+  };
+  return scenario.get_epoch_count() > 1 && !scenario.flows.empty() &&
+         (holds_packets(scenario.gateways) || holds_packets(scenario.terminals));
+}
+
+bool is_periodic(const TrafficTable& table) {
+  return table.protocol != Protocol::kTcp && table.arrivals == ArrivalProcess::kPeriodic &&
+         table.flow_count > 0;
+}
+
+/// Up to version 4, the update delay and jitter were also those of the boundaries.
+bool has_other_boundary_lag(const Scenario& scenario) {
+  const RoutingSettings& routing = scenario.routing;
+  if (scenario.get_epoch_count() == 1 || (routing.boundary_delay_ns == routing.update_delay_ns &&
+                                          routing.boundary_jitter_ns == routing.update_jitter_ns)) {
+    return false;
+  }
+  const std::unique_ptr<Scheme> scheme = try_create_routing_scheme(routing);
+  const auto* distributed = dynamic_cast<const DistributedScheme*>(scheme.get());
+  return distributed == nullptr || distributed->get_plan_use() != PlanUse::kNone;
+}
+
+bool has_failure_too_late_for_plan(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.failures, [&](const Downtime& failure) {
+    const TimeNs boundary_ns =
+        (failure.get_detected_ns() + scenario.epoch_ns - 1) / scenario.epoch_ns * scenario.epoch_ns;
+    return boundary_ns < scenario.duration_ns && failure.is_detected(boundary_ns) &&
+           !scenario.is_failure_planned(failure, boundary_ns);
+  });
+}
+
+std::vector<std::string> list_changes_of_version_5(const Scenario& scenario) {
+  std::vector<std::string> changes;
+  if (may_have_fractional_serialization(scenario))
+    changes.emplace_back("the rounding of serialization times");
+  if (std::ranges::any_of(scenario.traffic, [](const TrafficTable& table) {
+        return is_periodic(table) && table.has_timing_noise;
+      })) {
+    changes.emplace_back("the send times of periodic flows");
+  }
+  if (may_hold_packets(scenario))
+    changes.emplace_back("the order and the drop reason of the packets that a set-up holds");
+  if (may_send_control_packets(scenario))
+    changes.emplace_back("the link counters of control packets");
+  if (has_other_boundary_lag(scenario))
+    changes.emplace_back("the routes that routing.update_delay_ms and update_jitter_ms delay");
+  if (has_failure_too_late_for_plan(scenario))
+    changes.emplace_back("the plan of an epoch that starts at the detection of a failure");
+  return changes;
 }
 
 /// One clause for each later version that gives `scenario` other packets or counters.
@@ -159,7 +245,7 @@ std::string describe_packet_changes(const Scenario& scenario, int model_version)
   if (model_version < 1 || model_version > kModelVersion)
     return fmt::format(", and this program has version {}", kModelVersion);
   constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3,
-                                       list_changes_of_version_4};
+                                       list_changes_of_version_4, list_changes_of_version_5};
   std::string text;
   for (int version = model_version + 1; version <= kModelVersion; ++version) {
     const std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
@@ -191,7 +277,28 @@ void state_version_2_tcp_settings(LoadedScenario& loaded) {
   }
 }
 
+void state_version_4_settings(LoadedScenario& loaded) {
+  for (TrafficTable& table : loaded.scenario.traffic) {
+    if (!is_periodic(table)) continue;
+    table.has_timing_noise = false;
+    loaded.settings[fmt::format("traffic.{}.timing_noise", table.name)] = "false";
+  }
+  if (!has_other_boundary_lag(loaded.scenario) && !has_failure_too_late_for_plan(loaded.scenario))
+    return;
+  RoutingSettings& routing = loaded.scenario.routing;
+  routing.boundary_delay_ns = routing.update_delay_ns;
+  routing.boundary_jitter_ns = routing.update_jitter_ns;
+  loaded.settings["routing.boundary_delay_ms"] = loaded.settings["routing.update_delay_ms"];
+  loaded.settings["routing.boundary_jitter_ms"] = loaded.settings["routing.update_jitter_ms"];
+}
+
 }  // namespace
+
+bool was_failure_planned(const Scenario& scenario, int model_version, const Downtime& failure,
+                         TimeNs boundary_ns) {
+  return model_version <= 4 ? failure.is_detected(boundary_ns)
+                            : scenario.is_failure_planned(failure, boundary_ns);
+}
 
 LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, int model_version) {
   if (model_version > kModelVersion) {
@@ -199,6 +306,7 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
                      input_directory.parent_path().string(), model_version, kModelVersion);
   }
   LoadedScenario loaded = load_input_directory(input_directory);
+  if (model_version <= 4) state_version_4_settings(loaded);
   if (model_version == 1) state_version_1_queues(loaded);
   if (model_version <= 2) state_version_2_tcp_settings(loaded);
   if (model_version <= 2 && may_revise_routes(loaded.scenario)) {
@@ -209,9 +317,7 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
 }
 
 std::string describe_model_changes(const Scenario& scenario, int model_version) {
-  std::string text = describe_packet_changes(scenario, model_version);
-  if (model_version <= 3 && has_untraced_late_deliveries(scenario))
-    text += ", and version 4 changed the goodput of traffic with stop_s";
+  const std::string text = describe_packet_changes(scenario, model_version);
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 

@@ -79,19 +79,31 @@ BeamSettings read_beams(const TableReader& table) {
   return beams;
 }
 
+/// Reads `<prefix>_delay_ms` and `<prefix>_jitter_ms`.
+std::pair<TimeNs, TimeNs> read_route_lag(const TableReader& table, const std::string& prefix,
+                                         TimeNs epoch_ns) {
+  const std::string delay_key = prefix + "_delay_ms";
+  const std::string jitter_key = prefix + "_jitter_ms";
+  const TimeNs delay_ns = table.read_time(delay_key, {0, kMaxEpochNs}, 0);
+  const TimeNs jitter_ns = table.read_time(jitter_key, {0, kMaxEpochNs}, 0);
+  if (delay_ns + jitter_ns > epoch_ns) {
+    table.reject_key(delay_ns > epoch_ns ? delay_key : jitter_key,
+                     "{} + {} = {} exceeds one epoch (epoch_s = {})", delay_key, jitter_key,
+                     (delay_ns + jitter_ns) / 1e6, epoch_ns / 1e9);
+  }
+  return {delay_ns, jitter_ns};
+}
+
 void read_routing(const TableReader& table, TimeNs epoch_ns, RoutingSettings& routing) {
   routing.options =
-      table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms", "replan"});
+      table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms",
+                                 "boundary_delay_ms", "boundary_jitter_ms", "replan"});
   routing.scheme = table.read_string("scheme", routing.scheme.value);
-  routing.update_delay_ns = table.read_time("update_delay_ms", {0, kMaxEpochNs}, 0);
-  routing.update_jitter_ns = table.read_time("update_jitter_ms", {0, kMaxEpochNs}, 0);
+  std::tie(routing.update_delay_ns, routing.update_jitter_ns) =
+      read_route_lag(table, "update", epoch_ns);
+  std::tie(routing.boundary_delay_ns, routing.boundary_jitter_ns) =
+      read_route_lag(table, "boundary", epoch_ns);
   routing.replan = table.read_boolean("replan", routing.replan);
-  const TimeNs total_ns = routing.update_delay_ns + routing.update_jitter_ns;
-  if (total_ns > epoch_ns) {
-    table.reject_key(routing.update_delay_ns > epoch_ns ? "update_delay_ms" : "update_jitter_ms",
-                     "update_delay_ms + update_jitter_ms = {} exceeds one epoch (epoch_s = {})",
-                     total_ns / 1e6, epoch_ns / 1e9);
-  }
 }
 
 void read_handover(const TableReader& table, Scenario& scenario) {

@@ -7,19 +7,20 @@
 namespace orbitwarp {
 namespace {
 
-/// By the start of an epoch: the times in it at which a revision may be due.
+/// By the start of an epoch: the times at which its revisions may start.
 std::map<TimeNs, std::set<TimeNs>> list_change_times(const Scenario& scenario) {
   if (!scenario.routing.replan) return {};
   std::map<TimeNs, std::set<TimeNs>> times_by_epoch;
   for (const Downtime& failure : scenario.failures) {
-    if (failure.get_detected_ns() >= failure.stop_ns) continue;
-    for (const TimeNs time_ns : {failure.get_detected_ns(), failure.stop_ns}) {
-      const TimeNs boundary_ns = time_ns - time_ns % scenario.epoch_ns;
-      if (time_ns >= scenario.duration_ns || time_ns == boundary_ns ||
-          failure.is_detected(boundary_ns)) {
-        continue;
-      }
-      times_by_epoch[boundary_ns].insert(time_ns);
+    const TimeNs detected_ns = failure.get_detected_ns();
+    if (detected_ns >= std::min(failure.stop_ns, scenario.duration_ns)) continue;
+    for (TimeNs boundary_ns = detected_ns - detected_ns % scenario.epoch_ns;
+         boundary_ns < std::min(failure.stop_ns, scenario.duration_ns) &&
+         !scenario.is_failure_planned(failure, boundary_ns);
+         boundary_ns += scenario.epoch_ns) {
+      times_by_epoch[boundary_ns].insert(detected_ns);
+      if (failure.stop_ns < std::min(boundary_ns + scenario.epoch_ns, scenario.duration_ns))
+        times_by_epoch[boundary_ns].insert(failure.stop_ns);
     }
   }
   return times_by_epoch;

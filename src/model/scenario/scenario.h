@@ -138,11 +138,23 @@ struct TerrestrialLink {
 struct RoutingSettings {
   Located<std::string> scheme{"shortest_delay"};
   SchemeOptionTables options;
-  /// The sum of the delay and the jitter is at most one epoch.
+  // The sum of each delay and its jitter is at most one epoch.
+  /// From the detection or the end of a failure until a router has the revised routes.
   TimeNs update_delay_ns = 0;
   TimeNs update_jitter_ns = 0;
+  /// From a boundary until a router has the routes of the new epoch.
+  TimeNs boundary_delay_ns = 0;
+  TimeNs boundary_jitter_ns = 0;
   /// Whether routes are revised within an epoch when a failure is detected or ends.
   bool replan = true;
+
+  /// How long before its boundary an epoch is planned, so that its routes tell no router of a
+  /// failure sooner than a revision would.
+  TimeNs get_planning_lead_ns() const {
+    return std::max<TimeNs>(
+        {0, update_delay_ns - boundary_delay_ns,
+         update_delay_ns + update_jitter_ns - boundary_delay_ns - boundary_jitter_ns});
+  }
 };
 
 struct HandoverSettings {
@@ -189,7 +201,9 @@ struct TrafficTable {
   FlowId first_flow = 0;
   std::uint32_t flow_count = 0;
   ArrivalProcess arrivals = ArrivalProcess::kPoisson;
-  /// False if periodic flows start with phase 0.
+  /// False if the packets of a periodic flow are evenly spaced.
+  bool has_timing_noise = true;
+  /// False if evenly spaced flows start with phase 0.
   bool has_seeded_phase = true;
   TimeNs on_ns = kSecond;
   TimeNs off_ns = 4 * kSecond;
@@ -299,6 +313,13 @@ struct Scenario {
   Epoch get_warmup_epoch_count() const { return output.warmup_ns / epoch_ns; }
   /// The start of `epoch`, or the duration if that is earlier.
   TimeNs get_boundary_ns(Epoch epoch) const { return std::min(epoch * epoch_ns, duration_ns); }
+
+  /// True if the plan of the epoch that starts at `boundary_ns` leaves out the nodes and links of
+  /// `failure`.
+  bool is_failure_planned(const Downtime& failure, TimeNs boundary_ns) const {
+    return failure.get_detected_ns() < boundary_ns - routing.get_planning_lead_ns() &&
+           boundary_ns < failure.stop_ns;
+  }
 
   /// True if `flow` has rows in the `series` and `tcp` tables.
   bool has_series(FlowId flow) const {

@@ -40,16 +40,19 @@ TrafficTable read_traffic_table(const TableReader& table) {
   traffic.arrivals = table.read_choice<ArrivalProcess>(
       "arrivals", {"periodic", "poisson", "on_off"},
       traffic.protocol == Protocol::kPing ? "periodic" : "poisson");
+  traffic.has_timing_noise = table.read_boolean("timing_noise", traffic.has_timing_noise);
   traffic.on_ns = table.read_time("on_s", {kMicrosecond, kMaxDurationNs}, traffic.on_ns);
   traffic.off_ns = table.read_time("off_s", {0, kMaxDurationNs}, traffic.off_ns);
   traffic.tcp = read_tcp_settings(table);
   if (traffic.protocol == Protocol::kTcp) {
-    table.warn_unused({"arrivals", "on_s", "off_s"}, kWithThisProtocol);
+    table.warn_unused({"arrivals", "timing_noise", "on_s", "off_s"}, kWithThisProtocol);
     return traffic;
   }
   table.warn_unused({"congestion_control", "transfer_bytes", "think_s", "receive_window_bytes",
                      "min_rto_ms", "send_jitter_ms", "delayed_ack", "sack"},
                     kWithThisProtocol);
+  if (traffic.arrivals != ArrivalProcess::kPeriodic)
+    table.warn_unused({"timing_noise"}, "unless arrivals = \"periodic\"");
   if (traffic.arrivals != ArrivalProcess::kOnOff)
     table.warn_unused({"on_s", "off_s"}, "unless arrivals = \"on_off\"");
   return traffic;
@@ -150,7 +153,8 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
     table.allow_keys({
         "name", "protocol", "pattern", "flows", "pairs", "file", "region", "destination_region",
         "columns", "header_lines",
-        "start_s", "stop_s", "packet_bytes", "rate_pps", "rate_skew", "arrivals", "on_s", "off_s",
+        "start_s", "stop_s", "packet_bytes", "rate_pps", "rate_skew", "arrivals", "timing_noise",
+        "on_s", "off_s",
         "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
         "send_jitter_ms", "delayed_ack", "sack"});
     // clang-format on

@@ -34,10 +34,15 @@ void warn_about_laser_keys(const TableReader& root, const Scenario& scenario) {
   }
 }
 
-void warn_about_routing_keys(const TableReader& table, const RoutingSettings& routing,
+void warn_about_routing_keys(const TableReader& table, const Scenario& scenario,
                              std::span<const SchemeRegistration> plugin_schemes) {
+  const RoutingSettings& routing = scenario.routing;
   warn_about_unselected_schemes(table, routing.options, {routing.scheme.value});
-  if (!table.has_key("update_delay_ms") && !table.has_key("update_jitter_ms") &&
+  if (scenario.failures.empty() && routing.get_planning_lead_ns() > 0) {
+    table.warn_unused({"update_delay_ms", "update_jitter_ms"},
+                      "without [[failures]]; boundary_delay_ms delays the routes of each epoch");
+  }
+  if (!table.has_key("boundary_delay_ms") && !table.has_key("boundary_jitter_ms") &&
       !table.has_key("replan"))
     return;
   const std::unique_ptr<Scheme> scheme = try_create_routing_scheme(routing, plugin_schemes);
@@ -45,7 +50,7 @@ void warn_about_routing_keys(const TableReader& table, const RoutingSettings& ro
   if (distributed == nullptr) return;
   constexpr std::string_view kCondition = "with this routing.scheme";
   if (distributed->get_plan_use() == PlanUse::kNone)
-    table.warn_unused({"update_delay_ms", "update_jitter_ms"}, kCondition);
+    table.warn_unused({"boundary_delay_ms", "boundary_jitter_ms"}, kCondition);
   if (!uses_route_revisions(*scheme)) table.warn_unused({"replan"}, kCondition);
 }
 
@@ -65,7 +70,7 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
                             const Scenario& scenario,
                             std::span<const SchemeRegistration> plugin_schemes) {
   warn_about_laser_keys(root, scenario);
-  warn_about_routing_keys(root.read_table("routing"), scenario.routing, plugin_schemes);
+  warn_about_routing_keys(root.read_table("routing"), scenario, plugin_schemes);
   warn_about_unselected_schemes(
       root.read_table("handover"), scenario.handover.options,
       {scenario.terminals.handover_scheme.value, scenario.gateways.handover_scheme.value});

@@ -37,8 +37,8 @@ struct EpochContext {
 class EpochSlots {
  public:
   explicit EpochSlots(const Scenario& scenario)
-      : keeps_previous_plan_(scenario.routing.update_delay_ns + scenario.routing.update_jitter_ns >
-                             0),
+      : keeps_previous_plan_(
+            scenario.routing.boundary_delay_ns + scenario.routing.boundary_jitter_ns > 0),
         header_arena_(kHugePageBytes, Arena::Sharing::kSharedWithChildren),
         published_count_(header_arena_.construct<std::atomic<Epoch>>(1).front()),
         contexts_(header_arena_.construct<EpochContext>(3)) {

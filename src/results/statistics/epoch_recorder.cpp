@@ -114,8 +114,8 @@ EpochRecorder& EpochRecorder::add_shard() {
 [[gnu::noinline]] void EpochRecorder::count_drop(Table& table, const PacketEnd& packet) {
   TableCounts& counts = table.statistics.counts;
   FlowLosses& losses = losses_by_flow_[packet.get_flow()];
-  const auto outcome = static_cast<std::size_t>(packet.outcome);
-  ++counts.packets_dropped[outcome];
+  const std::size_t index = TableCounts::get_drop_index(static_cast<std::size_t>(packet.outcome));
+  ++counts.packets_dropped[index];
   ++losses.drops;
   ++totals_.packets_dropped;
   const bool is_dropped_ack = is_ack(table.protocol, packet.key % 2);
@@ -124,7 +124,7 @@ EpochRecorder& EpochRecorder::add_shard() {
     ++totals_.acks_dropped;
   }
   if (is_dropped_ack || is_warmup_) {
-    ++counts.unmeasured_drops[outcome];
+    ++counts.unmeasured_drops[index];
     ++losses.unmeasured_drops;
   }
 }

@@ -69,8 +69,14 @@ struct DelayEnds {
 };
 
 struct TableCounts {
-  /// By Outcome. Deliveries are counted by the flows instead.
-  using DropCounts = std::array<std::uint64_t, kOutcomeNames.size()>;
+  /// By get_drop_index. Deliveries are counted by the flows instead.
+  using DropCounts = std::array<std::uint64_t, kOutcomeNames.size() - 1>;
+  static_assert(sizeof(DropCounts) == 72, "stored rows have this layout");
+
+  /// The value of the Outcome, except that the last one takes the index of kDelivered.
+  static std::size_t get_drop_index(std::size_t outcome) {
+    return outcome == std::tuple_size_v<DropCounts> ? 0 : outcome;
+  }
 
   DropCounts packets_dropped{};
   DropCounts unmeasured_drops{};

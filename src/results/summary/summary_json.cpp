@@ -58,7 +58,8 @@ Json describe_drops(const TableCounts::DropCounts& counts,
                     const TableCounts::DropCounts& excluded_counts = {}) {
   Json drops;
   for (std::size_t outcome = 1; outcome < kOutcomeNames.size(); ++outcome) {
-    drops[std::string(kOutcomeNames[outcome])] = counts[outcome] - excluded_counts[outcome];
+    const std::size_t index = TableCounts::get_drop_index(outcome);
+    drops[std::string(kOutcomeNames[outcome])] = counts[index] - excluded_counts[index];
   }
   return drops;
 }

@@ -21,11 +21,17 @@ enum class Outcome : std::uint8_t {
   kStaleRoute,
   kLinkLoss,
   kNodeFailed,
+  kSetupOverflow,
 };
 
-inline constexpr std::array<std::string_view, 9> kOutcomeNames = {
-    "delivered",   "queue_full",  "link_down", "link_setup", "no_route",
-    "ttl_expired", "stale_route", "link_loss", "node_failed"};
+inline constexpr std::array<std::string_view, 10> kOutcomeNames = {
+    "delivered",   "queue_full",  "link_down", "link_setup",  "no_route",
+    "ttl_expired", "stale_route", "link_loss", "node_failed", "setup_overflow"};
+
+/// True if the packet found its transmitter full.
+constexpr bool is_queue_overflow(Outcome outcome) {
+  return outcome == Outcome::kQueueFull || outcome == Outcome::kSetupOverflow;
+}
 
 inline NodeId get_packet_source(const Flow& flow, PacketId packet) {
   return packet % 2 == 0 ? flow.source : flow.destination;

@@ -64,7 +64,7 @@ Metric make_loss_reason_metric(const std::string& reason) {
     const json& measured = traffic.at("measured");
     const double ended_count =
         measured.at("packets_delivered").get<double>() + count_drops(measured);
-    return compute_percent(measured.at("packets_dropped").at(reason), ended_count);
+    return compute_percent(measured.at("packets_dropped").value(reason, 0.0), ended_count);
   };
   return {fmt::format("loss_{}_percent", reason),
           "Loss by " + reason,

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "model/scenario/model_changes.h"
+
 namespace orbitwarp {
 
 const Downtime& DowntimeIndex::get_table(DowntimeId id) const {
@@ -83,7 +85,7 @@ TimeNs DowntimeIndex::get_effective_start_ns(DowntimeId id) const {
 bool DowntimeIndex::covers_epoch(DowntimeId id, Epoch epoch) const {
   const Downtime& table = get_table(id);
   const TimeNs start_ns = scenario_.get_boundary_ns(epoch);
-  if (is_failure(id)) return table.is_detected(start_ns);
+  if (is_failure(id)) return was_failure_planned(scenario_, model_version_, table, start_ns);
   // The last epoch is planned with its nominal length.
   return std::max(table.start_ns, start_ns) <
          std::min(table.stop_ns, start_ns + scenario_.epoch_ns);

@@ -14,7 +14,8 @@ using DowntimeId = std::size_t;
 /// Unless stated otherwise, a search returns the first table that applies.
 class DowntimeIndex {
  public:
-  explicit DowntimeIndex(const Scenario& scenario) : scenario_(scenario), links_(scenario) {}
+  DowntimeIndex(const Scenario& scenario, int model_version)
+      : scenario_(scenario), model_version_(model_version), links_(scenario) {}
 
   const Scenario& get_scenario() const { return scenario_; }
   std::size_t count_tables() const { return scenario_.failures.size() + scenario_.outages.size(); }
@@ -46,6 +47,7 @@ class DowntimeIndex {
   bool includes_link_or_end(DowntimeId id, NodeId node, NodeId neighbor) const;
 
   const Scenario& scenario_;
+  int model_version_;
   LinkFailures links_;
 };
 

@@ -41,7 +41,7 @@ struct DropClass {
   Outcome reason = Outcome::kQueueFull;
   /// Separates the drops before the start, detection or end of a failure from those after it.
   std::size_t failure_change_count = 0;
-  /// For kQueueFull and kLinkSetup: the period of the drops.
+  /// For a queue overflow and kLinkSetup: the period of the drops.
   std::optional<RoutePeriodId> route_period;
   /// For kLinkDown and kLinkLoss: the links for which the packets can have been queued.
   std::vector<DropCandidate> candidates;

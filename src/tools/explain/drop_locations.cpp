@@ -18,7 +18,7 @@ using LocatedDrops = std::pair<DropLocation, DropTotals>;
 
 /// True if LinkCounters::drops includes `reason`.
 bool is_counted_by_link(Outcome reason) {
-  return reason == Outcome::kQueueFull || reason == Outcome::kLinkLoss;
+  return is_queue_overflow(reason) || reason == Outcome::kLinkLoss;
 }
 
 /// What the locators of all epochs share.
@@ -89,7 +89,7 @@ class EpochDropLocator {
   /// Adds the candidates of a drop before the queue, and removes those that a counter rules out.
   void update_candidates(DropGroup& group) {
     const NodeId node = group.origin.node;
-    if (group.reason == Outcome::kQueueFull || group.reason == Outcome::kLinkSetup) {
+    if (is_queue_overflow(group.reason) || group.reason == Outcome::kLinkSetup) {
       for (const auto& [neighbor, direction] : links_[node]) {
         if (can_be_next_node(catalog_, group.origin, neighbor))
           group.candidates.push_back({neighbor, direction.transmitter, {}, group.route_period});
@@ -289,7 +289,7 @@ void DropTotals::merge(const DropTotals& other) {
 
 bool is_transmitter_drop(Outcome reason) {
   using enum Outcome;
-  return reason == kQueueFull || reason == kLinkLoss || reason == kLinkDown || reason == kLinkSetup;
+  return is_counted_by_link(reason) || reason == kLinkDown || reason == kLinkSetup;
 }
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,

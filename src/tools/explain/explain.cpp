@@ -109,7 +109,7 @@ class Explainer {
 
   Json encode_drops(const DropLocation& location, const DropTotals& totals) const {
     const auto& transmitter = location.transmitter;
-    const bool has_load = transmitter && location.reason == Outcome::kQueueFull;
+    const bool has_load = transmitter && is_queue_overflow(location.reason);
     return {
         {"reason", kOutcomeNames[static_cast<std::size_t>(location.reason)]},
         {"packets", totals.packet_count},
@@ -189,14 +189,15 @@ class Explainer {
     TableCounts::DropCounts reason_counts{};
     std::uint64_t saved_count = 0;
     for (const auto& [location, totals] : drops) {
-      reason_counts[static_cast<std::size_t>(location.reason)] += totals.packet_count;
+      reason_counts[TableCounts::get_drop_index(static_cast<std::size_t>(location.reason))] +=
+          totals.packet_count;
       saved_count += totals.packet_count;
     }
     if (!options_.flow) reason_counts = count_all_drops_by_reason();
     json_["drops_by_reason"] = Json::object();
-    for (std::size_t i = 0; i < reason_counts.size(); ++i) {
-      if (reason_counts[i] > 0)
-        json_["drops_by_reason"][std::string(kOutcomeNames[i])] = reason_counts[i];
+    for (std::size_t outcome = 1; outcome < kOutcomeNames.size(); ++outcome) {
+      if (const std::uint64_t count = reason_counts[TableCounts::get_drop_index(outcome)])
+        json_["drops_by_reason"][std::string(kOutcomeNames[outcome])] = count;
     }
     json_["saved_drops"] = saved_count;
     add_downtimes(drops);
@@ -288,7 +289,7 @@ class Explainer {
   const Scenario& catalog_ = reader_.get_catalog();
   const Statistics& statistics_;
   const Scenario scenario_ = load_scenario_with_downtimes();
-  const DowntimeIndex downtimes_{scenario_};
+  const DowntimeIndex downtimes_{scenario_, reader_.get_manifest().model_version};
   Json json_;
   /// What the saved data does not cover.
   std::vector<std::string> notes_;

@@ -23,8 +23,7 @@ class RoutePeriods {
   // The longest time from a revision, and from a boundary, until all nodes use its routes.
   TimeNs revision_lag_ns_;
   TimeNs boundary_lag_ns_;
-  /// Includes time 0.
-  std::set<TimeNs> revision_times_ns_ = {0};
+  std::set<TimeNs> revision_times_ns_;
 };
 
 }  // namespace orbitwarp

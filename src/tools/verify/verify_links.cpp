@@ -3,6 +3,7 @@
 
 #include "base/parallel.h"
 #include "model/scenario/link_failures.h"
+#include "model/scenario/model_changes.h"
 #include "tools/export/derived_tables.h"
 #include "tools/verify/verify_checks.h"
 
@@ -131,7 +132,8 @@ void verify_geometry(const VerificationContext& context, Epoch epoch,
 }
 
 /// By node: whether an outage or a detected failure removes it from `epoch`.
-std::vector<bool> list_absent_nodes(const Scenario& scenario, Epoch epoch) {
+std::vector<bool> list_absent_nodes(const VerificationContext& context, Epoch epoch) {
+  const Scenario& scenario = context.scenario;
   const TimeNs start_ns = epoch * scenario.epoch_ns;
   std::vector<bool> is_absent(scenario.get_node_count());
   const auto mark_nodes = [&](const Downtime& downtime, bool has_started) {
@@ -142,13 +144,16 @@ std::vector<bool> list_absent_nodes(const Scenario& scenario, Epoch epoch) {
     mark_nodes(outage, outage.start_ns < start_ns + scenario.epoch_ns);
   }
   for (const Downtime& failure : scenario.failures) {
-    mark_nodes(failure, failure.start_ns + failure.detection_ns <= start_ns);
+    mark_nodes(failure, was_failure_planned(scenario, context.reader.get_manifest().model_version,
+                                            failure, start_ns));
   }
   return is_absent;
 }
 
-void verify_degrees(const Scenario& scenario, Epoch epoch, std::span<const LinkRecord> links) {
-  const std::vector<bool> is_absent = list_absent_nodes(scenario, epoch);
+void verify_degrees(const VerificationContext& context, Epoch epoch,
+                    std::span<const LinkRecord> links) {
+  const Scenario& scenario = context.scenario;
+  const std::vector<bool> is_absent = list_absent_nodes(context, epoch);
   // By node, and by the kind of node at the other end.
   std::vector<std::array<std::uint32_t, 3>> degrees(scenario.get_node_count());
   const auto add_link_end = [&](NodeId node, NodeKind other_kind, std::uint32_t limit) {
@@ -174,10 +179,17 @@ void verify_degrees(const Scenario& scenario, Epoch epoch, std::span<const LinkR
   }
 }
 
-void verify_failed_links(const Scenario& scenario, Epoch epoch, std::span<const LinkRecord> links) {
+void verify_failed_links(const VerificationContext& context, Epoch epoch,
+                         std::span<const LinkRecord> links) {
+  const Scenario& scenario = context.scenario;
   const LinkFailures failures(scenario);
+  const auto is_planned = [&](const Downtime* failure) {
+    return was_failure_planned(scenario, context.reader.get_manifest().model_version, *failure,
+                               epoch * scenario.epoch_ns);
+  };
   for (const LinkRecord& link : links) {
-    if (!failures.is_detected(link.node_a, link.node_b, epoch * scenario.epoch_ns)) continue;
+    if (std::ranges::none_of(failures.list_failures(link.node_a, link.node_b), is_planned))
+      continue;
     throw Error("the link between nodes {} and {} exists in epoch {} despite a detected failure",
                 link.node_a, link.node_b, epoch);
   }
@@ -217,8 +229,8 @@ void verify_links(const VerificationContext& context) {
                   [&](std::size_t epoch, unsigned /*thread_index*/) {
                     const auto links = context.reader.read_links_without_counters(epoch);
                     verify_geometry(context, epoch, links);
-                    verify_degrees(context.scenario, epoch, links);
-                    verify_failed_links(context.scenario, epoch, links);
+                    verify_degrees(context, epoch, links);
+                    verify_failed_links(context, epoch, links);
                     verify_topology_counts(context, epoch, links);
                   });
 }

@@ -22,7 +22,17 @@ struct EpochSums {
   std::uint64_t packet_digest = 0;
   /// Of the hops that were sent in the epoch.
   std::uint64_t link_bytes_hash = 0;
+  /// By sender and receiver. Takes the place of that hash for links that may count control packets.
+  std::map<std::pair<NodeId, NodeId>, std::uint64_t> router_link_bytes;
 };
+
+/// The links between nodes below the result count control packets, which have no hop records.
+NodeId get_control_node_limit(const VerificationContext& context) {
+  const bool counts_control_bytes =
+      context.reader.get_manifest().model_version >= 5 &&
+      context.statistics.sum_epochs(0, context.reader.get_epoch_count()).control_bytes > 0;
+  return counts_control_bytes ? context.scenario.get_router_count() : 0;
+}
 
 struct SharedSums {
   std::vector<EpochSums> epochs;
@@ -36,6 +46,8 @@ struct SharedSums {
     sums.packet_count += addend.packet_count;
     sums.packet_digest += addend.packet_digest;
     sums.link_bytes_hash += addend.link_bytes_hash;
+    for (const auto& [ends, bytes] : addend.router_link_bytes)
+      sums.router_link_bytes[ends] += bytes;
   }
 };
 
@@ -122,14 +134,23 @@ class FlowRangeVerifier {
       checker_.check_hop(hop, path);
       ++epoch_sums_.hop_count;
       epoch_sums_.hop_digest += hash_record(hop);
-      const std::uint64_t bytes_hash = hash_link_bytes(hop.from_node, hop.to_node, hop.size_bytes);
       if (const TimeNs epoch_ns = context_.scenario.epoch_ns; hop.send_ns < epoch_ * epoch_ns) {
-        sums_.add_to_epoch(hop.send_ns / epoch_ns, {.link_bytes_hash = bytes_hash});
+        EpochSums addend;
+        add_link_bytes(hop, addend);
+        sums_.add_to_epoch(hop.send_ns / epoch_ns, addend);
       } else {
-        epoch_sums_.link_bytes_hash += bytes_hash;
+        add_link_bytes(hop, epoch_sums_);
       }
     }
     return path;
+  }
+
+  void add_link_bytes(const HopRecord& hop, EpochSums& sums) const {
+    if (std::max(hop.from_node, hop.to_node) < control_node_limit_) {
+      sums.router_link_bytes[{hop.from_node, hop.to_node}] += hop.size_bytes;
+    } else {
+      sums.link_bytes_hash += hash_link_bytes(hop.from_node, hop.to_node, hop.size_bytes);
+    }
   }
 
   void add_packet_end(const PacketRecord& packet) {
@@ -148,6 +169,9 @@ class FlowRangeVerifier {
                              context_.scenario.output.trace_flows};
   PacketSampler packet_sampler_{context_.scenario.output.packet_sample,
                                 context_.scenario.output.trace_flows};
+  /// Only a complete sample of the hops is compared with the links.
+  NodeId control_node_limit_ =
+      context_.scenario.output.hop_sample == 1 ? get_control_node_limit(context_) : 0;
   Epoch epoch_ = 0;
   EpochSums epoch_sums_;
   std::vector<EndCounts> end_counts_;
@@ -180,15 +204,30 @@ std::vector<FlowRange> partition_flows(const VerificationContext& context) {
   return ranges;
 }
 
-void verify_link_bytes(const VerificationContext& context, Epoch epoch, std::uint64_t hops_hash) {
+/// Returns the bytes that the links have beyond those of the hops, which are control packets.
+std::uint64_t verify_link_bytes(const VerificationContext& context, Epoch epoch,
+                                const EpochSums& hops, NodeId control_node_limit) {
   std::uint64_t counters_hash = 0;
+  std::uint64_t control_bytes = 0;
+  bool has_deficit = false;
+  const auto add_direction = [&](NodeId from_node, NodeId to_node, std::uint64_t bytes) {
+    if (std::max(from_node, to_node) >= control_node_limit) {
+      counters_hash += hash_link_bytes(from_node, to_node, bytes);
+      return;
+    }
+    const auto entry = hops.router_link_bytes.find({from_node, to_node});
+    const std::uint64_t hop_bytes = entry == hops.router_link_bytes.end() ? 0 : entry->second;
+    has_deficit |= bytes < hop_bytes;
+    control_bytes += bytes - hop_bytes;
+  };
   for (const LinkRecord& link : context.reader.read_links(epoch)) {
-    counters_hash += hash_link_bytes(link.node_a, link.node_b, link.counters[0].bytes) +
-                     hash_link_bytes(link.node_b, link.node_a, link.counters[1].bytes);
+    add_direction(link.node_a, link.node_b, link.counters[0].bytes);
+    add_direction(link.node_b, link.node_a, link.counters[1].bytes);
   }
-  if (counters_hash != hops_hash) {
+  if (has_deficit || counters_hash != hops.link_bytes_hash) {
     throw Error("the link bytes of epoch {} are not those of the hops sent in it", epoch);
   }
+  return control_bytes;
 }
 
 void verify_epoch_sums(const VerificationContext& context, Epoch epoch, const EpochSums& sums) {
@@ -218,12 +257,22 @@ SavedRowCounts verify_packets_and_hops(const VerificationContext& context) {
   const TimeNs complete_ns =
       context.reader.get_manifest().committed_ns - compute_max_propagation_ns(context);
   SavedRowCounts saved;
+  const NodeId control_node_limit = get_control_node_limit(context);
+  std::uint64_t created_control_bytes = 0;
+  std::uint64_t sent_control_bytes = 0;
   for (Epoch epoch = 0; epoch < sums.epochs.size(); ++epoch) {
     const EpochSums& epoch_sums = sums.epochs[epoch];
     verify_epoch_sums(context, epoch, epoch_sums);
     if (context.scenario.output.hop_sample == 1 &&
         context.scenario.get_boundary_ns(epoch + 1) <= complete_ns) {
-      verify_link_bytes(context, epoch, epoch_sums.link_bytes_hash);
+      created_control_bytes += context.statistics.epochs[epoch].control_bytes;
+      sent_control_bytes += verify_link_bytes(context, epoch, epoch_sums, control_node_limit);
+      if (sent_control_bytes > created_control_bytes) {
+        throw Error(
+            "up to epoch {}, the link bytes exceed those of the hops by {}, but the control "
+            "packets have only {} bytes",
+            epoch, sent_control_bytes, created_control_bytes);
+      }
     }
     saved.hops += epoch_sums.hop_count;
     saved.packets += epoch_sums.packet_count;

@@ -25,6 +25,8 @@ class HopKernel {
 
   static constexpr std::uint64_t kControlKind =
       std::uint64_t{static_cast<std::uint8_t>(EventKind::kControlPacket)} << kKindShift;
+  /// The offset of Transmitter::max_queue_ns in its word.
+  static constexpr int kMaxQueueShift = 2;
   // The bit fields of a LinkEnd.
   static constexpr int kFlagShift = 32;
   static constexpr int kQueueShift = 36;
@@ -115,7 +117,8 @@ class HopKernel {
     const Transmitter* const queues = batch.queues;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
-      const auto [max_queue_ns, link] = load_columns(transmitters + first, 3);
+      const auto [queue_word, link] = load_columns(transmitters + first, 3);
+      const Words max_queue_ns = queue_word >> kMaxQueueShift;
       const Words link_class = link >> 24 & 255;
       store_words(&batch.enqueue_ns[first], enqueue_ns);
       store_words(&batch.positions[first], position);

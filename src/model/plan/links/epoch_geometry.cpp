@@ -65,7 +65,7 @@ void EpochGeometry::update_availability() {
   }
   sites_with_failed_links_.clear();
   for (const Downtime& failure : scenario_.failures) {
-    if (!failure.is_detected(get_start_ns())) continue;
+    if (!scenario_.is_failure_planned(failure, get_start_ns())) continue;
     remove_nodes(failure);
     for (const auto& [node_a, node_b] : failure.links) sites_with_failed_links_.insert(node_b);
   }

@@ -56,7 +56,7 @@ class EpochGeometry {
   bool is_available(NodeId node) const { return is_available_[node] != 0; }
   /// False during a detected failure of the link itself.
   bool is_link_available(NodeId node, NodeId other_node) const {
-    return !link_failures_.is_detected(node, other_node, epoch_ * scenario_.epoch_ns);
+    return !link_failures_.is_planned(node, other_node, epoch_ * scenario_.epoch_ns);
   }
   /// True if a detected failure lists a link of `site`.
   bool has_failed_link(NodeId site) const { return sites_with_failed_links_.contains(site); }

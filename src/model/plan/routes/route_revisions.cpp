@@ -65,10 +65,13 @@ struct PortChange {
 std::vector<PortChange> list_port_changes(const Scenario& scenario, const LinkPlan& links) {
   std::map<TimeNs, std::vector<const Downtime*>> failures_by_time;
   for (const Downtime& failure : scenario.failures) {
-    // The epoch has no link of a failure that was detected by its start.
+    // The epoch has no link of a planned failure. One that was detected too late for that gives a
+    // revision at or before the epoch's start.
     const TimeNs detected_ns = failure.get_detected_ns();
-    if (detected_ns <= links.start_ns || detected_ns >= std::min(links.end_ns, failure.stop_ns))
+    if (scenario.is_failure_planned(failure, links.start_ns) || failure.stop_ns <= links.start_ns ||
+        detected_ns >= std::min(links.end_ns, failure.stop_ns)) {
       continue;
+    }
     failures_by_time[detected_ns].push_back(&failure);
     if (failure.stop_ns < links.end_ns) failures_by_time[failure.stop_ns].push_back(&failure);
   }

@@ -47,7 +47,8 @@ Transmitter draw_transmitter(std::mt19937_64& random) {
   Transmitter transmitter{
       .curve = {delay_ns * delay_ns, draw_term(1e3), draw_term(1e2),
                 static_cast<float>(draw_term(1e-3)), static_cast<float>(draw_term(1e-7))},
-      .max_queue_ns = static_cast<TimeNs>(draw_value(random, kMaxTimeNs))};
+      .bypass_kind = static_cast<BypassKind>(random() % 4),
+      .max_queue_ns = draw_value(random, kMaxTimeNs)};
   transmitter.link.receiver = draw_value(random, kMaxNode);
   transmitter.link.link_class = draw_value(random, 255);
   transmitter.link.flags = random() % 8;
@@ -148,7 +149,7 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
       RC_ASSERT(hops.batch.latest_start_ns[hop] ==
                 (transmitter.has_flag(LinkEnd::kHasSetup)
                      ? -1
-                     : packet.time_ns + transmitter.max_queue_ns));
+                     : packet.time_ns + static_cast<TimeNs>(transmitter.max_queue_ns)));
     }
   }
 }

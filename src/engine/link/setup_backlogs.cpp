@@ -1,0 +1,76 @@
+#include "engine/link/setup_backlogs.h"
+
+namespace orbitwarp {
+
+void SetupBacklogs::begin_epoch() {
+  backlogs_.clear();
+  latest_end_ns_ = 0;
+}
+
+SetupBacklogs::Backlog& SetupBacklogs::open_backlog(const Transmitter& transmitter, TimeNs start_ns,
+                                                    TimeNs setup_ns) {
+  Backlog& backlog = backlogs_[transmitter.link.queue_index];
+  backlog.start_ns = start_ns;
+  backlog.end_ns = start_ns + setup_ns + transmitters_.get_max_wait_ns(transmitter);
+  latest_end_ns_ = std::max(latest_end_ns_, backlog.end_ns);
+  return backlog;
+}
+
+void SetupBacklogs::add_held_packet(const Event& packet, const Transmitter& transmitter,
+                                    TimeNs setup_ns) {
+  const TimeNs setup_end_ns = transmitters_.get_plan().start_ns + setup_ns;
+  open_backlog(transmitter, setup_end_ns, setup_ns).size_bytes += packet.size_bytes;
+}
+
+bool SetupBacklogs::has_link_setup(NodeId site) const {
+  const EpochPlan& plan = transmitters_.get_plan();
+  const auto is_new = [&](LinkIndex link) { return plan.links[link].previous_index == kNoLink; };
+  if (site >= scenario_.get_router_count()) {
+    const NodeId index = site - scenario_.get_router_count();
+    return plan.terminal_links[index] != kNoLink && is_new(plan.terminal_links[index]) &&
+           plan.get_standby_satellite(index) == kNoNode;
+  }
+  const auto has_new_ground_link = [&](NodeId router) {
+    return std::ranges::any_of(plan.get_ports(router), [&](const Port& port) {
+      return port.neighbor < scenario_.get_satellite_count() && is_new(port.link);
+    });
+  };
+  if (site < scenario_.get_first_server()) return has_new_ground_link(site);
+  return std::ranges::any_of(plan.get_ports(site), has_new_ground_link, &Port::neighbor);
+}
+
+TimeNs SetupBacklogs::find_source_setup_ns(const Event& packet) const {
+  const EpochPlan& plan = transmitters_.get_plan();
+  const TimeNs created_offset_ns = static_cast<TimeNs>(packet.created_ns) - plan.start_ns;
+  // This test spares most drops the cache miss at their flow.
+  if (plan.epoch == 0 || created_offset_ns < 0 ||
+      created_offset_ns >= std::max(scenario_.gateways.setup_ns, scenario_.terminals.setup_ns)) {
+    return 0;
+  }
+  const NodeId source = get_packet_source(scenario_.flows[packet.get_flow()], packet.get_packet());
+  const SiteTable& sites = scenario_.get_site_table(source);
+  const bool was_held = sites.hold_during_setup && created_offset_ns < sites.setup_ns &&
+                        packet.time_ns >= plan.start_ns + sites.setup_ns && has_link_setup(source);
+  return was_held ? sites.setup_ns : 0;
+}
+
+Outcome SetupBacklogs::attribute_drop(const Event& packet, const Transmitter& transmitter) {
+  if (const TimeNs setup_ns = find_source_setup_ns(packet); setup_ns > 0) {
+    Backlog& backlog = open_backlog(transmitter, packet.time_ns, setup_ns);
+    backlog.size_bytes = std::max<std::int64_t>(backlog.size_bytes - packet.size_bytes,
+                                                transmitters_.get_queue_bytes(transmitter));
+    return Outcome::kSetupOverflow;
+  }
+  if (packet.time_ns > latest_end_ns_) return Outcome::kQueueFull;
+  const auto entry = backlogs_.find(transmitter.link.queue_index);
+  if (entry == backlogs_.end()) return Outcome::kQueueFull;
+  Backlog& backlog = entry->second;
+  if (packet.time_ns < backlog.start_ns || packet.time_ns > backlog.end_ns ||
+      backlog.size_bytes <= 0) {
+    return Outcome::kQueueFull;
+  }
+  backlog.size_bytes -= packet.size_bytes;
+  return Outcome::kSetupOverflow;
+}
+
+}  // namespace orbitwarp
