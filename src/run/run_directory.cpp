@@ -112,13 +112,17 @@ void RunDirectory::write_file(const std::string& name, ByteView content, mode_t 
 void RunDirectory::write_summary(const RunInfo& info) const {
   lock_.check_ownership();
   create_directories_durably(path_ / kStatisticsDirectoryName);
+  const RunSnapshot run(path_);
+  const bool keeps_statistics = has_earlier_statistics_files(
+      path_ / kStatisticsDirectoryName, run.reader.get_manifest().committed_ns);
   const auto replace_file = [&](const std::filesystem::path& path,
                                 const ContentWriter& write_content) {
+    if (keeps_statistics && path.parent_path() == kStatisticsDirectoryName) return;
     lock_.replace_file(path, [&](const std::filesystem::path& directory) {
       stream_file_durably(directory / path.filename(), write_content);
     });
   };
-  visit_derived_files(RunSnapshot(path_), info, replace_file);
+  visit_derived_files(run, info, replace_file);
 }
 
 void RunDirectory::write_inputs(const InputBundle& bundle) const {

@@ -64,9 +64,9 @@ function createIntervalDataset(variant, results, trafficNames, rowOffset) {
 
 function createScales(metric, baseline, trafficNames) {
   const unit = getDifferenceUnit(metric) || "count";
-  const direction = metric.is_higher_better ? "higher" : "lower";
+  const direction = metric.goal === "none" ? "" : `, ${metric.goal} is better`;
   return {
-    x: createAxis(`Difference from ${baseline.id} (${unit}), ${direction} is better`, {
+    x: createAxis(`Difference from ${baseline.id} (${unit})${direction}`, {
       beginAtZero: true,
       grace: "5%",
       grid: { color: ({ tick }) => (tick?.value === 0 ? "#5d6978" : Chart.defaults.borderColor) },

@@ -5,7 +5,7 @@ import { createBadge, createElement, createNote, createTable, setContent } from 
 import { formatChange, formatCount, formatQuantity, formatVerdict } from "format";
 import { baselineChoice, trafficChoice } from "selection";
 
-const HEADINGS = ["Variant", "Better", "Worse", "Not significant"];
+const HEADINGS = ["Variant", "Better", "Worse", "No verdict"];
 
 function createVariantCell(variant, bestMetrics) {
   const settings = Object.entries(variant.settings).map(([key, value]) => `${key} = ${value}`);
@@ -55,7 +55,10 @@ function createFindingCells(findings) {
   return [
     filterFindings("better").map(createChange),
     filterFindings("worse").map(createChange),
-    undecided.length > 0 ? [createNote(undecided.join(", "))] : [],
+    [
+      ...filterFindings("higher", "lower").map(createChange),
+      ...(undecided.length > 0 ? [createNote(`Not significant: ${undecided.join(", ")}`)] : []),
+    ],
   ].map((children, index) => createElement("td", { title: HEADINGS[index + 1] }, ...children));
 }
 

@@ -156,9 +156,11 @@ std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
     const std::uint64_t* const jitter_bits = take_tcp_call(packet.time_ns, endpoint_id);
     Responder& responder = responders_[tcp_indices_[endpoint_id]];
     responder.endpoint->receive_packet(packet.time_ns, segment, tcp_output_, jitter_bits);
-    if (records_output_)
-      recorder_.record_tcp_goodput(responder.traffic_table, packet.time_ns,
-                                   tcp_output_.goodput_bytes);
+    if (records_output_) {
+      recorder_.record_tcp_arrival(
+          responder.traffic_table, packet.time_ns,
+          tcp_output_.goodput_bytes + tcp_output_.buffered_bytes - tcp_output_.released_bytes);
+    }
     consume_tcp_output(responder);
   } else if (id % 2 == 0) {
     Responder& responder =

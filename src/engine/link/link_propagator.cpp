@@ -129,20 +129,6 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
   });
 }
 
-void LinkPropagator::count_table_bytes(const HopBatch& batch) {
-  const CountedTables& tables = state_.model.counted_tables;
-  if (!tables.has_start_before(state_.end_ns)) return;
-  std::size_t addend_count = 0;
-  for_each_hop(batch.accepted, [&](std::size_t hop) {
-    const Event& packet = *batch.packets[hop];
-    const std::uint16_t table = tables.find_table(packet.get_flow());
-    if (table == CountedTables::kNoTable || batch.send_ns[hop] >= state_.end_ns) return;
-    table_addends_[addend_count++] = {table, packet.node, batch.links[hop].receiver,
-                                      packet.size_bytes};
-  });
-  state_.recorder.count_link_bytes(std::span(table_addends_).first(addend_count));
-}
-
 inline void LinkPropagator::copy_to_outbox(const HopBatch& batch, std::size_t hop,
                                            ReceiverIndex receiver) {
   auto* const arrival = reinterpret_cast<Event*>(outbox_.allocate(receiver, sizeof(Event)));
@@ -207,10 +193,7 @@ void LinkPropagator::propagate_batch(HopBatch& batch) {
     for (; ordinal > 0; --ordinal) hops &= hops - 1;
     return batch.packets[std::countr_zero(hops)]->node;
   });
-  if (state_.options.records_output) {
-    count_table_bytes(batch);
-    record_hops(batch, results);
-  }
+  if (state_.options.records_output) record_hops(batch, results);
   if (results.exported != 0) export_packets(batch, results.exported);
   batch.accepted = batch.known_arrivals = 0;
 }

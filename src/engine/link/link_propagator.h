@@ -67,7 +67,6 @@ class LinkPropagator {
   /// Takes a hop that does not end within the epoch.
   void defer_hop(const HopBatch& batch, std::size_t hop);
   void record_hops(const HopBatch& batch, const HopResults& results);
-  void count_table_bytes(const HopBatch& batch);
   /// Passes arrivals to all partitions that need the packets of their transmitters.
   void export_packets(const HopBatch& batch, HopMask hops);
   void export_with_attachment(const HopBatch& batch, std::size_t hop);
@@ -81,7 +80,6 @@ class LinkPropagator {
   std::array<const Event*, HopBatch::kCapacity> copy_addresses_{};
   std::array<Transmitter*, 2 * HopBatch::kCapacity> copy_transmitters_{};
   std::size_t copy_count_ = 0;
-  std::array<TableLinkBytes, HopBatch::kCapacity> table_addends_;
   TimeNs earliest_arrival_ns_ = kInfiniteTime;
 
   const VectorKernel& kernel_ = get_vector_kernel();

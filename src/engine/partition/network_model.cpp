@@ -43,7 +43,6 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
       link_classes(make_link_classes(scenario)),
       serialization_ns(make_serialization_table(scenario)),
       failures(scenario),
-      counted_tables(scenario),
       sources(group_endpoints(scenario, is_source)),
       receivers(group_endpoints(scenario, is_receiver)),
       receiver_ordinals(2 * scenario.flows.size()) {

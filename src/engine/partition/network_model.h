@@ -7,7 +7,6 @@
 #include "engine/link/failure_schedule.h"
 #include "engine/link/link_class.h"
 #include "model/plan/planner.h"
-#include "model/scenario/counted_tables.h"
 
 namespace orbitwarp {
 
@@ -48,7 +47,6 @@ struct NetworkModel {
   /// See make_serialization_table.
   std::vector<TimeNs> serialization_ns;
   FailureSchedule failures;
-  CountedTables counted_tables;
   /// By node: the sources of UDP and ping flows.
   GroupedValues<EndpointInfo> sources;
   double total_source_rate_pps = 0;

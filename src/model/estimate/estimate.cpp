@@ -4,7 +4,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "model/scenario/counted_tables.h"
 #include "model/scenario/end_buffer_limit.h"
 #include "model/scenario/limits.h"
 #include "model/scenario/revision_limits.h"
@@ -59,34 +58,6 @@ double estimate_histogram_bytes(const TrafficTable& table) {
   return 50e3 * (count_directions(table.protocol) + (has_transfer_times ? 1 : 0));
 }
 
-/// The links that each counted table uses, summed over at most `max_epoch_count` of its epochs.
-double count_table_link_rows(const Scenario& scenario, const RouteProfile& routes,
-                             double max_epoch_count) {
-  const double hop_count = routes.packet_events / std::accumulate(routes.packet_counts.begin(),
-                                                                  routes.packet_counts.end(), 1.0);
-  const double port_count = 4.0 * scenario.get_satellite_count() +
-                            2.0 * scenario.gateways.sites.size() * scenario.gateways.antennas +
-                            2.0 * scenario.terrestrial_links.size();
-  double row_count = 0;
-  for (const TrafficTable& table : scenario.traffic) {
-    if (!is_counted_table(scenario, table)) continue;
-    double path_count = 0;
-    double epoch_count = 0;
-    for (FlowId id = table.first_flow; id < table.first_flow + table.flow_count; ++id) {
-      const Flow& flow = scenario.flows[id];
-      const double active_ns = std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns;
-      const double flow_epoch_count = std::max(1.0, active_ns / scenario.epoch_ns);
-      epoch_count = std::max(epoch_count, flow_epoch_count);
-      path_count += std::min<double>(routes.packet_counts[id] / flow_epoch_count,
-                                     count_directions(table.protocol));
-    }
-    const double terminal_count = std::min<double>(path_count, scenario.terminals.sites.size());
-    row_count += std::min(epoch_count, max_epoch_count) *
-                 std::min(hop_count * path_count, port_count + 2 * terminal_count);
-  }
-  return row_count;
-}
-
 /// The rows of a TCP flow compress well until congestion disturbs its bursts.
 double estimate_row_bytes(const Scenario& scenario, const Flow& flow, double packet_count) {
   if (scenario.traffic[flow.table].protocol != Protocol::kTcp) return 6.3;
@@ -107,7 +78,6 @@ double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
     bytes += 115 + estimate_row_bytes(scenario, scenario.flows[flow], count) *
                        count_sampled(ended_share * count, scenario.output.packet_sample);
   }
-  bytes += 3 * count_table_link_rows(scenario, routes, scenario.get_epoch_count());
   const double stable_link_count =
       2.0 * scenario.get_satellite_count() + scenario.terrestrial_links.size();
   const double ground_link_count = scenario.terminals.sites.size() * scenario.terminals.antennas +
@@ -173,7 +143,6 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
       run.packets - count_sampled(run.packets, scenario.output.packet_sample);
   const double end_bytes = 48 * std::min<double>(unsampled_count / scenario.get_epoch_count(),
                                                  get_max_buffered_end_count(scenario));
-  statistics_bytes += 64 * count_table_link_rows(scenario, routes, 1);
   const double agent_bytes = estimate_agent_bytes(scenario, routes);
   const double terrestrial_bytes =
       (scenario.get_epoch_count() > 1 ? 1150.0 : 600.0) * scenario.terrestrial_links.size();

@@ -3,7 +3,6 @@
 #include "base/byte_stream.h"
 #include "base/instruction_set.h"
 #include "results/statistics/run_statistics.h"
-#include "results/summary/goodput.h"
 
 namespace orbitwarp {
 namespace {
@@ -47,7 +46,9 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
         {.protocol = table.protocol,
          .has_sized_transfers = table.tcp.transfer_bytes.has_value(),
          .end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows,
-         .stop_ns = find_table_stop_ns(scenario, table)});
+         .stop_ns =
+             find_last_stop_ns(scenario, table.first_flow, table.first_flow + table.flow_count)});
+    last_stop_ns_ = std::max(last_stop_ns_, tables_.back().stop_ns);
   }
   for (const FlowId flow : scenario.output.trace_flows) {
     std::uint64_t& end_flow = tables_[scenario.flows[flow].table].end_series_flow;
@@ -148,7 +149,7 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
       summary.merge({delay_ns, delay_ns, delay_ns});
       delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
       if (packet.ended_ns >= table.stop_ns && table.protocol != Protocol::kTcp) [[unlikely]] {
-        table.statistics.add_late_goodput(table.stop_ns, packet.ended_ns, packet.size_bytes);
+        count_late_bytes(table, packet.ended_ns, packet.size_bytes);
       }
     }
   }
@@ -211,7 +212,7 @@ void EpochRecorder::record_tcp_sample(const TcpSampleRecord& sample) {
 void EpochRecorder::record_transfer(const TransferRecord& transfer) {
   Table& table = tables_[scenario_.flows[transfer.flow].table];
   if (table.has_sized_transfers) ++table.statistics.counts.sized_transfers_finished;
-  if (table.has_sized_transfers && !is_warmup_) {
+  if (table.has_sized_transfers && transfer.started_ns >= scenario_.output.warmup_ns) {
     table.statistics.histograms[TableStatistics::kTransferTime].add_duration(transfer.finished_ns -
                                                                              transfer.started_ns);
   } else {
@@ -298,7 +299,6 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   flush_rows(round_trips_);
   flush_rows(tcp_samples_);
   flush_rows(transfers_);
-  table_link_counters_.flush_blocks(epoch_, sink_);
 
   totals_.packets_in_flight = packets_in_flight;
   statistics_.add_epoch(epoch_, totals_);

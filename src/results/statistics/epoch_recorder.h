@@ -14,7 +14,6 @@
 #include "results/trace/row_buffer.h"
 #include "results/trace/row_sort.h"
 #include "results/trace/row_writer.h"
-#include "results/trace/table_link_bytes.h"
 
 namespace orbitwarp {
 
@@ -60,10 +59,6 @@ class EpochRecorder {
     count_hops(1, hash_record(hop));
     if (is_sampled) append_hop(hop.flow) = hop;
   }
-  /// Takes every packet of a counted table that a link's byte counter includes.
-  void count_link_bytes(std::span<const TableLinkBytes> addends) {
-    table_link_counters_.add_bytes(addends);
-  }
   /// Takes every packet that ends. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
   /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
@@ -78,11 +73,12 @@ class EpochRecorder {
   void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
   void record_transfer_start(std::uint16_t table);
   void record_retransmissions(FlowId flow, std::uint32_t count);
-  /// Takes the payload that a TCP receiver passes to its application at `time_ns`.
-  void record_tcp_goodput(std::uint16_t table_index, TimeNs time_ns, std::uint64_t bytes) {
+  /// Takes the payload that reaches a TCP receiver for the first time at `time_ns`. The call may be
+  /// omitted before the table's last `stop_ns`.
+  void record_tcp_arrival(std::uint16_t table_index, TimeNs time_ns, std::uint64_t bytes) {
     Table& table = tables_[table_index];
-    if (time_ns >= table.stop_ns && bytes > 0 && !is_warmup_) [[unlikely]] {
-      table.statistics.add_late_goodput(table.stop_ns, time_ns, bytes);
+    if (time_ns >= table.stop_ns && !is_warmup_) [[unlikely]] {
+      count_late_bytes(table, time_ns, bytes);
     }
   }
   /// Takes the payload that enters and leaves a TCP receiver's reassembly buffer.
@@ -136,6 +132,7 @@ class EpochRecorder {
     bool has_sized_transfers = false;
     /// No flow of the table from this one on has a time series.
     std::uint64_t end_series_flow = 0;
+    /// The latest of its flows.
     TimeNs stop_ns = kInfiniteTime;
   };
 
@@ -160,6 +157,11 @@ class EpochRecorder {
   };
 
   void count_drop(Table& table, const PacketEnd& packet);
+  /// Takes measured payload that first arrives at or after `table.stop_ns`.
+  void count_late_bytes(Table& table, TimeNs time_ns, std::uint64_t bytes) const {
+    table.statistics.counts.bytes_after_table_stop += bytes;
+    if (time_ns >= last_stop_ns_) table.statistics.counts.bytes_after_last_stop += bytes;
+  }
   void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
   void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>
@@ -176,6 +178,8 @@ class EpochRecorder {
   PacketSampler packet_sampler_;
   PacketSampler hop_sampler_;
   TimeNs series_interval_ns_;
+  /// The latest `stop_ns` of all tables.
+  TimeNs last_stop_ns_ = 0;
   BlockSink sink_;
   const Scenario& scenario_;
   std::vector<Table> tables_;
@@ -183,7 +187,6 @@ class EpochRecorder {
   std::span<std::uint32_t> tcp_packet_counts_;
   std::vector<std::unique_ptr<EpochRecorder>> shards_;
   StatisticsEncoder statistics_;
-  TableLinkCounters table_link_counters_;
   RowSorter<PacketEnd> packet_sorter_;
   RowWriter<PacketRecord> packet_writer_{0, std::ref(sink_)};
   RowBuffer<HopRecord> hops_;

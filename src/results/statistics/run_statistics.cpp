@@ -68,10 +68,6 @@ static Bytes encode_other_sections(const Statistics& statistics) {
   for (std::size_t index = 0; index < statistics.delay_ends.size(); ++index) {
     encoder.add_delay_ends(index, statistics.delay_ends[index]);
   }
-  for (FlowId flow = 0; flow < statistics.late_deliveries_ns.size(); ++flow) {
-    if (const TimeNs time_ns = statistics.late_deliveries_ns[flow])
-      encoder.add_late_delivery(flow, time_ns);
-  }
   return encoder.finish_object();
 }
 

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "model/scenario/scenario.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -10,6 +12,13 @@ void add_elements(auto& sums, const auto& terms) {
 }
 
 }  // namespace
+
+TimeNs find_last_stop_ns(const Scenario& scenario, FlowId first_flow, FlowId end_flow) {
+  TimeNs stop_ns = 0;
+  for (FlowId flow = first_flow; flow < end_flow && stop_ns < kInfiniteTime; ++flow)
+    stop_ns = std::max(stop_ns, scenario.flows[flow].stop_ns);
+  return stop_ns;
+}
 
 std::uint64_t FlowStatistics::count_delay_variations() const {
   std::uint64_t count = count_measured_deliveries();
@@ -46,10 +55,8 @@ void TableCounts::merge(const TableCounts& other) {
   unmeasured_transfers += other.unmeasured_transfers;
   sized_transfers_started += other.sized_transfers_started;
   sized_transfers_finished += other.sized_transfers_finished;
-}
-
-void TableStatistics::add_late_goodput(TimeNs stop_ns, TimeNs time_ns, std::uint64_t bytes) {
-  late_goodput[Histogram::get_bucket(time_ns - stop_ns)].merge({bytes, time_ns});
+  bytes_after_table_stop += other.bytes_after_table_stop;
+  bytes_after_last_stop += other.bytes_after_last_stop;
 }
 
 void TableStatistics::merge(const TableStatistics& other) {
@@ -57,7 +64,6 @@ void TableStatistics::merge(const TableStatistics& other) {
   for (std::size_t index = 0; index < histograms.size(); ++index) {
     histograms[index].merge(other.histograms[index]);
   }
-  for (const auto& [index, bucket] : other.late_goodput) late_goodput[index].merge(bucket);
 }
 
 void EpochStatistics::merge(const EpochStatistics& other) {
@@ -116,11 +122,6 @@ void Statistics::append_delay_ends(std::size_t index, const DelayEnds& later) {
     ends.first_ns = later.first_ns;
   }
   if (later.last_ns >= 0) ends.last_ns = later.last_ns;
-}
-
-void Statistics::add_late_delivery(FlowId flow, TimeNs time_ns) {
-  late_deliveries_ns.resize(flows.size());
-  late_deliveries_ns[flow] = std::max(late_deliveries_ns[flow], time_ns);
 }
 
 EpochStatistics Statistics::sum_epochs(Epoch first_epoch, Epoch end_epoch) const {

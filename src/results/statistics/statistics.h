@@ -9,7 +9,6 @@
 
 #include <array>
 #include <cstdint>
-#include <map>
 #include <vector>
 
 #include "base/large_vector.h"
@@ -18,6 +17,13 @@
 #include "results/trace/records.h"
 
 namespace orbitwarp {
+
+/// The runs of earlier model versions lack the bytes after `stop_s`, and their statistics objects
+/// select the measured transfers by their end.
+inline constexpr int kFirstIntervalModelVersion = 5;
+
+/// The latest `stop_ns` of the flows in [first_flow, end_flow), or 0 if there are none.
+TimeNs find_last_stop_ns(const Scenario& scenario, FlowId first_flow, FlowId end_flow);
 
 struct FlowStatistics {
   DurationSummary delay;
@@ -47,10 +53,6 @@ struct FlowStatistics {
   std::uint64_t get_goodput_bytes(Protocol protocol) const {
     return protocol == Protocol::kTcp ? tcp_goodput_bytes : bytes_delivered;
   }
-  std::uint64_t count_measured_goodput_bytes(Protocol protocol) const {
-    const std::uint64_t bytes = get_goodput_bytes(protocol);
-    return bytes - std::min(bytes, unmeasured_goodput_bytes);
-  }
   /// The goodput by the time of its arrival, even if TCP had to buffer it.
   std::uint64_t count_arrived_goodput_bytes(Protocol protocol) const {
     return get_goodput_bytes(protocol) + tcp_buffered_bytes - tcp_released_bytes;
@@ -77,24 +79,16 @@ struct TableCounts {
   std::uint64_t unmeasured_reordered = 0;
   std::uint64_t acks_created = 0;
   std::uint64_t acks_ended = 0;
-  /// Finished in the warm-up, or without a size: `stop_s` sets the duration of such a transfer.
+  /// Started in the warm-up, or without a size: `stop_s` sets the duration of such a transfer.
   std::uint64_t unmeasured_transfers = 0;
   std::uint64_t sized_transfers_started = 0;
   std::uint64_t sized_transfers_finished = 0;
+  /// The payload that first arrived after the warm-up and not before the latest `stop_ns`: of the
+  /// table's flows, and of all flows.
+  std::uint64_t bytes_after_table_stop = 0;
+  std::uint64_t bytes_after_last_stop = 0;
 
   void merge(const TableCounts& other);
-};
-
-/// The goodput of a short interval.
-struct GoodputBucket {
-  std::uint64_t bytes = 0;
-  /// The time of the last delivery.
-  TimeNs last_ns = 0;
-
-  void merge(const GoodputBucket& other) {
-    bytes += other.bytes;
-    last_ns = std::max(last_ns, other.last_ns);
-  }
 };
 
 struct TableStatistics {
@@ -102,10 +96,7 @@ struct TableStatistics {
 
   TableCounts counts;
   std::array<Histogram, kHistogramCount> histograms;
-  /// The measured goodput from the table's stop on, by the Histogram bucket of the time since then.
-  std::map<std::size_t, GoodputBucket> late_goodput;
 
-  void add_late_goodput(TimeNs stop_ns, TimeNs time_ns, std::uint64_t bytes);
   void merge(const TableStatistics& other);
 };
 
@@ -172,7 +163,6 @@ struct Statistics {
 
   /// `index` is that of `delay_ends`.
   void append_delay_ends(std::size_t index, const DelayEnds& later);
-  void add_late_delivery(FlowId flow, TimeNs time_ns);
 
   EpochStatistics sum_epochs(Epoch first_epoch, Epoch end_epoch) const;
 
@@ -182,12 +172,6 @@ struct Statistics {
   std::vector<TableStatistics> tables;
   /// By `2 * flow + direction`. Empty until the first is appended.
   LargeVector<DelayEnds> delay_ends;
-  /// What model version 3 stored instead of `late_goodput`. By flow: the time of its last measured
-  /// delivery if its traffic table had stopped by then, and otherwise 0. Empty until one is added.
-  std::vector<TimeNs> late_deliveries_ns;
-  /// By flow: what the reassembly buffer held at the end of the warm-up, which model versions 1 to
-  /// 3 omitted from `unmeasured_goodput_bytes`. Derived from the trace, and empty if all are 0.
-  std::vector<std::uint64_t> warmup_buffer_bytes;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.
   bool has_tcp_counts = true;

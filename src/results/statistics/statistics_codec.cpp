@@ -14,7 +14,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x5453574f;  // "OWST"
-constexpr std::uint32_t kFormatVersion = 4;
+constexpr std::uint32_t kFormatVersion = 5;
 
 enum {
   kEpochs,
@@ -23,9 +23,7 @@ enum {
   kTableCounts,
   kHistogramSummaries,
   kHistogramBuckets,
-  kDelayEnds,
-  kLateDeliveries,
-  kLateGoodput
+  kDelayEnds
 };
 enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
 
@@ -38,10 +36,10 @@ using Words = std::array<std::uint64_t, sizeof(Row) / 8>;
 template <typename Row>
 constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
 
-constexpr std::array kWordCounts = {
-    kWordCount<EpochStatistics>, kWordCount<EpochProfile>,    kWordCount<FlowStatistics>,
-    kWordCount<TableCounts>,     kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
-    kWordCount<DelayEnds>,       kWordCount<TimeNs>,          kWordCount<GoodputBucket>};
+constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<EpochProfile>,
+                                    kWordCount<FlowStatistics>,  kWordCount<TableCounts>,
+                                    kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
+                                    kWordCount<DelayEnds>};
 
 /// Decodes the sections of an object in their stored order.
 class SectionReader {
@@ -64,8 +62,9 @@ class SectionReader {
   }
 
   bool has_section() const {
-    constexpr std::array<std::size_t, kFormatVersion> kSectionCounts = {
-        kDelayEnds, kLateDeliveries, kLateGoodput, kWordCounts.size()};
+    // The last sections of versions 3 and 4 served their goodput, and are skipped.
+    constexpr std::array<std::size_t, kFormatVersion> kSectionCounts = {6, 7, 8, 9,
+                                                                        kWordCounts.size()};
     return section_ < kSectionCounts[version_ - 1];
   }
 
@@ -77,7 +76,7 @@ class SectionReader {
   std::pair<ByteView, std::size_t> read_encoded_page() {
     const std::size_t word_count =
         version_ == 1 ? kVersion1WordCounts[section_] : reader_.read_value<std::uint8_t>();
-    if (word_count > kWordCounts[section_]) {
+    if (section_ < kWordCounts.size() && word_count > kWordCounts[section_]) {
       throw Error("section {} of the statistics has rows of {} words, expected at most {}",
                   section_, word_count, kWordCounts[section_]);
     }
@@ -219,16 +218,10 @@ void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& stat
     }
     ++index;
   }
-  for (const auto& [bucket, goodput] : statistics.late_goodput)
-    append_row(sections_[kLateGoodput], table * Histogram::kMaxBucketCount + bucket, goodput);
 }
 
 void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends) {
   append_row(sections_[kDelayEnds], index, ends);
-}
-
-void StatisticsEncoder::add_late_delivery(FlowId flow, TimeNs time_ns) {
-  append_row(sections_[kLateDeliveries], flow, time_ns);
 }
 
 Bytes StatisticsEncoder::finish_object() {
@@ -267,17 +260,6 @@ static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, std::
   read_section<DelayEnds>(
       reader, 2 * statistics.flows.size(),
       [&](std::size_t index, const DelayEnds& ends) { rows.emplace_back(index, ends); });
-  if (!reader.has_section()) return rows;
-  lock.lock();
-  read_section<TimeNs>(reader, statistics.flows.size(), [&](std::size_t flow, TimeNs time_ns) {
-    statistics.add_late_delivery(flow, time_ns);
-  });
-  if (!reader.has_section()) return rows;
-  constexpr std::size_t kPerTable = Histogram::kMaxBucketCount;
-  read_section<GoodputBucket>(
-      reader, statistics.tables.size() * kPerTable, [&](std::size_t index, const auto& goodput) {
-        statistics.tables[index / kPerTable].late_goodput[index % kPerTable].merge(goodput);
-      });
   return rows;
 }
 

@@ -20,7 +20,6 @@ class StatisticsEncoder {
   void add_table(std::size_t table, const TableStatistics& statistics);
 
   void add_delay_ends(std::size_t index, const DelayEnds& ends);
-  void add_late_delivery(FlowId flow, TimeNs time_ns);
 
   /// The encoder is empty afterwards.
   Bytes finish_object();

@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "model/scenario/scenario.h"
 #include "results/statistics/statistics.h"
 
 namespace orbitwarp {
@@ -11,23 +10,22 @@ namespace orbitwarp {
 class RunReader;
 
 struct Goodput {
-  /// Unlike the other two, this includes Statistics::warmup_buffer_bytes.
-  std::uint64_t measured_bytes = 0;
-  TimeNs active_ns = 0;
-  /// Empty unless `active_ns` is positive.
-  std::optional<double> rate_bps;
+  /// The interval is [start_ns, end_ns).
+  TimeNs start_ns = 0;
+  TimeNs end_ns = 0;
+  /// The payload that first arrived in the interval, and in the warm-up.
+  std::uint64_t bytes = 0;
+  std::uint64_t warmup_bytes = 0;
+
+  /// Empty if the interval is.
+  std::optional<double> compute_rate_bps() const {
+    if (end_ns == start_ns) return std::nullopt;
+    return 8 * static_cast<double>(bytes) / (static_cast<double>(end_ns - start_ns) / kSecond);
+  }
 };
 
-/// The latest `stop_ns` of the flows of `table`. A delivery from then on is *late*.
-TimeNs find_table_stop_ns(const Scenario& scenario, const TrafficTable& table);
-
-/// Of the traffic tables in [first_table, end_table) together.
-Goodput compute_goodput(const RunReader& reader, const Statistics& statistics,
-                        std::size_t first_table, std::size_t end_table);
-
-/// Model versions 1 to 3 did not count the late goodput, so this takes it from the trace. If that
-/// omits packets, all bytes of a table count as arriving with its last known late delivery.
-/// Otherwise this also sets `warmup_buffer_bytes`.
-void derive_late_goodput_from_trace(const RunReader& reader, Statistics& statistics);
+Goodput compute_table_goodput(const RunReader& reader, const Statistics& statistics,
+                              std::size_t table_index);
+Goodput compute_total_goodput(const RunReader& reader, const Statistics& statistics);
 
 }  // namespace orbitwarp

@@ -17,7 +17,7 @@ inline constexpr const char* kStatisticsDirectoryName = "stats";
 inline constexpr std::array kStatisticsFileNames = {"delay_histogram.csv", "epochs.csv",
                                                     "flows.csv", "summary.json"};
 /// The version of all files of stats/.
-inline constexpr int kSummaryFormatVersion = 4;
+inline constexpr int kSummaryFormatVersion = 5;
 inline constexpr int kRunJsonFormatVersion = 1;
 
 /// What the link blocks of one epoch add to its statistics.
@@ -34,6 +34,10 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
 /// The version of `directory`, the stats/ of a run: kSummaryFormatVersion, unless it has a valid
 /// summary of an earlier one.
 int read_statistics_format_version(const std::filesystem::path& directory);
+
+/// True if an earlier release wrote `directory`, the stats/ of a run, at the committed time
+/// `simulated_ns`. Its goodput cannot be derived again, so it must not be replaced.
+bool has_earlier_statistics_files(const std::filesystem::path& directory, TimeNs simulated_ns);
 
 /// stats/summary.json. `links` has an element per committed epoch.
 Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,

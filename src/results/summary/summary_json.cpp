@@ -79,13 +79,13 @@ Json describe_packet_counts(const TrafficTotals& totals) {
 Json describe_measured_counts(const TrafficTotals& totals) {
   const FlowStatistics& flows = totals.flows;
   const TableCounts& counts = totals.table.counts;
-  return {{"active_ns", totals.goodput.active_ns},
+  return {{"active_ns", totals.goodput.end_ns - totals.goodput.start_ns},
           {"packets_delivered", flows.count_measured_deliveries()},
           {"packets_dropped", describe_drops(counts.packets_dropped, counts.unmeasured_drops)},
           {"packets_in_flight",
            count_packets_in_flight(flows) - (counts.acks_created - counts.acks_ended)},
           {"packets_reordered", flows.packets_reordered - counts.unmeasured_reordered},
-          {"goodput_bytes", totals.goodput.measured_bytes},
+          {"goodput_bytes", totals.goodput.bytes},
           {"transfers", totals.table.histograms[TableStatistics::kTransferTime].count_durations()}};
 }
 
@@ -96,6 +96,7 @@ Json describe_traffic(const TrafficTotals& totals) {
   const Json measured = describe_measured_counts(totals);
   const double ended_count = flows.count_measured_deliveries() + flows.count_measured_drops();
   const double in_flight_count = measured["packets_in_flight"];
+  const std::optional goodput_bps = totals.goodput.compute_rate_bps();
   Json json = {{"flows", totals.flow_count}};
   json.update(describe_packet_counts(totals));
   json.update(Json{
@@ -104,7 +105,10 @@ Json describe_traffic(const TrafficTotals& totals) {
       {"packets_reordered", flows.packets_reordered},
       {"bytes_delivered", flows.bytes_delivered},
       {"goodput_bytes", totals.goodput_bytes},
-      {"goodput_bps", totals.goodput.rate_bps ? Json(*totals.goodput.rate_bps) : Json()},
+      {"goodput_bps", goodput_bps ? Json(*goodput_bps) : Json()},
+      {"goodput_start_ns", totals.goodput.start_ns},
+      {"goodput_end_ns", totals.goodput.end_ns},
+      {"warmup_goodput_bytes", totals.goodput.warmup_bytes},
       {"delay_ns", describe_histogram(histograms[TableStatistics::kDelay])},
       {"jitter_ns", describe_mean(flows.delay_variation_sum_ns, totals.delay_variation_count)},
       {"transfers", measured["transfers"].get<std::uint64_t>() + counts.unmeasured_transfers},
@@ -163,6 +167,14 @@ int read_statistics_format_version(const std::filesystem::path& directory) {
   return kSummaryFormatVersion;
 }
 
+bool has_earlier_statistics_files(const std::filesystem::path& directory, TimeNs simulated_ns) {
+  const auto is_stored = [&](const char* name) { return exists(directory / name); };
+  return std::ranges::all_of(kStatisticsFileNames, is_stored) &&
+         read_statistics_format_version(directory) < kSummaryFormatVersion &&
+         Json::parse(read_file(directory / "summary.json")).value("simulated_ns", Json()) ==
+             simulated_ns;
+}
+
 Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links) {
   const Scenario& catalog = reader.get_catalog();
@@ -175,13 +187,13 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
     const TrafficTable& table = catalog.traffic[index];
     TrafficTotals totals;
     totals.add_table(catalog, statistics, index);
-    totals.goodput = compute_goodput(reader, statistics, index, index + 1);
+    totals.goodput = compute_table_goodput(reader, statistics, index);
     all_traffic.add_table(catalog, statistics, index);
     tables.push_back({{"name", table.name},
                       {"protocol", kProtocolNames[static_cast<std::size_t>(table.protocol)]}});
     tables.back().update(describe_traffic(totals));
   }
-  all_traffic.goodput = compute_goodput(reader, statistics, 0, catalog.traffic.size());
+  all_traffic.goodput = compute_total_goodput(reader, statistics);
 
   Json json = {{"format_version", kSummaryFormatVersion},
                {"simulated_ns", simulated_ns},

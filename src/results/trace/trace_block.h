@@ -28,7 +28,7 @@ enum class BlockKind : std::uint16_t {
   kSeries,
   kTcpHeaders,
   kLinkAttributes,
-  kTableLinkBytes,
+  // Release 0.4.0 also wrote blocks of kind 11, which no reader needs.
 };
 
 /// The flows in [first, end).

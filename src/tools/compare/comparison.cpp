@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "tools/compare/comparison_warnings.h"
+#include "tools/compare/earlier_goodput.h"
 #include "tools/compare/variant_settings.h"
 
 namespace orbitwarp {
@@ -168,6 +169,7 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   std::erase_if(runs, [](const RunMetrics& run) { return run.simulated_ns == 0; });
   if (runs.empty()) throw InputError("no run has statistics yet");
   check_model_versions(runs, comparison.warnings);
+  std::ranges::move(unify_goodput_definitions(runs), std::back_inserter(comparison.warnings));
   add_plugin_defaults(runs);
   normalize_paths(runs);
   comparison.varied_keys = find_varied_keys(runs);

@@ -47,13 +47,23 @@ std::string format_interval(const MeanEstimate& estimate) {
   return mean + " +-" + half_width;
 }
 
+bool is_neutral(const MetricResult& result) {
+  return result.verdict == Verdict::kHigher || result.verdict == Verdict::kLower;
+}
+
+bool is_qualified(const MetricResult& result) {
+  return result.bias && result.difference && result.difference->is_significant() &&
+         !is_neutral(result);
+}
+
 std::string format_difference(const MetricResult& result) {
   if (!result.difference) return "unpaired";
   if (result.verdict == Verdict::kIdenticalRuns) return "identical runs";
   std::string text = (result.difference->mean > 0 ? "+" : "") + format_interval(*result.difference);
   if (result.verdict == Verdict::kNotSignificant) text += " ~";
   if (result.verdict == Verdict::kNoInterval) text += " ?";
-  if (result.bias) text += " !";
+  if (is_qualified(result)) text += " !";
+  if (is_neutral(result)) text += " *";
   return text;
 }
 
@@ -127,15 +137,21 @@ std::string format_legend(std::span<const MetricResult> results) {
   };
   explain_verdict(Verdict::kNotSignificant, "~: not significant, since the interval includes 0.\n");
   const auto explain_bias = [&](Bias bias, std::string_view cause) {
-    if (std::ranges::count(results, std::optional(bias), &MetricResult::bias) == 0) return;
-    text += fmt::format("!: the variant with the lower value {}.\n", cause);
+    const auto has_bias = [&](const MetricResult& result) {
+      return is_qualified(result) && result.bias == bias;
+    };
+    if (std::ranges::any_of(results, has_bias))
+      text += fmt::format("!: the variant with the lower value {}.\n", cause);
   };
   explain_bias(Bias::kLoss, "has more loss, and dropped packets have no delay");
-  explain_bias(Bias::kReducedLoad, "has far more loss, and dropped packets load no further link");
   explain_bias(Bias::kInFlight, "has more packets in flight, which count as neither late nor lost");
   explain_bias(Bias::kUnfinishedTransfers,
                "finishes fewer transfers, and unfinished ones have no time");
   explain_bias(Bias::kNoService, "has more time without service, in which no handover occurs");
+  explain_bias(Bias::kFewerTransfers, "finishes fewer transfers");
+  if (std::ranges::any_of(results, is_neutral))
+    text +=
+        "*: neither better nor worse, since being slower or dropping can cause this difference.\n";
   explain_verdict(
       Verdict::kIdenticalRuns,
       "identical runs: every packet has the same path and times. A warning gives the cause.\n");

@@ -47,14 +47,12 @@ void check_packets_in_flight(const Variant& variant, std::vector<std::string>& w
       describe_variant(variant), fmt::join(shares, ", ")));
 }
 
-void check_goodput_present(const Variant& variant, std::vector<std::string>& warnings) {
-  const auto run_count = std::ranges::count_if(
-      variant.runs, [](const RunMetrics& run) { return run.files && run.files->lacks_goodput(); });
+void check_transfers_present(const Variant& variant, std::vector<std::string>& warnings) {
+  const auto run_count = std::ranges::count(variant.runs, true, &RunMetrics::lacks_transfers);
   if (run_count == 0) return;
   warnings.push_back(
-      fmt::format("variant {} has no goodput for {} of its runs: an earlier release defined it "
-                  "differently, and "
-                  "deriving it needs their objects/",
+      fmt::format("variant {} has no transfer metrics for {} of its runs: an earlier release "
+                  "selected transfers by their end, and deriving them needs objects/",
                   describe_variant(variant), run_count));
 }
 
@@ -88,7 +86,7 @@ std::vector<std::string> list_variant_warnings(const std::vector<Variant>& varia
     });
     if (identical != variant) warnings.push_back(explain_identical_runs(*identical, *variant));
     check_packets_in_flight(*variant, warnings);
-    check_goodput_present(*variant, warnings);
+    check_transfers_present(*variant, warnings);
     const RunMetrics& run = variant->runs.front();
     if (const auto warning = describe_missing_warmup(run.traits)) warmup_warnings.insert(*warning);
     measured_times_ns.insert(run.duration_ns - run.traits.warmup_ns);

@@ -23,6 +23,9 @@ enum class Verdict : std::uint8_t {
   kWorseButMoreFinished,
   kBetterButLessService,
   kWorseButMoreService,
+  // A significant difference that a scheme can achieve by being slower or by dropping.
+  kHigher,
+  kLower,
   kNotSignificant,
   /// Every common seed gives the same packets, and the same value.
   kIdenticalRuns,
@@ -43,8 +46,16 @@ struct MetricResult {
   /// The variant minus the baseline. Absent for kBaseline and kNoCommonSeed.
   std::optional<MeanEstimate> difference;
   Verdict verdict = Verdict::kBaseline;
-  /// The one that `verdict` names.
+  /// What can explain `difference`, whether or not that is significant.
   std::optional<Bias> bias;
+  /// True if the traffic includes TCP flows.
+  bool has_tcp = false;
+
+  /// False if the baseline has the better mean, or there is no `difference`.
+  bool favors_variant() const {
+    return difference &&
+           (metric->goal == Goal::kHigher ? difference->mean > 0 : difference->mean < 0);
+  }
 };
 
 /// Ordered by traffic, metric and variant, without the combinations that have no value, and without

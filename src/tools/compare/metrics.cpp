@@ -71,7 +71,9 @@ Metric make_loss_reason_metric(const std::string& reason) {
           "%",
           MetricGroup::kLossReason,
           read_loss,
-          {Bias::kLoss, Bias::kInFlight}};
+          {},
+          /*is_headline=*/false,
+          Goal::kNone};
 }
 
 std::optional<double> read_reordering(const json& traffic) {
@@ -85,15 +87,31 @@ std::optional<double> read_unfinished_percent(const json& traffic) {
   return compute_percent(count, count + traffic.at("measured").at("transfers").get<double>());
 }
 
+std::optional<double> read_cumulative_goodput(const json& traffic) {
+  const json& measured = traffic.at("measured");
+  if (!traffic.contains("warmup_goodput_bytes") || measured.at("active_ns") == 0)
+    return std::nullopt;
+  const double bytes =
+      traffic.at("warmup_goodput_bytes").get<double>() + measured.at("goodput_bytes").get<double>();
+  return 8 * bytes * kSecond / measured.at("active_ns").get<double>();
+}
+
+std::optional<double> read_measured_share(const json& traffic) {
+  const json& measured = traffic.at("measured");
+  return compute_percent(measured.at("packets_delivered").get<double>() + count_drops(measured) +
+                             measured.at("packets_in_flight").get<double>(),
+                         traffic.at("packets_created"));
+}
+
 std::vector<Metric> make_metrics() {
   using enum MetricGroup;
   constexpr bool kHeadline = true;
-  constexpr bool kHigherIsBetter = true;
   constexpr bool kOptional = true;
   const std::vector<Bias> unbiased;
-  const std::vector by_load = {Bias::kReducedLoad};
-  const std::vector by_in_flight = {Bias::kInFlight};
-  const std::vector by_packets = {Bias::kLoss, Bias::kInFlight};
+  const std::vector by_endings = {Bias::kInFlight, Bias::kWarmupPackets, Bias::kSlowerTcp};
+  const std::vector by_packets = {Bias::kLoss, Bias::kInFlight, Bias::kWarmupPackets,
+                                  Bias::kSlowerTcp};
+  const std::vector by_starts = {Bias::kFewerTransfers};
   const std::vector by_transfers = {Bias::kUnfinishedTransfers};
   const std::vector by_service = {Bias::kNoService};
   const auto read_ms = [](const std::string& path) {
@@ -114,27 +132,40 @@ std::vector<Metric> make_metrics() {
       {"rtt_p95_ms", "p95 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p95"), by_packets},
       {"rtt_p99_ms", "p99 RTT", "ms", kRoundTrip, read_ms("/rtt_ns/p99"), by_packets},
       {fmt::format("{}loss_percent", kRoundTripTrafficPrefix), "Loss of ping and TCP", "%",
-       kRoundTripLoss, read_round_trip_loss, by_in_flight},
+       kRoundTripLoss, read_round_trip_loss, by_endings},
       {fmt::format("{}in_flight_percent", kRoundTripTrafficPrefix),
        "Ping and TCP in flight at the end", "%", kRoundTripLoss, read_round_trip_in_flight,
-       by_load},
-      {"loss_percent", "Loss", "%", kLoss, read_percent("/loss"), by_in_flight, kHeadline},
+       unbiased, !kHeadline, Goal::kNone},
+      {"loss_percent", "Loss", "%", kLoss, read_percent("/loss"), by_endings, kHeadline},
       {"in_flight_percent", "In flight at the end", "%", kInFlight,
-       read_percent("/in_flight_share"), by_load}};
+       read_percent("/in_flight_share"), unbiased, !kHeadline, Goal::kNone}};
   for (const std::string_view reason : std::span(kOutcomeNames).subspan(1)) {
     metrics.push_back(make_loss_reason_metric(std::string(reason)));
   }
   metrics.insert(
       metrics.end(),
-      {{"goodput_mbps", "Goodput", "Mbit/s", kDelivery, make_scaled_reader("/goodput_bps", 1e-6),
-        unbiased, kHeadline, kHigherIsBetter},
-       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering, by_load},
-       {"transfers", "Finished transfers", "", kTransfer, read_number("/measured/transfers"),
-        unbiased, kHeadline, kHigherIsBetter},
+      {{"goodput_mbps",
+        "Goodput",
+        "Mbit/s",
+        kDelivery,
+        make_scaled_reader("/goodput_bps", 1e-6),
+        {Bias::kWarmupBytes},
+        kHeadline,
+        Goal::kHigher},
+       {"reordered_percent", "Reordered packets", "%", kDelivery, read_reordering, unbiased,
+        !kHeadline, Goal::kNone},
+       {"transfers",
+        "Finished transfers",
+        "",
+        kTransfer,
+        read_number("/measured/transfers"),
+        {Bias::kWarmupTransfers},
+        kHeadline,
+        Goal::kHigher},
        {"transfers_unfinished", "Unfinished transfers", "", kTransfer,
-        read_number("/transfers_unfinished"), unbiased, kHeadline},
+        read_number("/transfers_unfinished"), by_starts, kHeadline},
        {"transfers_unfinished_percent", "Share of unfinished transfers", "%", kTransfer,
-        read_unfinished_percent},
+        read_unfinished_percent, by_starts},
        {"transfer_p50_ms", "Median transfer time", "ms", kTransfer,
         read_ms("/transfer_time_ns/p50"), by_transfers, kHeadline},
        {"transfer_p95_ms", "p95 transfer time", "ms", kTransfer, read_ms("/transfer_time_ns/p95"),
@@ -146,12 +177,16 @@ std::vector<Metric> make_metrics() {
        {"time_in_setup_s", "Time in link set-up", "s", kNetwork, read_number("/time_in_setup_s"),
         by_service},
        {"peak_link_utilization_percent", "Peak link utilization", "%", kNetwork,
-        read_percent("/peak_link_utilization"), by_load},
+        read_percent("/peak_link_utilization"), unbiased, !kHeadline, Goal::kNone},
        {"control_packets", "Control packets", "", kNetwork,
-        read_number("/measured_control_packets"), unbiased, kHeadline, !kHigherIsBetter, kOptional},
+        read_number("/measured_control_packets"), unbiased, kHeadline, Goal::kNone, kOptional},
        {"control_mbps", "Control traffic", "Mbit/s", kNetwork,
-        make_scaled_reader("/control_bps", 1e-6), unbiased, kHeadline, !kHigherIsBetter,
-        kOptional}});
+        make_scaled_reader("/control_bps", 1e-6), unbiased, kHeadline, Goal::kNone, kOptional},
+       {kCumulativeGoodputKey, "", "", kEvidence, read_cumulative_goodput, unbiased, !kHeadline,
+        Goal::kHigher},
+       {kCumulativeTransfersKey, "", "", kEvidence, read_number("/transfers"), unbiased, !kHeadline,
+        Goal::kHigher},
+       {kMeasuredShareKey, "", "", kEvidence, read_measured_share}});
   return metrics;
 }
 

@@ -17,6 +17,14 @@ inline constexpr std::string_view kAllTraffic = "(all)";
 /// Starts the key of a metric that is restricted to the traffic with a round-trip time.
 inline constexpr std::string_view kRoundTripTrafficPrefix = "ping_tcp_";
 
+// The metrics of MetricGroup::kEvidence.
+/// The payload from time 0 to the end of the goodput's interval, over the length of the interval.
+inline constexpr const char* kCumulativeGoodputKey = "cumulative_goodput_bps";
+/// The finished transfers, with those of the warm-up.
+inline constexpr const char* kCumulativeTransfersKey = "cumulative_transfers";
+/// The packets that had not ended in the warm-up, over all packets.
+inline constexpr const char* kMeasuredShareKey = "measured_share";
+
 enum class MetricGroup : std::uint8_t {
   kDelay,
   kRoundTrip,
@@ -29,21 +37,33 @@ enum class MetricGroup : std::uint8_t {
   kTransfer,
   /// Defined for kAllTraffic only.
   kNetwork,
+  /// Only for finding a Bias of another metric. Never reported.
+  kEvidence,
 };
 
 /// A way in which a metric can look better although the network is not.
 enum class Bias : std::uint8_t {
   /// Dropped packets have no delay.
   kLoss,
-  /// Dropped packets load no further link, which matters only if they are many.
-  kReducedLoad,
   /// Packets that are in flight at the end are neither delivered nor dropped.
   kInFlight,
   /// Unfinished transfers have no duration.
   kUnfinishedTransfers,
   /// Terminals without a link have no handovers.
   kNoService,
+  /// A transfer that never starts is not unfinished.
+  kFewerTransfers,
+  // A slower scheme postpones these from the warm-up into the measured time.
+  kWarmupPackets,
+  kWarmupBytes,
+  kWarmupTransfers,
+  /// A slower TCP flow sends less, and so has less loss and shorter queues.
+  kSlowerTcp,
 };
+
+/// The values that count as better. A metric has kNone if a scheme can improve it by being slower
+/// or by dropping, and no other metric shows that.
+enum class Goal : std::uint8_t { kLower, kHigher, kNone };
 
 struct Metric {
   std::string key;
@@ -58,7 +78,7 @@ struct Metric {
   std::vector<Bias> biases{};
   /// True if the report's summary lists the metric.
   bool is_headline = false;
-  bool is_higher_better = false;
+  Goal goal = Goal::kLower;
   /// True if a comparison omits the metric where it is 0 in all runs.
   bool is_optional = group == MetricGroup::kLossReason || group == MetricGroup::kTransfer;
 };

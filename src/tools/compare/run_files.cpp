@@ -32,23 +32,6 @@ bool has_summary_of_time(const std::filesystem::path& run_directory, TimeNs time
   return is_match;
 }
 
-/// Format versions 3 and 4 changed only the goodput of traffic that is not measured for the whole
-/// run.
-bool has_redefined_metrics(const nlohmann::json& summary) {
-  const int version = summary.at("format_version");
-  if (version == kSummaryFormatVersion || !summary.contains("digest")) return false;
-  return version == 1 ||
-         std::ranges::any_of(summary.at("traffic"), [&](const nlohmann::json& table) {
-           return table.at("measured").at("active_ns") != summary.at("simulated_ns");
-         });
-}
-
-nlohmann::json remove_goodput(nlohmann::json summary) {
-  summary.at("total")["goodput_bps"] = nullptr;
-  for (nlohmann::json& table : summary.at("traffic")) table["goodput_bps"] = nullptr;
-  return summary;
-}
-
 void check_format_version(const std::filesystem::path& path, int version, int max_format_version) {
   if (version >= 1 && version <= max_format_version) return;
   throw InputError("{} has format_version {}, expected at most {}", path.string(), version,
@@ -94,17 +77,20 @@ void visit_json_file(const std::filesystem::path& path, int max_format_version,
   });
 }
 
-RunFiles::RunFiles(std::filesystem::path run_directory) : directory_(std::move(run_directory)) {
+RunFiles::RunFiles(std::filesystem::path run_directory)
+    : directory_(std::move(run_directory)), stored_format_version_(kSummaryFormatVersion) {
   const Manifest manifest = read_manifest(directory_);
+  const bool has_objects = exists(directory_ / kObjectDirectoryName);
   // A copy without its objects cannot be resumed.
-  const bool can_change = !manifest.is_finished() && exists(directory_ / kObjectDirectoryName);
+  const bool can_change = !manifest.is_finished() && has_objects;
   if (can_change || !has_summary_of_time(directory_, manifest.committed_ns))
     snapshot_ = read_run_snapshot(directory_);
-  if (snapshot_ || exists(directory_ / kObjectDirectoryName)) return;
-  visit_json_file(
-      directory_ / kSummaryPath, kSummaryFormatVersion, [&](const nlohmann::json& stored) {
-        lacks_goodput_ = stored.at("format_version") > 1 && has_redefined_metrics(stored);
-      });
+  const std::filesystem::path statistics_directory = directory_ / kStatisticsDirectoryName;
+  const TimeNs committed_ns =
+      (snapshot_ ? snapshot_->reader.get_manifest() : manifest).committed_ns;
+  if (!has_earlier_statistics_files(statistics_directory, committed_ns)) return;
+  stored_format_version_ = read_statistics_format_version(statistics_directory);
+  has_current_definitions_ = has_objects;
 }
 
 std::shared_ptr<const RunSnapshot> RunFiles::open_snapshot() const {
@@ -117,16 +103,12 @@ Bytes RunFiles::derive_statistics_file(const std::string& name) const {
 }
 
 void RunFiles::visit_summary(const JsonVisitor& visit_content) const {
-  const auto visit_derived = [&] {
-    visit_content(nlohmann::json::parse(derive_statistics_file("summary.json")));
-  };
-  if (snapshot_) return visit_derived();
-  visit_json_file(directory_ / kSummaryPath, kSummaryFormatVersion,
-                  [&](const nlohmann::json& stored) {
-                    if (lacks_goodput_) return visit_content(remove_goodput(stored));
-                    if (has_redefined_metrics(stored)) return visit_derived();
-                    visit_content(stored);
-                  });
+  // Format version 1 lacks most keys.
+  if (snapshot_ || stored_format_version_ == 1 ||
+      (stored_format_version_ < kSummaryFormatVersion && has_current_definitions_)) {
+    return visit_content(nlohmann::json::parse(derive_statistics_file("summary.json")));
+  }
+  visit_json_file(directory_ / kSummaryPath, kSummaryFormatVersion, visit_content);
 }
 
 void RunFiles::visit_run_json(const JsonVisitor& visit_epoch,

@@ -35,8 +35,11 @@ class RunFiles {
   /// The run at the time of the files.
   std::shared_ptr<const RunSnapshot> open_snapshot() const;
 
-  /// True if the stored goodput has an earlier definition, and the objects were removed.
-  bool lacks_goodput() const { return lacks_goodput_; }
+  /// That of stats/, or the current one if stats/ is missing or of an earlier committed time.
+  int get_stored_format_version() const { return stored_format_version_; }
+  /// False if stats/ has an earlier format version, and the objects were removed. The visitors then
+  /// get the stored files.
+  bool has_current_definitions() const { return has_current_definitions_; }
 
   /// Like visit_json_file, for kSummaryPath.
   void visit_summary(const JsonVisitor& visit_content) const;
@@ -55,7 +58,8 @@ class RunFiles {
   std::filesystem::path directory_;
   /// Null if the stored files are final.
   std::shared_ptr<const RunSnapshot> snapshot_;
-  bool lacks_goodput_ = false;
+  int stored_format_version_;
+  bool has_current_definitions_ = true;
 };
 
 }  // namespace orbitwarp

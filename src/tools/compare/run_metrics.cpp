@@ -5,6 +5,7 @@
 #include "base/storage/manifest.h"
 #include "model/scenario/model_changes.h"
 #include "model/scenario/plugin_defaults.h"
+#include "results/summary/summary_files.h"
 #include "tools/compare/variant_settings.h"
 
 namespace orbitwarp {
@@ -32,7 +33,27 @@ void read_summary(const nlohmann::json& summary, RunMetrics& run) {
     const std::string name = traffic.at("name");
     run.traffic.push_back(
         read_traffic_metrics(name == kAllTraffic ? "table " + name : name, traffic, summary));
+    run.traffic.back().has_tcp = traffic.at("protocol") == "tcp";
+    run.traffic.front().has_tcp |= run.traffic.back().has_tcp;
   }
+}
+
+/// `summary` has an earlier format version.
+void read_stored_goodputs(const nlohmann::json& summary, RunMetrics& run) {
+  const Metric& metric = get_metric("goodput_mbps");
+  run.traffic.front().stored_goodput_mbps = metric.read_value(summary.at("total"));
+  for (std::size_t index = 1; index < run.traffic.size(); ++index)
+    run.traffic[index].stored_goodput_mbps = metric.read_value(summary.at("traffic").at(index - 1));
+}
+
+/// Returns false if `run` has no finished transfer.
+bool erase_transfer_metrics(RunMetrics& run) {
+  if (run.traffic.front().values.at(&get_metric("transfers")) == 0) return false;
+  for (TrafficMetrics& traffic : run.traffic) {
+    std::erase_if(traffic.values,
+                  [](const auto& entry) { return entry.first->group == MetricGroup::kTransfer; });
+  }
+  return true;
 }
 
 }  // namespace
@@ -55,9 +76,16 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .duration_ns = loaded.scenario.duration_ns,
                  .traced_flows = loaded.scenario.output.trace_flows,
                  .relay_count = loaded.scenario.get_relay_count()};
-  run.files.emplace(run_directory).visit_summary([&](const nlohmann::json& summary) {
-    read_summary(summary, run);
-  });
+  const RunFiles& files = run.files.emplace(run_directory);
+  files.visit_summary([&](const nlohmann::json& summary) { read_summary(summary, run); });
+  run.stored_format_version = files.get_stored_format_version();
+  run.has_current_definitions = files.has_current_definitions();
+  if (run.stored_format_version < kSummaryFormatVersion) {
+    visit_json_file(run_directory / kSummaryPath, kSummaryFormatVersion,
+                    [&](const nlohmann::json& summary) { read_stored_goodputs(summary, run); });
+  }
+  if (!run.has_current_definitions && run.traits.warmup_ns > 0)
+    run.lacks_transfers = erase_transfer_metrics(run);
   return run;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,6 +24,9 @@ struct TrafficMetrics {
   std::uint64_t packets_delivered = 0;
   /// Holds only the defined metrics. The keys point into get_metrics().
   std::map<const Metric*, double> values;
+  bool has_tcp = false;
+  /// That of stats/, if RunMetrics::stored_format_version is an earlier one.
+  std::optional<double> stored_goodput_mbps{};
 };
 
 struct RunMetrics {
@@ -36,6 +40,11 @@ struct RunMetrics {
   int model_version = 0;
   /// The result of describe_model_changes: empty if this program gives the same run.
   std::string model_changes;
+  /// See RunFiles.
+  int stored_format_version = std::numeric_limits<int>::max();
+  bool has_current_definitions = true;
+  /// True if the transfer metrics are left out, because they have an earlier definition.
+  bool lacks_transfers = false;
   /// 0 for a run that has not committed an epoch.
   TimeNs simulated_ns = 0;
   TimeNs duration_ns = 0;

@@ -43,6 +43,14 @@ std::vector<double> compute_common_means(ResultGroup group) {
   return means;
 }
 
+/// False if the metric has no goal, or a Bias favors the variant of `result`.
+bool can_be_best(ResultGroup group, const MetricResult& result) {
+  if (result.metric->goal == Goal::kNone) return false;
+  if (result.verdict != Verdict::kBaseline) return !result.bias;
+  return std::ranges::none_of(group,
+                              [](const MetricResult& other) { return other.bias.has_value(); });
+}
+
 /// The rows of encode_results. Those with the best common mean have `is_best`, unless all are
 /// equal. A difference that uses only some of the baseline's seeds has `paired_baseline_mean`.
 ReportJson encode_group(ResultGroup group, const Variant& baseline) {
@@ -59,7 +67,8 @@ ReportJson encode_group(ResultGroup group, const Variant& baseline) {
   if (means.empty()) return rows;
   const auto [min, max] = std::ranges::minmax(means);
   for (std::size_t index = 0; index < group.size(); ++index) {
-    if (min < max && means[index] == (group[0].metric->is_higher_better ? max : min))
+    if (min < max && means[index] == (group[0].metric->goal == Goal::kHigher ? max : min) &&
+        can_be_best(group, group[index]))
       rows[index]["is_best"] = true;
   }
   return rows;
@@ -108,15 +117,17 @@ std::string describe_selection(std::span<const ResultGroup> groups) {
 }  // namespace
 
 ReportJson encode_tables(const Comparison& comparison, std::size_t max_bytes) {
+  constexpr std::array kGoalNames = {"lower", "higher", "none"};
   ReportJson report = encode_comparison(comparison, {});
   for (const Metric& metric : get_metrics()) {
+    if (metric.group == MetricGroup::kEvidence) continue;
     report["metrics"].push_back({{"key", metric.key},
                                  {"label", metric.label},
                                  {"unit", metric.unit},
                                  {"is_delay", metric.group == MetricGroup::kDelay ||
                                                   metric.group == MetricGroup::kRoundTrip},
                                  {"is_headline", metric.is_headline},
-                                 {"is_higher_better", metric.is_higher_better}});
+                                 {"goal", kGoalNames.at(static_cast<std::size_t>(metric.goal))}});
   }
   auto free_bytes = static_cast<std::ptrdiff_t>(max_bytes) - std::ssize(format_json(report));
 

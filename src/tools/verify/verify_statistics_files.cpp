@@ -13,9 +13,12 @@ using nlohmann::json;
 
 /// True for the values that the current format defines differently from `version`, for the same
 /// statistics objects.
-bool is_redefined(std::string_view key, int version) {
+bool is_redefined(std::string_view key, int version, bool has_warmup = false) {
   return key.ends_with("format_version") || key.ends_with("goodput_bps") ||
-         key.ends_with(version == 1 ? "peak_link_utilization" : "active_ns");
+         key.ends_with("/measured/goodput_bytes") ||
+         key.ends_with(version == 1 ? "peak_link_utilization" : "active_ns") ||
+         (has_warmup && (key.ends_with("/measured/transfers") ||
+                         key.find("/transfer_time_ns/") != std::string_view::npos));
 }
 
 void collapse_apostrophes(Bytes& text) {
@@ -35,8 +38,10 @@ std::string compare_bytes(const Bytes& actual, const Bytes& expected) {
 std::string compare_earlier_json(const Bytes& actual, const Bytes& expected, int version) {
   const json actual_values = json::parse(actual).flatten();
   json expected_values = json::parse(expected).flatten();
+  const bool has_warmup = expected_values.at("/warmup_ns") > 0;
   for (const auto& item : actual_values.items()) {
-    if (!is_redefined(item.key(), version) && item.value() != expected_values[item.key()])
+    if (!is_redefined(item.key(), version, has_warmup) &&
+        item.value() != expected_values[item.key()])
       return item.key();
   }
   return "";
@@ -63,8 +68,8 @@ std::string compare_version_1_csv(const Bytes& actual, const Bytes& expected) {
 void verify_statistics_files(const std::filesystem::path& directory,
                              const VerificationContext& context) {
   const int version = read_statistics_format_version(directory);
-  // Each release up to model version 4 wrote the format version with the same number.
-  const int min_version = std::min(context.reader.get_manifest().model_version, 4);
+  // Each release up to model version 5 wrote the format version with the same number.
+  const int min_version = std::min(context.reader.get_manifest().model_version, 5);
   if (version < min_version) {
     throw Error("{} has format_version {}, expected at least {}",
                 (directory / "summary.json").string(), version, min_version);
