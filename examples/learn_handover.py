@@ -17,6 +17,7 @@ import orbitwarp
 Array = NDArray[Any]
 
 SETTINGS: dict[str, orbitwarp.SettingValue] = {
+    "start_time_s": "random",
     "terminals.setup_ms": 500,
     "terminals.during_setup": "drop",
 }

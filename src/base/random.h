@@ -28,6 +28,7 @@ enum class RandomPurpose : std::uint32_t {
   kTerminalOrder = 16,
   kSendJitter = 17,
   kHandoverHistory = 18,
+  kStartTime = 19,
   kLaserFailures = 20,
   kControlLoss = 21,
   kRouterAgents = 22,

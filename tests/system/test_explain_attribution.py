@@ -1,5 +1,6 @@
 """The failures, outages and transmitters to which `explain` attributes drops and waits."""
 
+import random
 from collections import Counter
 
 import pandas as pd
@@ -103,7 +104,6 @@ def test_overlapping_failure_gets_the_drops_after_the_first_one_ends(tmp_path, e
     assert last_times_ms == pytest.approx({"failures.0": 299, "failures.1": 999}, abs=1)
 
 
-@pytest.mark.xfail(reason="they go to the first failure of the epoch", raises=AssertionError)
 def test_drops_after_a_repair_belong_to_the_latest_failure(tmp_path):
     extent = "links=[[0, 1], [0, 23]], detection_s=0"
     tables = [f"{{{extent}, start_s=0.{tenth}, stop_s=0.{tenth + 2}}}" for tenth in (1, 6)]
@@ -115,6 +115,40 @@ def test_drops_after_a_repair_belong_to_the_latest_failure(tmp_path):
         if entry["reason"] == "no_route"
     }
     assert last_times_ms == pytest.approx({"failures.0": 399, "failures.1": 899}, abs=1)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_failure_gets_the_drops_that_it_causes_alone(tmp_path, seed):
+    generator = random.Random(seed)
+    delay_ms = generator.choice([0, 50, 150, 300])
+    extents = ["[[0, 1], [0, 23]]", "[[1, 2], [0, 23]]", "[[1, 2], [12, 13]]"]
+    # The failures and their delayed routes last 10 ms each, and none of these intervals overlap.
+    starts_ms = []
+    while len(starts_ms) < 4:
+        start_ms = generator.randrange(50, 650, 25)
+        if all(abs(start_ms - other_ms) not in (0, delay_ms) for other_ms in starts_ms):
+            starts_ms.append(start_ms)
+    tables = [
+        f"{{links={generator.choice(extents)}, detection_s=0, "
+        f"start_s={start_ms / 1000}, stop_s={(start_ms + 10) / 1000}}}"
+        for start_ms in starts_ms
+    ]
+
+    def explain_failures(name, failures):
+        (tmp_path / name).mkdir()
+        settings = ["duration_s=1", f"routing.update_delay_ms={delay_ms}"]
+        run = RingRun(tmp_path / name, *settings, f"failures=[{', '.join(failures)}]")
+        counts = Counter()
+        for entry in explain_run(run.output_directory)["drop_locations"]:
+            counts[entry["downtime"]] += entry["packets"]
+        return counts
+
+    expected_counts = {
+        f"failures.{index}": explain_failures(str(index), [table]).total()
+        for index, table in enumerate(tables)
+    }
+    assert min(expected_counts.values()) > 0
+    assert explain_failures("all", tables) == expected_counts
 
 
 def test_explain_attributes_drops_of_old_packets_to_failure(tmp_path):

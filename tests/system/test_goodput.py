@@ -14,6 +14,7 @@ name = "load"
 pattern = "pairs"
 pairs = [["sender", "receiver"]]
 """
+DELAY_S = 0.24
 PERIODIC = 'arrivals = "periodic"\npacket_bytes = 1000\n'
 
 
@@ -28,29 +29,16 @@ def measure_goodput_mbps(directory, traffic, settings=None):
 
 
 @pytest.mark.parametrize(
-    "settings",
-    [
-        {},
-        {"output.packet_sample": 0},
-        {"output.warmup_s": 5},
-        {"output.warmup_s": 15},
-        {"duration_s": 12},
-    ],
+    "settings", [{}, {"output.packet_sample": 0}, {"output.warmup_s": 5}, {"duration_s": 12}]
 )
-def test_backlog_at_the_stop_time_gives_the_link_rate(tmp_path, settings):
+def test_backlog_at_the_stop_time_is_not_counted(tmp_path, settings):
     traffic = PERIODIC + "rate_pps = 2000\nstop_s = 10"
+    arrival_share = 1 if "output.warmup_s" in settings else 1 - DELAY_S / 10
     settings = settings | {"terminals.queue_bytes": 20_000_000}
-    assert 9.99 < measure_goodput_mbps(tmp_path, traffic, settings) <= 10
+    goodput_mbps = measure_goodput_mbps(tmp_path, traffic, settings)
+    assert goodput_mbps == pytest.approx(10 * arrival_share, rel=0.001)
 
 
-@pytest.mark.parametrize("protocol, expected_mbps", [("udp", 4), ("ping", 8)])
-def test_delay_alone_does_not_lower_the_goodput(tmp_path, protocol, expected_mbps):
-    traffic = PERIODIC + f'protocol = "{protocol}"\nrate_pps = 500\nstart_s = 1\nstop_s = 2'
-    assert measure_goodput_mbps(tmp_path, traffic) == expected_mbps
-
-
-def test_transfer_that_outlasts_the_stop_time_counts_its_whole_duration(tmp_path):
-    traffic = 'protocol = "tcp"\ntransfer_bytes = 10000000\nstop_s = 1'
-    goodput_mbps = measure_goodput_mbps(tmp_path, traffic)
-    (finished_ns,) = orbitwarp.Run(tmp_path / "run").read_table("transfers").finished_ns
-    assert goodput_mbps == pytest.approx(80e9 / finished_ns, rel=0.002)
+def test_interval_is_that_from_the_start_to_the_stop(tmp_path):
+    traffic = PERIODIC + "rate_pps = 500\nstart_s = 1\nstop_s = 2"
+    assert measure_goodput_mbps(tmp_path, traffic) == pytest.approx(4 * (1 - DELAY_S), rel=0.01)

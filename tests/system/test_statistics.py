@@ -1,13 +1,10 @@
 """The values of stats/, against the saved packets."""
 
-import struct
-import subprocess
-
 import numpy
-import pandas
 import pytest
+from bottlenecks import read_first_arrivals
 from inspection import read_files
-from program import PROGRAM, run_orbitwarp
+from program import run_orbitwarp
 
 import orbitwarp
 
@@ -101,21 +98,6 @@ def read_data_packets(run):
     return packets[~packets.traffic.isin(TCP_TABLES) | (packets.direction == 0)]
 
 
-def read_first_arrivals(run, name):
-    """The first delivery of each segment of the TCP table `name`."""
-    flows = []
-    for flow, packets in read_data_packets(run).query("traffic == @name").groupby("flow"):
-        command = [PROGRAM, "export", run.directory, "pcap", f"--flow={flow}"]
-        capture, offset, headers = subprocess.check_output(command), 24, []
-        while offset < len(capture):
-            headers.append(struct.unpack_from(">12xI8xI", capture, offset + 16))
-            offset += 16 + struct.unpack_from("<8xI", capture, offset)[0]
-        sequences = [sequence for source, sequence in headers if source == headers[0][0]]
-        flows.append(packets.sort_values("packet").assign(sequence=sequences))
-    segments = pandas.concat(flows).query("outcome == 'delivered' & size_bytes > 40")
-    return segments.sort_values("ended_ns").drop_duplicates(["flow", "sequence"])
-
-
 def get_tables(run):
     return {table["name"]: table for table in run.read_summary()["traffic"]}
 
@@ -154,41 +136,27 @@ def test_metrics_cover_the_data_packets_after_the_warmup(runs, warmup_s):
 
 @pytest.mark.parametrize("warmup_s", [0, 4])
 def test_goodput_is_per_second_of_the_measured_interval(runs, warmup_s):
-    packets = read_data_packets(runs[warmup_s])
-    packets = packets[(packets.outcome == "delivered") & (packets.ended_ns >= warmup_s * SECOND)]
+    arrivals = read_first_arrivals(runs[warmup_s])
     for name, table in get_tables(runs[warmup_s]).items():
         start_s, stop_s = INTERVALS_S.get(name, (0, DURATION_S))
-        delivered = packets[packets.traffic == name]
-        active_s = table["measured"]["active_ns"] / SECOND
-        if name == "burst":
-            shift_s = delivered.delay_ns.min() / SECOND
-            ends_s = (delivered.ended_ns / SECOND).clip(lower=stop_s + shift_s)
-            shares = numpy.arange(1, len(delivered) + 1) / len(delivered)
-            durations_s = (ends_s - max(start_s + shift_s, warmup_s)) / shares
-            assert active_s == pytest.approx(durations_s[shares >= 0.5].min(), rel=1e-4)
-        elif name == "bulk":
-            delay_s = delivered.delay_ns.min() / SECOND
-            last_s = read_first_arrivals(runs[warmup_s], name).ended_ns.max() / SECOND
-            # An extension includes one round trip.
-            end_s = last_s + 2 * delay_s if last_s > stop_s + delay_s else stop_s + delay_s
-            assert active_s == pytest.approx(end_s - (start_s + delay_s), rel=0, abs=1e-9)
-        else:
-            assert active_s == DURATION_S - warmup_s
-        expected_bps = 8 * table["measured"]["goodput_bytes"] / active_s
-        assert table["goodput_bps"] == pytest.approx(expected_bps)
+        start_s = max(start_s, warmup_s)
+        is_within = (arrivals.ended_ns / SECOND).between(start_s, stop_s, inclusive="left")
+        payload_bytes = arrivals[is_within & (arrivals.traffic == name)].payload_bytes.sum()
+        assert table["goodput_bps"] == pytest.approx(8 * payload_bytes / (stop_s - start_s))
 
 
 def test_measured_counts_leave_out_a_run_as_long_as_the_warmup(runs, tmp_path):
     prefix = run_scenario(tmp_path, {"duration_s": 4})
     for name in ("burst", "probe", "web"):
         table, prefix_table = get_tables(runs[4])[name], get_tables(prefix)[name]
-        assert table["measured"]["transfers"] == table["transfers"] - prefix_table["transfers"]
-        unmeasured_bytes = table["goodput_bytes"] - table["measured"]["goodput_bytes"]
+        started_count = prefix_table["transfers"] + prefix_table["transfers_unfinished"]
+        assert table["measured"]["transfers"] == table["transfers"] - started_count
+        unmeasured_bytes = table["warmup_goodput_bytes"]
         if name not in TCP_TABLES:
             assert unmeasured_bytes == prefix_table["goodput_bytes"]
             continue
         # The segments that wait behind a gap are unmeasured too, and duplicates count once.
-        arrived_bytes = (read_first_arrivals(prefix, name).size_bytes - 40).sum()
+        arrived_bytes = read_first_arrivals(prefix).query("traffic == @name").payload_bytes.sum()
         assert unmeasured_bytes == arrived_bytes > prefix_table["goodput_bytes"]
 
 
@@ -198,7 +166,7 @@ def test_round_trips_and_transfers(runs, warmup_s):
     tables = get_tables(run)
     pings = run.read_table("rtt", from_s=warmup_s)
     check_distribution(tables["probe"]["rtt_ns"], pings.rtt_ns)
-    transfers = run.read_table("transfers", from_s=warmup_s).query("bytes == 50000")
+    transfers = run.read_table("transfers").query("bytes == 50000 & started_ns >= @warmup_s * 1e9")
     durations_ns = transfers.finished_ns - transfers.started_ns
     check_distribution(run.read_summary()["total"]["transfer_time_ns"], durations_ns)
     assert (tables["web"]["transfers_unfinished"], tables["bulk"]["transfers"]) == (8, 1)

@@ -16,14 +16,12 @@ def test_name_with_leading_apostrophe_of_version_3_is_read_and_verified():
     assert set(flows.traffic) == {"'=x"}
 
 
-def test_run_of_version_3_without_objects_is_compared_without_goodput(tmp_path):
+def test_run_of_version_3_is_compared_without_its_objects(tmp_path):
     run = shutil.copytree(SAMPLES / "warmup-v3", tmp_path / "run")
-    all_rows = run_orbitwarp("compare", run, "--format=csv").stdout.splitlines()
-    expected_rows = [row for row in all_rows if "goodput" not in row]
+    expected_rows = run_orbitwarp("compare", run, "--format=csv").stdout
     shutil.rmtree(run / "objects")
-    result = run_orbitwarp("compare", run, "--format=csv")
-    assert result.stdout.splitlines() == expected_rows != all_rows
-    assert "has no goodput" in result.stderr
+    assert run_orbitwarp("compare", run, "--format=csv").stdout == expected_rows
+    assert "goodput_mbps" in expected_rows
 
 
 def test_tables_with_one_label_of_version_2_keep_their_own_settings():

@@ -64,8 +64,8 @@ def test_affected_checkpoint_is_refused_and_kept(tmp_path):
 
 def test_unaffected_sweep_continues_with_the_current_goodput(tmp_path):
     shutil.copytree(UDP_RUN.parent, tmp_path / "continued")
-    for name in ("continued", "new"):
-        run_orbitwarp("sweep", SCENARIO, "--seeds=2", "--output", tmp_path / name)
+    for name, options in (("continued", []), ("new", ["--set=start_time_s=0"])):
+        run_orbitwarp("sweep", SCENARIO, "--seeds=2", "--output", tmp_path / name, *options)
     assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)
     continued, new = (compare_as_json(tmp_path / name) for name in ("continued", "new"))
     assert continued["results"] == new["results"]
@@ -79,7 +79,7 @@ def test_affected_sweep_opens_but_does_not_continue(tmp_path):
     command = ["sweep", SCENARIO, *TCP_OVERRIDES, "--output", output]
     assert "the runs have model version 2" in run_orbitwarp(*command).stderr
     message = run_orbitwarp(*command, "--seeds=2", expected_status=2).stderr
-    for change in ("changed TCP", "make_before_break", "hysteresis", "goodput"):
+    for change in ("changed TCP", "make_before_break", "hysteresis"):
         assert change in message
 
 

@@ -91,4 +91,19 @@ MotionBounds KeplerOrbit::get_motion_bounds() const {
           .max_angular_rate_rad_per_s = speed / perigee_km};
 }
 
+OrbitalElements advance_elements(OrbitalElements elements, bool has_j2_drift, TimeNs time_ns) {
+  const KeplerOrbit orbit(elements, has_j2_drift);
+  for (const auto& [angle_deg, rate_rad_per_s] :
+       {std::pair(&elements.mean_anomaly_deg, orbit.mean_motion_rad_per_s_),
+        {&elements.raan_deg, orbit.raan_rate_rad_per_s_},
+        {&elements.argument_of_perigee_deg, orbit.perigee_rate_rad_per_s_}}) {
+    *angle_deg = advance_angle_deg(*angle_deg, rate_rad_per_s, time_ns);
+  }
+  return elements;
+}
+
+double advance_angle_deg(double angle_deg, double rate_rad_per_s, TimeNs time_ns) {
+  return std::fmod(angle_deg + math::to_degrees(rate_rad_per_s * convert_to_seconds(time_ns)), 360);
+}
+
 }  // namespace orbitwarp

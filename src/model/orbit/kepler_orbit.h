@@ -19,6 +19,9 @@ class KeplerOrbit {
   MotionBounds get_motion_bounds() const;
 
  private:
+  friend OrbitalElements advance_elements(OrbitalElements elements, bool has_j2_drift,
+                                          TimeNs time_ns);
+
   void add_j2_drift(double semi_major_axis_km, const math::SineCosine& inclination);
 
   /// From the centre of the ellipse to the perigee, and to the point a quarter turn later.
@@ -33,5 +36,11 @@ class KeplerOrbit {
   double raan_rate_rad_per_s_ = 0;
   double perigee_rate_rad_per_s_ = 0;
 };
+
+/// The elements with which the orbit is at time 0 where that of `elements` is at `time_ns`.
+OrbitalElements advance_elements(OrbitalElements elements, bool has_j2_drift, TimeNs time_ns);
+
+/// `angle_deg` after `time_ns` at `rate_rad_per_s`, less any whole turns.
+double advance_angle_deg(double angle_deg, double rate_rad_per_s, TimeNs time_ns);
 
 }  // namespace orbitwarp

@@ -11,6 +11,7 @@
 #include "model/scenario/plugin_defaults.h"
 #include "model/scenario/scheme_lookup.h"
 #include "model/scenario/sections.h"
+#include "model/scenario/start_time.h"
 #include "model/scenario/text.h"
 
 namespace orbitwarp {
@@ -126,9 +127,26 @@ void validate_link_class_count(const TableReader& root, const Scenario& scenario
 }
 
 Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) {
-  root.allow_keys({"name", "seed", "duration_s", "epoch_s", "plugins", "earth", "shells", "lasers",
-                   "gateways", "terminals", "servers", "terrestrial_links", "routing", "handover",
-                   "beams", "traffic", "outages", "failures", "output"});
+  root.allow_keys({"name",
+                   "seed",
+                   "duration_s",
+                   "epoch_s",
+                   kStartTimeKey,
+                   "plugins",
+                   "earth",
+                   "shells",
+                   "lasers",
+                   "gateways",
+                   "terminals",
+                   "servers",
+                   "terrestrial_links",
+                   "routing",
+                   "handover",
+                   "beams",
+                   "traffic",
+                   "outages",
+                   "failures",
+                   "output"});
   Scenario scenario;
   read_general_settings(root, arguments.scenario_file.stem(), scenario);
   read_shells(root, scenario);
@@ -179,7 +197,10 @@ LoadedScenario load_inputs(const std::filesystem::path& path, InputFiles::Layout
   ReaderContext context{arguments.scenario_file,
                         InputFiles(path.parent_path(), layout, loaded.bundle), loaded,
                         arguments.stored_override_count};
-  loaded.scenario = read_scenario(TableReader(document, "", context), arguments);
+  const TableReader root(document, "", context);
+  loaded.scenario = read_scenario(root, arguments);
+  const TimeNs start_time_ns = apply_start_time(root, loaded.scenario);
+  if (root.has_key(kStartTimeKey)) loaded.start_time_ns = start_time_ns;
   LoadArguments stored_arguments = arguments;
   std::ranges::copy(context.derived_overrides, std::back_inserter(stored_arguments.overrides));
   if (arguments.loads_plugins) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct LoadedScenario {
   std::vector<std::string> warnings;
   /// The indices of those `overrides` of load_scenario that a later one replaces.
   std::vector<std::size_t> replaced_override_indices;
+  /// The value of `start_time_s`, which `scenario` already includes. Absent if it is not stated.
+  std::optional<TimeNs> start_time_ns;
 };
 
 /// `overrides` are the `KEY=VALUE` arguments of `--set`. `scenario_file` may also be a run

@@ -16,7 +16,7 @@
 namespace orbitwarp {
 namespace {
 
-static_assert(kModelVersion == 4, "list the changes of the new model version in this file");
+static_assert(kModelVersion == 5, "list the changes of the new model version in this file");
 
 bool has_scaled_queue(const Scenario& scenario) {
   const auto is_scaled = [](std::optional<std::int64_t> stated_bytes, std::int64_t rate_bps) {
@@ -147,13 +147,6 @@ std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   return changes;
 }
 
-/// Versions 3 and 4 changed the goodput of such traffic, and only a complete trace gives the new
-/// value of an earlier run: see derive_late_goodput_from_trace.
-bool has_untraced_late_deliveries(const Scenario& scenario) {
-  const auto stops_early = [&](const Flow& flow) { return flow.stop_ns < scenario.duration_ns; };
-  return scenario.output.packet_sample != 1 && std::ranges::any_of(scenario.flows, stops_early);
-}
-
 /// One clause for each later version that gives `scenario` other packets or counters.
 std::string describe_packet_changes(const Scenario& scenario, int model_version) {
   if (model_version < 1 || model_version > kModelVersion)
@@ -161,7 +154,7 @@ std::string describe_packet_changes(const Scenario& scenario, int model_version)
   constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3,
                                        list_changes_of_version_4};
   std::string text;
-  for (int version = model_version + 1; version <= kModelVersion; ++version) {
+  for (int version = model_version + 1; version <= 4; ++version) {
     const std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
     if (changes.empty()) continue;
     text += fmt::format(", and version {} changed {}", version, fmt::join(changes, ", and "));
@@ -210,8 +203,6 @@ LoadedScenario load_stored_inputs(const std::filesystem::path& input_directory, 
 
 std::string describe_model_changes(const Scenario& scenario, int model_version) {
   std::string text = describe_packet_changes(scenario, model_version);
-  if (model_version <= 3 && has_untraced_late_deliveries(scenario))
-    text += ", and version 4 changed the goodput of traffic with stop_s";
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 

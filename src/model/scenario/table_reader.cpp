@@ -153,6 +153,11 @@ TimeNs TableReader::read_time(std::string_view key, ValueRange<TimeNs> range,
   return std::llround(value * unit_ns);
 }
 
+bool TableReader::has_string(std::string_view key) const {
+  const DocumentNode* node = table_->find_child(key);
+  return node != nullptr && std::holds_alternative<std::string>(node->scalar);
+}
+
 bool TableReader::read_presence(std::string_view key) const {
   const DocumentNode* node = table_->find_child(key);
   if (node != nullptr && node->override_text != "none") return true;

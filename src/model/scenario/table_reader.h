@@ -51,6 +51,7 @@ class TableReader {
   SchemeOptionTables read_scheme_options(const std::vector<std::string>& keys) const;
 
   bool has_key(std::string_view key) const { return table_->find_child(key) != nullptr; }
+  bool has_string(std::string_view key) const;
   bool is_absent() const;
   /// True if the value of `key` comes from a run directory.
   bool is_stored(std::string_view key) const;

@@ -149,7 +149,7 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
       summary.merge({delay_ns, delay_ns, delay_ns});
       delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
       if (packet.ended_ns >= table.stop_ns && table.protocol != Protocol::kTcp) [[unlikely]] {
-        count_late_bytes(table, packet.ended_ns, packet.size_bytes);
+        table.statistics.counts.add_late_bytes(packet.size_bytes, packet.ended_ns >= last_stop_ns_);
       }
     }
   }

@@ -78,7 +78,7 @@ class EpochRecorder {
   void record_tcp_arrival(std::uint16_t table_index, TimeNs time_ns, std::uint64_t bytes) {
     Table& table = tables_[table_index];
     if (time_ns >= table.stop_ns && !is_warmup_) [[unlikely]] {
-      count_late_bytes(table, time_ns, bytes);
+      table.statistics.counts.add_late_bytes(bytes, time_ns >= last_stop_ns_);
     }
   }
   /// Takes the payload that enters and leaves a TCP receiver's reassembly buffer.
@@ -157,11 +157,6 @@ class EpochRecorder {
   };
 
   void count_drop(Table& table, const PacketEnd& packet);
-  /// Takes measured payload that first arrives at or after `table.stop_ns`.
-  void count_late_bytes(Table& table, TimeNs time_ns, std::uint64_t bytes) const {
-    table.statistics.counts.bytes_after_table_stop += bytes;
-    if (time_ns >= last_stop_ns_) table.statistics.counts.bytes_after_last_stop += bytes;
-  }
   void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
   void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>

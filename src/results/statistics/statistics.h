@@ -18,10 +18,6 @@
 
 namespace orbitwarp {
 
-/// The runs of earlier model versions lack the bytes after `stop_s`, and their statistics objects
-/// select the measured transfers by their end.
-inline constexpr int kFirstIntervalModelVersion = 5;
-
 /// The latest `stop_ns` of the flows in [first_flow, end_flow), or 0 if there are none.
 TimeNs find_last_stop_ns(const Scenario& scenario, FlowId first_flow, FlowId end_flow);
 
@@ -88,6 +84,10 @@ struct TableCounts {
   std::uint64_t bytes_after_table_stop = 0;
   std::uint64_t bytes_after_last_stop = 0;
 
+  void add_late_bytes(std::uint64_t bytes, bool is_after_last_stop) {
+    bytes_after_table_stop += bytes;
+    if (is_after_last_stop) bytes_after_last_stop += bytes;
+  }
   void merge(const TableCounts& other);
 };
 
@@ -96,6 +96,8 @@ struct TableStatistics {
 
   TableCounts counts;
   std::array<Histogram, kHistogramCount> histograms;
+  /// False if a run of an earlier model version lacks the bytes after the stops. Not stored.
+  bool has_late_bytes = true;
 
   void merge(const TableStatistics& other);
 };

@@ -5,9 +5,9 @@
 namespace orbitwarp {
 namespace {
 
-/// `late_bytes` are the measured bytes of `flows` from their last `stop_ns` on.
+/// `late_bytes` are the measured bytes of `flows` from their last `stop_ns` on, if they are known.
 Goodput compute_goodput(const RunReader& reader, const Statistics& statistics, FlowRange flows,
-                        std::uint64_t late_bytes) {
+                        std::optional<std::uint64_t> late_bytes) {
   const Scenario& catalog = reader.get_catalog();
   const TimeNs committed_ns = catalog.get_boundary_ns(reader.get_epoch_count());
   Goodput goodput{.start_ns = committed_ns, .end_ns = committed_ns};
@@ -20,11 +20,11 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics, F
   }
   // A TCP run of model version 3 or earlier has no counters for its reassembly buffers.
   goodput.bytes -= std::min(goodput.bytes, goodput.warmup_bytes);
-  // An earlier run has `late_bytes` only for the epochs that this release executed, and its result
-  // must not depend on which those are.
-  if (reader.get_manifest().model_version >= kFirstIntervalModelVersion) {
-    goodput.bytes -= late_bytes;
-    goodput.end_ns = std::min(committed_ns, find_last_stop_ns(catalog, flows.first, flows.end));
+  const TimeNs stop_ns = find_last_stop_ns(catalog, flows.first, flows.end);
+  goodput.ignores_stop = !late_bytes && stop_ns < committed_ns;
+  if (late_bytes) {
+    goodput.bytes -= *late_bytes;
+    goodput.end_ns = std::min(committed_ns, stop_ns);
   }
   goodput.start_ns = std::max(goodput.start_ns, catalog.output.warmup_ns);
   goodput.end_ns = std::max(goodput.end_ns, goodput.start_ns);
@@ -36,9 +36,10 @@ Goodput compute_goodput(const RunReader& reader, const Statistics& statistics, F
 Goodput compute_table_goodput(const RunReader& reader, const Statistics& statistics,
                               std::size_t table_index) {
   const TrafficTable& table = reader.get_catalog().traffic[table_index];
-  return compute_goodput(reader, statistics,
-                         {table.first_flow, table.first_flow + table.flow_count},
-                         statistics.tables[table_index].counts.bytes_after_table_stop);
+  const TableStatistics& totals = statistics.tables[table_index];
+  return compute_goodput(
+      reader, statistics, {table.first_flow, table.first_flow + table.flow_count},
+      totals.has_late_bytes ? std::optional(totals.counts.bytes_after_table_stop) : std::nullopt);
 }
 
 Goodput compute_total_goodput(const RunReader& reader, const Statistics& statistics) {
@@ -46,7 +47,9 @@ Goodput compute_total_goodput(const RunReader& reader, const Statistics& statist
   for (const TableStatistics& table : statistics.tables)
     late_bytes += table.counts.bytes_after_last_stop;
   const FlowId flow_count = statistics.flows.size();
-  return compute_goodput(reader, statistics, {0, flow_count}, late_bytes);
+  const bool is_known = std::ranges::all_of(statistics.tables, &TableStatistics::has_late_bytes);
+  return compute_goodput(reader, statistics, {0, flow_count},
+                         is_known ? std::optional(late_bytes) : std::nullopt);
 }
 
 }  // namespace orbitwarp

@@ -16,6 +16,8 @@ struct Goodput {
   /// The payload that first arrived in the interval, and in the warm-up.
   std::uint64_t bytes = 0;
   std::uint64_t warmup_bytes = 0;
+  /// True if the interval lasts beyond `stop_s`. See TableStatistics::has_late_bytes.
+  bool ignores_stop = false;
 
   /// Empty if the interval is.
   std::optional<double> compute_rate_bps() const {

@@ -8,6 +8,7 @@
 #include "model/scenario/loader.h"
 #include "results/statistics/run_statistics.h"
 #include "results/summary/link_utilization.h"
+#include "results/summary/statistics_migration.h"
 
 namespace orbitwarp {
 namespace {
@@ -36,28 +37,6 @@ std::vector<BlockLocation> list_segment_blocks(const std::filesystem::path& obje
     }
   }
   return blocks;
-}
-
-/// Replaces the measured transfers of `statistics` by the saved ones that started after the
-/// warm-up.
-void select_transfers_by_start(const RunReader& reader, Statistics& statistics) {
-  const Scenario& catalog = reader.get_catalog();
-  for (std::size_t index = 0; index < catalog.traffic.size(); ++index) {
-    const TrafficTable& table = catalog.traffic[index];
-    TableCounts& counts = statistics.tables[index].counts;
-    if (counts.sized_transfers_finished == 0) continue;
-    Histogram durations;
-    auto transfers = reader.read_rows<TransferRecord>(
-        {catalog.get_warmup_epoch_count(), reader.get_epoch_count()},
-        {table.first_flow, table.first_flow + table.flow_count});
-    for (; transfers.has_row(); transfers.advance()) {
-      const TransferRecord& transfer = transfers.get_row();
-      if (transfer.started_ns >= catalog.output.warmup_ns)
-        durations.add_duration(transfer.finished_ns - transfer.started_ns);
-    }
-    counts.unmeasured_transfers = counts.sized_transfers_finished - durations.count_durations();
-    statistics.tables[index].histograms[TableStatistics::kTransferTime] = std::move(durations);
-  }
 }
 
 }  // namespace
@@ -148,8 +127,7 @@ std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {
 Statistics RunReader::read_statistics() const {
   Statistics statistics = read_statistics_objects(
       directory_ / kObjectDirectoryName, get_statistics_shape(catalog_), manifest_.statistics);
-  if (manifest_.model_version < kFirstIntervalModelVersion && catalog_.output.warmup_ns > 0)
-    select_transfers_by_start(*this, statistics);
+  if (manifest_.model_version < 5) migrate_statistics(*this, statistics);
   return statistics;
 }
 

@@ -117,6 +117,7 @@ Json describe_traffic(const TrafficTotals& totals) {
       {"transfer_time_ns", describe_histogram(histograms[TableStatistics::kTransferTime])},
       {"rtt_ns", describe_histogram(histograms[TableStatistics::kRtt])},
       {"measured", measured}});
+  if (totals.goodput.ignores_stop) json["goodput_ignores_stop"] = true;
   if (totals.includes_acks)
     json.update(Json{{"transfers_unfinished", nullptr}, {"includes_acks", true}});
   return json;

@@ -49,6 +49,8 @@ class FavoredVariant {
                (is_worse("goodput_mbps",
                          find_scale("goodput_mbps") * relative_gain / kMaxDelaySensitivity) ||
                 (is_loss && is_worse("rtt_mean_ms")));
+      case Bias::kStartTime:
+        break;
     }
     return false;
   }

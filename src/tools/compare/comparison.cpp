@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "model/scenario/start_time.h"
 #include "tools/compare/comparison_warnings.h"
 #include "tools/compare/earlier_goodput.h"
 #include "tools/compare/variant_settings.h"
@@ -164,6 +165,13 @@ bool Variant::has_identical_runs(const Variant& other) const {
   return has_common_seed;
 }
 
+bool Variant::has_unpaired_start_times(const Variant& other) const {
+  const auto is_random = [](const Variant& variant) {
+    return get_setting(variant.runs.front(), kStartTimeKey) == kRandomStartTime;
+  };
+  return is_random(*this) != is_random(other);
+}
+
 Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& options) {
   Comparison comparison{.warnings = check_unfinished_runs(runs, options.allow_unfinished)};
   std::erase_if(runs, [](const RunMetrics& run) { return run.simulated_ns == 0; });
@@ -172,6 +180,7 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   std::ranges::move(unify_goodput_definitions(runs), std::back_inserter(comparison.warnings));
   add_plugin_defaults(runs);
   normalize_paths(runs);
+  erase_paired_start_times(runs);
   comparison.varied_keys = find_varied_keys(runs);
   for (RunMetrics& run : runs) {
     Variant& variant = find_or_add_variant(comparison, run);

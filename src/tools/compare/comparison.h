@@ -20,6 +20,9 @@ struct Variant {
 
   /// True if the variants have a seed in common, and equal digests for every such seed.
   bool has_identical_runs(const Variant& other) const;
+  /// True if only one of the variants has a random start time. The interval of their difference
+  /// then lacks the variance of the other's orbits.
+  bool has_unpaired_start_times(const Variant& other) const;
 };
 
 struct ComparisonOptions {

@@ -59,6 +59,7 @@ Json encode_variant(const Variant& variant) {
   for (const RunMetrics& run : variant.runs) {
     json["runs"].push_back({{"directory", run.directory.string()},
                             {"seed", run.seed},
+                            {"start_time_s", 1.0 * run.start_time_ns.value_or(0) / kSecond},
                             {"finished", run.is_finished()},
                             {"simulated_ns", run.simulated_ns},
                             {"digest", run.digest}});

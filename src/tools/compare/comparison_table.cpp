@@ -151,7 +151,8 @@ std::string format_legend(std::span<const MetricResult> results) {
   explain_bias(Bias::kFewerTransfers, "finishes fewer transfers");
   if (std::ranges::any_of(results, is_neutral))
     text +=
-        "*: neither better nor worse, since being slower or dropping can cause this difference.\n";
+        "*: neither better nor worse, since being slower, dropping or another start time can cause "
+        "it.\n";
   explain_verdict(
       Verdict::kIdenticalRuns,
       "identical runs: every packet has the same path and times. A warning gives the cause.\n");

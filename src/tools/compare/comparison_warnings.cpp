@@ -56,6 +56,24 @@ void check_transfers_present(const Variant& variant, std::vector<std::string>& w
                   describe_variant(variant), run_count));
 }
 
+void check_start_times(const std::vector<Variant>& variants, std::vector<std::string>& warnings) {
+  const auto is_unpaired = [&](const Variant& variant) {
+    return variant.has_unpaired_start_times(variants.front());
+  };
+  const auto has_unstated_start_time = [](const Variant& variant) {
+    return variant.runs.size() > 1 && !variant.runs.front().start_time_ns;
+  };
+  if (std::ranges::any_of(variants, is_unpaired)) {
+    warnings.emplace_back(
+        "only some variants have start_time_s = \"random\", the default of a sweep, so they get no "
+        "verdict against the others; give all runs the same start_time_s");
+  } else if (std::ranges::any_of(variants, has_unstated_start_time)) {
+    warnings.emplace_back(
+        "all seeds start at time 0, so the intervals hold only for these positions of the "
+        "satellites; set start_time_s = \"random\" to include others");
+  }
+}
+
 /// The random draws of a traffic table depend on its index.
 void check_table_indices(const std::vector<Variant>& variants, std::vector<std::string>& warnings) {
   std::map<std::string, std::size_t> first_indices;
@@ -92,6 +110,7 @@ std::vector<std::string> list_variant_warnings(const std::vector<Variant>& varia
     measured_times_ns.insert(run.duration_ns - run.traits.warmup_ns);
   }
   check_table_indices(variants, warnings);
+  check_start_times(variants, warnings);
   warnings.insert(warnings.end(), warmup_warnings.begin(), warmup_warnings.end());
   if (measured_times_ns.size() > 1) {
     warnings.emplace_back(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "results/summary/summary_files.h"
 
@@ -50,18 +51,30 @@ std::vector<std::string> unify_goodput_definitions(std::span<RunMetrics> runs) {
                     "not the current one; it gets no verdict",
                     version)};
   }
-  const auto is_extended = [](const RunMetrics& run) {
-    return run.model_version < kFirstIntervalModelVersion && run.traits.has_early_stop;
-  };
-  const bool are_all_extended = std::ranges::all_of(runs, is_extended);
+  // The traffic whose interval ends at its stop in some run.
+  std::set<std::string> exact_names;
+  for (const RunMetrics& run : runs) {
+    for (const TrafficMetrics& traffic : run.traffic) {
+      if (run.has_current_definitions && !traffic.goodput_ignores_stop)
+        exact_names.insert(traffic.name);
+    }
+  }
   std::vector<std::string> warnings;
   for (RunMetrics& run : runs) {
-    if (run.has_current_definitions && (are_all_extended || !is_extended(run))) continue;
-    for (TrafficMetrics& traffic : run.traffic) erase_goodput(traffic);
+    std::vector<std::string> names;
+    for (TrafficMetrics& traffic : run.traffic) {
+      if (run.has_current_definitions &&
+          !(traffic.goodput_ignores_stop && exact_names.contains(traffic.name)))
+        continue;
+      erase_goodput(traffic);
+      names.push_back(traffic.name);
+    }
+    if (names.empty()) continue;
     warnings.push_back(fmt::format(
-        "{} has no goodput_mbps: an earlier release defined it differently, and {}",
-        run.directory.string(),
-        is_extended(run) ? "did not count the bytes after stop_s" : "deriving it needs objects/"));
+        "{} has no goodput_mbps for {}: an earlier release defined it differently, and {}",
+        run.directory.string(), fmt::join(names, ", "),
+        run.has_current_definitions ? "did not count the bytes after stop_s"
+                                    : "deriving it needs objects/"));
   }
   return warnings;
 }

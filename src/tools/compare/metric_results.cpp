@@ -74,7 +74,9 @@ void classify_results(std::span<MetricResult> results, const Variant& baseline) 
     if (const MetricResult* loss = find_evidence(results_by_key, *result.metric, "loss_percent"))
       result.loss_percent = loss->estimate.mean;
     if (result.variant == &baseline) continue;
-    result.bias = find_bias(result, results_by_key, variant_results[&baseline]);
+    result.bias = result.variant->has_unpaired_start_times(baseline)
+                      ? Bias::kStartTime
+                      : find_bias(result, results_by_key, variant_results[&baseline]);
     result.verdict = classify_difference(result, baseline);
   }
 }

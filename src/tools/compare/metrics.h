@@ -59,6 +59,8 @@ enum class Bias : std::uint8_t {
   kWarmupTransfers,
   /// A slower TCP flow sends less, and so has less loss and shorter queues.
   kSlowerTcp,
+  /// Applies to every metric. See Variant::has_unpaired_start_times.
+  kStartTime,
 };
 
 /// The values that count as better. A metric has kNone if a scheme can improve it by being slower

@@ -14,6 +14,7 @@ namespace {
 TrafficMetrics read_traffic_metrics(const std::string& name, const nlohmann::json& traffic,
                                     const nlohmann::json& summary) {
   TrafficMetrics metrics{name, traffic.at("measured").at("packets_delivered")};
+  metrics.goodput_ignores_stop = traffic.contains("goodput_ignores_stop");
   for (const Metric& metric : get_metrics()) {
     const bool is_network_metric =
         metric.group == MetricGroup::kNetwork || metric.group == MetricGroup::kRoundTripLoss;
@@ -68,6 +69,7 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
   RunMetrics run{.directory = run_directory,
                  .scenario_name = loaded.scenario.name,
                  .seed = loaded.scenario.seed,
+                 .start_time_ns = loaded.start_time_ns,
                  .settings = list_variant_settings(loaded),
                  .plugin_defaults = read_plugin_defaults(loaded.bundle),
                  .traits = get_scenario_traits(loaded.scenario),

@@ -25,6 +25,8 @@ struct TrafficMetrics {
   /// Holds only the defined metrics. The keys point into get_metrics().
   std::map<const Metric*, double> values;
   bool has_tcp = false;
+  /// See Goodput::ignores_stop.
+  bool goodput_ignores_stop = false;
   /// That of stats/, if RunMetrics::stored_format_version is an earlier one.
   std::optional<double> stored_goodput_mbps{};
 };
@@ -33,6 +35,8 @@ struct RunMetrics {
   std::filesystem::path directory;
   std::string scenario_name;
   std::uint64_t seed = 0;
+  /// See LoadedScenario.
+  std::optional<TimeNs> start_time_ns{};
   /// All that determines the result apart from the seed and the model version.
   Settings settings;
   Settings plugin_defaults;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "model/plan/registry/scheme_registry.h"
-#include "results/statistics/statistics.h"
 
 namespace orbitwarp {
 namespace {
@@ -38,19 +37,13 @@ ScenarioTraits get_scenario_traits(const Scenario& scenario) {
     return scenario.get_node_kind(flow.source) == NodeKind::kTerminal ||
            scenario.get_node_kind(flow.destination) == NodeKind::kTerminal;
   };
-  const auto stops_early = [&](const TrafficTable& table) {
-    return table.flow_count > 0 &&
-           find_last_stop_ns(scenario, table.first_flow, table.first_flow + table.flow_count) <
-               scenario.duration_ns;
-  };
   ScenarioTraits traits{.epoch_count = scenario.get_epoch_count(),
                         .epoch_ns = scenario.epoch_ns,
                         .warmup_ns = scenario.output.warmup_ns,
                         .has_flows = !scenario.flows.empty(),
                         .has_gateways = !scenario.gateways.sites.empty(),
                         .has_terminals = !scenario.terminals.sites.empty(),
-                        .has_terminal_flows = std::ranges::any_of(scenario.flows, has_terminal),
-                        .has_early_stop = std::ranges::any_of(scenario.traffic, stops_early)};
+                        .has_terminal_flows = std::ranges::any_of(scenario.flows, has_terminal)};
   const SchemeRegistry registry;
   const auto add_scheme = [&](const std::string& key, SchemeKind kind, const std::string& name) {
     traits.schemes[key] = name;

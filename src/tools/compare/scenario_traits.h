@@ -19,8 +19,6 @@ struct ScenarioTraits {
   bool has_gateways = true;
   bool has_terminals = true;
   bool has_terminal_flows = true;
-  /// True if all flows of some traffic table stop before the run ends.
-  bool has_early_stop = false;
   /// The names of the schemes in use, by the key that selects them.
   std::map<std::string, std::string> schemes;
   /// Those of them that are built in and react to the measured load.

@@ -12,6 +12,7 @@
 #include "model/scenario/link_classes.h"
 #include "model/scenario/loader.h"
 #include "model/scenario/scheme_lookup.h"
+#include "model/scenario/start_time.h"
 
 namespace orbitwarp {
 namespace {
@@ -153,6 +154,15 @@ void add_plugin_defaults(std::span<RunMetrics> runs) {
       if (stated_keys.contains(setting.first)) run.settings.insert(setting);
     }
   }
+}
+
+void erase_paired_start_times(std::span<RunMetrics> runs) {
+  std::map<std::uint64_t, TimeNs> times_by_seed_ns;
+  for (const RunMetrics& run : runs) {
+    const TimeNs time_ns = run.start_time_ns.value_or(0);
+    if (times_by_seed_ns.try_emplace(run.seed, time_ns).first->second != time_ns) return;
+  }
+  for (RunMetrics& run : runs) run.settings.erase(kStartTimeKey);
 }
 
 void normalize_paths(std::span<RunMetrics> runs) {

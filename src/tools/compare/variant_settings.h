@@ -21,4 +21,7 @@ void add_plugin_defaults(std::span<RunMetrics> runs);
 /// separate two runs.
 void normalize_paths(std::span<RunMetrics> runs);
 
+/// If the runs of each seed have one start time, that belongs to the seed and to no variant.
+void erase_paired_start_times(std::span<RunMetrics> runs);
+
 }  // namespace orbitwarp

@@ -19,6 +19,8 @@ std::size_t DowntimeIndex::count_failure_changes(TimeNs time_ns) const {
   for (const Downtime& failure : scenario_.failures) {
     for (const TimeNs change_ns : {failure.start_ns, failure.get_detected_ns(), failure.stop_ns})
       change_count += change_ns <= time_ns ? 1 : 0;
+    for (const TimeNs change_ns : {failure.get_detected_ns(), failure.stop_ns})
+      change_count += change_ns <= time_ns - scenario_.routing.update_delay_ns ? 1 : 0;
   }
   return change_count;
 }

@@ -21,7 +21,8 @@ class DowntimeIndex {
   const Downtime& get_table(DowntimeId id) const;
   /// As for `--set`, such as "failures.0".
   std::string format_key(DowntimeId id) const;
-  /// The starts, detections and ends of failures at or before `time_ns`.
+  /// The starts, detections and ends of failures, and the route updates after them, at or before
+  /// `time_ns`.
   std::size_t count_failure_changes(TimeNs time_ns) const;
 
   /// A failure of the node, or of the link, at some time in [from_ns, to_ns]. Of several

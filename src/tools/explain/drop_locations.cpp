@@ -152,12 +152,29 @@ class EpochDropLocator {
     CutFinder finder(downtimes_, reader_.read_links(epoch_));
     for (const auto& [target, group] : groups_by_target) {
       std::optional<DowntimeId>& cut = cuts_[group];
-      // Routes may still avoid a failure that has ended.
-      for (const TimeNs from_ns : {group->totals.first_ns, catalog_.get_boundary_ns(epoch_)}) {
-        if (!cut)
-          cut = finder.find_cut(group->origin.node, target, from_ns, group->totals.first_ns);
-      }
+      if (!cut) cut = find_cut(finder, *group, target);
     }
+  }
+
+  /// Tries the failures that are known at the group's first drop, then those that its routes may
+  /// still avoid, from the latest to the earliest, and then all of those together.
+  std::optional<DowntimeId> find_cut(CutFinder& finder, const DropGroup& group,
+                                     NodeId target) const {
+    const Scenario& scenario = downtimes_.get_scenario();
+    const TimeNs drop_ns = group.totals.first_ns;
+    const TimeNs revision_ns = drop_ns - scenario.routing.update_delay_ns;
+    const TimeNs earliest_ns =
+        std::min(catalog_.get_boundary_ns(epoch_), revision_ns - scenario.routing.update_jitter_ns);
+    std::set<TimeNs, std::greater<>> times_ns = {drop_ns, revision_ns};
+    for (const Downtime& failure : scenario.failures) {
+      if (earliest_ns < failure.stop_ns && failure.stop_ns <= revision_ns)
+        times_ns.insert(failure.stop_ns - 1);
+    }
+    for (const TimeNs time_ns : times_ns) {
+      if (const std::optional id = finder.find_cut(group.origin.node, target, time_ns, time_ns))
+        return id;
+    }
+    return finder.find_cut(group.origin.node, target, earliest_ns, drop_ns);
   }
 
   /// The source matters only to the packets that have not left it.

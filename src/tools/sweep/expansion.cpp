@@ -10,6 +10,7 @@
 #include "base/storage/object_file.h"
 #include "model/scenario/document.h"
 #include "model/scenario/model_changes.h"
+#include "model/scenario/start_time.h"
 #include "model/scenario/text.h"
 #include "tools/sweep/handover_cost.h"
 
@@ -27,6 +28,7 @@ struct SweepVariant {
   std::string label;
   /// The saved plan has a run of this variant.
   bool is_saved = false;
+  bool draws_start_times = false;
   std::uint64_t first_seed = 0;
   std::vector<std::string> warnings;
   std::vector<HandoverChoice> handover_choices;
@@ -131,10 +133,21 @@ std::string format_run_name(const SweepVariant& variant, std::size_t variant_ind
   return fmt::format("{:02}-{:.{}}seed{}", variant_index + 1, variant.label, kMaxLabelLength, seed);
 }
 
+std::string format_random_start_time() {
+  return fmt::format("{}={}", kStartTimeKey, kRandomStartTime);
+}
+
+/// False for a sweep of 0.4.0 or earlier, all of whose runs start at time 0.
+bool may_draw_start_times(const SweepPlan& saved_plan) {
+  return saved_plan.runs.empty() ||
+         std::ranges::count(saved_plan.runs.front().overrides, format_random_start_time()) > 0;
+}
+
 SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
                     std::size_t variant_index, std::uint64_t seed, int model_version) {
   SweepRun run{format_run_name(variant, variant_index, seed), variant.settings, seed,
                list_overrides(request, variant)};
+  if (variant.draws_start_times) run.overrides.push_back(format_random_start_time());
   run.overrides.push_back(fmt::format("seed={}", seed));
   const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
   run.fingerprint = compute_fingerprint(loaded.bundle);
@@ -186,6 +199,7 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
     const LoadedScenario loaded =
         load_validated_scenario(request, list_overrides(request, variants[index]));
     check_variations_effective(request, loaded);
+    variants[index].draws_start_times = !loaded.start_time_ns && may_draw_start_times(saved_plan);
     variants[index].first_seed = loaded.scenario.seed;
     const std::string run_name = format_run_name(variants[index], index, loaded.scenario.seed);
     variants[index].is_saved = std::ranges::count(saved_plan.runs, run_name, &SweepRun::name) > 0;

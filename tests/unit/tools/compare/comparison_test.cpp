@@ -18,6 +18,7 @@ RunMetrics make_run(const std::string& scheme, std::uint64_t seed,
                     const std::map<std::string, double>& values = {{"delay_p50_ms", 10}}) {
   RunMetrics run{.directory = scheme + std::to_string(seed),
                  .seed = seed,
+                 .start_time_ns = 0,
                  .settings = {{"epoch_s", "15"}, {"routing.scheme", scheme}},
                  .simulated_ns = 30 * kSecond,
                  .duration_ns = 30 * kSecond,
@@ -65,7 +66,6 @@ TEST(MeanEstimateTest, PairsOnlyCommonSeeds) {
 TEST(VerdictTest, FollowsThePairedInterval) {
   EXPECT_EQ(compute_verdict({{"delay_p50_ms", {-1, -1.1, -0.9}}}), Verdict::kBetter);
   EXPECT_EQ(compute_verdict({{"delay_p50_ms", {1, 1.1, 0.9}}}), Verdict::kWorse);
-  EXPECT_EQ(compute_verdict({{"goodput_mbps", {1, 1.1, 0.9}}}), Verdict::kBetter);
   EXPECT_EQ(compute_verdict({{"delay_p50_ms", {-1, -5, -0.1}}}), Verdict::kNotSignificant);
   EXPECT_EQ(compute_verdict({{"delay_p50_ms", {0, 0, 0}}}), Verdict::kNotSignificant);
   EXPECT_EQ(compute_verdict({{"delay_p50_ms", {-5}}}), Verdict::kNoInterval);
@@ -98,8 +98,7 @@ std::pair<Verdict, Verdict> compute_both_verdicts(const std::string& key,
 TEST(VerdictTest, EachBiasQualifiesTheVerdictWithEitherBaseline) {
   using enum Verdict;
   const std::vector increase = {6.0, 6.1, 5.9};
-  for (const char* key : {"delay_p99_ms", "rtt_p50_ms", "loss_queue_full_percent",
-                          "reordered_percent", "peak_link_utilization_percent"}) {
+  for (const char* key : {"delay_p99_ms", "rtt_p50_ms"}) {
     EXPECT_EQ(compute_both_verdicts(key, "loss_percent", increase),
               std::pair(kBetterButMoreLoss, kWorseButLessLoss))
         << key;
@@ -117,20 +116,41 @@ TEST(VerdictTest, EachBiasQualifiesTheVerdictWithEitherBaseline) {
             std::pair(kBetterButLessService, kWorseButMoreService));
 }
 
-TEST(VerdictTest, BiasMustBeAdverseAndSignificantOrLarge) {
+TEST(VerdictTest, BiasMustBeAdverseAndConsistentOrLarge) {
   using enum Verdict;
   const std::pair plain(kBetter, kWorse);
-  EXPECT_EQ(compute_both_verdicts("reordered_percent", "loss_percent", {2, 2.1, 1.9}), plain);
-  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.2, 0.21, 0.19}),
-            std::pair(kBetterButMoreLoss, kWorse));
+  const std::pair by_loss(kBetterButMoreLoss, kWorseButLessLoss);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.2, 0.21, 0.19}), by_loss);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, 0}), by_loss);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {1, 20, -1}), by_loss);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, -0.1}), plain);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {-2, -2.1, -1.9}), plain);
-  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, 0}), plain);
-  EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}),
-            plain);
+  EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}), plain);
   EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "transfers", {5, 6, 5}), plain);
   EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "loss_percent", {2, 2.1, 1.9}), plain);
-  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {1, 20, 0}).first,
-            kBetterButMoreLoss);
+}
+
+TEST(VerdictTest, FewPacketsInFlightCanExplainOnlyASmallGainInLoss) {
+  const std::vector gain = {-0.02, -0.021, -0.019};
+  EXPECT_EQ(compute_verdict({{"loss_percent", gain}, {"in_flight_percent", {0.02, 0.02, 0.02}}}),
+            Verdict::kBetterButMoreInFlight);
+}
+
+TEST(VerdictTest, MetricWithoutAGoalIsOnlyHigherOrLower) {
+  for (const char* key : {"loss_queue_full_percent", "in_flight_percent", "reordered_percent",
+                          "peak_link_utilization_percent", "control_packets", "control_mbps"}) {
+    EXPECT_EQ(compute_both_verdicts(key, "handovers", {0, 0, 0}), std::pair(Verdict::kLower, Verdict::kHigher)) << key;
+  }
+}
+
+TEST(VerdictTest, GainThatTheWarmupCancelsIsNotBetter) {
+  const std::vector gain = {1.0, 1.1, 0.9};
+  for (const auto& [key, cumulative_key] : {std::pair("goodput_mbps", kCumulativeGoodputKey),
+                                            std::pair("transfers", kCumulativeTransfersKey)}) {
+    EXPECT_EQ(compute_verdict({{key, gain}, {cumulative_key, gain}}), Verdict::kBetter);
+    EXPECT_EQ(compute_verdict({{key, gain}, {cumulative_key, {0, 0, 0}}}), Verdict::kHigher);
+  }
+  EXPECT_EQ(compute_both_verdicts("loss_percent", kMeasuredShareKey, gain), std::pair(Verdict::kLower, Verdict::kHigher));
 }
 
 TEST(VerdictTest, PrintedIntervalAgreesWithTheVerdict) {
