@@ -38,7 +38,7 @@ def test_killed_sweep_resubmits_only_the_cancelled_run(cluster_file, tmp_path):
     assert "B - A" in run_sweep(tmp_path, *arguments).stdout
     states = [run["state"] for run in list_runs(cluster_file)]
     assert states == ["cancelled", "finished", "finished", "finished", "cancelled", "finished"]
-    expected = run_alone(tmp_path, "routing.scheme=min_hop", "seed=2")
+    expected = run_alone(tmp_path, "routing.scheme=min_hop", "seed=2", "start_time_s=random")
     assert read_summary(tmp_path / "sweep/02-min_hop-seed2") == expected
     assert (tmp_path / "sweep/report.html").is_file()
 

@@ -35,7 +35,8 @@ def sweep_text(directory, text, *arguments, **options):
 
 def test_shorter_transfer_time_is_qualified_if_fewer_transfers_finish(tmp_path):
     text = SCENARIO.replace('"from_gateway"\nflows = 5', '"terminal_pairs"\nflows = 100')
-    table = sweep_text(tmp_path, text, "--vary=lasers.topology=grid,none", "--seeds=3").stdout
+    arguments = ["--vary=lasers.topology=grid,none", "--set=start_time_s=0", "--seeds=3"]
+    table = sweep_text(tmp_path, text, *arguments).stdout
     assert "transfers_unfinished" in table and "finishes fewer transfers" in table
     results = get_results(tmp_path / "sweep", FORMULA_NAME)
     assert results["transfer_p50_ms"]["verdict"] == "better_but_fewer_finished"

@@ -28,7 +28,7 @@ def test_goodput_is_the_first_arrivals_in_the_interval_of_the_scenario(tmp_path,
     settings = network | times | {"seed": seed, "traffic": tables}
     run = run_scenario(tmp_path / "run", settings, generator.randint(1, 3))
     summary, arrivals = run.read_summary(), read_first_arrivals(run)
-    assert len(arrivals) > 0
+    assert summary["packets_delivered"] > 0
     selections = [*([table] for table in tables), tables]
     for selection, result in zip(selections, [*summary["traffic"], summary["total"]], strict=True):
         start_s = max(warmup_s, min(table["start_s"] for table in selection))

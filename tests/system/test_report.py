@@ -453,8 +453,9 @@ def test_regional_loss_matches_the_packets_of_all_seeds(page, finished_sweep):
 
 
 def test_difference_layer_subtracts_another_variant(page):
+    page.select_option("#map", "Variant", RANDOM_VARIANT)
     page.select_option("#map", "Regions", "Loss minus baseline (points)")
-    assert re.search("B: .* minus A: ", page.get_text("#map figcaption"))
+    assert re.search("C: .* minus A: ", page.get_text("#map figcaption"))
     rows = page.download_rows("World map", "Loss minus baseline (points)")
     assert any(float(row[-1]) != 0 for row in rows)
 

@@ -1,6 +1,7 @@
 """The values of stats/, against the saved packets."""
 
 import numpy
+import pandas
 import pytest
 from bottlenecks import read_first_arrivals
 from inspection import read_files
@@ -197,8 +198,9 @@ def test_warmup_changes_no_trace_count_or_digest(runs):
     pandas.testing.assert_frame_equal(*(run.read_table("packets") for run in runs.values()))
     pandas.testing.assert_frame_equal(*(run.read_statistics("epochs") for run in runs.values()))
     without, with_warmup = (run.read_summary()["total"] for run in runs.values())
+    measured_keys = ("jitter_ns", "goodput_start_ns", "warmup_goodput_bytes")
     for key, value in without.items():
-        if key == "packets_dropped" or (isinstance(value, int) and key != "jitter_ns"):
+        if key == "packets_dropped" or (isinstance(value, int) and key not in measured_keys):
             assert with_warmup[key] == value, key
 
 

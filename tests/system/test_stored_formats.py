@@ -81,8 +81,8 @@ def test_changed_statistics_file_fails_verification(tmp_path, name, old_text, ne
 def test_unaffected_sweep_continues_with_the_current_metrics(tmp_path):
     shutil.copytree(SAMPLES / "sweep-v1", tmp_path / "continued")
     for name in ("continued", "new"):
-        # Only a new sweep has to state setup_ms.
-        setup = ["--set=terminals.setup_ms=0"] if name == "new" else []
+        # Only a new sweep has to state setup_ms, and draws start times.
+        setup = ["--set=terminals.setup_ms=0", "--set=start_time_s=0"] if name == "new" else []
         arguments = ["--vary=handover.scheme=least_loaded,random", "--seeds=2", *setup]
         run_orbitwarp("sweep", UDP_SCENARIO, *arguments, "--output", tmp_path / name)
     assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)

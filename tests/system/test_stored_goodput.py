@@ -54,8 +54,8 @@ def test_finished_run_keeps_its_stored_goodput(tmp_path, name):
     output = resume_run(sample, shutil.copytree(sample, tmp_path / "run"))
     assert read_files(output / "stats") == read_files(sample / "stats")
     assert "stats/ matches" in run_orbitwarp("verify", output).stdout
-    assert compare_goodputs_bps(output) == {
-        traffic: {"1": pytest.approx(table["goodput_bps"])}
+    assert {name: [*values.values()] for name, values in compare_goodputs_bps(output).items()} == {
+        traffic: [pytest.approx(table["goodput_bps"])]
         for traffic, table in list_tables(read_summary(sample)).items()
         if table["goodput_bps"] is not None
     }

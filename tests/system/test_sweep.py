@@ -31,7 +31,8 @@ def test_sweep_runs_the_product_of_values_and_seeds(finished_sweep, tmp_path):
         for routing in ("shortest_delay", "min_hop")
         for seed in (1, 2, 3)
     ]
-    expected = run_alone(tmp_path, "handover.scheme=random", "routing.scheme=min_hop", "seed=3")
+    settings = ["handover.scheme=random", "routing.scheme=min_hop", "start_time_s=random"]
+    expected = run_alone(tmp_path, *settings, "seed=3")
     assert read_summary(finished_sweep / "04-random-min_hop-seed3") == expected
 
 
@@ -54,7 +55,8 @@ def test_interrupted_sweep_continues(tmp_path, signal_number):
     modification_times = get_modification_times(sweep / "01-15-seed1")
     run_sweep(tmp_path, SHORT_AND_LONG_RUN[0])
     assert get_modification_times(sweep / "01-15-seed1") == modification_times
-    assert read_summary(sweep / "02-6000-seed1") == run_alone(tmp_path, "duration_s=6000")
+    expected = run_alone(tmp_path, "duration_s=6000", "start_time_s=random")
+    assert read_summary(sweep / "02-6000-seed1") == expected
 
 
 def test_failed_run_does_not_stop_the_others(tmp_path):

@@ -43,7 +43,7 @@ def test_verify_skips_statistics_files_only_if_the_writer_has_not_ended(tmp_path
     run_orbitwarp("verify", complete_run, expected_status=1)
 
 
-@pytest.mark.parametrize("version", [0, 1, 2, 3, 5])
+@pytest.mark.parametrize("version", [0, 1, 2, 3, 4, 6])
 def test_verify_refuses_changed_format_version(tmp_path, version):
     run = run_scenario(tmp_path / "run", "duration_s=1")
     path = run / "stats/summary.json"

@@ -147,14 +147,16 @@ std::vector<std::string> list_changes_of_version_4(const Scenario& scenario) {
   return changes;
 }
 
+std::vector<std::string> list_changes_of_version_5(const Scenario& /*scenario*/) { return {}; }
+
 /// One clause for each later version that gives `scenario` other packets or counters.
 std::string describe_packet_changes(const Scenario& scenario, int model_version) {
   if (model_version < 1 || model_version > kModelVersion)
     return fmt::format(", and this program has version {}", kModelVersion);
   constexpr std::array kChangeLists = {list_changes_of_version_2, list_changes_of_version_3,
-                                       list_changes_of_version_4};
+                                       list_changes_of_version_4, list_changes_of_version_5};
   std::string text;
-  for (int version = model_version + 1; version <= 4; ++version) {
+  for (int version = model_version + 1; version <= kModelVersion; ++version) {
     const std::vector<std::string> changes = kChangeLists.at(version - 2)(scenario);
     if (changes.empty()) continue;
     text += fmt::format(", and version {} changed {}", version, fmt::join(changes, ", and "));

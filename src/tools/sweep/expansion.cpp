@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cctype>
+#include <ranges>
 #include <set>
 
 #include "base/errors.h"
@@ -28,6 +29,8 @@ struct SweepVariant {
   std::string label;
   /// The saved plan has a run of this variant.
   bool is_saved = false;
+  bool has_start_time = false;
+  bool replays_actions = false;
   bool draws_start_times = false;
   std::uint64_t first_seed = 0;
   std::vector<std::string> warnings;
@@ -137,10 +140,12 @@ std::string format_random_start_time() {
   return fmt::format("{}={}", kStartTimeKey, kRandomStartTime);
 }
 
-/// False for a sweep of 0.4.0 or earlier, all of whose runs start at time 0.
-bool may_draw_start_times(const SweepPlan& saved_plan) {
-  return saved_plan.runs.empty() ||
-         std::ranges::count(saved_plan.runs.front().overrides, format_random_start_time()) > 0;
+/// A saved sweep continues as it was planned, and one of 0.4.0 or earlier starts at time 0.
+/// Recorded actions fit only the orbits of their episode.
+bool may_draw_start_times(const SweepPlan& saved_plan, std::span<const SweepVariant> variants) {
+  if (saved_plan.runs.empty())
+    return std::ranges::none_of(variants, &SweepVariant::replays_actions);
+  return std::ranges::count(saved_plan.runs.front().overrides, format_random_start_time()) > 0;
 }
 
 SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
@@ -199,12 +204,15 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
     const LoadedScenario loaded =
         load_validated_scenario(request, list_overrides(request, variants[index]));
     check_variations_effective(request, loaded);
-    variants[index].draws_start_times = !loaded.start_time_ns && may_draw_start_times(saved_plan);
+    variants[index].has_start_time = loaded.start_time_ns.has_value();
+    const ScenarioTraits traits = get_scenario_traits(loaded.scenario);
+    variants[index].replays_actions =
+        std::ranges::count(std::views::values(traits.schemes), "replay") > 0;
     variants[index].first_seed = loaded.scenario.seed;
     const std::string run_name = format_run_name(variants[index], index, loaded.scenario.seed);
     variants[index].is_saved = std::ranges::count(saved_plan.runs, run_name, &SweepRun::name) > 0;
     variants[index].warnings = loaded.warnings;
-    if (const auto warning = describe_missing_warmup(get_scenario_traits(loaded.scenario)))
+    if (const auto warning = describe_missing_warmup(traits))
       variants[index].warnings.push_back(*warning);
     if (request.run_options.time_range_count != 1) {
       if (const auto advice = advise_on_time_ranges(loaded.scenario, request.run_options))
@@ -222,6 +230,9 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
   // A sweep of model version 1 may lack setup_ms, and adding it would make it another sweep.
   if (model_version > 1) check_handover_cost_stated(handover_choices, saved_choices);
   print_warnings(variants);
+  const bool draws_start_times = may_draw_start_times(saved_plan, variants);
+  for (SweepVariant& variant : variants)
+    variant.draws_start_times = draws_start_times && !variant.has_start_time;
 
   // Each seed is validated too: a traffic region may be empty for one seed only.
   std::vector<SweepRun> runs(variants.size() * request.seed_count);

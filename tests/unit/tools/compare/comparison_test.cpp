@@ -125,7 +125,8 @@ TEST(VerdictTest, BiasMustBeAdverseAndConsistentOrLarge) {
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {1, 20, -1}), by_loss);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, -0.1}), plain);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {-2, -2.1, -1.9}), plain);
-  EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}), plain);
+  EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}),
+            plain);
   EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "transfers", {5, 6, 5}), plain);
   EXPECT_EQ(compute_both_verdicts("transfer_p50_ms", "loss_percent", {2, 2.1, 1.9}), plain);
 }
@@ -139,7 +140,9 @@ TEST(VerdictTest, FewPacketsInFlightCanExplainOnlyASmallGainInLoss) {
 TEST(VerdictTest, MetricWithoutAGoalIsOnlyHigherOrLower) {
   for (const char* key : {"loss_queue_full_percent", "in_flight_percent", "reordered_percent",
                           "peak_link_utilization_percent", "control_packets", "control_mbps"}) {
-    EXPECT_EQ(compute_both_verdicts(key, "handovers", {0, 0, 0}), std::pair(Verdict::kLower, Verdict::kHigher)) << key;
+    EXPECT_EQ(compute_both_verdicts(key, "handovers", {0, 0, 0}),
+              std::pair(Verdict::kLower, Verdict::kHigher))
+        << key;
   }
 }
 
@@ -150,7 +153,8 @@ TEST(VerdictTest, GainThatTheWarmupCancelsIsNotBetter) {
     EXPECT_EQ(compute_verdict({{key, gain}, {cumulative_key, gain}}), Verdict::kBetter);
     EXPECT_EQ(compute_verdict({{key, gain}, {cumulative_key, {0, 0, 0}}}), Verdict::kHigher);
   }
-  EXPECT_EQ(compute_both_verdicts("loss_percent", kMeasuredShareKey, gain), std::pair(Verdict::kLower, Verdict::kHigher));
+  EXPECT_EQ(compute_both_verdicts("loss_percent", kMeasuredShareKey, gain),
+            std::pair(Verdict::kLower, Verdict::kHigher));
 }
 
 TEST(VerdictTest, PrintedIntervalAgreesWithTheVerdict) {
