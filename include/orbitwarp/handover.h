@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -21,6 +22,9 @@ namespace orbitwarp {
 /// How far past the end of an epoch visibility is predicted.
 inline constexpr TimeNs kVisibilityHorizonNs = 86'400 * kSecond;
 
+/// `candidates` is valid during the call.
+using CandidateVisitor = std::function<void(std::size_t index, std::span<const NodeId> candidates)>;
+
 class HandoverContext : public LinkContext {
  public:
   /// This instance serves the sites in [get_first_site(), get_first_site() + get_site_count()).
@@ -30,8 +34,13 @@ class HandoverContext : public LinkContext {
   virtual NodeKind get_site_kind() const = 0;
 
   /// The candidates of `site` before any site has chosen, so that none is full. There may be none.
-  /// The first call of an epoch finds those of all sites, and later calls take constant time.
+  /// The first SiteCandidates::get_candidates of an epoch finds and stores those of all sites.
   virtual SiteCandidates get_site_candidates(NodeId site) const = 0;
+  /// Calls `visit_site(index, candidates)` for each of `sites` in turn, with the same satellites,
+  /// and stores no list. It suits a scheme that needs each list once, or the lists of only some
+  /// sites. It is fastest for many sites in the order of their cells.
+  virtual void visit_candidates(std::span<const NodeId> sites,
+                                const CandidateVisitor& visit_site) const = 0;
   /// How many sites may choose one satellite: `handover.max_terminals_per_satellite` if that
   /// applies, and otherwise get_site_count().
   virtual NodeId get_max_sites_per_satellite() const = 0;
@@ -58,6 +67,8 @@ class HandoverContext : public LinkContext {
   /// `[beams]`, a terminal's downlink rate is that of a whole beam.
   virtual std::int64_t get_uplink_bps(NodeId site, NodeId satellite) const = 0;
   virtual std::int64_t get_downlink_bps(NodeId site, NodeId satellite) const = 0;
+  /// False without `rate_by_elevation`, when all links of the sites have the same two rates.
+  virtual bool has_elevation_rates() const = 0;
   /// True if the elevation and range conditions hold at `time_ns`.
   virtual bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const = 0;
   /// The time until which the candidate `satellite` stays visible without a break: the end of the
@@ -90,6 +101,9 @@ class HandoverScheme : public HandoverSchemeBase {
  public:
   virtual void choose_satellites(const HandoverContext& context,
                                  SiteSelection& selection) const = 0;
+  /// Sites choose in spatial order, so a table by site id misses the cache. This is called a few
+  /// sites ahead of choose_satellites, and may call `__builtin_prefetch` on the row of `site`.
+  virtual void prefetch_site(NodeId /*site*/) const {}
 };
 
 /// Sites choose in turn: by id, or in seeded order with handover.max_terminals_per_satellite.

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "orbitwarp/scheme.h"
@@ -46,6 +47,11 @@ class LinkContext {
   virtual MeasuredLinks get_measured_links() const = 0;
   /// A stream that depends only on the seed, the epoch and `subject`, such as a node id.
   virtual RandomStream create_random_stream(std::uint32_t subject) const = 0;
+
+  /// Calls `task(index)` for every index in [0, task_count), in any order and on the planner's
+  /// threads. Tasks may call the context, and should each take 0.1 ms or more.
+  virtual void run_in_parallel(std::size_t task_count,
+                               const std::function<void(std::size_t)>& task) const = 0;
 
  protected:
   ~LinkContext() = default;

@@ -26,7 +26,7 @@
 namespace orbitwarp {
 
 /// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
-inline constexpr int kSchemeApiVersion = 5;
+inline constexpr int kSchemeApiVersion = 6;
 
 enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology };
 

@@ -15,6 +15,23 @@
 
 namespace orbitwarp {
 
+/// The candidates of one site, in ascending order.
+struct Candidates {
+  std::span<const NodeId> all;
+  /// A subset that includes every candidate with the greatest elevation at the start of the epoch.
+  std::span<const NodeId> highest;
+};
+
+/// Implemented by the engine, which lists the candidates of a site only if a scheme reads the list.
+class CandidateSource {
+ public:
+  virtual bool is_candidate(NodeId site, NodeId satellite) = 0;
+  virtual Candidates list_candidates(NodeId site) = 0;
+
+ protected:
+  ~CandidateSource() = default;
+};
+
 /// The satellites that one site may link to in one epoch.
 class SiteCandidates {
  public:
@@ -25,9 +42,9 @@ class SiteCandidates {
     Vector3 position;
     Vector3 zenith;
     std::span<const Vector3> satellite_positions;
-    std::span<const NodeId> candidates;
-    /// A subset of `candidates` that includes all with the greatest elevation.
-    std::span<const NodeId> highest_candidates;
+    Candidates candidates;
+    /// If not null, it replaces `candidates`.
+    CandidateSource* candidate_source = nullptr;
     std::span<const NodeId> previous_satellites;
     /// If not null, it is set when the scheme reads `previous_satellites`.
     std::atomic<bool>* has_read_previous = nullptr;
@@ -39,9 +56,12 @@ class SiteCandidates {
 
   /// The satellites that are available, not full, and visible throughout the epoch, in ascending
   /// order. Never empty in a SiteSelection.
-  std::span<const NodeId> get_candidates() const { return inputs_.candidates; }
+  std::span<const NodeId> get_candidates() const { return list_candidates().all; }
+  /// Several times faster than the first get_candidates().
   bool is_candidate(NodeId satellite) const {
-    return contains_satellite(inputs_.candidates, satellite);
+    return inputs_.candidate_source == nullptr
+               ? contains_satellite(inputs_.candidates.all, satellite)
+               : inputs_.candidate_source->is_candidate(inputs_.site, satellite);
   }
 
   /// The site's satellites in the previous epoch, in the order of their selection. They need not be
@@ -70,6 +90,12 @@ class SiteCandidates {
     return std::find(satellites.begin(), satellites.end(), satellite) != satellites.end();
   }
 
+  Candidates list_candidates() const {
+    return inputs_.candidate_source == nullptr
+               ? inputs_.candidates
+               : inputs_.candidate_source->list_candidates(inputs_.site);
+  }
+
   Inputs inputs_;
 
  private:
@@ -89,7 +115,8 @@ class SiteSelection : public SiteCandidates {
   bool is_selected(NodeId satellite) const { return contains_satellite(selected_, satellite); }
   /// How many more satellites can be selected: limited by the antennas and by the candidates.
   std::size_t get_remaining_count() const {
-    const std::size_t limit = std::min(inputs_.antenna_count, inputs_.candidates.size());
+    if (selected_.size() >= inputs_.antenna_count) return 0;
+    const std::size_t limit = std::min(inputs_.antenna_count, get_candidates().size());
     return limit - std::min(limit, selected_.size());
   }
 
@@ -101,14 +128,14 @@ class SiteSelection : public SiteCandidates {
   /// Selects at most `max_count` satellites, the best first.
   template <typename ScoreFunction>
   void select_best_satellites(const ScoreFunction& get_score, std::size_t max_count = SIZE_MAX) {
-    const std::size_t count = std::min(get_remaining_count(), max_count);
+    const std::size_t count = max_count == 0 ? 0 : std::min(get_remaining_count(), max_count);
     if (count == 0) return;
-    if (count == 1 && selected_.empty()) {
-      return select_satellite(find_best_satellite(inputs_.candidates, get_score));
-    }
+    const std::span<const NodeId> candidates = get_candidates();
+    if (count == 1 && selected_.empty())
+      return select_satellite(find_best_satellite(candidates, get_score));
     std::vector<std::pair<std::decay_t<decltype(get_score(NodeId{}))>, NodeId>> ranking;
-    ranking.reserve(inputs_.candidates.size());
-    for (const NodeId satellite : inputs_.candidates) {
+    ranking.reserve(candidates.size());
+    for (const NodeId satellite : candidates) {
       if (!is_selected(satellite)) ranking.emplace_back(get_score(satellite), satellite);
     }
     std::ranges::partial_sort(ranking, ranking.begin() + count, [](const auto& a, const auto& b) {
@@ -121,7 +148,7 @@ class SiteSelection : public SiteCandidates {
   void select_highest_satellites() {
     const auto get_score = [this](NodeId satellite) { return get_elevation_sine(satellite); };
     if (inputs_.antenna_count > 1 || !selected_.empty()) return select_best_satellites(get_score);
-    select_satellite(find_best_satellite(inputs_.highest_candidates, get_score));
+    select_satellite(find_best_satellite(list_candidates().highest, get_score));
   }
 
  private:

@@ -17,6 +17,7 @@ API_HASHES = {
     3: "b7cb8e1977acd9e1",
     4: "b1514fff486cad96",
     5: "9bb8a0b4526891af",
+    6: "9c5ac9538389160d",
 }
 
 

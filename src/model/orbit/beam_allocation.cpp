@@ -4,8 +4,6 @@
 #include <functional>
 #include <numeric>
 
-#include "model/orbit/cell_grid.h"
-
 namespace orbitwarp {
 namespace {
 
@@ -64,12 +62,12 @@ void limit_cell_rates(std::int64_t max_cell_bps, std::span<CellDownlink> downlin
 
 }  // namespace
 
-BeamAllocation allocate_terminal_beams(const Scenario& scenario, Epoch epoch,
+BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
                                        std::span<const TerminalLink> links) {
+  const Scenario& scenario = cells.get_scenario();
   if (!scenario.beams || links.empty()) return {};
   const BeamSettings& beams = *scenario.beams;
   const std::int64_t beam_bps = scenario.terminals.downlink_bps;
-  const CellGrid grid(beams.cell_diameter_km);
   BeamAllocation allocation{{}, std::vector<std::uint32_t>(links.back().index + 1)};
   std::vector<CellDownlink>& downlinks = allocation.downlinks;
   std::vector<CellMember> members;
@@ -77,11 +75,8 @@ BeamAllocation allocate_terminal_beams(const Scenario& scenario, Epoch epoch,
   visit_runs(links, &TerminalLink::satellite, [&](std::span<const TerminalLink> satellite_links) {
     members.clear();
     terminal_counts.clear();
-    for (const TerminalLink& link : satellite_links) {
-      members.emplace_back(
-          grid.find_site_cell(scenario.get_site(link.terminal), epoch * scenario.epoch_ns),
-          link.index);
-    }
+    for (const TerminalLink& link : satellite_links)
+      members.emplace_back(cells.find_cell(link.terminal, epoch * scenario.epoch_ns), link.index);
     std::ranges::sort(members);
     visit_runs(std::span(members), &CellMember::first, [&](std::span<const CellMember> run) {
       for (const auto& [cell, index] : run) allocation.downlink_indices[index] = downlinks.size();

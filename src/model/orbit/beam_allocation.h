@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "model/scenario/scenario.h"
+#include "model/orbit/cell_grid.h"
 
 namespace orbitwarp {
 
@@ -32,20 +32,27 @@ struct TerminalLink {
 };
 
 /// `links` are sorted by satellite and by index. The result is empty without `[beams]`.
-BeamAllocation allocate_terminal_beams(const Scenario& scenario, Epoch epoch,
+BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
                                        std::span<const TerminalLink> links);
 
 /// The same for any links with `node_a` and `node_b`, in ascending order.
 template <typename Links>
-BeamAllocation allocate_beams(const Scenario& scenario, Epoch epoch, const Links& links) {
-  if (!scenario.beams) return {};
-  const NodeId first_terminal = scenario.get_router_count();
+BeamAllocation allocate_beams(const TerminalCells& cells, Epoch epoch, const Links& links) {
+  if (!cells.get_scenario().beams) return {};
+  const NodeId first_terminal = cells.get_scenario().get_router_count();
   std::vector<TerminalLink> terminal_links;
+  terminal_links.reserve(links.size());
   for (std::uint32_t index = 0; index < links.size(); ++index) {
     if (links[index].node_b >= first_terminal)
       terminal_links.push_back({links[index].node_a, links[index].node_b, index});
   }
-  return allocate_terminal_beams(scenario, epoch, terminal_links);
+  return allocate_terminal_beams(cells, epoch, terminal_links);
+}
+
+/// For a caller that allocates the beams of few epochs.
+template <typename Links>
+BeamAllocation allocate_beams(const Scenario& scenario, Epoch epoch, const Links& links) {
+  return scenario.beams ? allocate_beams(TerminalCells(scenario), epoch, links) : BeamAllocation();
 }
 
 }  // namespace orbitwarp

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <vector>
+
+#include "base/large_vector.h"
 #include "model/scenario/scenario.h"
 #include "model/scenario/sphere.h"
 #include "orbitwarp/beams.h"
@@ -19,14 +22,33 @@ class CellGrid {
 
  private:
   double get_row_latitude_deg(std::uint32_t row) const;
-  std::uint32_t count_columns(std::uint32_t row) const;
 
   /// Odd, so that a row is centered on the equator.
   std::uint32_t row_count_;
-  /// The area of that row, in cells.
-  double equator_area_;
+  /// By row.
+  std::vector<std::uint32_t> column_counts_;
   /// The difference between the first ids of consecutive rows.
   std::uint32_t row_stride_;
+};
+
+/// The cells of the terminals of `scenario`, which must outlive it. Thread-safe.
+class TerminalCells {
+ public:
+  explicit TerminalCells(const Scenario& scenario);
+
+  const Scenario& get_scenario() const { return scenario_; }
+  /// Requires `[beams]`.
+  CellId find_cell(NodeId terminal, TimeNs time_ns) const {
+    const CellId cell = stationary_cells_[terminal - first_terminal_];
+    return cell != kNoCell ? cell : grid_.find_site_cell(scenario_.get_site(terminal), time_ns);
+  }
+
+ private:
+  const Scenario& scenario_;
+  NodeId first_terminal_;
+  CellGrid grid_;
+  /// By terminal index. kNoCell for a terminal that moves.
+  LargeVector<CellId> stationary_cells_;
 };
 
 }  // namespace orbitwarp

@@ -1,5 +1,7 @@
 #include "model/orbit/ephemeris.h"
 
+#include "base/parallel.h"
+
 namespace orbitwarp {
 
 Ephemeris::Ephemeris(const Scenario& scenario)
@@ -8,10 +10,10 @@ Ephemeris::Ephemeris(const Scenario& scenario)
   for (const OrbitalElements& elements : scenario.satellites) {
     orbits_.emplace_back(elements, scenario.has_j2_drift);
   }
-  tracks_.reserve(scenario.get_node_count() - scenario.get_satellite_count());
-  for (NodeId site = scenario.get_satellite_count(); site < scenario.get_node_count(); ++site) {
-    tracks_.emplace_back(scenario.get_site(site));
-  }
+  tracks_.resize(scenario.get_node_count() - orbits_.size(), SiteTrack(Site()));
+  run_in_chunks(tracks_.size(), [&](NodeId index) {
+    tracks_[index] = SiteTrack(scenario.get_site(orbits_.size() + index));
+  });
 }
 
 Vector3 Ephemeris::get_position(NodeId node, TimeNs time_ns) const {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/large_vector.h"
 #include "model/orbit/earth.h"
 #include "model/orbit/kepler_orbit.h"
 #include "model/orbit/site_track.h"
@@ -40,7 +41,7 @@ class Ephemeris {
   bool is_satellite(NodeId node) const { return node < orbits_.size(); }
 
   std::vector<KeplerOrbit> orbits_;
-  std::vector<SiteTrack> tracks_;
+  LargeVector<SiteTrack> tracks_;
   double initial_rotation_rad_;
 };
 

@@ -20,6 +20,12 @@ class SiteTrack {
     return is_moving() ? compute_moved_pose(time_ns) : initial_pose_;
   }
 
+  /// Returns `use_pose(get_pose(time_ns))`, without a copy of the pose of a stationary site.
+  template <typename Function>
+  auto apply_to_pose(TimeNs time_ns, const Function& use_pose) const {
+    return is_moving() ? use_pose(compute_moved_pose(time_ns)) : use_pose(initial_pose_);
+  }
+
   MotionBounds get_motion_bounds() const;
 
  private:

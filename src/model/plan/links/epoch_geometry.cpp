@@ -55,10 +55,10 @@ void EpochGeometry::sample_satellites() {
 }
 
 void EpochGeometry::update_availability() {
-  is_available_.assign(scenario_.get_node_count(), 1);
+  is_available_.assign(scenario_.get_node_count(), true);
   const auto remove_nodes = [&](const Downtime& downtime) {
     if (get_start_ns() >= downtime.stop_ns || downtime.start_ns >= downtime.stop_ns) return;
-    for (const NodeId node : downtime.nodes) is_available_[node] = 0;
+    for (const NodeId node : downtime.nodes) is_available_[node] = false;
   };
   for (const Downtime& outage : scenario_.outages) {
     if (outage.start_ns < get_end_ns()) remove_nodes(outage);

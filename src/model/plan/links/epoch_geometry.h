@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <set>
 #include <span>
 #include <vector>
 
+#include "model/orbit/cell_grid.h"
 #include "model/orbit/epoch_link_class.h"
 #include "model/plan/links/thread_budget.h"
 #include "model/scenario/link_failures.h"
@@ -33,6 +35,7 @@ class EpochGeometry {
 
   const Scenario& get_scenario() const { return scenario_; }
   const Ephemeris& get_ephemeris() const { return ephemeris_; }
+  const TerminalCells& get_cells() const { return *cells_; }
   const ThreadBudget& get_threads() const { return threads_; }
   /// Bounds that hold for all satellites.
   const MotionBounds& get_satellite_bounds() const { return satellite_bounds_; }
@@ -53,7 +56,7 @@ class EpochGeometry {
   }
 
   /// False during an outage or a detected failure.
-  bool is_available(NodeId node) const { return is_available_[node] != 0; }
+  bool is_available(NodeId node) const { return is_available_[node]; }
   /// False during a detected failure of the link itself.
   bool is_link_available(NodeId node, NodeId other_node) const {
     return !link_failures_.is_detected(node, other_node, epoch_ * scenario_.epoch_ns);
@@ -70,6 +73,8 @@ class EpochGeometry {
 
   const Scenario& scenario_;
   const Ephemeris& ephemeris_;
+  /// Shared with the copies.
+  std::shared_ptr<const TerminalCells> cells_ = std::make_shared<TerminalCells>(scenario_);
   ThreadBudget threads_;
   MotionBounds satellite_bounds_;
   std::array<TimeNs, kSampleCount> sample_offsets_ns_{};
@@ -79,7 +84,8 @@ class EpochGeometry {
   std::vector<PositionSamples> samples_;
   std::vector<Vector3> start_positions_;
   std::vector<Vector3> end_positions_;
-  std::vector<std::uint8_t> is_available_;
+  /// One bit per node, which fits the second-level cache.
+  std::vector<bool> is_available_;
   std::vector<NodeId> available_satellites_;
   LinkFailures link_failures_{scenario_};
   std::set<NodeId> sites_with_failed_links_;

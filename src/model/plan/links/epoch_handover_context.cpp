@@ -11,7 +11,6 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
                                                          : RandomPurpose::kTerminalHandover),
       inputs_(std::move(inputs)),
       site_bytes_(measured_links.links.empty() ? 0 : inputs_.sites.get_size()) {
-  if (const std::optional beams = get_beams()) grid_.emplace(beams->cell_diameter_km);
   const SiteRange sites = inputs_.sites;
   const auto [links, counters] = measured_links;
   for (std::size_t link = 0; link < links.size(); ++link) {
@@ -25,7 +24,7 @@ EpochHandoverContext::EpochHandoverContext(const EpochGeometry& geometry,
 
 CellId EpochHandoverContext::find_cell(NodeId site, TimeNs time_ns) const {
   validate_site(site);
-  return grid_ ? grid_->find_site_cell(get_scenario().get_site(site), time_ns) : kNoCell;
+  return has_beams_ ? get_geometry().get_cells().find_cell(site, time_ns) : kNoCell;
 }
 
 BeamUse EpochHandoverContext::get_beam_use(NodeId satellite) const {
@@ -35,9 +34,9 @@ BeamUse EpochHandoverContext::get_beam_use(NodeId satellite) const {
 
 std::vector<BeamUse> EpochHandoverContext::sum_previous_beam_uses() const {
   std::vector<BeamUse> uses(get_satellite_count());
-  if (!grid_ || get_epoch() == 0) return uses;
-  const BeamAllocation allocation =
-      allocate_beams(get_scenario(), get_epoch() - 1, inputs_.previous_assignment.list_links());
+  if (!has_beams_ || get_epoch() == 0) return uses;
+  const BeamAllocation allocation = allocate_beams(get_geometry().get_cells(), get_epoch() - 1,
+                                                   inputs_.previous_assignment.list_links());
   for (const CellDownlink& downlink : allocation.downlinks) {
     BeamUse& use = uses[downlink.satellite];
     ++use.cell_count;

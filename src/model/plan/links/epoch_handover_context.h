@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "model/orbit/cell_grid.h"
 #include "model/plan/links/epoch_link_context.h"
 #include "model/plan/links/ground_conditions.h"
 #include "model/plan/links/site_assignment.h"
@@ -25,6 +24,8 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
     std::span<const NodePair> gateway_links;
     /// Thread-safe.
     std::function<SiteCandidates(NodeId site)> get_site_candidates;
+    /// Thread-safe.
+    std::function<void(std::span<const NodeId>, const CandidateVisitor&)> visit_candidates;
   };
 
   EpochHandoverContext(const EpochGeometry& geometry, MeasuredLinks measured_links, Inputs inputs);
@@ -34,6 +35,11 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   NodeKind get_site_kind() const override { return inputs_.kind; }
   SiteCandidates get_site_candidates(NodeId site) const override {
     return inputs_.get_site_candidates(validate_site(site));
+  }
+  void visit_candidates(std::span<const NodeId> sites,
+                        const CandidateVisitor& visit_site) const override {
+    for (const NodeId site : sites) validate_site(site);
+    inputs_.visit_candidates(sites, visit_site);
   }
   NodeId get_max_sites_per_satellite() const override { return inputs_.max_sites_per_satellite; }
   std::span<const NodePair> get_gateway_links() const override { return inputs_.gateway_links; }
@@ -53,6 +59,9 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   std::int64_t get_downlink_bps(NodeId site, NodeId satellite) const override {
     return get_rate_bps(validate_satellite(satellite), validate_site(site));
   }
+  bool has_elevation_rates() const override {
+    return !get_scenario().get_site_table(get_first_site()).rate_steps.empty();
+  }
   bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const override;
   TimeNs predict_visibility_end_ns(NodeId site, NodeId satellite) const override;
 
@@ -66,8 +75,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   Inputs inputs_;
   /// By site index. Empty if no link was measured.
   std::vector<std::uint64_t> site_bytes_;
-  /// Present if get_beams() is.
-  std::optional<CellGrid> grid_;
+  bool has_beams_ = get_beams().has_value();
   /// By satellite. Filled on first use.
   mutable std::vector<BeamUse> beam_uses_;
   mutable std::once_flag beam_use_flag_;

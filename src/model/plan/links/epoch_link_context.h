@@ -31,6 +31,11 @@ class EpochLinkContext : public Interface {
   RandomStream create_random_stream(std::uint32_t subject) const final {
     return {get_scenario().seed, static_cast<std::uint32_t>(purpose_), get_epoch(), subject};
   }
+  void run_in_parallel(std::size_t task_count,
+                       const std::function<void(std::size_t)>& task) const final {
+    constexpr std::size_t kTaskCostNs = 200'000;
+    geometry_.get_threads().run_tasks(task_count, task_count * kTaskCostNs, task);
+  }
 
  protected:
   ~EpochLinkContext() = default;

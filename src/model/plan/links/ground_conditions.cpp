@@ -61,11 +61,15 @@ bool GroundConditions::is_visible_between(const SiteTrack& site, NodeId satellit
 
 bool GroundConditions::is_visible_throughout_epoch(const SiteTrack& site, NodeId satellite) const {
   const auto sample_boundary = [&](TimeNs time_ns, std::span<const Vector3> positions) {
-    return MarginSample{time_ns, compute_margin_km(site.get_pose(time_ns), positions[satellite])};
+    return site.apply_to_pose(time_ns, [&](const SitePose& pose) {
+      return MarginSample{time_ns, compute_margin_km(pose, positions[satellite])};
+    });
   };
-  return is_visible_between(
-      site, satellite, sample_boundary(geometry_.get_start_ns(), geometry_.get_start_positions()),
-      sample_boundary(geometry_.get_end_ns(), geometry_.get_end_positions()));
+  const MarginSample from =
+      sample_boundary(geometry_.get_start_ns(), geometry_.get_start_positions());
+  const MarginSample to = sample_boundary(geometry_.get_end_ns(), geometry_.get_end_positions());
+  return std::min(from.margin_km, to.margin_km) >= get_sufficient_margin_km() ||
+         is_visible_between(site, satellite, from, to);
 }
 
 TimeNs GroundConditions::predict_visibility_end_ns(const SiteTrack& site, NodeId satellite) const {

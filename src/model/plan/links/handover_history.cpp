@@ -30,8 +30,8 @@ TimeNs estimate_pass_ns(const OrbitalElements& orbit, double min_elevation_deg) 
 struct HistorySchedule {
   /// In ascending order. The last is 0.
   std::vector<TimeNs> boundaries_ns;
-  /// The time from which each listed site is available.
-  std::vector<std::pair<TimeNs, NodeId>> site_starts;
+  /// By step: the sites that are available from that step on.
+  std::vector<std::vector<NodeId>> starting_sites;
 };
 
 HistorySchedule create_schedule(const EpochGeometry& geometry, NodeKind kind) {
@@ -52,15 +52,20 @@ HistorySchedule create_schedule(const EpochGeometry& geometry, NodeKind kind) {
 
   // The times between a site's handovers are nearly equal, so sites that start together stay in
   // phase. A triangular distribution of the starts gives nearly uniform phases for any such time.
-  std::vector<std::pair<TimeNs, NodeId>> starts;
-  for (NodeId site = first_site; site < end_site; ++site) {
-    if (!geometry.is_available(site)) continue;
-    const auto bits = draw_random_bits(scenario.seed, RandomPurpose::kHandoverHistory, site, 0);
+  std::vector<std::uint32_t> first_steps(end_site - first_site);
+  run_in_chunks(first_steps.size(), [&, first_site = first_site](NodeId index) {
+    const auto bits =
+        draw_random_bits(scenario.seed, RandomPurpose::kHandoverHistory, first_site + index, 0);
     const TimeNs age_ns =
         to_bounded_integer(bits[0], history_ns / 2) + to_bounded_integer(bits[1], history_ns / 2);
-    starts.emplace_back(-age_ns, site);
+    const auto step_ends_ns = std::span(boundaries_ns).subspan(1);
+    first_steps[index] = std::ranges::lower_bound(step_ends_ns, -age_ns) - step_ends_ns.begin();
+  });
+  std::vector<std::vector<NodeId>> starting_sites(boundaries_ns.size() - 1);
+  for (NodeId site = first_site; site < end_site; ++site) {
+    if (geometry.is_available(site)) starting_sites[first_steps[site - first_site]].push_back(site);
   }
-  return {std::move(boundaries_ns), std::move(starts)};
+  return {std::move(boundaries_ns), std::move(starting_sites)};
 }
 
 HandoverHistory run_schedule(EpochGeometry geometry, const SchemeRegistry& registry, NodeKind kind,
@@ -71,10 +76,13 @@ HandoverHistory run_schedule(EpochGeometry geometry, const SchemeRegistry& regis
     gateway_links = run_schedule(geometry, registry, NodeKind::kGateway, schedule).links_by_step;
   const auto run_steps = [&](HandoverPlanner& planner) {
     std::vector<std::vector<NodePair>> links_by_step;
+    for (const std::vector<NodeId>& sites : schedule.starting_sites) {
+      for (const NodeId site : sites) geometry.set_site_availability(site, false);
+    }
     for (std::size_t step = 0; step < step_count; ++step) {
       geometry.set_interval(schedule.boundaries_ns[step], schedule.boundaries_ns[step + 1]);
-      for (const auto& [start_ns, site] : schedule.site_starts)
-        geometry.set_site_availability(site, start_ns <= geometry.get_end_ns());
+      for (const NodeId site : schedule.starting_sites[step])
+        geometry.set_site_availability(site, true);
       planner.assign_satellites({}, gateway_links[step]);
       if (kind == NodeKind::kGateway)
         links_by_step.push_back(planner.get_assignment().list_links());

@@ -31,6 +31,47 @@ bool has_handover(const SiteSelection& selection) {
 
 }  // namespace
 
+/// The candidates of any site in the current epoch, before a site has chosen. Thread-safe.
+class HandoverPlanner::EpochCandidates final : public CandidateSource {
+ public:
+  explicit EpochCandidates(HandoverPlanner& planner) : planner_(planner) {}
+
+  SiteCandidates get_site_candidates(NodeId site) {
+    return SiteCandidates(planner_.describe_site(site, get_track(site), {}, this));
+  }
+
+  bool is_candidate(NodeId site, NodeId satellite) override {
+    return orbitwarp::is_candidate(geometry_, planner_.conditions_, site, get_track(site),
+                                   satellite);
+  }
+
+  Candidates list_candidates(NodeId site) override {
+    CandidateLists& lists = planner_.all_candidate_lists_;
+    std::call_once(listing_flag_, [&] { planner_.list_candidates(planner_.batches_, lists); });
+    const std::span<const NodeId> candidates = lists.get_candidates(site);
+    return {candidates, candidates};
+  }
+
+  void visit_candidates(std::span<const NodeId> sites, const CandidateVisitor& visit_site) {
+    GroupSatellites& groups = planner_.group_satellites_;
+    std::call_once(culling_flag_, [&] {
+      groups.cull_for_groups(geometry_, planner_.conditions_, planner_.available_satellites_,
+                             planner_.batches_);
+    });
+    groups.visit_candidates(geometry_, planner_.conditions_, sites, visit_site);
+  }
+
+ private:
+  const SiteTrack& get_track(NodeId site) const {
+    return geometry_.get_ephemeris().get_site_track(site);
+  }
+
+  HandoverPlanner& planner_;
+  const EpochGeometry& geometry_ = planner_.geometry_;
+  std::once_flag listing_flag_;
+  std::once_flag culling_flag_;
+};
+
 HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry,
                                  NodeKind kind, const std::optional<Located<std::string>>& scheme)
     : geometry_(geometry),
@@ -92,13 +133,7 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
   if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
   for (SiteClusterIndex& batch : batches_)
     batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
-  std::once_flag listing_flag;
-  const auto get_site_candidates = [&](NodeId site) {
-    std::call_once(listing_flag, [&] { list_candidates(batches_, all_candidate_lists_); });
-    const std::span<const NodeId> candidates = all_candidate_lists_.get_candidates(site);
-    return SiteCandidates(describe_site(site, geometry_.get_ephemeris().get_site_track(site),
-                                        {candidates, candidates}));
-  };
+  EpochCandidates candidates(*this);
   const EpochHandoverContext context(
       geometry_, needs_counters() ? measured_links : MeasuredLinks(),
       {.conditions = conditions_,
@@ -107,7 +142,8 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
        .sites = sites_,
        .max_sites_per_satellite = max_sites_per_satellite_.value_or(sites_.get_size()),
        .gateway_links = gateway_links,
-       .get_site_candidates = get_site_candidates});
+       .get_site_candidates = std::bind_front(&EpochCandidates::get_site_candidates, &candidates),
+       .visit_candidates = std::bind_front(&EpochCandidates::visit_candidates, &candidates)});
   instance_.call_with_error_context(geometry_.get_epoch(), [&] {
     instance_.scheme->begin_epoch(context);
     for (SiteClusterIndex& batch : batches_) {
@@ -172,40 +208,47 @@ void HandoverPlanner::list_candidates(std::span<const SiteClusterIndex> batches,
                     region_count);
   for (const SiteClusterIndex& batch : batches) {
     visit_regions(batch, [&](std::size_t region_index, const ClusterRegion& region) {
-      find_candidates(geometry_, conditions_, available_satellites_, region,
-                      [&](const IndexedSite& site, const Candidates& candidates) {
-                        lists.set_candidates(region_index, site.site, candidates.all);
-                      });
+      RegionSearch search(geometry_, conditions_, available_satellites_, region);
+      search.visit_sites([](NodeId) {},
+                         [&](const IndexedSite& site) {
+                           lists.set_candidates(region_index, site.site,
+                                                search.list_candidates(site.site).all);
+                         });
     });
   }
 }
 
 SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTrack& track,
-                                                      const Candidates& candidates) const {
-  const SitePose pose = track.get_pose(geometry_.get_start_ns());
-  return {.site = site,
-          .antenna_count = table_.antennas,
-          .position = pose.position,
-          .zenith = pose.zenith,
-          .satellite_positions = geometry_.get_start_positions(),
-          .candidates = candidates.all,
-          .highest_candidates = candidates.highest,
-          .previous_satellites = previous_assignment_.get_satellites(site),
-          .has_read_previous =
-              geometry_.get_start_ns() == 0 && !has_read_previous_ ? &has_read_previous_ : nullptr};
+                                                      const Candidates& candidates,
+                                                      CandidateSource* source) const {
+  const bool reports_read = geometry_.get_start_ns() == 0 && !has_read_previous_;
+  return track.apply_to_pose(geometry_.get_start_ns(), [&](const SitePose& pose) {
+    return SiteCandidates::Inputs{
+        .site = site,
+        .antenna_count = table_.antennas,
+        .position = pose.position,
+        .zenith = pose.zenith,
+        .satellite_positions = geometry_.get_start_positions(),
+        .candidates = candidates,
+        .candidate_source = source,
+        .previous_satellites = previous_assignment_.get_satellites(site),
+        .has_read_previous = reports_read ? &has_read_previous_ : nullptr};
+  });
 }
 
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
-    for (const SiteCluster& group : region.groups) {
-      for (const IndexedSite& site : group.sites) previous_assignment_.prefetch_site(site.site);
-    }
+    const auto prefetch_site = [&](NodeId site) {
+      previous_assignment_.prefetch_site(site);
+      assignment_.prefetch_site(site);
+      independent_scheme_->prefetch_site(site);
+    };
     std::vector<NodeId> selected;
-    find_candidates(geometry_, conditions_, available_satellites_, region,
-                    [&](const IndexedSite& site, const Candidates& candidates) {
-                      choose_for_site(context, site.site, site.track, candidates, selected);
-                    });
+    RegionSearch search(geometry_, conditions_, available_satellites_, region);
+    search.visit_sites(prefetch_site, [&](const IndexedSite& site) {
+      choose_for_site(context, describe_site(site.site, site.track, {}, &search), selected);
+    });
   });
 }
 
@@ -225,8 +268,9 @@ void HandoverPlanner::choose_sequentially(const HandoverContext& context,
     const std::span<const NodeId> candidates =
         remove_full_satellites(candidate_lists_.get_candidates(site));
     if (candidates.empty()) continue;
-    choose_for_site(context, site, geometry_.get_ephemeris().get_site_track(site),
-                    {candidates, candidates}, selected);
+    const SiteTrack& track = geometry_.get_ephemeris().get_site_track(site);
+    choose_for_site(context, describe_site(site, track, {candidates, candidates}, nullptr),
+                    selected);
     for (const NodeId satellite : selected) ++site_counts_[satellite];
   }
 }
@@ -268,11 +312,11 @@ std::span<const NodeId> HandoverPlanner::remove_full_satellites(
   return candidates.first(count);
 }
 
-void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId site,
-                                      const SiteTrack& track, const Candidates& candidates,
+void HandoverPlanner::choose_for_site(const HandoverContext& context,
+                                      const SiteCandidates::Inputs& site,
                                       std::vector<NodeId>& selected) {
   selected.clear();
-  SiteSelection selection(describe_site(site, track, candidates), selected);
+  SiteSelection selection(site, selected);
   if (independent_scheme_ != nullptr) {
     independent_scheme_->choose_satellites(context, selection);
   } else {
@@ -280,7 +324,7 @@ void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId sit
   }
   validate_selection(selection);
   if (retains_old_links_ && has_handover(selection)) retain_old_link(selection, selected);
-  assignment_.set_satellites(site, selected);
+  assignment_.set_satellites(site.site, selected);
 }
 
 void HandoverPlanner::validate_selection(const SiteSelection& selection) const {

@@ -38,6 +38,8 @@ class HandoverPlanner {
   void restore_state(ByteView state);
 
  private:
+  class EpochCandidates;
+
   void create_instance(const Located<std::string>& scheme);
   void choose_for_all_sites(MeasuredLinks measured_links, std::span<const NodePair> gateway_links);
   /// Calls `task(region_index, region)` for the regions of `index`, in parallel.
@@ -46,15 +48,15 @@ class HandoverPlanner {
   /// `batches` are consecutive.
   void list_candidates(std::span<const SiteClusterIndex> batches, CandidateLists& lists) const;
   SiteCandidates::Inputs describe_site(NodeId site, const SiteTrack& track,
-                                       const Candidates& candidates) const;
+                                       const Candidates& candidates, CandidateSource* source) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
   void choose_sequentially(const HandoverContext& context, const SiteClusterIndex& index);
   /// The order of a sequential choice: by id, unless satellites can be full. Then connected sites
   /// come first, and a seeded draw breaks the ties. Requires the sites' candidate lists.
   std::vector<NodeId> order_sites(SiteRange sites);
   /// Runs the scheme for one site, records its choice, and leaves it in `selected`.
-  void choose_for_site(const HandoverContext& context, NodeId site, const SiteTrack& track,
-                       const Candidates& candidates, std::vector<NodeId>& selected);
+  void choose_for_site(const HandoverContext& context, const SiteCandidates::Inputs& site,
+                       std::vector<NodeId>& selected);
   /// Replaces the second choice of a terminal with a handover by an old link. Under a limit, that
   /// link could fill a satellite on which the scheme's assignment of a later terminal relies, so
   /// the second link is deferred until all have chosen, and counts toward no limit until then.
@@ -94,6 +96,8 @@ class HandoverPlanner {
   CandidateLists candidate_lists_;
   /// Of all sites. Only filled in an epoch in which the scheme asks for them.
   CandidateLists all_candidate_lists_;
+  /// Only filled in an epoch in which the scheme calls HandoverContext::visit_candidates.
+  GroupSatellites group_satellites_;
   /// By satellite: the sites that have chosen it in this epoch. Only if is_sequential().
   std::vector<std::uint32_t> site_counts_;
 };

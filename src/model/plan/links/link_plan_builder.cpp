@@ -109,7 +109,7 @@ struct LinkPlanBuilder {
   }
 
   void build_cell_downlinks() {
-    const BeamAllocation allocation = allocate_beams(scenario, plan.epoch, pairs);
+    const BeamAllocation allocation = allocate_beams(geometry.get_cells(), plan.epoch, pairs);
     plan.cell_downlinks = arena.copy(allocation.downlinks);
     plan.downlink_indices = arena.copy(allocation.downlink_indices);
     plan.cell_queue_bytes = scenario.terminals.queue_bytes;

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/large_vector.h"
 #include "base/prefetch.h"
 #include "model/plan/links/ground_conditions.h"
 #include "orbitwarp/link_context.h"
@@ -62,7 +63,7 @@ class SiteAssignment {
   SiteRange sites_;
   std::size_t stride_;
   /// `stride_` per site: its satellites, then kNoNode.
-  std::vector<NodeId> slots_;
+  LargeVector<NodeId> slots_;
 };
 
 }  // namespace orbitwarp

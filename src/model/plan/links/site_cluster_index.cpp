@@ -85,6 +85,7 @@ std::vector<ClusterRegion> SiteClusterIndex::build_regions(const Ephemeris& ephe
 void SiteClusterIndex::update_clusters(const Ephemeris& ephemeris, TimeNs time_ns) {
   constexpr double kMaxDriftRad = 0.02;
   if (std::abs(convert_to_seconds(time_ns - build_time_ns_)) <= validity_s_) return;
+  ++build_count_;
   build_time_ns_ = time_ns;
   validity_s_ = convert_to_seconds(kInfiniteTime);
   std::vector<PosedSite> sites;

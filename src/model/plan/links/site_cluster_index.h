@@ -39,6 +39,8 @@ class SiteClusterIndex {
   /// Makes the clusters valid at `time_ns`. Rebuilds them only after sites have moved far.
   void update_clusters(const Ephemeris& ephemeris, TimeNs time_ns);
 
+  /// Increases whenever the regions are replaced.
+  std::size_t get_build_count() const { return build_count_; }
   SiteRange get_range() const { return range_; }
   std::span<const ClusterRegion> get_regions() const { return regions_; }
 
@@ -54,6 +56,7 @@ class SiteClusterIndex {
                                            unsigned thread_count) const;
 
   SiteRange range_;
+  std::size_t build_count_ = 0;
   TimeNs build_time_ns_ = 0;
   /// The clusters are valid for this long before and after build_time_ns_.
   double validity_s_ = -1;

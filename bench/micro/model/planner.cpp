@@ -1,8 +1,9 @@
-// Times the link half of the planner: everything but routes.
+// Times the planner: the first epoch, which includes the steady start, and the median of the
+// others.
 //
-//   bench_link_planner SCENARIO THREAD_COUNT [KEY=VALUE]...
+//   bench_planner SCENARIO THREAD_COUNT [KEY=VALUE]...
 
-#include "model/plan/links/link_planner.h"
+#include "model/plan/planner.h"
 
 #include <fmt/core.h>
 
@@ -10,6 +11,7 @@
 #include <ctime>
 
 #include "base/hash.h"
+#include "model/plan/plan_capacity.h"
 #include "model/scenario/loader.h"
 
 namespace orbitwarp {
@@ -30,17 +32,19 @@ class Timings {
     return result;
   }
 
+  /// Requires two calls.
   void print_summary(std::string_view label) {
-    const double first_ms = cpu_ms_.front();
-    std::ranges::sort(cpu_ms_);
-    std::ranges::sort(wall_ms_);
-    fmt::print(
-        "{}: CPU first {:.3f} median {:.3f} total {:.0f} ms; wall min {:.3f} median {:.3f} ms\n",
-        label, first_ms, cpu_ms_[cpu_ms_.size() / 2], std::reduce(cpu_ms_.begin(), cpu_ms_.end()),
-        wall_ms_.front(), wall_ms_[wall_ms_.size() / 2]);
+    fmt::print("{}: first CPU {:.3f} wall {:.3f} ms; later CPU {:.3f} wall {:.3f} ms\n", label,
+               cpu_ms_.front(), wall_ms_.front(), find_later_median(cpu_ms_),
+               find_later_median(wall_ms_));
   }
 
  private:
+  static double find_later_median(std::vector<double> times_ms) {
+    std::sort(times_ms.begin() + 1, times_ms.end());
+    return times_ms.at((times_ms.size() + 1) / 2);
+  }
+
   std::vector<double> cpu_ms_;
   std::vector<double> wall_ms_;
 };
@@ -55,10 +59,10 @@ TimeNs sum_min_delays(const LinkPlan& plan, const Ephemeris& ephemeris) {
 
 void run_benchmark(const Scenario& scenario, unsigned thread_count) {
   const Ephemeris ephemeris(scenario);
-  const SchemeRegistry registry(scenario.plugins);
-  LinkPlanner planner(scenario, ephemeris, registry, thread_count);
-  Arena arena(std::size_t{1} << 32);
-  Timings plan_timings;
+  Planner planner(scenario, ephemeris, thread_count);
+  Arena arena(get_plan_capacity_bytes(scenario));
+  Timings link_timings;
+  Timings route_timings;
   Timings save_timings;
   Timings bound_timings;
   // By parity of the epoch, so that each is passed to the planner two epochs after it is sized.
@@ -68,18 +72,23 @@ void run_benchmark(const Scenario& scenario, unsigned thread_count) {
   std::uint64_t hash = 0;
   for (Epoch epoch = 0; epoch < scenario.get_epoch_count(); ++epoch) {
     arena.reset();
-    const LinkPlan plan = plan_timings.measure_call(
-        [&] { return planner.plan_next_epoch(arena, counters[epoch % 2]); });
-    save_timings.measure_call([&] { return planner.save_state(); });
+    const LinkPlan links = link_timings.measure_call(
+        [&] { return planner.plan_next_links(arena, counters[epoch % 2]); });
+    const EpochPlan plan = route_timings.measure_call(
+        [&] { return planner.plan_routes(links, arena, counters[epoch % 2]); });
+    const Bytes state = save_timings.measure_call([&] { return planner.save_state(); });
     if (planner.needs_counters())
       counters[epoch % 2].assign(2 * plan.links.size(), {.bytes = 1200});
     bound_timings.measure_call([&] { return sum_min_delays(plan, ephemeris); });
     link_count += plan.links.size();
     unfitted_count +=
         std::ranges::count_if(plan.links, [](const Link& link) { return !link.curve.is_fitted(); });
-    hash = hash_bytes(view_bytes(plan.link_hash), hash);
+    hash = hash_bytes(state, hash_bytes(view_bytes(plan.hash), hash));
+    hash = hash_bytes(view_range_bytes(plan.cell_downlinks), hash);
+    hash = hash_bytes(view_range_bytes(plan.downlink_indices), hash);
   }
-  plan_timings.print_summary("plan");
+  link_timings.print_summary("links");
+  route_timings.print_summary("routes");
   save_timings.print_summary("save");
   bound_timings.print_summary("least delay of every link");
   fmt::print("{} epochs, {} links per epoch, {:.4f}% unfitted, hash {:016x}\n",
