@@ -3,22 +3,26 @@
 #include <span>
 #include <vector>
 
-#include "parallel/placement/contraction.h"
+#include "parallel/placement/partition_refinement.h"
 
 namespace orbitwarp {
 
-struct GroupPartition {
-  /// By group.
-  std::vector<std::uint32_t> parts;
-  /// The share of the traffic that crossed between parts when they were last computed from nothing.
-  double initial_cut_share = 0;
-};
+/// Divides the groups of consecutive epochs.
+class GroupPartitioner {
+ public:
+  /// Returns the part of each group. Part `p` gets a load in proportion to `part_sizes[p]`, and
+  /// little traffic crosses between parts. With `is_compact`, each part is a region with few peers.
+  /// A part may stay empty. Requires at least two parts. `previous_parts` is empty, or an argument
+  /// of refine_partition, whose result is kept while it is about as good as a new partition.
+  std::vector<std::uint32_t> partition_groups(const RouterGraph& graph, const RouterGroups& groups,
+                                              std::span<const double> part_sizes,
+                                              std::vector<std::uint32_t> previous_parts,
+                                              bool is_compact);
 
-/// Part `p` gets a load in proportion to `part_sizes[p]`, and little traffic crosses between parts.
-/// A part may stay empty. Requires at least two parts. Unless `previous` is empty, it is refined,
-/// and kept if that makes it about as good as a new partition.
-GroupPartition partition_groups(const RouterGraph& graph, const RouterGroups& groups,
-                                std::span<const double> part_sizes, GroupPartition previous);
+ private:
+  /// The least GroupPartition::cost since METIS last ran.
+  double least_cost_ = 0;
+};
 
 /// The integer weights that partition_groups() gives to METIS. Both arguments are positive and sum
 /// to 1, and there are at least two groups per part.

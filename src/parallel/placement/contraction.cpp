@@ -11,6 +11,8 @@ constexpr TimeNs kUncuttableLinkNs = 100 * kMicrosecond;
 constexpr TimeNs kSufficientLookaheadNs = 2500 * kMicrosecond;
 /// The greatest load of a group that is not forced by short links, relative to that of a part.
 constexpr double kMaxGroupShare = 0.3;
+/// The same for machines, between which lookahead is worth more.
+constexpr double kMaxMachineGroupShare = 0.8;
 /// Parts that share cores need lookahead more than balance, so one group may exceed a part's share.
 constexpr double kMaxSharedCoreImbalance = 1.15;
 
@@ -49,7 +51,7 @@ class DisjointSets {
 }  // namespace
 
 RouterGroups contract_short_links(const RouterGraph& graph, std::span<const NodeId> routers,
-                                  std::size_t part_count, std::size_t parallelism) {
+                                  std::size_t part_count, PartResources resources) {
   DisjointSets sets(graph.get_load().router_events, routers);
   double total_load = 0;
   double busiest_load = 0;
@@ -57,11 +59,16 @@ RouterGroups contract_short_links(const RouterGraph& graph, std::span<const Node
     total_load += sets.get_load(router);
     busiest_load = std::max(busiest_load, sets.get_load(router));
   }
-  const double core_load = total_load / static_cast<double>(std::min(part_count, parallelism));
+  const double core_load =
+      total_load / static_cast<double>(std::min(part_count, resources.parallelism));
   const double part_load = total_load / static_cast<double>(part_count);
-  const double balanced_load = part_count > parallelism
-                                   ? kMaxSharedCoreImbalance * std::max(part_load, busiest_load)
-                                   : kMaxGroupShare * part_load;
+  double balanced_load = kMaxGroupShare * part_load;
+  if (resources.are_machines) {
+    balanced_load =
+        std::max(kMaxMachineGroupShare * part_load, kMaxSharedCoreImbalance * busiest_load);
+  } else if (part_count > resources.parallelism) {
+    balanced_load = kMaxSharedCoreImbalance * std::max(part_load, busiest_load);
+  }
 
   std::vector<RouterEdge> edges;
   std::ranges::copy_if(graph.get_edges(), std::back_inserter(edges), [&](const RouterEdge& edge) {

@@ -20,9 +20,17 @@ struct RouterGroups {
   std::vector<double> loads;
 };
 
+/// What runs the parts.
+struct PartResources {
+  /// The number of parts that can run at a time.
+  std::size_t parallelism = 1;
+  /// The parts are machines. A short link between them costs more than any imbalance.
+  bool are_machines = false;
+};
+
 /// Contracts the links among `routers`, shortest first, for as long as the groups stay small enough
-/// to balance `part_count` parts, of which `parallelism` run at a time.
+/// to balance `part_count` parts.
 RouterGroups contract_short_links(const RouterGraph& graph, std::span<const NodeId> routers,
-                                  std::size_t part_count, std::size_t parallelism);
+                                  std::size_t part_count, PartResources resources);
 
 }  // namespace orbitwarp

@@ -19,14 +19,20 @@ constexpr std::size_t kMaxSampleCount = 200'000;
 constexpr std::size_t kSamplesPerTask = 1024;
 /// Each pass corrects the loads for the drops that the previous one found.
 constexpr int kCongestionPasses = 3;
+/// Creating or delivering a packet costs as much as this many hops. A reply adds an endpoint's
+/// work.
+constexpr double kOneWayEndCost = 1;
+constexpr double kTwoWayEndCost = 5;
 
 /// A copy of what the passes need, since the samples are scattered over Scenario::flows.
 struct SampledFlow {
   NodeId source;
   NodeId destination;
   float packet_bytes;
-  /// Echoes and acknowledgments return on about the same path.
-  float direction_count;
+  /// Echoes or acknowledgments per delivered packet. They return on about the same path.
+  float reply_share;
+  /// The sender slows down to what its path delivers.
+  bool is_tcp;
   float rate_pps;
 };
 
@@ -35,8 +41,9 @@ struct Step {
   LinkIndex link;
   /// The directed link, or for a shared downlink, twice the link count plus the satellite.
   std::uint32_t queue;
-  /// The router that executes the arrival.
-  NodeId router;
+  /// The routers that execute the transmitter, and that of the opposite direction.
+  NodeId sender;
+  NodeId receiver;
   float seconds_per_byte;
 };
 
@@ -46,6 +53,11 @@ struct PathBatch {
   std::vector<std::uint16_t> lengths;
   std::vector<Step> steps;
 };
+
+float get_reply_share(const TrafficTable& table) {
+  if (table.protocol == Protocol::kUdp) return 0;
+  return table.protocol == Protocol::kTcp && table.tcp.delayed_ack ? 0.5 : 1;
+}
 
 /// Systematic sampling in proportion to the rate. Heavy flows are all included at their true rate.
 std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan& plan,
@@ -70,9 +82,9 @@ std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan&
   const double stride_pps = total_pps / std::min<double>(sample_count, kMaxSampleCount);
   std::vector<SampledFlow> samples;
   const auto add_sample = [&](const Flow& flow, float rate_pps) {
+    const TrafficTable& table = scenario.traffic[flow.table];
     samples.push_back({flow.source, flow.destination, static_cast<float>(flow.packet_bytes),
-                       static_cast<float>(count_directions(scenario.traffic[flow.table].protocol)),
-                       rate_pps});
+                       get_reply_share(table), table.protocol == Protocol::kTcp, rate_pps});
   };
   double unsampled_pps = 0;
   for (FlowId id = 0; id < rates_pps.size() && stride_pps > 0; ++id) {
@@ -100,60 +112,78 @@ void append_path(const EpochPlan& plan, const SampledFlow& flow, std::vector<Ste
   const NodeId first_router = get_access_router(plan, flow.source);
   if (first_router == kNoNode) return;
   const NodeId router_count = plan.routes.router_count;
-  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId router) {
-    steps.push_back({link, static_cast<std::uint32_t>(queue), router});
+  const auto add_step = [&](LinkIndex link, std::size_t queue, NodeId sender, NodeId receiver) {
+    steps.push_back({link, static_cast<std::uint32_t>(queue), sender, receiver});
   };
   const std::size_t first_step = steps.size();
   if (flow.source >= router_count) {
     const LinkIndex link = plan.terminal_links[flow.source - router_count];
-    add_step(link, 2 * link + 1, first_router);
+    add_step(link, 2 * link + 1, first_router, first_router);
   }
   const std::size_t first_routed_step = steps.size();
   const RouteEnd end =
       walk_route(plan, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
-        add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), port.neighbor);
+        add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), sender,
+                 port.neighbor);
       });
   // A terminal sends nothing if its satellite has no next hop.
   if (end == RouteEnd::kNoRoute && steps.size() == first_routed_step) steps.resize(first_step);
   if (end == RouteEnd::kTarget && flow.destination >= router_count) {
     const NodeId target = get_access_router(plan, flow.destination);
     const LinkIndex link = plan.terminal_links[flow.destination - router_count];
-    add_step(link, 2 * plan.links.size() + plan.get_downlink_index(link), target);
+    add_step(link, 2 * plan.links.size() + plan.get_downlink_index(link), target, target);
   }
 }
 
-/// Calls `visit(flow, step, offered_pps)` for each step, given the share of packets that each queue
-/// accepts.
+/// Calls `visit(flow, path)` for each flow.
 template <typename Visit>
-void for_each_step(std::span<const PathBatch> batches, std::span<const float> accepted_shares,
-                   Visit visit) {
+void for_each_path(std::span<const PathBatch> batches, Visit visit) {
   for (const PathBatch& batch : batches) {
-    auto step = batch.steps.begin();
+    std::span<const Step> steps = batch.steps;
     for (std::size_t index = 0; index < batch.flows.size(); ++index) {
-      float rate_pps = batch.flows[index].rate_pps;
-      for (const auto end = step + batch.lengths[index]; step != end; ++step) {
-        visit(batch.flows[index], *step, rate_pps);
-        rate_pps *= accepted_shares[step->queue];
-      }
+      visit(batch.flows[index], steps.first(batch.lengths[index]));
+      steps = steps.subspan(batch.lengths[index]);
     }
   }
 }
 
+/// By queue: the share of the offered packets that it accepts.
 std::vector<float> find_accepted_shares(std::span<const PathBatch> batches,
                                         std::size_t queue_count) {
   std::vector<float> accepted_shares(queue_count, 1);
   std::vector<float> utilizations;
   for (int pass = 0; pass < kCongestionPasses; ++pass) {
     utilizations.assign(queue_count, 0);
-    for_each_step(batches, accepted_shares,
-                  [&](const SampledFlow& flow, const Step& step, float offered_pps) {
-                    utilizations[step.queue] +=
-                        offered_pps * flow.packet_bytes * step.seconds_per_byte;
-                  });
+    for_each_path(batches, [&](const SampledFlow& flow, std::span<const Step> path) {
+      float rate_pps = flow.rate_pps;
+      for (const Step& step : path) {
+        utilizations[step.queue] += rate_pps * flow.packet_bytes * step.seconds_per_byte;
+        rate_pps *= accepted_shares[step.queue];
+      }
+    });
     std::ranges::transform(utilizations, accepted_shares.begin(),
                            [](float utilization) { return utilization > 1 ? 1 / utilization : 1; });
   }
   return accepted_shares;
+}
+
+void add_flow(const SampledFlow& flow, std::span<const Step> path,
+              std::span<const float> accepted_shares, PredictedLoad& load) {
+  if (path.empty()) return;
+  float delivered_pps = flow.rate_pps;
+  for (const Step& step : path) delivered_pps *= accepted_shares[step.queue];
+  const float reply_pps = flow.reply_share * delivered_pps;
+  float rate_pps = flow.is_tcp ? delivered_pps : flow.rate_pps;
+  const double end_cost = flow.reply_share == 0 ? kOneWayEndCost : kTwoWayEndCost;
+  load.router_events[path.front().sender] += end_cost * rate_pps;
+  load.router_events[path.back().receiver] += end_cost * delivered_pps;
+  for (const Step& step : path) {
+    load.router_events[step.sender] += rate_pps;
+    load.router_events[step.receiver] += reply_pps;
+    if (!flow.is_tcp) rate_pps *= accepted_shares[step.queue];
+    load.link_packets[step.link] += rate_pps + reply_pps;
+    load.event_rate += rate_pps + reply_pps;
+  }
 }
 
 }  // namespace
@@ -188,24 +218,10 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
   const double agent_events_per_second = 1.0 * plan.agent_events * kSecond / scenario.epoch_ns;
   PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond + agent_events_per_second),
                      std::vector<float>(plan.links.size())};
-  for_each_step(
-      batches, accepted_shares, [&](const SampledFlow& flow, const Step& step, float offered_pps) {
-        const float rate_pps = flow.direction_count * offered_pps * accepted_shares[step.queue];
-        load.router_events[step.router] += rate_pps;
-        load.link_packets[step.link] += rate_pps;
-      });
   load.event_rate = std::reduce(load.router_events.begin(), load.router_events.end());
-  // Creating or delivering a packet costs as much as this many hops. A reply adds an endpoint's
-  // work.
-  constexpr double kOneWayEndCost = 1;
-  constexpr double kTwoWayEndCost = 6;
-  for (const SampledFlow& sample : samples) {
-    const double cost = sample.direction_count == 1 ? kOneWayEndCost : kTwoWayEndCost;
-    for (const NodeId site : {sample.source, sample.destination}) {
-      const NodeId router = get_access_router(plan, site);
-      if (router != kNoNode) load.router_events[router] += cost * sample.rate_pps;
-    }
-  }
+  for_each_path(batches, [&](const SampledFlow& flow, std::span<const Step> path) {
+    add_flow(flow, path, accepted_shares, load);
+  });
   return load;
 }
 

@@ -7,10 +7,12 @@ namespace orbitwarp {
 MachineAssigner::MachineAssigner(PartitionMode mode,
                                  const std::vector<std::uint32_t>& process_counts,
                                  std::optional<bool> is_replicated, const ExecutionModel& model)
-    // A short link between machines costs more than any imbalance, hence a parallelism of 1.
-    : partitioner_(mode, process_counts, 1), is_replicated_(is_replicated), model_(model) {
+    : partitioner_(mode, process_counts, {.are_machines = true}),
+      is_replicated_(is_replicated),
+      model_(model) {
   if (mode == PartitionMode::kDynamic)
-    scattering_partitioner_.emplace(PartitionMode::kStatic, process_counts, 1).scatter_parts();
+    scattering_partitioner_.emplace(PartitionMode::kStatic, process_counts, PartResources())
+        .scatter_parts();
 }
 
 MachineAssignment MachineAssigner::assign_routers(const RouterGraph& graph,

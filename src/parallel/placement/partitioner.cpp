@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "base/random.h"
-#include "parallel/placement/balanced_partition.h"
 
 namespace orbitwarp {
 namespace {
@@ -22,13 +21,13 @@ RouterGroups make_single_groups(const RouterGraph& graph, std::span<const NodeId
   return result;
 }
 
-/// By group: the previous part of its busiest router that had one, or else 0. Empty if
+/// By group: the previous part of its busiest router that had one, or else kNoPart. Empty if
 /// `previous_parts` is.
 std::vector<std::uint32_t> find_previous_group_parts(
     const RouterGraph& graph, const RouterGroups& groups,
     std::span<const std::uint32_t> previous_parts) {
   if (previous_parts.empty()) return {};
-  std::vector<std::uint32_t> parts(groups.loads.size());
+  std::vector<std::uint32_t> parts(groups.loads.size(), kNoPart);
   std::vector<double> max_loads(parts.size());
   for (NodeId router = 0; router < previous_parts.size(); ++router) {
     const std::uint32_t group = groups.groups[router];
@@ -45,8 +44,8 @@ std::vector<std::uint32_t> find_previous_group_parts(
 }  // namespace
 
 Partitioner::Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes,
-                         std::size_t parallelism)
-    : mode_(mode), part_sizes_(std::move(part_sizes)), parallelism_(parallelism) {}
+                         PartResources resources)
+    : mode_(mode), part_sizes_(std::move(part_sizes)), resources_(resources) {}
 
 const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
                                                       std::span<const NodeId> routers,
@@ -102,7 +101,7 @@ void Partitioner::assign_routers(const RouterGraph& graph,
     return;
   }
   const RouterGroups groups = needs_lookahead_
-                                  ? contract_short_links(graph, routers_, part_count, parallelism_)
+                                  ? contract_short_links(graph, routers_, part_count, resources_)
                                   : make_single_groups(graph, routers_);
   std::vector<std::uint32_t> group_parts;
   if (mode_ == PartitionMode::kRandom) {
@@ -112,11 +111,9 @@ void Partitioner::assign_routers(const RouterGraph& graph,
       group_parts.push_back(to_bounded_integer(bits[0], part_count));
     }
   } else {
-    GroupPartition partition = partition_groups(
-        graph, groups, speeds_,
-        {find_previous_group_parts(graph, groups, previous_parts), initial_cut_share_});
-    group_parts = std::move(partition.parts);
-    initial_cut_share_ = partition.initial_cut_share;
+    group_parts = group_partitioner_.partition_groups(
+        graph, groups, speeds_, find_previous_group_parts(graph, groups, previous_parts),
+        needs_lookahead_);
   }
   for (const NodeId router : routers_) parts_[router] = group_parts[groups.groups[router]];
 }

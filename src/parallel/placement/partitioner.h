@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "parallel/placement/balanced_partition.h"
 #include "parallel/placement/partition_mode.h"
 #include "parallel/placement/router_graph.h"
 
@@ -12,8 +13,8 @@ namespace orbitwarp {
 class Partitioner {
  public:
   /// Part `p` gets a load in proportion to `part_sizes[p]`, and at least that many satellites if
-  /// there are enough. `parallelism` is the number of parts that can run at a time.
-  Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes, std::size_t parallelism);
+  /// there are enough.
+  Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_sizes, PartResources resources);
 
   /// Makes each part a sample of the whole constellation, instead of a region.
   void scatter_parts() { is_scattered_ = true; }
@@ -22,7 +23,8 @@ class Partitioner {
   void set_speeds(std::vector<double> speeds) { speeds_ = std::move(speeds); }
 
   /// Returns the part of each router, or kNoPart for those not in the sorted `routers`. Without
-  /// `needs_lookahead`, short links are cut like any others.
+  /// `needs_lookahead`, short links are cut like any others, and a part may have any number of
+  /// peers.
   const std::vector<std::uint32_t>& update(const RouterGraph& graph,
                                            std::span<const NodeId> routers,
                                            bool needs_lookahead = true);
@@ -37,13 +39,12 @@ class Partitioner {
   PartitionMode mode_;
   std::vector<std::uint32_t> part_sizes_;
   std::vector<double> speeds_{part_sizes_.begin(), part_sizes_.end()};
-  std::size_t parallelism_;
+  PartResources resources_;
   bool is_scattered_ = false;
   bool needs_lookahead_ = true;
   std::vector<NodeId> routers_;
   std::vector<std::uint32_t> parts_;
-  /// See GroupPartition.
-  double initial_cut_share_ = 0;
+  GroupPartitioner group_partitioner_;
   /// The start of the epoch for which `parts_` was computed, and its lookahead in that epoch.
   TimeNs computed_ns_ = 0;
   TimeNs computed_lookahead_ns_ = 0;

@@ -43,6 +43,10 @@ class RouterGraph {
   }
   bool is_satellite(NodeId router) const { return router < scenario_.get_satellite_count(); }
 
+  Vector3 get_midpoint_position(NodeId router) const {
+    return ephemeris_.get_position(router, std::midpoint(plan_.start_ns, plan_.end_ns));
+  }
+
   TimeNs get_min_delay_ns(LinkIndex link, TimeNs from_ns, TimeNs to_ns) const {
     return plan_.get_min_delay_ns(ephemeris_, plan_.links[link], from_ns, to_ns);
   }

@@ -22,12 +22,13 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
                            PartitionMode mode, unsigned core_count)
     : scenario_(scenario),
       layout_(layout),
-      owner_partitioner_(mode, count_owners_by_part(layout), core_count),
+      owner_partitioner_(mode, count_owners_by_part(layout), {core_count}),
       replica_partitioner_(PartitionMode::kDynamic,
-                           std::vector<std::uint32_t>(layout.replica_count, 1), core_count) {
+                           std::vector<std::uint32_t>(layout.replica_count, 1), {core_count}) {
   if (layout.pinned_core_count == 0) return;
   for (const std::uint32_t owner_count : count_owners_by_part(layout))
-    core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1), 1);
+    core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1),
+                                    PartResources());
 }
 
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
