@@ -18,8 +18,8 @@ constexpr double kTotalWeight = 1 << 22;
 /// METIS multiplies the target weight of a part by the actual weight of another in 32 bits.
 constexpr double kMaxPartWeight = 1 << 14;
 constexpr double kImbalanceTolerance = 1.05;
-/// METIS runs again when the refined partition costs this multiple of the least cost since its
-/// last run.
+/// METIS runs again when the refined partition is out of balance, or costs this multiple of the
+/// least cost since its last run.
 constexpr double kCostTolerance = 1.03;
 /// More parts than this share cores, and gain nothing from having few peers.
 constexpr std::size_t kMaxCompactPartCount = 256;
@@ -134,7 +134,7 @@ std::vector<std::uint32_t> GroupPartitioner::partition_groups(
   }
   GroupPartition partition{.cost = std::numeric_limits<double>::infinity()};
   if (!previous_parts.empty()) partition = refine_partition(problem, std::move(previous_parts));
-  if (partition.cost > kCostTolerance * least_cost_) {
+  if (partition.cost > kCostTolerance * least_cost_ || partition.imbalance > kImbalanceTolerance) {
     partition =
         std::ranges::min(partition, compute_new_partition(problem), {}, &GroupPartition::cost);
     least_cost_ = partition.cost;

@@ -1,6 +1,8 @@
 // Places planned epochs, which needs the schemes that the worker module links.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
 #include "parallel/placement/worker_placer.h"
@@ -42,6 +44,34 @@ TEST(Placement, KeepsPolarLinksWithinAMachine) {
   };
   EXPECT_GT(get_lookahead_ns(PartitionMode::kDynamic), kMillisecond);
   EXPECT_LT(get_lookahead_ns(PartitionMode::kById), kMillisecond / 5);
+}
+
+TEST(Placement, KeepsRegionsCompactWhileSatellitesMove) {
+  constexpr std::uint32_t kMachineCount = 32;
+  const Scenario scenario =
+      load_scenario(ORBITWARP_SOURCE_DIRECTORY "/scenarios/reference.toml",
+                    std::vector<std::string>{"terminals.count=2000", "epoch_s=60"})
+          .scenario;
+  const Ephemeris ephemeris(scenario);
+  Planner planner(scenario, ephemeris, kCoreCount);
+  MachineAssigner assigner(PartitionMode::kDynamic, std::vector(kMachineCount, 1U), false, {});
+  Arena arena(1 << 30);
+  for (Epoch epoch = 0; epoch < 6; ++epoch, arena.reset()) {
+    const EpochPlan plan = planner.plan_next_epoch(arena, {});
+    const RouterGraph graph(scenario, ephemeris, plan, kMachineCount, kCoreCount);
+    const std::vector<std::uint32_t> owners = assigner.assign_routers(graph).owners;
+    std::set<std::pair<MachineIndex, MachineIndex>> peer_pairs;
+    for (const RouterEdge& edge : graph.get_edges()) {
+      if (owners[edge.router_a] != owners[edge.router_b])
+        peer_pairs.insert(std::minmax(owners[edge.router_a], owners[edge.router_b]));
+    }
+    EXPECT_LE(2.0 * peer_pairs.size() / kMachineCount, 9) << "epoch " << epoch;
+    std::vector<double> loads(kMachineCount);
+    for (NodeId router = 0; router < owners.size(); ++router)
+      loads[owners[router]] += graph.get_load().router_events[router];
+    EXPECT_LT(std::ranges::max(loads), 1.1 * std::reduce(loads.begin(), loads.end()) / loads.size())
+        << "epoch " << epoch;
+  }
 }
 
 TEST(Placement, GivesEveryWorkerASatellite) {
