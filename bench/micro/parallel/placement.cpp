@@ -123,9 +123,8 @@ class LayoutTrial {
       peers[parts[edge.router_b]].insert(parts[edge.router_a]);
       cut_rate_pps += load.link_packets[edge.link];
     }
-    std::vector<double> peer_counts;
-    for (const auto& part_peers : peers)
-      peer_counts.push_back(static_cast<double>(part_peers.size()));
+    std::vector<double> peer_counts(part_count);
+    std::ranges::transform(peers, peer_counts.begin(), std::ranges::size);
     std::vector<double> loads(part_count);
     for (NodeId router = 0; router < parts.size(); ++router)
       loads[parts[router]] += load.router_events[router];
