@@ -11,7 +11,8 @@ from program import PROGRAM, SCENARIOS, run_orbitwarp
 from studies import read_summary
 
 # The unused key gives a warning before the run starts.
-SCENARIO = [SCENARIOS / "small.toml", "--set=duration_s=0.5", "--set=traffic.peer.sack=false", "--set=start_time_s=0"]
+SCENARIO = [SCENARIOS / "small.toml", "--set=duration_s=0.5", "--set=traffic.peer.sack=false"]
+SCENARIO += ["--set=start_time_s=0"]
 
 
 @pytest.fixture(scope="module")

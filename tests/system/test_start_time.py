@@ -103,9 +103,10 @@ def test_sweep_keeps_a_stated_start_time(tmp_path, settings, argument, expected_
 
 def test_runs_with_a_fixed_start_time_get_no_verdict_against_a_sweep(tmp_path):
     sweep_ping(tmp_path, {}, "--seeds=3")
+    scenario = tmp_path / "input/scenario.toml"
     for seed in (1, 2, 3):
         settings = {"seed": seed, "terminals.access_delay_ms": 500}
-        orbitwarp.run(tmp_path / "input/scenario.toml", tmp_path / f"runs/{seed}", settings=settings)
+        orbitwarp.run(scenario, tmp_path / f"runs/{seed}", settings=settings)
     assert "all seeds start at time 0" in compare_as_json(tmp_path / "runs")["warnings"][-1]
     comparison = compare_as_json(tmp_path / "sweep", tmp_path / "runs")
     verdicts = {row["verdict"] for row in comparison["results"]}

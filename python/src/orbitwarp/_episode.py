@@ -1,4 +1,4 @@
-"""The process that simulates one episode. src/parallel/policy/policy_socket.h defines the messages."""
+"""The process that simulates one episode. src/parallel/policy/policy_socket.h has the messages."""
 
 import contextlib
 import json
