@@ -28,6 +28,7 @@ struct QueueArguments {
   bool waits = false;
   bool prints_json = false;
   bool lists_all = false;
+  bool covers_all_users = false;
 };
 
 void submit_run(ClusterClient& client, const QueueArguments& arguments) {
@@ -76,16 +77,34 @@ void print_statuses(ClusterClient& client, const QueueArguments& arguments) {
   print_result("{}\n", is_single_run ? encode_json(statuses.front()) : encode_json(statuses));
 }
 
+/// The runs that a filter of `cancel` or `delete` covers, newest first. Otherwise each waiting run
+/// would start on the cores of its predecessor.
+std::vector<std::string> select_runs_to_stop(ClusterClient& client,
+                                             const QueueArguments& arguments) {
+  const bool covers_other_users = arguments.covers_all_users || !arguments.filter.user.empty();
+  const std::string login_name = get_login_name();
+  const std::vector<RunStatus> statuses = select_runs(client, arguments);
+  std::vector<std::string> ids;
+  for (const RunStatus& status : statuses) {
+    if (covers_other_users || status.user == login_name) ids.push_back(status.id);
+  }
+  std::ranges::reverse(ids);
+  fmt::print(stderr, "runs that match: {}\n", ids.size());
+  if (ids.size() < statuses.size()) {
+    fmt::print(
+        stderr,
+        "runs of users other than {} that are unchanged: {}; --user or --all-users selects them\n",
+        login_name, statuses.size() - ids.size());
+  }
+  return ids;
+}
+
 /// Calls `stop_run` with the id of each selected run. An unknown id does not skip the others.
 void stop_runs(ClusterClient& client, const QueueArguments& arguments,
                bool (ClusterClient::*stop_run)(const std::string&, const RunFilter&)) {
   std::vector<std::string> ids = arguments.run_ids;
   if (!arguments.filter.is_empty()) {
-    ids.clear();
-    for (const RunStatus& status : select_runs(client, arguments)) ids.push_back(status.id);
-    // Otherwise each waiting run would start on the cores of its predecessor.
-    std::ranges::reverse(ids);
-    fmt::print(stderr, "runs that match: {}\n", ids.size());
+    ids = select_runs_to_stop(client, arguments);
   } else if (ids.empty()) {
     throw InputError("expected a run id, or one of --user, --label and --state");
   }
@@ -163,6 +182,12 @@ void add_queue_commands(CLI::App& app) {
   for (CLI::App* command : {status, cancel, remove}) {
     command->add_option("RUN", arguments->run_ids, "The ids that `submit` printed");
     add_filter_options(*command, arguments->filter);
+  }
+  for (CLI::App* command : {cancel, remove}) {
+    command
+        ->add_flag("--all-users", arguments->covers_all_users,
+                   "Apply --label and --state to the runs of all users, not only to your own")
+        ->excludes("--user");
   }
 }
 

@@ -13,15 +13,6 @@ namespace {
 
 constexpr std::size_t kMaxNameBytes = 200;
 
-/// The numeric user id if it has no name, as in a container.
-std::string get_login_name() {
-  for (const char* variable : {"LOGNAME", "USER"}) {
-    if (const char* name = std::getenv(variable); name != nullptr && *name != '\0') return name;
-  }
-  const passwd* const account = getpwuid(getuid());
-  return account != nullptr ? account->pw_name : std::to_string(getuid());
-}
-
 /// An empty name is refused, since as a filter it would select every run.
 void add_name_option(CLI::App& command, const char* option, std::string& name, const char* help) {
   command.add_option(option, name, help)->check([](const std::string& text) -> std::string {
@@ -42,6 +33,14 @@ std::int32_t parse_priority(const std::string& text) {
 }
 
 }  // namespace
+
+std::string get_login_name() {
+  for (const char* variable : {"LOGNAME", "USER"}) {
+    if (const char* name = std::getenv(variable); name != nullptr && *name != '\0') return name;
+  }
+  const passwd* const account = getpwuid(getuid());
+  return account != nullptr ? account->pw_name : std::to_string(getuid());
+}
 
 void add_tag_options(CLI::App& command, RunTags& tags) {
   tags.user = get_login_name();

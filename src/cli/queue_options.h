@@ -7,6 +7,9 @@
 
 namespace orbitwarp {
 
+/// The numeric user id if it has no name, as in a container.
+std::string get_login_name();
+
 /// Adds --user, --label and --priority, and sets `tags.user` to the login name.
 void add_tag_options(CLI::App& command, RunTags& tags);
 

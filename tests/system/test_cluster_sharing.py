@@ -61,7 +61,7 @@ def test_filters_select_runs_to_show_cancel_and_delete(cluster):
     assert list_ids(cluster, "--label=x") == [first, third]
     cluster.run_command("cancel", "--user=ada", "--label=x")
     assert list_ids(cluster, "--state=failed,cancelled") == [first]
-    cluster.run_command("delete", "--state=cancelled")
+    cluster.run_command("delete", "--state=cancelled", "--all-users")
     assert list_ids(cluster) == [second, third]
     result = cluster.run_command("cancel", second, "run-unknown", third, expected_status=2)
     assert "run-unknown" in result.stderr
@@ -70,6 +70,21 @@ def test_filters_select_runs_to_show_cancel_and_delete(cluster):
     for arguments in [[], ["--label", ""], ["--state=done"], ["--state", ""], ["--state=,"]]:
         cluster.run_command("delete", *arguments, expected_status=2)
     assert list_ids(cluster) == [second]
+
+
+def test_filters_of_cancel_and_delete_cover_only_the_callers_runs(cluster):
+    own, other = (
+        cluster.submit_run(*LONG_RUN, *WHOLE_CLUSTER, "--label=x", *user)
+        for user in [[], ["--user=ada"]]
+    )
+    assert "unchanged: 1" in cluster.run_command("cancel", "--label=x").stderr
+    assert list_ids(cluster, "--state=cancelled") == [own]
+    cluster.run_command("cancel", "--label=x", "--all-users")
+    cluster.run_command("delete", "--state=cancelled")
+    cluster.run_command("delete", other, "--state=cancelled")
+    for arguments in [["--all-users"], ["--all-users", "--user=ada"]]:
+        cluster.run_command("delete", *arguments, expected_status=2)
+    assert list_ids(cluster) == list_ids(cluster, "--state=cancelled") == [other]
 
 
 def test_second_user_passes_a_backlog_of_single_processes(cluster):
