@@ -12,10 +12,11 @@ from program import PROGRAM, run_orbitwarp
 
 
 class SmallDiskCluster(LoopbackCluster):
-    def __init__(self, directory, disk_sizes_mib, node_command=(PROGRAM,)):
+    def __init__(self, directory, disk_sizes_mib, node_command=(PROGRAM,), inode_count=1_000_000):
         super().__init__(directory, len(disk_sizes_mib))
         self.disk_sizes_mib = disk_sizes_mib
         self.node_command = node_command
+        self.inode_count = inode_count
 
     def __enter__(self):
         # The namespace lasts until this process reads the end of its input.
@@ -25,7 +26,8 @@ class SmallDiskCluster(LoopbackCluster):
         for index, size_mib in enumerate(self.disk_sizes_mib):
             path = self.directory / f"local-{index}"
             path.mkdir(parents=True)
-            self.run_in_namespace("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "none", path)
+            options = f"size={size_mib}m,nr_inodes={self.inode_count}"
+            self.run_in_namespace("mount", "-t", "tmpfs", "-o", options, "none", path)
         return super().__enter__()
 
     def __exit__(self, *exception):

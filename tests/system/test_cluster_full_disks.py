@@ -138,3 +138,9 @@ def test_run_log_is_bounded(tmp_path):
         assert numbers == list(range(numbers[0], numbers[-1] + 1))
         paths = cluster.directory.glob(f"*/runs/{run_id}/run.log*")
         assert sum(path.stat().st_size for path in paths) < 3 * MEBIBYTE
+
+
+def test_new_nodes_work_with_fewer_inodes_than_spare_files(tmp_path):
+    with SmallDiskCluster(tmp_path, [512, 512], inode_count=200) as cluster:
+        run_id = cluster.submit_run(*SHORT_RUN, "--wait")
+        assert cluster.get_run_status(run_id)["state"] == "finished"

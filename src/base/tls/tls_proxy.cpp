@@ -1,5 +1,7 @@
 #include "base/tls/tls_proxy.h"
 
+#include <netinet/tcp.h>
+
 #include <thread>
 
 #include "base/errors.h"
@@ -16,6 +18,16 @@ using LocalTlsStream = asio::ssl::stream<asio::local::stream_protocol::socket>;
 
 /// The payload of one TLS record.
 constexpr std::size_t kBufferBytes = 16 << 10;
+
+/// Probes a silent peer every 30 s, as etcd does on its own TCP ports. Linux's default is 2 hours.
+void enable_keep_alive(tcp::socket& socket) {
+  constexpr int kPeriodS = 30;
+  socket.set_option(tcp::socket::keep_alive(true));
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    if (setsockopt(socket.native_handle(), IPPROTO_TCP, option, &kPeriodS, sizeof kPeriodS) != 0)
+      throw std::system_error(errno, std::generic_category(), "cannot set the keep-alive period");
+  }
+}
 
 /// The file of another process's Unix socket. Destruction unlinks it. Thread-safe.
 class SocketFile {
@@ -104,7 +116,7 @@ class TlsProxy::Implementation {
   asio::awaitable<void> serve_client(AuthenticatedClient client) {
     const auto connection = std::make_shared<Connection>();
     connection->client = create_tls_stream(context_, std::move(client));
-    connection->client->next_layer().set_option(tcp::socket::keep_alive(true));
+    enable_keep_alive(connection->client->next_layer());
     connection->server = std::make_unique<LocalTlsStream>(context_, tls_context_);
     const asio::local::stream_protocol::endpoint endpoint(server_socket_.open_address());
     co_await connection->server->next_layer().async_connect(endpoint, use_awaitable);

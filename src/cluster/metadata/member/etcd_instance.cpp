@@ -125,14 +125,14 @@ std::int64_t EtcdInstance::export_snapshot(const SnapshotEdit& edit) {
     copy_log_as_committed(original / "member/wal", copy / "member/wal");
     fs::copy(original / "member/snap", copy / "member/snap");
   }
-  // A private server replays the copy.
+  // A private server replays the copy. It has no quota, so that it takes the edit at any size.
   const std::string client_url = fmt::format("unix://{}", kClientSocketName);
   const std::string peer_url = fmt::format("unix://{}", kPeerSocketName);
   const std::unique_ptr<ChildProcess> server = spawn_program(append_identity_flags(
       {etcd_program_, "--data-dir=" + copy.string(), "--force-new-cluster", "--logger=zap",
        "--log-level=error", "--heartbeat-interval=10", "--election-timeout=50",
-       "--listen-peer-urls=" + peer_url, "--listen-client-urls=" + client_url,
-       "--advertise-client-urls=" + client_url},
+       "--quota-backend-bytes=-1", "--listen-peer-urls=" + peer_url,
+       "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url},
       peer_url, {peer_url}));
   wait_for_exit_or(*server, [&] { return fs::exists(scratch_directory_ / kClientSocketName); });
   // etcd accepts requests only after it has applied an entry of its own, and so all earlier ones.
@@ -149,6 +149,8 @@ std::int64_t EtcdInstance::apply_edit(const SnapshotEdit& edit, ChildProcess& se
   const FileDescriptor listing = open_file(listing_path, O_WRONLY | O_CREAT, 0600);
   run_etcdctl({"get", "--prefix", "", "--write-out=json", endpoint_flag, timeout_flag}, &server,
               {{STDOUT_FILENO, listing.get()}});
+  // A NOSPACE alarm is part of the data, and refuses all writes. The members raise it again if due.
+  run_etcdctl({"alarm", "disarm", endpoint_flag, timeout_flag}, &server);
   const fs::path input_path = scratch_directory_ / "transaction.txt";
   const SyncSuspension sync_suspension;
   const Bytes content = read_file(listing_path);

@@ -1,6 +1,7 @@
 #include "cluster/node/records/spare_file_pool.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 
 #include <cstdio>
 
@@ -15,6 +16,16 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxFileCount = 256;
 /// Exceeds a commit marker, unless its run has long settings or a long reason.
 constexpr off_t kFileBytes = 4 << 10;
+/// The pool leaves these to etcd, the history and the other files without which a node cannot
+/// start.
+constexpr fsfilcnt_t kReservedInodeCount = 256;
+
+bool has_unreserved_inode(const fs::path& directory) {
+  struct statvfs status {};
+  // A file system without a limit on inodes reports a total of 0.
+  return statvfs(directory.c_str(), &status) == 0 &&
+         (status.f_files == 0 || status.f_favail > kReservedInodeCount);
+}
 
 }  // namespace
 
@@ -71,6 +82,7 @@ void SpareFilePool::allocate_files() {
     if (file_count_ == 0) create_directories_durably(directory_);
     for (; file_count_ < kMaxFileCount; ++file_count_) {
       const fs::path path = get_path(file_count_);
+      if (!exists(path) && !has_unreserved_inode(directory_)) return;
       const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
       // A full file system may refuse even to allocate blocks that the file has.
       if (file_size(path) == 0 && posix_fallocate(file.get(), 0, kFileBytes) != 0) return;

@@ -28,6 +28,20 @@ TEST_F(EtcdQuotaTest, WritesResumeAfterAnAlarm) {
   EXPECT_EQ(read_value(0, "key"), "value");
 }
 
+TEST_F(EtcdQuotaTest, ClusterRestartsDuringAnAlarm) {
+  initial_members_ = {0};
+  start_voters({0});
+  write_value(0, "key", "value");
+  const nlohmann::json alarm = {{"action", "ACTIVATE"}, {"memberID", "7"}, {"alarm", "NOSPACE"}};
+  ASSERT_TRUE(EtcdGateway(get_credentials_directory())
+                  .post_request(get_address(0), "maintenance/alarm", alarm, std::chrono::minutes(1))
+                  .is_ok());
+  stop_nodes({0});
+  start_voters({0});
+  EXPECT_EQ(read_value(0, "key"), "value");
+  write_value(0, "key", "later value");
+}
+
 TEST(BallastFileTest, SizeFollowsTheWrittenDataOfEtcd) {
   constexpr std::size_t kMebibyte = 1 << 20;
   const TemporaryDirectory directory;
