@@ -139,7 +139,7 @@ The README lists those that are still open.
 - [Large submissions failed on a slow network](large-submission-times-out.md)
 - [A transfer lacked its last `tcp` row](last-tcp-row.md)
 - [A copy that was lost between its verification and its use](late-object-loss.md)
-- [A leader that loses only large packets keeps its term](leader-behind-mtu-black-hole.md)
+- [A leader that lost only large packets kept its term](leader-behind-mtu-black-hole.md)
 - [A run that became lost during its recomputation stayed lost](lost-during-recomputation.md)
 - [A run whose commit could not get its markers showed `running`](marker-stall-shows-running.md)
 - [`cluster recover`, `remove` and `add` succeeded without their effect](membership-commands-without-effect.md)
@@ -168,6 +168,7 @@ The README lists those that are still open.
 - [The report's dashed path used secondary links](report-path-on-secondary-link.md)
 - [A region of the report counted a flow twice](report-region-counts-twice.md)
 - [An overdue run waited a minute for a run without a predicted end](reservation-waits-for-unpredicted-run.md)
+- [A cluster did not restart while etcd had a NOSPACE alarm](restart-during-alarm.md)
 - [The automatic restore after two lost disks could lose confirmed writes](restore-loses-confirmed-writes.md)
 - [`min_hop` and `load_aware` failed on scenarios within the limits](routing-weight-overflow.md)
 - [`delete --state queued` deleted running runs during a failover](running-run-shown-as-queued.md)

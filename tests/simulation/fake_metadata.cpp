@@ -65,7 +65,7 @@ std::vector<MetadataEntry> FakeMetadata::get_range(const std::string& prefix) {
 TransactionResult FakeMetadata::commit_transaction(const Transaction& transaction) {
   return send_request([&] {
     // One request in 50 is lost, and one answer in 50.
-    if (draw_index(50) == 0) return TransactionResult();
+    if (draw_index(50) == 0 || etcd_.is_dropped(transaction)) return TransactionResult();
     const TransactionResult result = etcd_.apply_transaction(transaction);
     return draw_index(50) == 0 ? TransactionResult() : result;
   });

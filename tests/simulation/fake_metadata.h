@@ -22,6 +22,8 @@ struct FakeEtcd {
   Revision revision = 0;
   /// Called before the conditions of each transaction are tested.
   std::function<void(const Transaction&)> observe_transaction = [](const Transaction&) {};
+  /// Selects transactions that are neither applied nor answered.
+  std::function<bool(const Transaction&)> is_dropped = [](const Transaction&) { return false; };
   /// Called before each put.
   std::function<void(const Transaction::Put&)> observe_put;
 

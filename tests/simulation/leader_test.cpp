@@ -97,6 +97,22 @@ TEST_F(LeaderTest, LeaderThatReachesNoNodeIsReplacedOnce) {
   }
 }
 
+TEST_F(LeaderTest, LeaderWhoseRunWritesStayUnconfirmedIsReplacedOnce) {
+  const std::size_t leader = cluster_.find_leader();
+  const std::string id = start_run(20);
+  FakeEtcd& etcd = cluster_.get_etcd();
+  etcd.is_dropped = [&, name = cluster_.get_machine(leader).name](const Transaction& transaction) {
+    return !transaction.puts.empty() && transaction.puts.front().key.starts_with(kRunKeyPrefix) &&
+           etcd.entries.contains(kLeaderKey) &&
+           etcd.entries.at(kLeaderKey).value.find(name) != std::string::npos;
+  };
+  sleep_for(20s);
+  ASSERT_NE(cluster_.find_leader(), leader);
+  const Revision revision = etcd.entries.at(kLeaderKey).revision;
+  EXPECT_EQ(wait_for_end(cluster_, id).state, RunState::kFinished);
+  EXPECT_EQ(etcd.entries.at(kLeaderKey).revision, revision);
+}
+
 TEST_F(LeaderTest, LeaderKeepsItsTermWhileNoNodeReachesAnother) {
   cluster_.find_leader();
   const Revision revision = cluster_.get_etcd().entries.at(kLeaderKey).revision;

@@ -1,4 +1,4 @@
-"""A known issue of a leader whose links drop only large packets."""
+"""A leader whose links drop only large packets."""
 
 import subprocess
 
@@ -23,11 +23,5 @@ def try_submission(directory):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="a leader keeps its term while only its large packets are dropped",
-    raises=pytest.fail.Exception,
-    strict=False,
-)
 def test_submission_succeeds_while_the_leader_loses_large_packets(tmp_path):
-    if not call_in_namespaces(try_submission, tmp_path):
-        pytest.fail("submit did not succeed within 15 s")
+    assert call_in_namespaces(try_submission, tmp_path), "submit did not succeed within 15 s"

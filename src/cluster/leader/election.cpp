@@ -18,7 +18,13 @@ constexpr Milliseconds kChallengeTimeout = 3 * kPollInterval;
 constexpr Milliseconds kStatusTimeout = 1s;
 /// A busy machine can miss a single probe.
 constexpr int kMaxUnreachableCount = 3;
+/// A further round of probes can still withdraw the offer that follows.
+constexpr int kMaxIsolatedCount = 2;
 constexpr Milliseconds kIsolationCheckInterval = 2s;
+/// Exceeds a jumbo frame, so that a probe fails on a link that drops only large packets.
+constexpr std::size_t kProbePaddingBytes = 10'000;
+/// Covers three attempts of a write.
+constexpr Milliseconds kMaxWriteDuration = 6s;
 
 struct LeaderEntries {
   std::optional<MetadataEntry> leader;
@@ -136,10 +142,15 @@ void Election::challenge_leader(const std::stop_token& stop_token, const std::st
 
 void Election::accept_offer(const std::stop_token& stop_token, const MetadataEntry& leader) {
   const std::optional<MetadataEntry> offer = store_.get_entry(kLeaderChallengeKey);
-  if (!offer || !reaches_other_node(*transport_, kHeartbeatTimeout)) return;
+  if (!offer) return;
   // A leader whose fault has ended deletes its offer meanwhile.
-  const NodeNames unreachable_nodes = find_unreachable_nodes(stop_token);
-  if (stop_token.stop_requested()) return;
+  bool has_answer = false;
+  NodeNames unreachable_nodes;
+  run_concurrently(2, [&](std::size_t index) {
+    if (index == 0) has_answer = reaches_other_node(*transport_, kHeartbeatTimeout);
+    if (index == 1) unreachable_nodes = find_unreachable_nodes(stop_token);
+  });
+  if (!has_answer || stop_token.stop_requested()) return;
   serve_term(stop_token, {{kLeaderKey, leader.revision}, {kLeaderChallengeKey, offer->revision}},
              unreachable_nodes);
 }
@@ -238,25 +249,37 @@ void Election::host_leader(const std::stop_token& stop_token, LeaseId lease, Rev
 
 void Election::defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision) {
   SteadyClock::time_point renewal_time = SteadyClock::now();
+  // Another leader's writes would fare no better while etcd is slow or down.
+  SteadyClock::time_point responsive_since = renewal_time;
   while (holds_term_ && sleep_unless_stopped(stop_token, kPollInterval)) {
+    const SteadyClock::time_point request_time = SteadyClock::now();
     try {
       if (!store_.renew_lease(lease)) holds_term_ = false;
       renewal_time = SteadyClock::now();
       const auto [leader, challenge] = read_leader_entries(store_);
       if (leader && leader->revision != revision) holds_term_ = false;
-      const bool is_isolated = isolated_count_ >= kMaxUnreachableCount;
-      if (is_isolated && !(challenge && challenge->value == own_record_)) {
+      if (has_elapsed(request_time, kChallengeTimeout)) responsive_since = SteadyClock::now();
+      const bool offers_term =
+          isolated_count_ >= kMaxIsolatedCount || has_stalled_write(responsive_since);
+      if (offers_term && !(challenge && challenge->value == own_record_)) {
         std::ignore = store_.commit_transaction(
             {.conditions = {{kLeaderKey, revision}}, .puts = {{kLeaderChallengeKey, own_record_}}});
-      } else if (challenge && !is_isolated) {
+      } else if (challenge && !offers_term) {
         is_challenged_ = true;
         std::ignore = store_.commit_transaction(
             {.conditions = {{kLeaderKey, revision}}, .deleted_keys = {kLeaderChallengeKey}});
       }
     } catch (const std::exception&) {
+      responsive_since = SteadyClock::now();
       if (has_elapsed(renewal_time, kLossTimeout)) holds_term_ = false;
     }
   }
+}
+
+bool Election::has_stalled_write(SteadyClock::time_point since) const {
+  const std::shared_ptr<Leader> leader = leader_;
+  const std::optional write_time = leader ? leader->get_oldest_write_time() : std::nullopt;
+  return write_time && has_elapsed(std::max(*write_time, since), kMaxWriteDuration);
 }
 
 bool Election::is_unreachable() {
@@ -298,7 +321,8 @@ bool Election::reaches_other_node(NodeTransport& transport, Milliseconds timeout
   run_concurrently(nodes.size(), [&](std::size_t index) {
     if (nodes[index].name == host_.self.name) return;
     try {
-      transport.call_method(nodes[index].endpoint, DescribeNodeRequest{nodes[index].name}, timeout);
+      const DescribeNodeRequest request{nodes[index].name, std::string(kProbePaddingBytes, ' ')};
+      transport.call_method(nodes[index].endpoint, request, timeout);
       has_answer = true;
       isolated_count_ = 0;
     } catch (const Error&) {
@@ -318,8 +342,8 @@ void Election::monitor_isolation(const std::stop_token& stop_token) {
       // Only another member of etcd could lead.
       if (host_.metadata.get_status().members.size() == 1) {
         isolated_count_ = 0;
-      } else if (!reaches_other_node(*transport, 2 * kHeartbeatTimeout) &&
-                 !stop_token.stop_requested() && ++isolated_count_ == kMaxUnreachableCount) {
+      } else if (!reaches_other_node(*transport, kHeartbeatTimeout) &&
+                 !stop_token.stop_requested() && ++isolated_count_ == kMaxIsolatedCount) {
         spdlog::warn("this node offers its term as the leader, because it reaches no other node");
       }
     } catch (const std::exception&) {

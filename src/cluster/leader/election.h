@@ -14,8 +14,9 @@ class Leader;
 ///
 /// A term ends with its lease, or sooner if another node cannot reach the leader and the leader
 /// does not delete that node's *challenge* from etcd. A leader that most nodes cannot reach
-/// resigns. One that reaches no other node *offers* its term, by a challenge of its own, to any
-/// node that does. None of this affects safety, which rests on revisions.
+/// resigns. One that reaches no other node with large packets, or whose writes stay unconfirmed
+/// while etcd answers its reads, *offers* its term, by a challenge of its own, to any node that
+/// reaches another. None of this affects safety, which rests on revisions.
 class Election {
  public:
   explicit Election(LeaderHost host);
@@ -48,6 +49,8 @@ class Election {
   void host_leader(const std::stop_token& stop_token, LeaseId lease, Revision revision,
                    const NodeNames& unreachable_nodes);
   void defend_term(const std::stop_token& stop_token, LeaseId lease, Revision revision);
+  /// Whether a write has been pending for kMaxWriteDuration, not counting the time before `since`.
+  bool has_stalled_write(SteadyClock::time_point since) const;
   /// Ends the term once this node has repeatedly been unreachable.
   void monitor_reachability(const std::stop_token& stop_token);
   /// Whether most nodes that answer, and two at least, get no answer from this one.

@@ -21,6 +21,10 @@ class Leader {
   void stop() { store_.end_leadership(); }
   /// Also true once this node has been removed.
   bool has_lost_leadership() const;
+  /// See FencedStore::get_oldest_write_time.
+  std::optional<SteadyClock::time_point> get_oldest_write_time() const {
+    return store_.get_oldest_write_time();
+  }
   void refresh_nodes() { node_table_.refresh_nodes(); }
   /// Gives etcd three members once three nodes are up, records the new address of a member, and
   /// replaces a new member that is down or fails to join.

@@ -109,7 +109,8 @@ class NodeDaemon {
             .disk_total_bytes = disk.capacity,
             .disk_free_bytes = disk.available,
             .store_version = store_.get_version(),
-            .disk_error = disk_probe_.get_write_error()};
+            .disk_error = disk_probe_.get_write_error(),
+            .padding = request.padding};
   }
 
   void add_node_handlers() {

@@ -29,8 +29,11 @@ struct NodeReport {
   std::uint64_t store_version = 0;
   /// Why the last test write to the data directory failed.
   std::string disk_error;
+  /// DescribeNodeRequest::padding.
+  std::string padding{};
   ORBITWARP_JSON_MEMBERS(NodeReport, pid, etcd_pid, metadata_status, data_directory, slots, cores,
-                         memory_bytes, disk_total_bytes, disk_free_bytes, store_version, disk_error)
+                         memory_bytes, disk_total_bytes, disk_free_bytes, store_version, disk_error,
+                         padding)
 };
 
 struct DescribeNodeRequest {
@@ -38,7 +41,9 @@ struct DescribeNodeRequest {
   using Response = NodeReport;
   /// A node of another name refuses the request.
   std::string name;
-  ORBITWARP_JSON_MEMBERS(DescribeNodeRequest, name)
+  /// Returned as NodeReport::padding, so that large packets travel in both directions.
+  std::string padding{};
+  ORBITWARP_JSON_MEMBERS(DescribeNodeRequest, name, padding)
 };
 
 /// The response is whether the called node reaches another one.

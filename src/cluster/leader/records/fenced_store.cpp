@@ -4,6 +4,22 @@
 
 namespace orbitwarp {
 
+class FencedStore::PendingWrite {
+ public:
+  explicit PendingWrite(FencedStore& store) : store_(store) {
+    const std::scoped_lock lock(store_.mutex_);
+    entry_ = store_.write_times_.insert(store_.write_times_.end(), SteadyClock::now());
+  }
+  ~PendingWrite() {
+    const std::scoped_lock lock(store_.mutex_);
+    store_.write_times_.erase(entry_);
+  }
+
+ private:
+  FencedStore& store_;
+  std::list<SteadyClock::time_point>::iterator entry_;
+};
+
 FencedStore::FencedStore(MetadataStore& store, Revision leader_revision, NodeDirectory& nodes,
                          std::string leader_name)
     : store_(store),
@@ -35,6 +51,7 @@ Revision FencedStore::write_entry(const std::string& key, const Bytes& value,
                                 .puts = {{key, value}},
                                 .deleted_keys = std::move(deleted_keys)};
   Revision revision = kAbsentRevision;
+  const PendingWrite pending_write(*this);
   retry_until_success([&] {
     const TransactionResult result = store_.commit_transaction(transaction);
     revision = result.revision;
@@ -50,6 +67,11 @@ Revision FencedStore::write_entry(const std::string& key, const Bytes& value,
     revision = stored->revision;
   });
   return revision;
+}
+
+std::optional<SteadyClock::time_point> FencedStore::get_oldest_write_time() const {
+  const std::scoped_lock lock(mutex_);
+  return write_times_.empty() ? std::nullopt : std::optional(write_times_.front());
 }
 
 Revision FencedStore::write_entry_once(const std::string& key, const Bytes& value,

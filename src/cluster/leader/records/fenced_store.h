@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "cluster/leader/node_directory.h"
 #include "cluster/metadata/client/metadata_store.h"
 
@@ -29,6 +31,9 @@ class FencedStore {
   Revision write_entry(const std::string& key, const Bytes& value, Revision expected_revision,
                        std::vector<std::string> deleted_keys = {});
 
+  /// The start of the oldest call of write_entry that has not returned.
+  std::optional<SteadyClock::time_point> get_oldest_write_time() const;
+
   /// Replaces the value of `key` if `conditions` hold, and returns its new revision. Throws
   /// UnavailableError if they do not, or if the write is not confirmed.
   Revision write_entry_once(const std::string& key, const Bytes& value,
@@ -39,6 +44,8 @@ class FencedStore {
   void retry_until_success(const std::function<void()>& attempt);
 
  private:
+  class PendingWrite;
+
   [[noreturn]] void throw_lost_leadership();
 
   MetadataStore& store_;
@@ -46,6 +53,9 @@ class FencedStore {
   NodeDirectory& nodes_;
   const std::string leader_name_;
   std::stop_source stop_source_;
+  mutable std::mutex mutex_;
+  /// The start times of the pending writes, in ascending order.
+  std::list<SteadyClock::time_point> write_times_;
 };
 
 }  // namespace orbitwarp
