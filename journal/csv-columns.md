@@ -35,3 +35,13 @@ without one is read by the old rules, which are the new ones with two features o
 235 generated variants of a site file, a headerless site file, a matrix and an elements file: 114 gave the expected
 result, 120 an error, and a matrix with a header alone the intended empty table. None was misread. Three errors came from
 a name in two Unicode normal forms in two files. Normalizing would need another library, so the message names that cause.
+
+## Version 4: transfer sizes, repeated rows and spaces
+
+- **Transfer sizes.** A TCP matrix with `transfer_bytes` was advised to rename the column to `packet_bytes`, which made its transfers unlimited. The sizes are now a vector
+  of the traffic table, since a member of `Flow` would add a quarter to a million flows that do not need it. A table is sized or unlimited as a whole, so that its statistics
+  of transfers keep one meaning. Reading `size_bytes` as the transfer was rejected: the same title is the packet size under UDP, and a sweep can vary the protocol.
+- **Spaces.** Adding the space to the list of delimiters was rejected, since a title such as "City latitude and longitude" would become the header of a comma-separated file.
+  Spaces are tried only if no other delimiter gives the needed columns. The first attempt still took a trailing comment, `# latitude, longitude, name`, for the header of a
+  file without one, so a comment now needs a row that fits it.
+- **Repeated rows** were refused as copies. Real lists of subscribers have them, and a list without names was always accepted with them.

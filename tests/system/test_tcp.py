@@ -39,6 +39,17 @@ def run_tcp(directory, algorithm, *settings, tables=""):
     return RingRun(directory, *common, *settings, traffic=traffic, tables=tables)
 
 
+def test_each_row_of_a_traffic_matrix_transfers_its_own_size(tmp_path):
+    sizes = [8000, 1, 300_000, 1160]
+    rows = "".join(f"source,target,{size}\n" for size in sizes)
+    (tmp_path / "flows.csv").write_text("source,destination,transfer_bytes\n" + rows)
+    run = RingRun(tmp_path, traffic='protocol = "tcp"\npattern = "file"\nfile = "flows.csv"')
+    assert list(run.export_table("transfers").sort_values("flow").bytes) == sizes
+    assert run.read_summary()["total"]["goodput_bytes"] == sum(sizes)
+    assert run.read_summary()["total"]["transfer_time_ns"]["max"] > 0
+    run_orbitwarp("verify", run.output_directory)
+
+
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
 @pytest.mark.parametrize("disruption", DISRUPTIONS)
 def test_unlimited_transfer_fills_the_uplink_again(tmp_path, algorithm, disruption):

@@ -55,7 +55,7 @@ double count_protocol_packets(const Scenario& scenario, const RouteProfile& rout
 
 /// One copy of the histograms of delays, round-trip times and transfer times.
 double estimate_histogram_bytes(const TrafficTable& table) {
-  const bool has_transfer_times = table.protocol == Protocol::kTcp && table.tcp.transfer_bytes;
+  const bool has_transfer_times = table.protocol == Protocol::kTcp && table.has_sized_transfers();
   return 50e3 * (count_directions(table.protocol) + (has_transfer_times ? 1 : 0));
 }
 
@@ -214,9 +214,10 @@ double estimate_packet_rate(const Scenario& scenario, const Flow& flow) {
 double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps) {
   const TrafficTable& table = scenario.traffic[flow.table];
   const double peak_pps = bottleneck_bps / (8.0 * flow.packet_bytes);
-  if (!table.tcp.transfer_bytes) return peak_pps;
+  const std::optional transfer_bytes = table.get_transfer_bytes(&flow - scenario.flows.data());
+  if (!transfer_bytes) return peak_pps;
   const double segment_count =
-      std::ceil(1.0 * *table.tcp.transfer_bytes / (flow.packet_bytes - kMinPacketBytes)) + 1;
+      std::ceil(1.0 * *transfer_bytes / (flow.packet_bytes - kMinPacketBytes)) + 1;
   const TimeNs pause_ns = table.tcp.think_ns.value_or(scenario.duration_ns);
   return segment_count / (pause_ns / 1e9 + segment_count / peak_pps);
 }

@@ -62,6 +62,8 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes);
 /// Assumes typical routes and no congestion, so `packet_events` can be wrong by a factor of 50.
 RunEstimate estimate_run(const Scenario& scenario);
 
+// Below, `flow` must be an element of `scenario.flows`.
+
 /// The packets that `flow` creates in the whole run, in both directions, without congestion.
 double estimate_packet_count(const Scenario& scenario, const Flow& flow);
 

@@ -17,14 +17,16 @@ namespace {
 void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double loss_probability,
                          double bottleneck_bps, FluidFlow& fluid) {
   const Flow& flow = scenario.flows[fluid.id];
-  const TcpSettings& tcp = scenario.traffic[flow.table].tcp;
+  const TrafficTable& table = scenario.traffic[flow.table];
+  const TcpSettings& tcp = table.tcp;
   double window_packets = 1.0 * tcp.receive_window_bytes.value_or(INT64_MAX) / flow.packet_bytes;
   // The square-root law of loss-based congestion control.
   if (loss_probability > 0 && tcp.congestion_control != CongestionAlgorithm::kBbr)
     window_packets = std::min(window_packets, std::sqrt(1.5 / loss_probability));
   if (tcp.congestion_control != CongestionAlgorithm::kBbr) {
     fluid.max_backlog_packets =
-        std::min(window_packets, 1.0 * tcp.transfer_bytes.value_or(INT64_MAX) / flow.packet_bytes);
+        std::min(window_packets,
+                 1.0 * table.get_transfer_bytes(fluid.id).value_or(INT64_MAX) / flow.packet_bytes);
   }
   fluid.demand_pps = estimate_tcp_rate(
       scenario, flow,

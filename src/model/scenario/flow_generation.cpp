@@ -37,6 +37,21 @@ TimeNs parse_time(CsvReader& reader, std::string_view column, TimeNs default_ns)
   return std::llround(reader.parse_number(column, {0, kMaxTimeNs / 1e9}) * 1e9);
 }
 
+std::int64_t parse_byte_count(CsvReader& reader, std::string_view column, ValueRange<double> range,
+                              std::optional<double> default_value) {
+  const double value = reader.parse_number(column, range, default_value);
+  if (value != std::floor(value))
+    throw InputError("{}: expected an integer, found {}", reader.locate_field(column), value);
+  return static_cast<std::int64_t>(value);
+}
+
+/// Empty if the traffic matrix has no such column.
+std::optional<std::int64_t> parse_transfer_bytes(CsvReader& reader, const TrafficTable& table) {
+  if (!reader.has_column("transfer_bytes")) return std::nullopt;
+  return parse_byte_count(reader, "transfer_bytes", {1, kMaxTransferBytes},
+                          table.tcp.transfer_bytes);
+}
+
 /// Reads the columns of a traffic matrix row other than the endpoints.
 void parse_flow_columns(CsvReader& reader, Protocol protocol, Flow& flow) {
   if (protocol != Protocol::kTcp) flow.rate_pps = reader.parse_number("rate_pps", {0, kMaxRatePps});
@@ -47,13 +62,8 @@ void parse_flow_columns(CsvReader& reader, Protocol protocol, Flow& flow) {
                      flow.stop_ns / 1e9, flow.start_ns / 1e9);
   }
   const double min_bytes = get_min_packet_bytes(protocol);
-  const double packet_bytes =
-      reader.parse_number("packet_bytes", {min_bytes, kMaxPacketBytes}, flow.packet_bytes);
-  flow.packet_bytes = static_cast<std::uint16_t>(packet_bytes);
-  if (flow.packet_bytes != packet_bytes) {
-    throw InputError("{}: expected an integer, found {}", reader.locate_field("packet_bytes"),
-                     packet_bytes);
-  }
+  flow.packet_bytes =
+      parse_byte_count(reader, "packet_bytes", {min_bytes, kMaxPacketBytes}, flow.packet_bytes);
 }
 
 /// Appends the flows of one traffic table.
@@ -118,7 +128,8 @@ class FlowGenerator {
   }
 
   void append_matrix_rows() {
-    const Protocol protocol = scenario_.traffic[source_.prototype.table].protocol;
+    TrafficTable& table = scenario_.traffic[source_.prototype.table];
+    const Protocol protocol = table.protocol;
     // Without a rate, only its names distinguish a flow from a title.
     reject_rows_above_header(source_.file, get_matrix_schema(protocol), [&](std::string_view name) {
       return sites_.find_by_name(name) != kNoNode;
@@ -129,6 +140,8 @@ class FlowGenerator {
       parse_flow_columns(reader, protocol,
                          append_named_flow(reader.get_text("source"),
                                            reader.get_text("destination"), locate_field));
+      if (const std::optional size_bytes = parse_transfer_bytes(reader, table))
+        table.flow_transfer_bytes.push_back(*size_bytes);
     }
   }
 
@@ -198,18 +211,20 @@ CsvSchema get_matrix_schema(Protocol protocol) {
   if (protocol != Protocol::kTcp) {
     return {{"source", "destination", "rate_pps"}, {"start_s", "stop_s", "packet_bytes"}};
   }
-  // The rate only marks the diagonal, and a title such as `size_bytes` could mean a whole transfer.
+  // The rate only marks the diagonal, and a title such as `size_bytes` could mean a packet or a
+  // transfer.
   return {.required_columns = {"source", "destination"},
-          .optional_columns = {"rate_pps", "start_s", "stop_s", "packet_bytes"},
+          .optional_columns = {"rate_pps", "start_s", "stop_s", "transfer_bytes", "packet_bytes"},
           .exact_columns = {"packet_bytes"}};
 }
 
 void validate_flow_file(const FlowSource& source, const Scenario& scenario) {
   if (source.pattern.value != TrafficPattern::kFile) return;
-  const Protocol protocol = scenario.traffic[source.prototype.table].protocol;
+  const TrafficTable& table = scenario.traffic[source.prototype.table];
   for (CsvReader reader(source.file); read_flow_row(reader);) {
     Flow flow = source.prototype;
-    parse_flow_columns(reader, protocol, flow);
+    parse_flow_columns(reader, table.protocol, flow);
+    parse_transfer_bytes(reader, table);
   }
 }
 

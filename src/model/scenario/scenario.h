@@ -170,6 +170,7 @@ enum class CongestionAlgorithm : std::uint8_t { kNewReno, kCubic, kBbr };
 
 struct TcpSettings {
   CongestionAlgorithm congestion_control = CongestionAlgorithm::kCubic;
+  /// The default of TrafficTable::get_transfer_bytes.
   std::optional<std::int64_t> transfer_bytes;
   std::optional<TimeNs> think_ns;
   std::optional<std::int64_t> receive_window_bytes;
@@ -194,6 +195,15 @@ struct TrafficTable {
   TimeNs on_ns = kSecond;
   TimeNs off_ns = 4 * kSecond;
   TcpSettings tcp;
+  /// The transfer size of each flow from `first_flow` on, if the traffic matrix has that column.
+  std::vector<std::int64_t> flow_transfer_bytes;
+
+  bool has_sized_transfers() const { return tcp.transfer_bytes || !flow_transfer_bytes.empty(); }
+  /// Empty if the transfers of this table are unlimited.
+  std::optional<std::int64_t> get_transfer_bytes(FlowId flow) const {
+    if (flow_transfer_bytes.empty()) return tcp.transfer_bytes;
+    return flow_transfer_bytes[flow - first_flow];
+  }
 };
 
 inline constexpr std::uint16_t kMinPacketBytes = 40;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <unordered_map>
 
 #include "base/parallel.h"
 #include "base/random.h"
@@ -119,10 +118,10 @@ Site parse_site(CsvReader& reader, NodeKind kind, std::string name) {
       speed_kmh};
 }
 
-/// Calls `visit(site, reader)` for each row.
+/// Calls `visit(site)` for each row.
 void for_each_file_site(const CsvFile& file, NodeKind kind, const auto& visit) {
   CsvReader reader(file);
-  const bool has_names = std::ranges::count(file.layout.columns, "name") > 0;
+  const bool has_names = reader.has_column("name");
   for (std::int64_t site_count = 0; reader.read_row(); ++site_count) {
     if (site_count == get_max_site_count(kind)) {
       throw InputError("{}: exceeds the limit of {} sites", reader.locate_field("name"),
@@ -130,25 +129,8 @@ void for_each_file_site(const CsvFile& file, NodeKind kind, const auto& visit) {
     }
     std::string name =
         has_names ? std::string(reader.get_text("name")) : format_default_name(kind, site_count);
-    visit(parse_site(reader, kind, std::move(name)), reader);
+    visit(parse_site(reader, kind, std::move(name)));
   }
-}
-
-/// Two places may have one name, but a repeated name and position is a row that was copied.
-std::vector<Site> read_site_file(const CsvFile& file, NodeKind kind) {
-  std::vector<Site> sites;
-  std::unordered_map<Bytes, std::size_t> line_by_site;
-  for_each_file_site(file, kind, [&](Site site, const CsvReader& reader) {
-    const std::array position = {site.latitude_deg, site.longitude_deg};
-    Bytes key = site.name + Bytes(view_range_bytes(position));
-    if (const auto [entry, is_new] = line_by_site.emplace(std::move(key), reader.get_line());
-        !is_new) {
-      throw InputError("{}: \"{}\" is a duplicate of line {}", reader.locate_field("name"),
-                       site.name, entry->second);
-    }
-    sites.push_back(std::move(site));
-  });
-  return sites;
 }
 
 }  // namespace
@@ -167,14 +149,17 @@ std::int64_t get_max_site_count(NodeKind kind) {
 std::uint32_t count_sites(const SiteSource& source) {
   if (!source.file) return source.count.value;
   std::uint32_t site_count = 0;
-  for_each_file_site(*source.file, source.kind,
-                     [&](const Site&, const CsvReader&) { ++site_count; });
+  for_each_file_site(*source.file, source.kind, [&](const Site&) { ++site_count; });
   return site_count;
 }
 
 std::vector<Site> generate_sites(const SiteSource& source, std::uint64_t seed) {
-  if (source.file) return read_site_file(*source.file, source.kind);
   std::vector<Site> sites;
+  if (source.file) {
+    for_each_file_site(*source.file, source.kind,
+                       [&](Site site) { sites.push_back(std::move(site)); });
+    return sites;
+  }
   sites.reserve(source.count.value);
   for (const auto& [latitude_deg, longitude_deg] : generate_positions(source, seed)) {
     sites.push_back({format_default_name(source.kind, sites.size()), latitude_deg, longitude_deg});

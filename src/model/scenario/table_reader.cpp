@@ -35,6 +35,7 @@ std::optional<CsvVersion> read_stored_version(const InputFiles& files, const std
   const Bytes content = read_input_file(source, kMaxInputBytes);
   if (content == "2\n") return CsvVersion::k2;
   if (content == "3\n") return CsvVersion::k3;
+  if (content == "4\n") return CsvVersion::k4;
   throw InputError("{} was written by another version of the program", source.string());
 }
 
@@ -237,9 +238,9 @@ CsvVersion TableReader::find_required_version(const CsvFile& file, const CsvSche
   return version;
 }
 
-CsvLayout TableReader::read_csv_layout(const InputFile& file, const CsvSchema& schema,
-                                       CsvVersion version,
+CsvLayout TableReader::read_csv_layout(const InputFile& file, CsvSchema schema, CsvVersion version,
                                        std::vector<std::string>& warnings) const {
+  if (version < CsvVersion::k4) std::erase(schema.optional_columns, "transfer_bytes");
   if (version == CsvVersion::k1) return detect_version_1_layout(file, schema);
   if (has_key("columns") && read_presence("columns")) {
     const Located<std::vector<std::string>> titles{read_strings("columns"), locate_key("columns")};

@@ -123,7 +123,7 @@ class TableReader {
   /// Where to read the file at `path`, which is the value of `node`.
   InputFiles::Layout locate_file(const DocumentNode& node, const Located<std::string>& path,
                                  const std::string& role = "") const;
-  CsvLayout read_csv_layout(const InputFile& file, const CsvSchema& schema, CsvVersion version,
+  CsvLayout read_csv_layout(const InputFile& file, CsvSchema schema, CsvVersion version,
                             std::vector<std::string>& warnings) const;
   /// The least version from `first_version` on that gives `file` its layout, as all later ones do.
   CsvVersion find_required_version(const CsvFile& file, const CsvSchema& schema,

@@ -45,7 +45,7 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
   for (const TrafficTable& table : scenario.traffic) {
     tables_.push_back(
         {.protocol = table.protocol,
-         .has_sized_transfers = table.tcp.transfer_bytes.has_value(),
+         .has_sized_transfers = table.has_sized_transfers(),
          .end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows,
          .stop_ns = find_table_stop_ns(scenario, table)});
   }

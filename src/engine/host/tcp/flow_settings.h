@@ -28,6 +28,9 @@ struct FlowContext {
   std::uint16_t table;
 
   const TcpSettings& get_settings() const { return scenario.traffic[table].tcp; }
+  std::int64_t get_transfer_bytes() const {
+    return scenario.traffic[table].get_transfer_bytes(flow).value_or(kUnlimitedBytes);
+  }
 };
 
 }  // namespace orbitwarp

@@ -33,7 +33,7 @@ void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPa
                    output);
     ack_policy_.start_rtt_measurement(now_ns);
   } else {
-    receive_segment(context.get_settings(), now_ns, header, output);
+    receive_segment(context, now_ns, header, output);
   }
 }
 
@@ -46,8 +46,9 @@ void TcpReceiver::serialize_state(FlowContext /*context*/, TcpStateArchive& arch
   buffer_->serialize_state(archive);
 }
 
-void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
-                                  const TcpHeader& header, TcpOutput& output) {
+void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpHeader& header,
+                                  TcpOutput& output) {
+  const TcpSettings& settings = context.get_settings();
   const SegmentNumber segment = header.get_segment();
   // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
   if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) {
@@ -58,7 +59,7 @@ void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
     recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
   }
 
-  const std::int64_t prior_bytes = get_received_bytes(settings);
+  const std::int64_t prior_bytes = get_received_bytes(context);
   if (segment == next_expected_ && !has_gap()) {
     ++next_expected_;
     ack_policy_.update_timeout(now_ns);
@@ -67,14 +68,15 @@ void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
       send_ack(settings, now_ns, output);
     }
   } else {
-    receive_out_of_order(settings, now_ns, segment, output);
+    receive_out_of_order(context, now_ns, segment, output);
   }
-  output.goodput_bytes += get_received_bytes(settings) - prior_bytes;
-  if (get_received_bytes(settings) == settings.transfer_bytes) buffer_.reset();
+  output.goodput_bytes += get_received_bytes(context) - prior_bytes;
+  if (get_received_bytes(context) == context.get_transfer_bytes()) buffer_.reset();
 }
 
-void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_ns,
-                                       SegmentNumber segment, TcpOutput& output) {
+void TcpReceiver::receive_out_of_order(FlowContext context, TimeNs now_ns, SegmentNumber segment,
+                                       TcpOutput& output) {
+  const TcpSettings& settings = context.get_settings();
   if (segment < next_expected_) {
     ack_policy_.enter_quick_mode();
     return send_ack(settings, now_ns, output, segment);
@@ -89,14 +91,14 @@ void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_n
     send_ack(settings, now_ns, output);
   if (!buffer_->insert_segment(segment)) return send_ack(settings, now_ns, output, segment);
 
-  const std::int64_t end_bytes = get_offset_bytes(settings, segment + 1);
+  const std::int64_t end_bytes = get_offset_bytes(context, segment + 1);
   if (segment == next_expected_) {
     next_expected_ = buffer_->get_next_expected();
-    output.released_bytes += get_received_bytes(settings) - end_bytes;
+    output.released_bytes += get_received_bytes(context) - end_bytes;
     ack_policy_.update_timeout(now_ns);
     ack_policy_.reset_duplicate_count();
   } else {
-    output.buffered_bytes += end_bytes - get_offset_bytes(settings, segment);
+    output.buffered_bytes += end_bytes - get_offset_bytes(context, segment);
   }
   if (!settings.delayed_ack || !settings.sack || !has_gap() ||
       ack_policy_.record_segment_with_gap(now_ns)) {

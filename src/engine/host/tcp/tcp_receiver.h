@@ -33,17 +33,17 @@ class TcpReceiver {
  private:
   bool has_gap() const { return buffer_ && !buffer_->is_empty(); }
   /// The payload of the segments below `segment`.
-  std::int64_t get_offset_bytes(const TcpSettings& settings, SegmentNumber segment) const {
-    return std::min(segment * segment_bytes_, settings.transfer_bytes.value_or(kUnlimitedBytes));
+  std::int64_t get_offset_bytes(FlowContext context, SegmentNumber segment) const {
+    return std::min(segment * segment_bytes_, context.get_transfer_bytes());
   }
-  std::int64_t get_received_bytes(const TcpSettings& settings) const {
-    return get_offset_bytes(settings, next_expected_);
+  std::int64_t get_received_bytes(FlowContext context) const {
+    return get_offset_bytes(context, next_expected_);
   }
 
-  void receive_segment(const TcpSettings& settings, TimeNs now_ns, const TcpHeader& header,
+  void receive_segment(FlowContext context, TimeNs now_ns, const TcpHeader& header,
                        TcpOutput& output);
   /// Takes a segment that is not the next expected one, or that arrives while there is a gap.
-  void receive_out_of_order(const TcpSettings& settings, TimeNs now_ns, SegmentNumber segment,
+  void receive_out_of_order(FlowContext context, TimeNs now_ns, SegmentNumber segment,
                             TcpOutput& output);
   void send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput& output,
                 SegmentNumber duplicate = kNoSegment);

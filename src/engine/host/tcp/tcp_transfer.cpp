@@ -11,8 +11,9 @@ TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t in
       recovery_(get_traffic_table(scenario, flow).tcp.sack,
                 get_traffic_table(scenario, flow).tcp.min_rto_ns, congestion_) {
   const TcpSettings& settings = get_traffic_table(scenario, flow).tcp;
-  size_bytes_ = settings.transfer_bytes.value_or(kUnlimitedBytes);
-  if (!settings.transfer_bytes) stop_ns_ = scenario.flows[flow].stop_ns;
+  size_bytes_ =
+      get_traffic_table(scenario, flow).get_transfer_bytes(flow).value_or(kUnlimitedBytes);
+  if (size_bytes_ == kUnlimitedBytes) stop_ns_ = scenario.flows[flow].stop_ns;
   segment_bytes_ = get_segment_bytes(scenario.flows[flow]);
   receive_window_segments_ = std::clamp<std::int64_t>(
       settings.receive_window_bytes.value_or(kUnlimitedBytes) / segment_bytes_, 1,

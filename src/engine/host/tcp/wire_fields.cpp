@@ -20,7 +20,7 @@ TcpWireEncoder::TcpWireEncoder(const Scenario& scenario) : scenario_(scenario) {
 
 TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
                                             const TcpHeader& header) const {
-  const auto transfer_bytes = scenario_.traffic[table].tcp.transfer_bytes;
+  const auto transfer_bytes = scenario_.traffic[table].get_transfer_bytes(flow);
   std::int64_t segment_bytes = shared_segment_bytes_[table];
   if (segment_bytes == 0) segment_bytes = get_segment_bytes(scenario_.flows[flow]);
   std::int64_t offset_bytes = header.get_segment() * segment_bytes;

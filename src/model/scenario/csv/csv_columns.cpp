@@ -23,6 +23,8 @@ struct Spellings {
   Names related_words{};
   /// ... unless it also contains one of these.
   Names unrelated_words{};
+  /// True if a stem without a unit, such as "flow", does not name the quantity.
+  bool has_generic_stems = false;
 };
 
 const Names kDegrees = {"deg", "degree", "degrees"};
@@ -55,7 +57,13 @@ const std::map<std::string, Spellings> kSpellingsByColumn = {
     {"stop_s", {{"stop", "stop_time", "end", "end_time"}, {"s", "sec", "seconds"},
                 {"stoptime", "endtime", "finish", "duration"}}},
     {"packet_bytes", {{"packet", "packet_size", "packet_length", "pkt_size", "size"},
-                      {"bytes", "byte"}, {"bytes", "payload", "mtu", "mss"}, {"rate", "loss"}}},
+                      {"bytes", "byte"}, {"bytes", "payload", "mtu", "mss"},
+                      {"rate", "loss"}}},
+    {"transfer_bytes", {{"transfer", "transfer_size", "flow", "flow_size", "file", "file_size",
+                         "object", "object_size", "total"}, {"bytes", "byte"},
+                        {"size", "bytes", "volume", "kb", "mb", "gb", "kib", "mib", "gib"},
+                        {"packet", "pkt", "segment", "mtu", "mss", "window", "rate", "s", "ms",
+                         "time", "loss"}, true}},
     {"semi_major_axis_km", {{"semi_major_axis", "semimajor_axis", "sma", "a"}, {"km"}}},
     {"eccentricity", {{"eccentricity", "ecc", "e"}, {""}}},
     {"inclination_deg", {{"inclination", "incl", "inc", "i"}, kDegrees}},
@@ -127,31 +135,40 @@ std::map<std::string, Match> list_matches(const CsvSchema& schema) {
   return matches;
 }
 
+/// True if the normalized title `name` contains one of `words`.
+bool contains_word(const std::string& name, const Names& words) {
+  const std::string padded_name = fmt::format("_{}_", name);
+  return std::ranges::any_of(words, [&](const std::string& word) {
+    return !word.empty() && padded_name.find(fmt::format("_{}_", word)) != std::string::npos;
+  });
+}
+
 /// True if the normalized title `name` refers to the quantity of `column`, in any form.
 bool names_quantity(const std::string& name, const std::string& column) {
   const auto entry = kSpellingsByColumn.find(column);
   if (entry == kSpellingsByColumn.end() || column == "name") return false;
-  const std::string padded_name = fmt::format("_{}_", name);
-  const auto contains_any = [&](const Names& words) {
-    return std::ranges::any_of(words, [&](const std::string& word) {
-      return !word.empty() && padded_name.find(fmt::format("_{}_", word)) != std::string::npos;
-    });
-  };
   const Spellings& spellings = entry->second;
-  return (contains_any(spellings.stems) || contains_any(spellings.related_words)) &&
-         !contains_any(spellings.unrelated_words) && !contains_any(kMetadataWords);
+  const bool has_stem = !spellings.has_generic_stems && contains_word(name, spellings.stems);
+  return (has_stem || contains_word(name, spellings.related_words)) &&
+         !contains_word(name, spellings.unrelated_words) && !contains_word(name, kMetadataWords);
 }
 
 /// A column must not take its default while the file has a value for it under another title.
 void validate_unknown_title(const std::string& title, const Names& absent_columns,
                             const std::string& location) {
   const std::string name = normalize_title(title);
-  for (const std::string& column : absent_columns) {
-    if (!names_quantity(name, column)) continue;
+  Names related_columns = absent_columns;
+  std::erase_if(related_columns,
+                [&](const std::string& column) { return !names_quantity(name, column); });
+  // A title such as `flow_size_kb` names a whole transfer, although it contains "size".
+  if (related_columns.size() > 1 &&
+      contains_word(name, kSpellingsByColumn.at("transfer_bytes").stems))
+    std::erase(related_columns, "packet_bytes");
+  if (!related_columns.empty()) {
     throw InputError(
         "{}: {:.80}: the unit or meaning is not that of a supported column; convert it to \"{}\", "
         "or rename it if it is unrelated",
-        location, title, column);
+        location, title, fmt::join(related_columns, "\" or \""));
   }
   // A catalog number changes no result, and titles such as `number` resemble it.
   Names candidates = absent_columns;

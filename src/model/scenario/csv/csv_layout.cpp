@@ -47,6 +47,11 @@ std::ptrdiff_t count_matches(const std::vector<std::string>& expected_columns,
   });
 }
 
+bool has_needed_columns(const CsvSchema& schema, const std::vector<std::string>& columns) {
+  return count_matches(get_needed_columns(schema), columns) ==
+         std::ssize(get_needed_columns(schema));
+}
+
 enum class RowKind : std::uint8_t {
   /// A needed value is missing or no number.
   kInvalid,
@@ -80,8 +85,9 @@ std::size_t find_data_line(const InputFile& file, const CsvSchema& schema, const
     // Each line is tokenized separately, since a title may have an unmatched quotation mark.
     CsvTokenizer tokenizer(file.content.substr(0, kHeaderSearchBytes), layout.delimiter, line,
                            true);
-    const std::vector<std::string> fields = read_fields(tokenizer);
+    std::vector<std::string> fields = read_fields(tokenizer);
     if (tokenizer.get_line() > line_count) break;
+    if (layout.delimiter == ' ') join_name_words(fields, layout.columns);
     const RowKind kind = classify_row(fields, layout.columns, schema);
     const auto names_site = [&](const std::string& column) {
       return is_site_name(
@@ -159,8 +165,7 @@ Header find_header(const InputFile& file, const CsvSchema& schema) {
        ++line) {
     const bool is_comment = is_csv_comment(remove_first_line(text));
     Header header = read_header_line(file, schema, line, match_columns);
-    const bool is_complete =
-        count_matches(needed_columns, header.layout.columns) == std::ssize(needed_columns);
+    const bool is_complete = has_needed_columns(schema, header.layout.columns);
     if (is_complete) {
       if (std::get<0>(best_rank) && find_data_line(file, schema, best.layout, line) != 0) break;
       if (is_comment && has_row_of_numbers(file, needed_columns.size(), line)) continue;
@@ -186,17 +191,52 @@ std::vector<std::string> read_first_row(const InputFile& file, char delimiter,
   return fields;
 }
 
+/// True if spaces divide the first row into a valid value for each of `columns`.
+bool starts_with_space_separated_row(const InputFile& file, const CsvSchema& schema,
+                                     std::size_t header_line_count,
+                                     const std::vector<std::string>& columns) {
+  std::vector<std::string> fields = read_first_row(file, ' ', header_line_count);
+  join_name_words(fields, columns);
+  return fields.size() == columns.size() &&
+         classify_row(fields, columns, schema) != RowKind::kInvalid;
+}
+
+/// Replaces `header`, which lacks a needed column, by a line of titles between spaces. A sentence
+/// can contain the same words, so a row must fit that line if it is a comment or `header` has
+/// titles.
+void find_space_separated_header(const InputFile& file, const CsvSchema& schema, Header& header) {
+  const bool has_titles = header.match_count > 0;
+  for (std::size_t line = 0; line < kHeaderSearchLines; ++line) {
+    CsvTokenizer tokenizer(file.content.substr(0, kHeaderSearchBytes), ' ', line);
+    std::vector<std::string> titles = read_fields(tokenizer);
+    const bool is_comment = !titles.empty() && is_csv_comment(titles.front());
+    if (is_comment && titles.front() == "#") titles.erase(titles.begin());
+    const CsvLayout layout{' ', tokenizer.get_consumed_line_count(), match_columns(titles, schema)};
+    if (!has_needed_columns(schema, layout.columns)) continue;
+    const bool has_row =
+        starts_with_space_separated_row(file, schema, layout.header_line_count, layout.columns);
+    if (has_row || !(has_titles || is_comment)) header = {line + 1, titles, layout};
+    if (has_row) return;
+  }
+}
+
 /// The delimiter with which the first row is valid, and of several such not the comma, which may be
-/// a decimal separator. Otherwise the one that gives a field per column, or else the most fields.
+/// a decimal separator. Otherwise spaces if the row is valid with them, the one that gives a field
+/// per column, or else the most fields.
 char find_delimiter(const InputFile& file, const CsvSchema& schema, std::size_t header_line_count,
                     const std::vector<std::string>& columns, CsvVersion version) {
-  return std::ranges::max(kDelimiters, {}, [&](char delimiter) {
+  const auto get_rank = [&](char delimiter) {
     const std::vector<std::string> fields = read_first_row(file, delimiter, header_line_count);
     const bool is_valid = version >= CsvVersion::k3 && fields.size() <= columns.size() &&
                           classify_row(fields, columns, schema) != RowKind::kInvalid;
     return std::tuple(is_valid, is_valid && delimiter != ',', fields.size() == columns.size(),
                       fields.size());
-  });
+  };
+  const char delimiter = std::ranges::max(kDelimiters, {}, get_rank);
+  const bool is_space_separated =
+      version >= CsvVersion::k4 && !std::get<0>(get_rank(delimiter)) &&
+      starts_with_space_separated_row(file, schema, header_line_count, columns);
+  return is_space_separated ? ' ' : delimiter;
 }
 
 /// True if the first row consists of a number for each minimal column.
@@ -218,8 +258,10 @@ void detect_comments(const InputFile& file, const CsvSchema& schema, CsvLayout& 
     const std::string_view line = remove_first_line(text);
     if (line_number <= layout.header_line_count || !is_csv_comment(line)) continue;
     layout.has_comments = true;
+    // Spaces also separate the words of a comment, which most often has one after its '#'.
     const bool is_row =
-        std::ranges::count(line, layout.delimiter) + 1 >= std::ssize(schema.required_columns);
+        std::ranges::count(line, layout.delimiter) + 1 >= std::ssize(schema.required_columns) &&
+        !(layout.delimiter == ' ' && line.starts_with("# "));
     if (is_row && row_count++ == 0) first_row_line = line_number;
   }
   if (row_count == 0) return;
@@ -233,8 +275,10 @@ void detect_comments(const InputFile& file, const CsvSchema& schema, CsvLayout& 
 
 CsvLayout detect_csv_layout(const InputFile& file, const CsvSchema& schema,
                             std::vector<std::string>& warnings, CsvVersion version) {
-  const Header header = version >= CsvVersion::k3 ? find_header(file, schema)
-                                                  : find_best_match(file, schema, match_columns);
+  Header header = version >= CsvVersion::k3 ? find_header(file, schema)
+                                            : find_best_match(file, schema, match_columns);
+  if (version >= CsvVersion::k4 && !has_needed_columns(schema, header.layout.columns))
+    find_space_separated_header(file, schema, header);
   const std::string location = fmt::format("{}:{}", file.path.string(), header.line);
   CsvLayout layout = header.layout;
   if (!schema.minimal_columns.empty() && std::ranges::all_of(layout.columns, &std::string::empty) &&

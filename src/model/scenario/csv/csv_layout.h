@@ -16,10 +16,12 @@ enum class CsvVersion : std::uint8_t {
   k1 = 1,
   /// A comment competes with other lines to be the header, and a comma wins a tie of delimiters.
   k2,
+  /// No column `transfer_bytes`, and no spaces as the delimiter.
   k3,
+  k4,
 };
 
-inline constexpr CsvVersion kCurrentCsvVersion = CsvVersion::k3;
+inline constexpr CsvVersion kCurrentCsvVersion = CsvVersion::k4;
 
 struct CsvLayout {
   bool operator==(const CsvLayout&) const = default;

@@ -61,6 +61,16 @@ bool CsvReader::read_row() {
     }
     while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
   } while (fields_.empty());
+  if (layout_.delimiter == ' ') {
+    join_name_words(fields_, layout_.columns);
+    // Nothing marks the position of an empty field.
+    if (fields_.size() != layout_.columns.size()) {
+      throw InputError(
+          "{}:{}: the row has {} fields between spaces but the header has {}; give each column a "
+          "value, and quote any that contains a space",
+          file_name_, get_line(), fields_.size(), layout_.columns.size());
+    }
+  }
   if (fields_.size() > layout_.columns.size()) {
     throw InputError(
         "{}:{}: the row has {} fields but the header has {}; quote any field that contains the "
@@ -68,6 +78,10 @@ bool CsvReader::read_row() {
         file_name_, get_line(), fields_.size(), layout_.columns.size());
   }
   return true;
+}
+
+bool CsvReader::has_column(std::string_view column) const {
+  return std::ranges::count(layout_.columns, column) > 0;
 }
 
 std::string_view CsvReader::get_text(std::string_view column) const {
@@ -81,10 +95,9 @@ double CsvReader::parse_number(std::string_view column, ValueRange<double> range
   if (text.empty() && default_value) return *default_value;
   if (text.empty()) {
     const bool has_only_spaces = fields_.size() == 1 && fields_[0].find(' ') != std::string::npos;
-    throw InputError("{}: expected a number, but the field is empty{}", locate_field(column),
-                     has_only_spaces
-                         ? "; separate the fields by commas, semicolons or tabs instead of spaces"
-                         : "");
+    throw InputError(
+        "{}: expected a number, but the field is empty{}", locate_field(column),
+        has_only_spaces ? "; separate the fields as in the header, not by spaces" : "");
   }
   const std::optional<double> value = parse_decimal(std::string(text));
   if (!value) {

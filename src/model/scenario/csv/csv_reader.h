@@ -23,6 +23,7 @@ class CsvReader {
   /// has returned false.
   bool read_row();
 
+  bool has_column(std::string_view column) const;
   /// Empty if the column or the field is absent.
   std::string_view get_text(std::string_view column) const;
   /// An empty field is an error unless there is a default.

@@ -1,6 +1,7 @@
 #include "model/scenario/csv/csv_tokenizer.h"
 
 #include <csv.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -19,11 +20,14 @@ constexpr unsigned char kParserOptions = CSV_STRICT | CSV_STRICT_FINI | CSV_REPA
 
 struct RowBuilder {
   std::vector<std::string>& fields;
+  /// True if a run of delimiters is one delimiter.
+  bool omits_empty_fields;
   bool is_complete = false;
 };
 
 void append_field(void* data, std::size_t size, void* builder) {
   std::vector<std::string>& fields = static_cast<RowBuilder*>(builder)->fields;
+  if (size == 0 && static_cast<RowBuilder*>(builder)->omits_empty_fields) return;
   if (fields.size() < kMaxFieldCount) {
     fields.emplace_back(trim_whitespace({static_cast<const char*>(data), size}));
   }
@@ -46,6 +50,19 @@ std::optional<double> parse_decimal(std::string text) {
   return result.ec == std::errc() && result.ptr == end ? std::optional(value) : std::nullopt;
 }
 
+void join_name_words(std::vector<std::string>& fields, const std::vector<std::string>& columns) {
+  const auto name_column = std::ranges::find(columns, "name");
+  if (fields.size() <= columns.size() || name_column == columns.end()) return;
+  const auto is_number = [](const std::string& field) { return parse_decimal(field).has_value(); };
+  const auto first_word = fields.begin() + (name_column - columns.begin());
+  const auto end_word = first_word + (fields.size() - columns.size() + 1);
+  if (std::any_of(first_word, end_word, is_number) ||
+      std::ranges::count_if(fields, is_number) + 1 != std::ssize(columns))
+    return;
+  *first_word = fmt::format("{}", fmt::join(first_word, end_word, " "));
+  fields.erase(first_word + 1, end_word);
+}
+
 bool is_csv_comment(std::string_view line) {
   constexpr std::array kErrorValues = {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!"};
   return line.starts_with('#') && std::ranges::none_of(kErrorValues, [&](const char* value) {
@@ -62,7 +79,8 @@ CsvTokenizer::CsvTokenizer(std::string_view text, char delimiter, std::size_t sk
                            bool skips_comments)
     : parser_(new csv_parser),
       remaining_(remove_byte_order_mark(text)),
-      skips_comments_(skips_comments) {
+      skips_comments_(skips_comments),
+      is_space_separated_(delimiter == ' ') {
   csv_init(parser_.get(), kParserOptions);
   csv_set_delim(parser_.get(), delimiter);
   while (consumed_line_count_ < skipped_line_count) consume_line();
@@ -73,7 +91,7 @@ CsvTokenizer::Status CsvTokenizer::read_row(std::vector<std::string>& fields) {
   while (skips_comments_ && is_csv_comment(remaining_)) consume_line();
   row_line_ = consumed_line_count_ + 1;
   if (remaining_.empty()) return Status::kEnd;
-  RowBuilder builder{fields};
+  RowBuilder builder{fields, is_space_separated_};
   for (std::size_t row_bytes = 0; !remaining_.empty();) {
     const std::string_view line = consume_line();
     row_bytes += line.size();
@@ -91,6 +109,11 @@ std::string_view CsvTokenizer::consume_line() {
 }
 
 bool CsvTokenizer::parse_line(std::string_view line, void* builder) {
+  std::string line_without_tabs;
+  if (is_space_separated_) {
+    std::ranges::replace_copy(line, std::back_inserter(line_without_tabs), '\t', ' ');
+    line = line_without_tabs;
+  }
   const auto parse_prefix = [&](std::size_t size_bytes, unsigned char options) {
     csv_set_opts(parser_.get(), options);
     const std::size_t parsed_bytes =

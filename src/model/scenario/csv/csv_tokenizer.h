@@ -17,11 +17,16 @@ bool is_csv_comment(std::string_view line);
 /// The number in a field, which may have a decimal comma.
 std::optional<double> parse_decimal(std::string text);
 
+/// For a row that is separated by spaces: joins the words of an unquoted name such as `New York`,
+/// if none of them is a number and all other fields are.
+void join_name_words(std::vector<std::string>& fields, const std::vector<std::string>& columns);
+
 class CsvTokenizer {
  public:
   enum class Status { kRow, kEnd, kInvalidQuote, kRowTooLong };
 
-  /// `text` must outlive the tokenizer.
+  /// `text` must outlive the tokenizer. A space as `delimiter` stands for any run of spaces and
+  /// tabs.
   CsvTokenizer(std::string_view text, char delimiter, std::size_t skipped_line_count,
                bool skips_comments = false);
 
@@ -45,6 +50,7 @@ class CsvTokenizer {
   std::unique_ptr<csv_parser, ParserDeleter> parser_;
   std::string_view remaining_;
   bool skips_comments_;
+  bool is_space_separated_;
   std::size_t consumed_line_count_ = 0;
   std::size_t row_line_ = 0;
 };

@@ -98,7 +98,11 @@ TEST_F(CsvTest, ErrorsNameLineAndCause) {
       {kHeader + "\na,1", ":2: longitude_deg: expected a number"},
       {kHeader + "\n\"a,1,2\n", ":2: a quotation mark"},
       {kHeader + "\nS\xe3o,1,2", ":2: the text is not UTF-8"},
-      {kHeader + "\na,1,2\na,1.0,2", R"(:3: name: "a" is a duplicate of line 2)"},
+      {"name lat lon\na 1 2\nArea 51 1 2", ":3: the row has 4 fields between spaces"},
+      {"name lat lon alt_m\na 1 2 3\nb 1 3", ":3: the row has 3 fields between spaces"},
+      {"name land lat lon\na b 1 2\nc d e 1 2", ":3: the row has 5 fields between spaces"},
+      {"name lat lon\na x 2", ":2: latitude_deg: expected a number"},
+      {"New York 1 2\nname lat lon\na 1 2", ":1: the row looks like data"},
       {kHeader + "\na,1,2\nTotal,1,2", R"(:3: name: "Total" looks like a summary row)"},
       {kHeader + ",speed_kmh\na,1,2,3", ":2: speed_kmh: must be 0 for a gateway"},
       {kHeader + ",altitude_m\na,1,2,\"1,200\"", R"(:2: altitude_m: "1,200" is ambiguous)"},
@@ -233,6 +237,83 @@ TEST_F(CsvTest, StoredFileKeepsTheMeaningOfItsCsvVersion) {
 
   write_input("sites.csv", "# Title\n" + kHeader + ",note\nA,1,2,#300");
   EXPECT_EQ(load_inputs({"gateways.file=sites.csv"}).bundle.size(), loaded.bundle.size() - 1);
+}
+
+TEST_F(CsvTest, RepeatedRowsAreSeparateSites) {
+  write_input("sites.csv", kHeader + "\na,1,2\nb,3,4\na,1,2");
+  EXPECT_THAT(load_inputs({"terminals={file='sites.csv'}"}).scenario.terminals.sites,
+              ElementsAre(FieldsAre("a", 1, 2, 0, 0, 0), FieldsAre("b", 3, 4, 0, 0, 0),
+                          FieldsAre("a", 1, 2, 0, 0, 0)));
+}
+
+TEST_F(CsvTest, SpacesSeparateColumnsIfNoOtherDelimiterDoes) {
+  const auto expect_sites = [&](const std::string& content, const std::string& keys = "") {
+    write_input("sites.csv", content);
+    const LoadedScenario loaded = load_inputs({"gateways={file='sites.csv'" + keys + "}"});
+    EXPECT_THAT(loaded.scenario.gateways.sites,
+                ElementsAre(FieldsAre("New York", 40.5, -74, 0, 0, 0),
+                            FieldsAre("Oslo", 60, 10.75, 0, 0, 0)))
+        << content;
+    EXPECT_THAT(loaded.warnings, ElementsAre()) << content;
+    for (const auto& [name, stored] : loaded.bundle) write_input("stored/" + name, stored);
+    EXPECT_EQ(load_input_directory(directory_.get_path() / "stored").settings, loaded.settings);
+    std::filesystem::remove_all(directory_.get_path() / "stored");
+  };
+  const std::string rows = "New York 40.5 -74\nOslo 60 10.75\n";
+  expect_sites("name lat lon\n" + rows);
+  expect_sites("# name lat lon\n# a list of two sites\n" + rows);
+  expect_sites("City latitude and longitude\nname lat lon\n" + rows);
+  expect_sites(rows, ", columns=['name', 'lat', 'lon']");
+  expect_sites("  lat  name \t lon \r\n 40,5 \"New York\"\t-74 \r\n\r\n   60  Oslo  10,75");
+  expect_sites("name latitude longitude\nname,lat,lon\nNew York,40.5,-74\nOslo,60,10.75");
+}
+
+TEST_F(CsvTest, TcpRowsHaveTheirOwnTransferSizes) {
+  extend_scenario("file = 'matrix.csv'");
+  std::vector<std::string> overrides = {"traffic.0.pattern=file", "traffic.0.protocol=tcp"};
+  const auto write_matrix = [&](const std::string& title, const std::string& second_size) {
+    write_input("matrix.csv", "src,dst," + title +
+                                  "\ngateway-0,gateway-1,8000\ngateway-1,gateway-0," + second_size);
+  };
+  for (const char* title : {"transfer_bytes", "Flow size (bytes)", "fileBytes"}) {
+    write_matrix(title, "3e10");
+    EXPECT_THAT(load_inputs(overrides).scenario.traffic.at(0).flow_transfer_bytes,
+                ElementsAre(8000, 30'000'000'000));
+  }
+  for (const auto& [title, advice] :
+       {std::pair("size", R"(to "transfer_bytes" or "packet_bytes",)"),
+        {"bytes", R"(to "transfer_bytes" or "packet_bytes",)"},
+        {"flow_size_kb", R"(to "transfer_bytes",)"},
+        {"volume_mb", R"(to "transfer_bytes",)"},
+        {"packet_size", R"(to "packet_bytes",)"}}) {
+    write_matrix(title, "1");
+    EXPECT_THAT(get_load_error(overrides), HasSubstr(advice));
+  }
+  for (const char* size : {"", "0", "1.5"}) {
+    write_matrix("transfer_bytes", size);
+    EXPECT_THAT(get_load_error(overrides), HasSubstr("matrix.csv:3: transfer_bytes: expected"));
+  }
+  write_matrix("flow", "2");
+  EXPECT_FALSE(load_inputs(overrides).scenario.traffic.at(0).has_sized_transfers());
+  write_matrix("transfer_bytes", "");
+  overrides.emplace_back("traffic.0.transfer_bytes=5");
+  EXPECT_THAT(load_inputs(overrides).scenario.traffic.at(0).flow_transfer_bytes,
+              ElementsAre(8000, 5));
+}
+
+TEST_F(CsvTest, StoredMatrixOfVersion3IgnoresItsTransferSizes) {
+  extend_scenario("file = 'matrix.csv'");
+  write_input("matrix.csv",
+              "source,destination,packet_bytes,transfer_bytes\ngateway-0,gateway-1,500,8000");
+  const InputBundle bundle =
+      load_inputs({"traffic.0.pattern=file", "traffic.0.protocol=tcp"}).bundle;
+  for (const bool has_version : {false, true}) {
+    for (const auto& [name, content] : bundle) {
+      if (has_version || !name.ends_with(".version")) write_input("stored/" + name, content);
+    }
+    const Scenario scenario = load_input_directory(directory_.get_path() / "stored").scenario;
+    EXPECT_EQ(scenario.traffic.at(0).has_sized_transfers(), has_version);
+  }
 }
 
 TEST_F(CsvTest, ElementsFileHasOneRowPerSatellite) {
