@@ -143,7 +143,8 @@ def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     unexplained_drops = downlinks.groupby(["from_node", "cell"]).drops.sum()
     for location in json.loads(text)["drop_locations"]:
         downlink = location["transmitter"] or {}
-        if location["reason"] in ("queue_full", "link_loss") and downlink.get("cell") is not None:
+        is_counted = location["reason"] in ("queue_full", "setup_overflow", "link_loss")
+        if is_counted and downlink.get("cell") is not None:
             unexplained_drops[downlink["from_node"], downlink["cell"]] -= location["packets"]
     assert not unexplained_drops.any()
 

@@ -72,7 +72,7 @@ def test_drop_locations_agree_with_the_counters(complete_run):
 
     transmitters = export_table(complete_run, "transmitters").fillna(-1)
     counted = transmitters.groupby(["from_node", "to_node"]).drops.sum()
-    locations = locations.query("reason in ('queue_full', 'link_loss')")
+    locations = locations.query("reason in ('queue_full', 'setup_overflow', 'link_loss')")
     assert locations.packets.sum() == counted.sum()
     resolved = locations.query("not is_ambiguous").fillna({"transmitter.to_node": -1})
     attributed = resolved.groupby(["transmitter.from_node", "transmitter.to_node"]).packets.sum()

@@ -70,7 +70,7 @@ def test_explain_assigns_no_transmitter_more_drops_than_its_counter(tmp_path, sc
     for row in explanation["dropping_transmitters"]:
         counted_drops[row["transmitter"]["label"]] += row["drops"]
     for row in explanation["drop_locations"]:
-        if row["reason"] in ("queue_full", "link_loss") and row["transmitter"]:
+        if row["reason"] in ("queue_full", "setup_overflow", "link_loss") and row["transmitter"]:
             assigned_drops[row["transmitter"]["label"]] += row["packets"]
     assert 0 < len(counted_drops) < 1000
     assert not assigned_drops - counted_drops
@@ -178,7 +178,8 @@ def test_outage_is_called_unused_only_after_nominal_last_epoch(start_s, has_warn
 
 @pytest.mark.parametrize("extent", ["nodes=[2, 3]", f"links=[[2, {TARGET}], [3, {TARGET}]]"])
 def test_detected_failure_of_all_possible_links_explains_unlinked_site(tmp_path, extent):
-    run = RingRun(tmp_path, f"failures=[{{nodes=[12]}}, {{{extent}, detection_s=0}}]")
+    failures = f"failures=[{{nodes=[12]}}, {{{extent}, detection_s=0}}]"
+    run = RingRun(tmp_path, failures, "traffic.flow.start_s=1")
     (location,) = explain_run(run.output_directory)["drop_locations"]
     assert (location["unlinked_site"]["node"], location["downtime"]) == (TARGET, "failures.1")
 

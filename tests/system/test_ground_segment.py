@@ -17,9 +17,10 @@ SITE_FILES = {
     "servers.csv": "name,latitude_deg,longitude_deg\nserver,0,50\n",
     "two-servers.csv": "name,latitude_deg,longitude_deg\neast,0,50\nwest,0,-10\n",
     "terminals.csv": TERMINALS,
+    "neighbors.csv": TERMINALS.replace("source,0,0", "source,0,29"),
 }
 SITE_SETTINGS = ["gateways.file=gateways.csv", "gateways.antennas=1", "servers.file=servers.csv"]
-PING = 'protocol = "ping"\nrate_pps = 10\n'
+PING = 'protocol = "ping"\ntiming_noise = false\nrate_pps = 10\n'
 SERVER_PING = PING + PAIR.replace("target", "server")
 
 
@@ -168,7 +169,10 @@ BENT_PIPE = ["lasers.topology=none", "gateways.file=gateways.csv", "gateways.min
         ([], [24, 1, 1, 0, 0]),
         (["outages=[{nodes=[1, 10]}]"], [20, 4, 4, 0, 1]),
         # The source reaches only the target's secondary satellite, 2.
-        (["failures=[{links=[[2, 3], [10, 11]]}]", "terminals.antennas=2"], [22, 2, 2, 0, 1]),
+        (
+            ["lasers.topology=none", "terminals.file=neighbors.csv", "terminals.antennas=2"],
+            [0, 24, 24, 0, 1],
+        ),
         (["terminals.min_elevation_deg=80"], [24, 1, 1, 1, 1]),
         # Each gateway sees three satellites, and both see satellite 2.
         (BENT_PIPE, [0, 24, 20, 0, 0]),

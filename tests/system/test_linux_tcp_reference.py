@@ -9,12 +9,6 @@ from program import REPOSITORY
 
 import orbitwarp
 
-BBR_MISMATCH = pytest.mark.xfail(
-    reason="with data in both directions, BBR's goodput can be more than 10% below that of Linux",
-    raises=AssertionError,
-    strict=True,
-)
-
 
 # The rates are those of docs/validation.md.
 @pytest.mark.release_only
@@ -22,7 +16,7 @@ BBR_MISMATCH = pytest.mark.xfail(
     "case, linux_mbps",
     [
         (("random", "cubic", "alone"), 31.17),
-        pytest.param(("least_loaded", "bbr", "two_way"), 11.26, marks=BBR_MISMATCH),
+        (("least_loaded", "bbr", "two_way"), 11.26),
     ],
 )
 def test_goodput_agrees_with_linux(tmp_path, monkeypatch, case, linux_mbps):

@@ -19,11 +19,11 @@ EXPECTED_EDGE_CASES = {
     29: "microsecond_link equal_timestamps",
     31: "no_route uncovered_site",
     40: "link_down link_setup",
-    44: "microsecond_link stale_route",
+    44: "microsecond_link setup_overflow stale_route",
     45: "ttl_expired",
     48: "delivered link_loss stale_route",
     49: "10_ms_epoch short_last_epoch",
-    58: "link_setup node_failed queue_over_3_epochs stale_route",
+    58: "link_setup node_failed queue_over_3_epochs",
     220: "empty_failure",
     462: "empty_failure",
     # A terminal loses its route while a packet is queued, and a location update then applies.

@@ -135,7 +135,7 @@ def has_revised_paths(directory):
     return hops[0] != hops[1]
 
 
-@pytest.mark.parametrize("seed", [4010, 4011, 4018, 4022])
+@pytest.mark.parametrize("seed", [4010, 4013, 4018, 4022])
 def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     compare_random_scenario(tmp_path, seed, varies_ground_links=True, revises_routes=True)
     assert has_revised_paths(tmp_path)

@@ -67,8 +67,9 @@ def test_responses_around_the_length_of_a_route_word(tmp_path, traffic):
 
 
 def test_simultaneous_packets_for_one_transmitter(tmp_path):
-    """Periodic flows of `pairs` have phase 0, so the 70 flows of a site send at the same times."""
+    """Evenly spaced flows of `pairs` have phase 0, so the 70 flows of a site send at the same times."""
     traffic = {"rate_pps": 2, "arrivals": "periodic", "packet_bytes": 3000}
+    traffic["timing_noise"] = False
     packets = compare_flows(tmp_path, [*range(1, 36), *range(205, 240)], "packets", traffic=traffic)
     assert packets.groupby(["source", "created_ns"]).size().max() == 70
     assert set(packets.outcome) == {"delivered", "queue_full"}
@@ -77,6 +78,7 @@ def test_simultaneous_packets_for_one_transmitter(tmp_path):
 def test_simultaneous_arrivals_from_both_sides_of_the_ring(tmp_path):
     """The paths of mirrored terminals have equal lasers, and cross different workers."""
     traffic = {"rate_pps": 4000, "arrivals": "periodic", "packet_bytes": 40, "stop_s": 0.01}
+    traffic["timing_noise"] = False
     hops = compare_flows(tmp_path, [100, 140], "hops", traffic=traffic)
     arrivals = hops[(hops.to_node == 0) & hops.from_node.isin([1, 239])]
     assert arrivals.groupby("arrive_ns").from_node.nunique().max() == 2

@@ -11,6 +11,7 @@
 namespace orbitwarp {
 namespace {
 
+/// A packet takes whole nanoseconds at the rates of the validation, so no fraction is carried.
 TimeNs get_serialization_ns(const LinkParameters& link, std::int64_t size_bytes) {
   return (__int128_t{8} * size_bytes * kSecond + link.rate_bps - 1) / link.rate_bps;
 }
@@ -61,6 +62,7 @@ void EmulatedNetwork::run_through(TimeNs time_ns) {
     std::ranges::pop_heap(events_, is_after);
     Event event = std::move(events_.back());
     events_.pop_back();
+    event.hold_ordinal = UINT64_MAX;
     const NodeId next_hop = std::exchange(event.packet->next_hop, kNoNode);
     if (next_hop == kNoNode) {
       route_packet(std::move(event));
@@ -72,8 +74,8 @@ void EmulatedNetwork::run_through(TimeNs time_ns) {
 }
 
 bool EmulatedNetwork::is_after(const Event& left, const Event& right) {
-  return std::tie(left.time_ns, left.packet->flow, left.packet->id) >
-         std::tie(right.time_ns, right.packet->flow, right.packet->id);
+  return std::tie(left.time_ns, left.hold_ordinal, left.packet->flow, left.packet->id) >
+         std::tie(right.time_ns, right.hold_ordinal, right.packet->flow, right.packet->id);
 }
 
 NodeId EmulatedNetwork::get_target(NodeId site) const {
@@ -169,7 +171,8 @@ void EmulatedNetwork::route_packet(Event event) {
   if (!is_new || event.time_ns >= plan_.start_ns + parameters.setup_ns) {
     enqueue_packet(std::move(event), link);
   } else if (parameters.hold_during_setup) {
-    schedule_event({plan_.start_ns + parameters.setup_ns, std::move(event.packet)});
+    schedule_event(
+        {plan_.start_ns + parameters.setup_ns, std::move(event.packet), held_packet_count_++});
   }
 }
 

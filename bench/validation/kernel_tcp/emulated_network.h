@@ -45,6 +45,8 @@ class EmulatedNetwork {
   struct Event {
     TimeNs time_ns = 0;
     std::unique_ptr<Packet> packet;
+    /// Held packets precede the other events of their time, in the order in which they were held.
+    std::uint64_t hold_ordinal = UINT64_MAX;
   };
 
   static bool is_after(const Event& left, const Event& right);
@@ -76,6 +78,7 @@ class EmulatedNetwork {
 
   /// A heap with the earliest event first.
   std::vector<Event> events_;
+  std::uint64_t held_packet_count_ = 0;
   /// By `2 * flow + direction`.
   std::vector<PacketId> packet_counts_;
   /// By link direction.

@@ -67,7 +67,7 @@ TEST(LinkPlannerTest, TerminalChoosesAmongTheSatellitesOutsideAnOutage) {
 TEST(LinkPlannerTest, FailureRemovesLinksFromTheFirstBoundaryAfterDetection) {
   Scenario scenario = load_connected_scenario();
   for (const auto& [detection_s, expected] :
-       {std::pair(0, "44000444"), {8, "44000444"}, {9, "44400444"}, {40, "44444444"}}) {
+       {std::pair(0, "44000444"), {7, "44000444"}, {8, "44400444"}, {40, "44444444"}}) {
     scenario.failures = {{{5}, 12 * kSecond, 45 * kSecond, detection_s * kSecond}};
     EXPECT_EQ(trace_link_counts(scenario, 5), expected) << "detection_s " << detection_s;
   }

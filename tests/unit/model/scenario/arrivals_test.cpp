@@ -45,8 +45,11 @@ TEST_F(ArrivalsTest, EveryInstructionSetMatchesTheScalarGap) {
 TEST_F(ArrivalsTest, PeriodicFlowHasNoDrift) {
   extend_scenario(
       "arrivals = 'periodic'\nstart_s = 1\nstop_s = 99\npairs = [['gateway-0', 'terminal-0']]");
-  const auto times = list_send_times(
-      load_inputs({"traffic.0.pattern=pairs", "traffic.0.rate_pps=300"}).scenario, 0);
+  const auto times =
+      list_send_times(load_inputs({"traffic.0.pattern=pairs", "traffic.0.rate_pps=300",
+                                   "traffic.0.timing_noise=false"})
+                          .scenario,
+                      0);
   ASSERT_EQ(times.size(), 98U * 300);
   for (std::int64_t i = 0; i < std::ssize(times); ++i) {
     ASSERT_EQ(times[i], kSecond + (i * kSecond + 150) / 300);

@@ -14,9 +14,8 @@ TEST_F(ModelChangesTest, FailureAffectsVersion2OnlyIfRoutesAreRevised) {
   };
   EXPECT_THAT(describe_changes("start_s=1", "routing.scheme=fast_reroute"),
               testing::HasSubstr("version 3 changed the routes after a failure's detection"));
-  EXPECT_EQ(describe_changes("start_s=1", "routing.scheme=link_state"), "");
+  EXPECT_EQ(describe_changes("start_s=1", "routing.scheme=geographic"), "");
   EXPECT_EQ(describe_changes("start_s=1", "routing.replan=false"), "");
-  EXPECT_EQ(describe_changes("start_s=1, detection_s=1", "epoch_s=2"), "");
   EXPECT_EQ(describe_changes("start_s=1, stop_s=2, detection_s=1", "epoch_s=15"), "");
 }
 
@@ -47,7 +46,8 @@ TEST_F(ModelChangesTest, CellCapacityAndLimitWithTwoAntennasAffectVersion3) {
 
 TEST_F(ModelChangesTest, RoutingTopologyAndStatisticsAffectVersion3OnlyWhereTheyChanged) {
   const auto is_affected = [&](const std::vector<std::string>& settings) {
-    return !describe_model_changes(load_inputs(settings).scenario, 3).empty();
+    return describe_model_changes(load_inputs(settings).scenario, 3).find("version 4 changed") !=
+           std::string::npos;
   };
   EXPECT_FALSE(is_affected({}));
   EXPECT_TRUE(is_affected({"lasers.topology=mesh"}));
@@ -79,6 +79,38 @@ TEST_F(ModelChangesTest, RoutingTopologyAndStatisticsAffectVersion3OnlyWhereThey
   EXPECT_TRUE(is_affected({fiber, "gateways.handover=least_loaded"}));
   EXPECT_FALSE(is_affected({fiber}));
   EXPECT_FALSE(is_affected({"gateways.handover=least_loaded"}));
+}
+
+TEST_F(ModelChangesTest, Version5AffectsOnlyWhatItChanged) {
+  using Settings = std::vector<std::string>;
+  const auto describe_changes = [&](const Settings& settings) {
+    return describe_model_changes(load_inputs(settings).scenario, 4);
+  };
+  const std::vector<std::pair<Settings, std::string>> affected_cases = {
+      {{"lasers.rate_mbps=70"}, "serialization"},
+      {{"lasers.rate_mbps=16000", "traffic.0.protocol=tcp"}, "serialization"},
+      {{"terminals.rate_by_elevation=[{elevation_deg=0, fraction=0.7}]"}, "serialization"},
+      {{"beams.per_satellite=2"}, "serialization"},
+      {{"traffic.0.protocol=ping"}, "periodic"},
+      {{"gateways.setup_ms=1"}, "set-up"},
+      {{"routing.scheme=elb"}, "control packets"},
+      {{"routing.update_jitter_ms=1"}, "update_delay_ms"},
+      {{"failures=[{nodes=[1]}]"}, "detection"},
+      {{"failures=[{nodes=[1], start_s=14, detection_s=1}]"}, "detection"}};
+  for (const auto& [settings, change] : affected_cases)
+    EXPECT_THAT(describe_changes(settings), testing::HasSubstr(change)) << settings[0];
+  for (const Settings& settings :
+       std::vector<Settings>{{"lasers.rate_mbps=16000"},
+                             {"lasers.rate_mbps=70", "lasers.topology=none"},
+                             {"traffic.0.protocol=tcp"},
+                             {"traffic.0.protocol=ping", "traffic.0.arrivals=poisson"},
+                             {"gateways.setup_ms=1", "gateways.during_setup=drop"},
+                             {"gateways.setup_ms=1", "routing.update_delay_ms=1", "duration_s=15"},
+                             {"routing.scheme=fast_reroute"},
+                             {"failures=[{nodes=[1], start_s=14.999}]"},
+                             {"failures=[{nodes=[1], start_s=14, detection_s=1, stop_s=15}]"}}) {
+    EXPECT_EQ(describe_changes(settings), "") << settings[0];
+  }
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ class VerifyTest : public testing::Test {
         Bytes(WorkerEpoch(worker_epoch).statistics) +
         encode_machine_epoch(0, {}, {.links = 2, .links_added = 2, .nodes_changed = 3});
     Manifest manifest{
-        .model_version = kModelVersion, .committed_ns = kSecond, .duration_ns = kSecond};
+        .model_version = model_version_, .committed_ns = kSecond, .duration_ns = kSecond};
     for (const auto& [name, content] : loaded_.bundle) {
       manifest.inputs.push_back(write_object(kInputDirectoryName, name, content));
     }
@@ -100,6 +100,7 @@ class VerifyTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path();
+  int model_version_ = kModelVersion;
   LoadedScenario loaded_;
   std::vector<LinkEnds> links_ = {{0, 2}, {0, 3}};
   std::vector<HopRecord> hops_;
@@ -150,6 +151,8 @@ TEST_F(VerifyTest, RejectsHopOnFailedLink) {
 }
 
 TEST_F(VerifyTest, RejectsLinkWithDetectedFailure) {
+  // The plan of epoch 0 knows no failure in later versions.
+  model_version_ = 4;
   loaded_ = load_scenario(path_ / "scenario.toml", {"failures=[{links=[[3,0]]}]"});
   expect_violation("despite a detected failure");
 }
