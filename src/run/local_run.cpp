@@ -66,7 +66,9 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
         "cannot resume {}: it was started with another scenario, --set or input file ({} differs)",
         path, is_new ? requested_input->name : saved_input->name);
   }
-  if (!saved.is_finished()) check_model_unchanged(scenario, saved.model_version, path);
+  // The machine process does the same, but only after the directory has changed.
+  if (!saved.is_finished() && saved.model_version != requested.model_version)
+    prepare_continuation(scenario, saved.model_version, path);
   if (saved.committed_ns > 0 && !saved.is_finished() && saved.checkpoints.empty()) {
     throw InputError("cannot resume {}: it was fetched from a cluster and has no checkpoint", path);
   }

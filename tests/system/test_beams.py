@@ -161,13 +161,14 @@ def test_time_ranges_agree_with_reference_simulator(tmp_path):
 
 def test_environment_observes_cells_and_beams(tmp_path, monkeypatch):
     monkeypatch.setenv("ORBITWARP_PROGRAM", str(PROGRAM))
-    run = run_three_cells(tmp_path, "beams.per_satellite=2")
+    run = run_three_cells(tmp_path, "beams.per_satellite=2", "duration_s=3")
     settings = {"beams.per_satellite": 2, "terminals.uplink_mbps": 100}
     with Environment(tmp_path / "ring.toml", settings=settings) as environment:
         observation, _ = environment.reset(seed=1)
         assert not observation["beam_count"].any()
-        observation, *_ = environment.step(np.zeros(len(LONGITUDES), int))
-    beams = run.export_table("beams").query("epoch == 1")
+        for _ in range(2):
+            observation, *_ = environment.step(np.zeros(len(LONGITUDES), int))
+    beams = run.export_table("beams").query("epoch == 2")
     assert observation["cell"].tolist() == beams.cell.tolist()
     assert observation["cell_count"][:4].tolist() == [1, 0, 3, 0]
     assert observation["beam_count"][:4] == pytest.approx([1, 0, 2, 0])

@@ -172,6 +172,40 @@ def test_policy_gives_the_results_of_the_built_in_scheme(tmp_path, control, sett
     assert read_files(tmp_path / "policy/stats") == read_files(tmp_path / "built-in/stats")
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_policy_has_the_load_that_least_loaded_has(tmp_path, seed):
+    def choose_least_loaded(observation):
+        loads = np.zeros(288)
+        columns = []
+        for satellites, count, size_bytes in zip(
+            observation["satellite"], observation["candidate_count"], observation["terminal_bytes"]
+        ):
+            keys = [(loads[satellite], satellite) for satellite in satellites[:count]]
+            columns.append(keys.index(min(keys)) if keys else 0)
+            loads[satellites[columns[-1]]] += (1 + float(size_bytes)) * bool(keys)
+        return np.array(columns)
+
+    settings = SETTINGS | {"handover.scheme": "least_loaded", "handover.steady_start": False}
+    built_in = orbitwarp.run(SCENARIO, tmp_path, settings=settings | {"seed": seed}, quiet=True)
+    for options, is_equal in (({}, True), ({"load_age": 1}, False)):
+        environment = Environment(SCENARIO, settings=settings, **options)
+        digest = run_episode(environment, choose_least_loaded, seed)[-1][1]["digest"]
+        assert (digest == built_in.read_summary()["digest"]) == is_equal
+
+
+def test_compare_names_a_policy_with_newer_load(tmp_path):
+    for load_age in (1, 2):
+        options = {"name": "mine", "load_age": load_age}
+        environment = Environment(SCENARIO, "handover", tmp_path / str(load_age), SETTINGS, **options)
+        run_episode(environment, choose_highest)
+    assert ["(load_age=1)" in label for label in orbitwarp.compare(tmp_path).label.unique()] == [
+        True,
+        False,
+    ]
+    with pytest.raises(orbitwarp.InputError, match="load_age: expected 1 or 2, found 0"):
+        Environment(SCENARIO, load_age=0)
+
+
 def test_handover_observation_and_info_equal_the_saved_tables(tmp_path):
     rates = [{"elevation_deg": 0, "fraction": 0.5}]
     settings = SETTINGS | {"terminals.rate_by_elevation": rates}
@@ -188,14 +222,15 @@ def test_handover_observation_and_info_equal_the_saved_tables(tmp_path):
         assert info["goodput_bps"] == pytest.approx(8 * row.bytes_delivered / length_s)
 
         mask = observation["mask"]
-        loads = downlinks[downlinks.epoch == row.epoch - 1].set_index("from_node").utilization
+        loads = downlinks[downlinks.epoch == row.epoch - 2].set_index("from_node").utilization
         expected_loads = loads.reindex(observation["satellite"][mask], fill_value=0)
         assert observation["load"][mask] == pytest.approx(expected_loads.values, abs=1e-6)
         assert set(observation["rate_mbps"][mask]) == {25}
         previous = links[(links.epoch == row.epoch - 1) & (links.node_b >= 308)]
         assert (observation["terminal_count"] == np.bincount(previous.node_a, minlength=288)).all()
-        link_bytes = previous.bytes_a_to_b + previous.bytes_b_to_a
-        expected_bytes = np.bincount(previous.node_b - 308, link_bytes, 60)
+        measured = links[(links.epoch == row.epoch - 2) & (links.node_b >= 308)]
+        link_bytes = measured.bytes_a_to_b + measured.bytes_b_to_a
+        expected_bytes = np.bincount(measured.node_b - 308, link_bytes, 60)
         assert (observation["terminal_bytes"] == expected_bytes).all()
         feeders = links[(links.epoch == row.epoch) & links.node_b.between(288, 307)]
         assert (observation["gateway_count"] == np.bincount(feeders.node_a, minlength=288)).all()
@@ -204,13 +239,15 @@ def test_handover_observation_and_info_equal_the_saved_tables(tmp_path):
         assert (sum(info["flows"][name] for _, info in steps) == flows[name]).all()
 
 
-def test_routing_observation_has_the_load_of_the_last_epoch(tmp_path):
-    environment = Environment(SCENARIO, "routing", tmp_path / "run", SETTINGS)
-    observation, _ = run_episode(environment, lambda observation: observation["delay_ms"])[2]
+@pytest.mark.parametrize("options, epoch", [({}, 3), ({"load_age": 1}, 2)])
+def test_routing_observation_has_the_load_of_the_measured_epoch(tmp_path, options, epoch):
+    environment = Environment(SCENARIO, "routing", tmp_path / "run", SETTINGS, **options)
+    observation, _ = run_episode(environment, lambda observation: observation["delay_ms"])[epoch]
     transmitters = environment.runs[0].read_table("transmitters").query("epoch == 1").dropna()
     expected = transmitters.set_index(["from_node", "to_node"]).reindex(
         list(zip(observation["from_node"], observation["to_node"])), fill_value=0
     )
+    expected.loc[observation["is_new"].astype(bool)] = 0
     assert observation["drops"].sum() > 0
     assert (observation["drops"] == expected.drops.values).all()
     assert observation["utilization"] == pytest.approx(expected.utilization.values, abs=1e-6)

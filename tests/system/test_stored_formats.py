@@ -8,6 +8,7 @@ import shutil
 import tarfile
 
 import pytest
+import xxhash
 from inspection import read_files, read_json
 from loopback_cluster import LoopbackCluster
 from program import REPOSITORY, run_orbitwarp, wait_until
@@ -18,6 +19,8 @@ import orbitwarp
 SAMPLES = REPOSITORY / "tests/samples"
 UDP_RUN = SAMPLES / "sweep-v1/01-least_loaded-seed1"
 UDP_SCENARIO = UDP_RUN / "input/scenario.toml"
+# The probes of the samples have no timing noise.
+EVEN_PROBES = "--set=traffic.probe.timing_noise=false"
 UDP_DIGEST = "41c61be91fe62b2a"
 TCP_RUN = SAMPLES / "tcp-sweep-v1/01-seed1"
 TCP_OVERRIDES = [
@@ -38,7 +41,7 @@ def test_unaffected_checkpoint_resumes_to_the_statistics_of_a_new_run(tmp_path):
     run_sample_scenario(output, "--resume")
     assert read_json(output / "manifest.json")["segments"][:3] == saved_segments
     assert read_summary(output)["digest"] == UDP_DIGEST
-    new_run = run_sample_scenario(tmp_path / "new")
+    new_run = run_sample_scenario(tmp_path / "new", EVEN_PROBES)
     assert read_files(output / "stats") == read_files(new_run / "stats")
     run_orbitwarp("verify", output)
 
@@ -78,23 +81,49 @@ def test_changed_statistics_file_fails_verification(tmp_path, name, old_text, ne
     assert name in run_orbitwarp("verify", tmp_path / "run", expected_status=1).stderr
 
 
+def copy_sweep_with_even_probes(first_run, output_directory):
+    """Returns a scenario that states the probes' old spacing, and whose fingerprints the copy has.
+
+    The copy thus stands for a sweep of its release that no change of the model affects.
+    """
+    shutil.copytree(first_run.parent, output_directory)
+    scenario = output_directory.with_name("scenario.toml")
+    text = (first_run / "input/scenario.toml").read_text()
+    scenario.write_text(text.replace('protocol = "ping"', 'protocol = "ping"\ntiming_noise = false'))
+    plan = read_json(output_directory / "sweep.json")
+    for run in plan["runs"]:
+        files = [output_directory / run["name"] / "input/arguments.toml", scenario]
+        checksums = [path.name + xxhash.xxh3_128_hexdigest(path.read_bytes()) for path in files]
+        run["fingerprint"] = xxhash.xxh3_128_hexdigest("1" + "".join(checksums))
+    (output_directory / "sweep.json").write_text(json.dumps(plan))
+    return scenario
+
+
+def test_sweep_with_periodic_flows_does_not_continue(tmp_path):
+    output = shutil.copytree(SAMPLES / "sweep-v1", tmp_path / "sweep")
+    arguments = ["--vary=handover.scheme=least_loaded,random", "--seeds=2", "--output", output]
+    result = run_orbitwarp("sweep", UDP_SCENARIO, *arguments, expected_status=2)
+    assert "version 5 changed the send times of periodic flows" in result.stderr
+
+
 def test_unaffected_sweep_continues_with_the_current_metrics(tmp_path):
-    shutil.copytree(SAMPLES / "sweep-v1", tmp_path / "continued")
+    scenario = copy_sweep_with_even_probes(UDP_RUN, tmp_path / "continued")
     for name in ("continued", "new"):
         # Only a new sweep has to state setup_ms, and draws start times.
         setup = ["--set=terminals.setup_ms=0", "--set=start_time_s=0"] if name == "new" else []
         arguments = ["--vary=handover.scheme=least_loaded,random", "--seeds=2", *setup]
-        run_orbitwarp("sweep", UDP_SCENARIO, *arguments, "--output", tmp_path / name)
+        run_orbitwarp("sweep", scenario, *arguments, "--output", tmp_path / name)
     assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)
     continued, new = (compare_as_json(tmp_path / name) for name in ("continued", "new"))
     assert continued["results"] == new["results"]
 
 
 def test_sweep_without_setup_time_continues_repeatedly(tmp_path):
-    output = shutil.copytree(SAMPLES / "sweep-v1", tmp_path / "sweep")
+    output = tmp_path / "sweep"
+    scenario = copy_sweep_with_even_probes(UDP_RUN, output)
     for schemes in ("least_loaded,random", "least_loaded,random,nearest"):
         arguments = [f"--vary=handover.scheme={schemes}", "--seeds=2", "--output", output]
-        run_orbitwarp("sweep", UDP_SCENARIO, *arguments)
+        run_orbitwarp("sweep", scenario, *arguments)
     assert read_summary(output / "03-nearest-seed2")["finished"]
 
 

@@ -7,7 +7,12 @@ from inspection import read_files
 from loopback_cluster import LoopbackCluster
 from program import REPOSITORY, run_orbitwarp
 from studies import compare_as_json, read_summary
-from test_stored_formats import fetch_verified_summary, get_run_ids_by_name
+from test_stored_formats import (
+    EVEN_PROBES,
+    copy_sweep_with_even_probes,
+    fetch_verified_summary,
+    get_run_ids_by_name,
+)
 
 import orbitwarp
 
@@ -40,32 +45,33 @@ def test_changed_peak_utilization_fails_verification(tmp_path):
     assert "utilization" in run_orbitwarp("verify", tmp_path / "run", expected_status=1).stderr
 
 
-@pytest.mark.parametrize(
-    "sample, digest",
-    [("udp-checkpoint-v2", "fbcf65a1197fc38a"), ("agent-checkpoint-v2", "846b76b510ec25ac")],
-)
-def test_unaffected_checkpoint_resumes_to_the_statistics_of_a_new_run(tmp_path, sample, digest):
-    shutil.copytree(SAMPLES / sample, tmp_path / "resumed")
-    for name in ("resumed", "new"):
-        options = ["--output", tmp_path / name, "--processes=2", "--resume"]
-        run_orbitwarp("run", SAMPLES / sample, *options)
-    assert read_summary(tmp_path / "resumed")["digest"] == digest
+def test_unaffected_checkpoint_resumes_to_the_statistics_of_a_new_run(tmp_path):
+    sample = SAMPLES / "udp-checkpoint-v2"
+    shutil.copytree(sample, tmp_path / "resumed")
+    for name, settings in (("resumed", []), ("new", [EVEN_PROBES])):
+        options = ["--output", tmp_path / name, "--processes=2", "--resume", *settings]
+        run_orbitwarp("run", sample, *options)
+    assert read_summary(tmp_path / "resumed")["digest"] == "fbcf65a1197fc38a"
     assert read_files(tmp_path / "resumed/stats") == read_files(tmp_path / "new/stats")
     run_orbitwarp("verify", tmp_path / "resumed")
 
 
-def test_affected_checkpoint_is_refused_and_kept(tmp_path):
-    sample = SAMPLES / "checkpoint-v2"
+@pytest.mark.parametrize(
+    "name, change",
+    [("checkpoint-v2", "3 changed TCP"), ("agent-checkpoint-v2", "5 changed the link counters")],
+)
+def test_affected_checkpoint_is_refused_and_kept(tmp_path, name, change):
+    sample = SAMPLES / name
     output = shutil.copytree(sample, tmp_path / "run")
     result = run_orbitwarp("run", sample, "--output", output, "--resume", expected_status=2)
-    assert "model version 2, and version 3 changed TCP" in result.stderr
+    assert f"model version 2, and version {change}" in result.stderr
     assert read_files(output) == read_files(sample)
 
 
 def test_unaffected_sweep_continues_with_the_current_goodput(tmp_path):
-    shutil.copytree(UDP_RUN.parent, tmp_path / "continued")
+    scenario = copy_sweep_with_even_probes(UDP_RUN, tmp_path / "continued")
     for name, options in (("continued", []), ("new", ["--set=start_time_s=0"])):
-        run_orbitwarp("sweep", SCENARIO, "--seeds=2", "--output", tmp_path / name, *options)
+        run_orbitwarp("sweep", scenario, "--seeds=2", "--output", tmp_path / name, *options)
     assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)
     continued, new = (compare_as_json(tmp_path / name) for name in ("continued", "new"))
     assert continued["results"] == new["results"]

@@ -6,6 +6,7 @@ import pytest
 from inspection import read_files
 from program import REPOSITORY, run_orbitwarp
 from studies import read_summary
+from test_stored_formats import EVEN_PROBES
 
 import orbitwarp
 
@@ -27,8 +28,8 @@ def test_run_verifies_and_opens_in_python(run_directory):
 
 def test_unaffected_checkpoint_resumes_to_the_statistics_of_a_new_run(tmp_path):
     shutil.copytree(UNAFFECTED_RUN, tmp_path / "resumed")
-    for name in ("resumed", "new"):
-        options = ["--output", tmp_path / name, "--processes=2", "--resume"]
+    for name, settings in (("resumed", []), ("new", [EVEN_PROBES])):
+        options = ["--output", tmp_path / name, "--processes=2", "--resume", *settings]
         run_orbitwarp("run", UNAFFECTED_RUN, *options)
     assert read_summary(tmp_path / "resumed")["digest"] == "79fd666311d15be8"
     assert read_files(tmp_path / "resumed/stats") == read_files(tmp_path / "new/stats")

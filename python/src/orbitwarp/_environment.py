@@ -9,7 +9,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Final, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -34,6 +34,9 @@ _BaseClass: Any = (
     importlib.import_module("gymnasium").Env if importlib.util.find_spec("gymnasium") else object
 )
 
+# A C++ scheme plans epoch k with the link counters of epoch k - 2.
+_SCHEME_LOAD_AGE: Final = 2
+
 
 def _is_occupied(path: Path) -> bool:
     return os.path.lexists(path) and (path.is_symlink() or not path.is_dir() or any(path.iterdir()))
@@ -44,6 +47,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
 
     ``reward`` maps the ``info`` of a step to its reward, which is otherwise 0. Finished episodes
     are saved as runs in ``output``, ``output-2`` and so on, and ``compare`` labels them ``name``.
+    The observation for epoch ``k`` has the load of epoch ``k - load_age``.
     """
 
     NO_LINK = _controls.NO_LINK
@@ -60,6 +64,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
         name: str | None = None,
         max_candidates: int | None = None,
         wrap_actions: bool = False,
+        load_age: Literal[1, 2] = _SCHEME_LOAD_AGE,
         processes: int | None = None,
         render_mode: str | None = None,
     ) -> None:
@@ -67,6 +72,9 @@ class Environment(_BaseClass):  # type: ignore[misc]
         if render_mode is not None:
             # Libraries such as stable-baselines3 ask for "rgb_array" even if they never render.
             warnings.warn(f"render_mode={render_mode!r} is not supported", stacklevel=2)
+        if load_age not in (1, _SCHEME_LOAD_AGE):
+            raise InputError(f"load_age: expected 1 or {_SCHEME_LOAD_AGE}, found {load_age!r}")
+        self._load_age = load_age
         self._output = None if output is None else Path(os.path.abspath(output))
         if self._output is not None and _is_occupied(self._output):
             raise InputError(f"{output} already exists; choose another output")
@@ -74,6 +82,8 @@ class Environment(_BaseClass):  # type: ignore[misc]
         policy_name = name or None
         if not name and self._output is not None:
             policy_name = os.fsencode(self._output).decode(errors="backslashreplace")
+        if policy_name and load_age != _SCHEME_LOAD_AGE:
+            policy_name += f" (load_age={load_age})"
         self._arguments: list[PathLike] = [
             "episode",
             Path(scenario).absolute(),
@@ -145,6 +155,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
         self._episode = Episode([*self._arguments, *arguments])
         with self._close_on_error():
             self._episode.send_descriptor(self._memory.descriptor, self._control.padded_length)
+            self._episode.send_array(np.array(self._load_age, np.uint64))
             observation, info = self._receive_observation(self._episode, self.epoch_count)
         return observation, {"seed": seed, **info}
 

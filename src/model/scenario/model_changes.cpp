@@ -321,10 +321,10 @@ std::string describe_model_changes(const Scenario& scenario, int model_version) 
   return text.empty() ? text : fmt::format("model version {}{}", model_version, text);
 }
 
-void check_model_unchanged(const Scenario& scenario, int model_version,
-                           const std::string& subject) {
+Scenario prepare_continuation(Scenario scenario, int model_version, const std::string& subject) {
+  for (TrafficTable& table : scenario.traffic) table.has_timing_noise &= model_version >= 5;
   const std::string changes = describe_packet_changes(scenario, model_version);
-  if (changes.empty()) return;
+  if (changes.empty()) return scenario;
   throw InputError(
       "cannot resume {}: it has model version {}{}. Its saved output stays readable; start it "
       "again as a new run",

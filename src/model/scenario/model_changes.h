@@ -19,8 +19,9 @@ bool was_failure_planned(const Scenario& scenario, int model_version, const Down
 /// "model version 1, and version 2 changed the TCP sender". Empty if the results are equal.
 std::string describe_model_changes(const Scenario& scenario, int model_version);
 
-/// Throws InputError unless this program can continue a run of `scenario` that `model_version`
-/// started, which needs equal packets and counters. `subject` names the run in the message.
-void check_model_unchanged(const Scenario& scenario, int model_version, const std::string& subject);
+/// Returns the scenario with which this program continues a run of `scenario` that `model_version`
+/// started: its periodic flows stay evenly spaced if they were. Throws InputError if the packets or
+/// counters would still differ. `subject` names the run in the message.
+Scenario prepare_continuation(Scenario scenario, int model_version, const std::string& subject);
 
 }  // namespace orbitwarp

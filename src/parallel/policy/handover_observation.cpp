@@ -16,7 +16,7 @@ PolicyMessage HandoverObservation::observe_epoch(const HandoverContext& context,
   candidate_counts_.resize(terminal_count);
   PolicyMessage message;
   allocate_candidate_arrays(session.receive_observation_memory(), message);
-  observe_loads(context, session.get_link_loads());
+  observe_loads(context, session);
   if (const std::optional beams = context.get_beams())
     observe_beams(context, session, *beams, message);
   constexpr std::size_t kColumnCostNs = 300;
@@ -51,7 +51,9 @@ void HandoverObservation::allocate_candidate_arrays(std::span<std::byte> memory,
   mask_ = message.add_shared_array<std::uint8_t>("mask", size, memory);
 }
 
-void HandoverObservation::observe_loads(const HandoverContext& context, const LinkLoads& loads) {
+void HandoverObservation::observe_loads(const HandoverContext& context,
+                                        const PolicySession& session) {
+  const LinkLoads& loads = session.get_link_loads();
   terminal_bytes_.assign(context.get_site_count(), 0);
   downlink_utilizations_.assign(context.get_satellite_count(), 0);
   terminal_counts_.assign(context.get_satellite_count(), 0);
@@ -63,7 +65,9 @@ void HandoverObservation::observe_loads(const HandoverContext& context, const Li
     terminal_bytes_[link.node_b - context.get_first_site()] +=
         link.counters[0].bytes + link.counters[1].bytes;
     downlink_utilizations_[link.node_a] = loads.utilizations[2 * index];
-    ++terminal_counts_[link.node_a];
+  }
+  for (const LinkRecord& link : session.get_previous_links()) {
+    if (link.node_b >= context.get_first_site()) ++terminal_counts_[link.node_a];
   }
 }
 

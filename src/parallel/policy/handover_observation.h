@@ -26,7 +26,7 @@ class HandoverObservation {
   };
 
   void allocate_candidate_arrays(std::span<std::byte> memory, PolicyMessage& message);
-  void observe_loads(const HandoverContext& context, const LinkLoads& loads);
+  void observe_loads(const HandoverContext& context, const PolicySession& session);
   /// Follows observe_loads, and replaces its utilizations by those of all beams of a satellite.
   void observe_beams(const HandoverContext& context, const PolicySession& session,
                      const BeamSettings& beams, PolicyMessage& message);

@@ -60,6 +60,9 @@ nlohmann::json describe_totals(const LinkPlan& plan, const EpochStatistics& tota
 PolicySession::PolicySession(const Scenario& scenario, const std::filesystem::path& action_file)
     : scenario_(scenario), action_file_(open_file(action_file, O_WRONLY | O_APPEND)) {
   const FileDescriptor memory_file = receive_policy_descriptor(padded_length_);
+  std::uint64_t load_age = 0;
+  receive_policy_bytes(&load_age, sizeof load_age);
+  link_loads_.resize(load_age);
   const std::size_t size_bytes = lseek(memory_file.get(), 0, SEEK_END);
   void* address =
       mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory_file.get(), 0);
@@ -98,15 +101,16 @@ void PolicySession::report_epoch(const LinkPlan& plan, std::span<const LinkCount
   message.add_array("mean_delay_ns", flows.mean_delay_ns);
   message.send_message();
 
-  link_loads_.links.clear();
+  link_loads_.pop_front();
+  LinkLoads& loads = link_loads_.emplace_back();
   for (std::size_t index = 0; index < plan.links.size(); ++index) {
     const Link& link = plan.links[index];
-    link_loads_.links.push_back({{link.node_a, link.node_b},
-                                 {counters[2 * index], counters[2 * index + 1]},
-                                 {link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm}});
+    loads.links.push_back({{link.node_a, link.node_b},
+                           {counters[2 * index], counters[2 * index + 1]},
+                           {link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm}});
   }
-  add_cell_downlinks(scenario_, plan.epoch, link_loads_.links);
-  link_loads_.utilizations = compute_link_utilizations(scenario_, plan.epoch, link_loads_.links);
+  add_cell_downlinks(scenario_, plan.epoch, loads.links);
+  loads.utilizations = compute_link_utilizations(scenario_, plan.epoch, loads.links);
 }
 
 void PolicySession::record_bytes(ByteView bytes) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <span>
 #include <vector>
@@ -13,7 +14,7 @@
 
 namespace orbitwarp {
 
-/// The links of the last executed epoch, in ascending order. Empty before the first.
+/// The links of one executed epoch, in ascending order. Empty for an epoch before the first.
 struct LinkLoads {
   std::vector<LinkRecord> links;
   /// From compute_link_utilizations.
@@ -36,7 +37,10 @@ class PolicySession {
   const Scenario& get_scenario() const { return scenario_; }
   /// The columns of a handover observation, or the rows of a routing observation.
   std::size_t get_padded_length() const { return padded_length_; }
-  const LinkLoads& get_link_loads() const { return link_loads_; }
+  /// Those of epoch `k - load_age`, while epoch `k` is planned.
+  const LinkLoads& get_link_loads() const { return link_loads_.front(); }
+  /// Those of epoch `k - 1`, whose counters the policy must not observe.
+  std::span<const LinkRecord> get_previous_links() const { return link_loads_.back().links; }
 
   /// The shared memory for the next observation. Precedes each request_action().
   std::span<std::byte> receive_observation_memory() const;
@@ -63,7 +67,8 @@ class PolicySession {
   std::uint64_t padded_length_ = 0;
   std::span<std::byte> shared_memory_;
   std::uint64_t digest_ = 0;
-  LinkLoads link_loads_;
+  /// Of the last `load_age` epochs, from the oldest on.
+  std::deque<LinkLoads> link_loads_;
 };
 
 }  // namespace orbitwarp

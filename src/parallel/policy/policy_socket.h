@@ -2,9 +2,10 @@
 // as the standard input. python/src/orbitwarp/_episode.py is the other end.
 //
 // The policy first sends the padded length of its arrays, with the descriptor of a shared memory
-// file. In each epoch it sends the offset there at which the largest arrays may be written,
-// receives an observation, sends the bytes of an action, and receives the results of the epoch.
-// Once an episode is saved, it receives the suffix of the directory's name.
+// file, and then its `load_age`. In each epoch it sends the offset in that file at which the
+// largest arrays may be written, receives an observation, sends the bytes of an action, and
+// receives the results of the epoch. Once an episode is saved, it receives the suffix of the
+// directory's name.
 #pragma once
 
 #include <unistd.h>

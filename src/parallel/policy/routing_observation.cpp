@@ -20,7 +20,9 @@ RoutingObservation::RoutingObservation(std::span<const DirectedLink> links,
 void RoutingObservation::add_row(const DirectedLink& link, const LinkLoads& loads) {
   LinkCounters counters;
   double utilization = 0;
-  if (const LinkRecord* record = find_link_record(loads.links, link.from, link.to)) {
+  // As for DirectedLink::counters, the link must have existed since the measured epoch.
+  if (const LinkRecord* record = find_link_record(loads.links, link.from, link.to);
+      record != nullptr && !link.is_new) {
     const std::size_t direction = link.from == record->node_a ? 0 : 1;
     counters = record->counters[direction];
     utilization = loads.utilizations[2 * (record - loads.links.data()) + direction];

@@ -19,9 +19,8 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
 }
 
 Scenario load_job_scenario(const MachineJob& job) {
-  Scenario scenario = load_input_directory(job.input_directory).scenario;
-  check_model_unchanged(scenario, job.model_version, "the run");
-  return scenario;
+  return prepare_continuation(load_input_directory(job.input_directory).scenario, job.model_version,
+                              "the run");
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "model/orbit/earth.h"
+#include "model/scenario/model_changes.h"
 #include "model/scenario/sphere.h"
 #include "results/summary/csv_writer.h"
 #include "results/summary/link_utilization.h"
@@ -14,28 +15,16 @@
 namespace orbitwarp {
 namespace {
 
-/// A terminal is in set-up if all its links are new.
-void count_interrupted_terminals(const Scenario& catalog,
-                                 std::span<const LinkRecord> previous_links,
-                                 std::span<const LinkRecord> links, EpochLinkSummary& summary) {
-  enum Service : std::uint8_t { kNone, kInSetup, kEstablished };
-  const NodeId first_terminal = catalog.get_router_count();
-  std::vector<Service> services(catalog.terminals.sites.size(), kNone);
-  auto previous = previous_links.begin();
-  for (const LinkEnds& link : links) {
-    if (link.node_b < first_terminal) continue;
-    while (previous != previous_links.end() && *previous < link) ++previous;
-    const bool is_new = previous == previous_links.end() || *previous != link;
-    Service& service = services[link.node_b - first_terminal];
-    service = std::max(service, is_new ? kInSetup : kEstablished);
-  }
-  summary.terminals_without_service = std::ranges::count(services, kNone);
-  summary.terminals_in_setup = std::ranges::count(services, kInSetup);
+/// The scenario of a run whose catalog may lack the failures, as it did up to model version 4.
+std::optional<Scenario> load_scenario_with_failures(const RunReader& reader) {
+  const int model_version = reader.get_manifest().model_version;
+  const std::filesystem::path input_directory = reader.get_run_directory() / kInputDirectoryName;
+  if (model_version >= 5 || !exists(input_directory)) return std::nullopt;
+  return load_stored_inputs(input_directory, model_version).scenario;
 }
 
-void summarize_link_epochs(const RunReader& reader, EpochRange epochs,
+void summarize_link_epochs(const RunReader& reader, const Scenario& catalog, EpochRange epochs,
                            std::span<EpochLinkSummary> summaries) {
-  const Scenario& catalog = reader.get_catalog();
   // The links of epoch 0 have no set-up, so it is compared with itself.
   std::vector previous_links =
       reader.read_links_without_counters(std::max<Epoch>(epochs.first, 1) - 1);
@@ -45,7 +34,7 @@ void summarize_link_epochs(const RunReader& reader, EpochRange epochs,
     if (!links.empty()) {
       summary.peak_utilization = std::ranges::max(compute_link_utilizations(catalog, epoch, links));
     }
-    count_interrupted_terminals(catalog, previous_links, links, summary);
+    summary.service = compute_service_times(catalog, epoch, previous_links, links);
     previous_links = std::move(links);
   }
 }
@@ -53,12 +42,14 @@ void summarize_link_epochs(const RunReader& reader, EpochRange epochs,
 std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
   const Epoch epoch_count = reader.get_epoch_count();
   std::vector<EpochLinkSummary> summaries(epoch_count);
+  const std::optional<Scenario> scenario = load_scenario_with_failures(reader);
+  const Scenario& catalog = scenario ? *scenario : reader.get_catalog();
   // Consecutive epochs share a task, since each needs the links of the one before.
   const std::size_t task_count = std::min(epoch_count, count_available_cores());
   run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
     const Epoch first = task * epoch_count / task_count;
     const Epoch end = (task + 1) * epoch_count / task_count;
-    summarize_link_epochs(reader, {first, end}, summaries);
+    summarize_link_epochs(reader, catalog, {first, end}, summaries);
   });
   return summaries;
 }
@@ -133,7 +124,7 @@ void write_epochs(const Scenario& catalog, const Statistics& statistics,
                   row.packets_created, row.packets_delivered, row.packets_dropped,
                   row.packets_in_flight, row.bytes_delivered,
                   compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
-                  links[epoch].terminals_without_service, links[epoch].peak_utilization,
+                  links[epoch].service.unlinked_terminal_count, links[epoch].peak_utilization,
                   row.acks_delivered, row.acks_dropped);
   }
   csv.flush();

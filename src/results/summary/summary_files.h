@@ -10,6 +10,7 @@
 
 #include "results/statistics/run_statistics.h"
 #include "results/summary/run_reader.h"
+#include "results/summary/service_times.h"
 
 namespace orbitwarp {
 
@@ -22,8 +23,7 @@ inline constexpr int kRunJsonFormatVersion = 1;
 
 /// What the link blocks of one epoch add to its statistics.
 struct EpochLinkSummary {
-  std::uint64_t terminals_without_service = 0;
-  std::uint64_t terminals_in_setup = 0;
+  ServiceTimes service;
   double peak_utilization = 0;
 };
 

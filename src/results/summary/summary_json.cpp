@@ -129,10 +129,8 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
   double setup_ns = 0;
   double peak_utilization = 0;
   for (Epoch epoch = catalog.get_warmup_epoch_count(); epoch < links.size(); ++epoch) {
-    const double length_ns = catalog.get_boundary_ns(epoch + 1) - catalog.get_boundary_ns(epoch);
-    unserved_ns += length_ns * links[epoch].terminals_without_service;
-    setup_ns +=
-        std::min<double>(length_ns, catalog.terminals.setup_ns) * links[epoch].terminals_in_setup;
+    unserved_ns += links[epoch].service.unserved_ns;
+    setup_ns += links[epoch].service.setup_ns;
     peak_utilization = std::max(peak_utilization, links[epoch].peak_utilization);
   }
   const double measured_ns = catalog.get_boundary_ns(links.size()) - catalog.output.warmup_ns;

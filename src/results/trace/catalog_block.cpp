@@ -58,6 +58,7 @@ class CatalogCodec {
     for (auto& link : code_length(catalog.terrestrial_links)) {
       code_record(link.node_a, link.node_b, link.table, link.delay_ns);
     }
+    code_failures(catalog.failures);
     // A catalog without `[beams]` ends here.
     if constexpr (kIsDecoder) {
       if (coder_.count_remaining_values(kFirstField) > 0) catalog.beams.emplace();
@@ -83,6 +84,20 @@ class CatalogCodec {
       list.resize(length);
     }
     return list;
+  }
+
+  /// They are the last lists, and are absent if there is no failure, or up to model version 4.
+  void code_failures(auto& failures) {
+    if constexpr (kIsDecoder) {
+      if (coder_.count_remaining_values(kListLength) == 0) return;
+    } else if (failures.empty()) {
+      return;
+    }
+    for (auto& failure : code_length(failures)) {
+      code_record(failure.start_ns, failure.stop_ns, failure.detection_ns, failure.laser_fraction);
+      for (auto& node : code_length(failure.nodes)) code_record(node);
+      for (auto& link : code_length(failure.links)) code_record(link[0], link[1]);
+    }
   }
 
   void code_sites(auto& sites) {
@@ -172,7 +187,12 @@ bool has_valid_traffic(const Scenario& catalog) {
            std::max(flow.source, flow.destination) < catalog.get_node_count() &&
            flow.table < catalog.traffic.size();
   };
-  return std::ranges::all_of(catalog.traffic, is_valid_table) &&
+  const auto is_valid_failure = [&](const Downtime& failure) {
+    return std::ranges::all_of(failure.nodes,
+                               [&](NodeId node) { return node < catalog.get_node_count(); });
+  };
+  return std::ranges::all_of(catalog.failures, is_valid_failure) &&
+         std::ranges::all_of(catalog.traffic, is_valid_table) &&
          std::ranges::all_of(catalog.flows, is_valid_flow);
 }
 

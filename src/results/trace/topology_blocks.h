@@ -54,7 +54,7 @@ Bytes encode_link_counter_block(Epoch epoch, std::span<const LinkCounters> count
 // The decoders throw Error on a corrupt block, and on an id that is out of range.
 
 /// The part of the scenario that readers need: times, shells, satellites, sites, link rates, set-up
-/// times, the names and protocols of the traffic tables, flows, and the output settings.
+/// times, the names and protocols of the traffic tables, flows, failures, and the output settings.
 Scenario decode_catalog_block(const BlockLocation& block);
 
 /// The counters of the result are 0.

@@ -51,7 +51,14 @@ Scenario load_verified_scenario(const std::filesystem::path& run_directory,
   Scenario scenario =
       load_stored_inputs(run_directory / kInputDirectoryName, reader.get_manifest().model_version)
           .scenario;
-  if (encode_catalog_block(scenario) != encode_catalog_block(reader.get_catalog())) {
+  // Up to model version 4, a catalog had no failures.
+  std::vector<Downtime> unsaved_failures;
+  const bool lacks_failures =
+      reader.get_manifest().model_version <= 4 && reader.get_catalog().failures.empty();
+  if (lacks_failures) unsaved_failures.swap(scenario.failures);
+  const Bytes expected_catalog = encode_catalog_block(scenario);
+  if (lacks_failures) unsaved_failures.swap(scenario.failures);
+  if (expected_catalog != encode_catalog_block(reader.get_catalog())) {
     throw Error("the saved nodes and flows are not those of the scenario in {}/",
                 kInputDirectoryName);
   }

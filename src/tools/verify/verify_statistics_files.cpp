@@ -15,7 +15,8 @@ using nlohmann::json;
 /// statistics objects.
 bool is_redefined(std::string_view key, int version, bool has_warmup = false) {
   return key.ends_with("format_version") || key.ends_with("goodput_bps") ||
-         key.ends_with("/measured/goodput_bytes") ||
+         key.ends_with("/measured/goodput_bytes") || key == "/time_without_service_s" ||
+         key == "/share_without_service" || key == "/time_in_setup_s" ||
          key.ends_with(version == 1 ? "peak_link_utilization" : "active_ns") ||
          (has_warmup && (key.ends_with("/measured/transfers") ||
                          key.find("/transfer_time_ns/") != std::string_view::npos));

@@ -1,0 +1,165 @@
+#include "results/summary/service_times.h"
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <map>
+
+#include "model/scenario/link_failures.h"
+#include "results/summary/link_utilization.h"
+
+namespace orbitwarp {
+namespace {
+
+/// The links of one epoch, and which of them and of the nodes are failed.
+class ServiceNetwork {
+ public:
+  ServiceNetwork(const Scenario& catalog, std::span<const LinkRecord> previous_links,
+                 std::span<const LinkRecord> links)
+      : catalog_(catalog),
+        links_(links),
+        terminals_(catalog.terminals.sites.size()),
+        node_failure_counts_(catalog.get_node_count()),
+        link_failure_counts_(links.size()) {
+    auto previous = previous_links.begin();
+    for (std::uint32_t index = 0; index < links.size(); ++index) {
+      const LinkEnds& link = links[index];
+      if (link.node_b < first_terminal_) {
+        if (link.node_a < catalog.get_satellite_count()) router_links_.push_back(index);
+        continue;
+      }
+      while (previous != previous_links.end() && *previous < link) ++previous;
+      Terminal& terminal = terminals_[link.node_b - first_terminal_];
+      if (previous != previous_links.end() && *previous == link) terminal.has_old_link = true;
+      if (links[index].attributes.is_secondary) continue;
+      terminal.primary_link = index;
+      terminal.satellite = link.node_a;
+    }
+  }
+
+  std::uint64_t count_unlinked_terminals() const {
+    return std::ranges::count(terminals_, kNoNode, &Terminal::satellite);
+  }
+
+  /// `change` is 1 at the start of `failure`, and -1 at its end.
+  void apply_failure(const Downtime& failure, int change) {
+    for (const NodeId node : failure.nodes) node_failure_counts_[node] += change;
+    for (const auto& [node_a, node_b] : failure.links) {
+      if (const LinkRecord* const link = find_link_record(links_, node_a, node_b))
+        link_failure_counts_[link - links_.data()] += change;
+    }
+    if (failure.laser_fraction == 0) return;
+    for (const std::uint32_t index : router_links_) {
+      if (link_failures_.includes_link(failure, links_[index].node_a, links_[index].node_b))
+        link_failure_counts_[index] += change;
+    }
+  }
+
+  /// Adds an interval with the current failures, of which set-ups last for `setup_ns`.
+  void add_interval(TimeNs length_ns, TimeNs setup_ns, ServiceTimes& times) const {
+    const std::vector<bool> is_served = list_served_terminals();
+    std::int64_t setup_count = 0;
+    for (std::size_t index = 0; index < terminals_.size(); ++index)
+      setup_count += is_served[index] && !terminals_[index].has_old_link ? 1 : 0;
+    times.unserved_ns += static_cast<double>(length_ns) * std::ranges::count(is_served, false);
+    times.setup_ns += static_cast<double>(setup_ns) * setup_count;
+  }
+
+ private:
+  struct Terminal {
+    NodeId satellite = kNoNode;
+    std::uint32_t primary_link = 0;
+    bool has_old_link = false;
+  };
+
+  bool is_working(std::uint32_t link, NodeId node_a, NodeId node_b) const {
+    return (link_failure_counts_[link] | node_failure_counts_[node_a] |
+            node_failure_counts_[node_b]) == 0;
+  }
+
+  /// By terminal index: a satellite that represents those that it can reach, or kNoNode if its link
+  /// does not work. All satellites that reach a gateway have the satellite count instead.
+  std::vector<NodeId> find_components() const {
+    const NodeId ground = catalog_.get_satellite_count();
+    boost::disjoint_sets_with_storage<> sets(ground + 1);
+    for (const std::uint32_t index : router_links_) {
+      const LinkEnds& link = links_[index];
+      if (is_working(index, link.node_a, link.node_b))
+        sets.union_set(link.node_a, std::min(link.node_b, ground));
+    }
+    const NodeId ground_set = sets.find_set(ground);
+    std::vector<NodeId> components(terminals_.size(), kNoNode);
+    for (std::size_t index = 0; index < terminals_.size(); ++index) {
+      const auto [satellite, link, has_old_link] = terminals_[index];
+      if (satellite == kNoNode || !is_working(link, satellite, first_terminal_ + index)) continue;
+      const NodeId set = sets.find_set(satellite);
+      components[index] = set == ground_set ? ground : set;
+    }
+    return components;
+  }
+
+  /// By terminal index.
+  std::vector<bool> list_served_terminals() const {
+    const std::vector<NodeId> components = find_components();
+    std::vector<bool> reaches_peer(terminals_.size());
+    std::vector<bool> has_linked_peer(terminals_.size());
+    const auto lacks_gateway = [&](NodeId set) { return set < catalog_.get_satellite_count(); };
+    if (std::ranges::any_of(components, lacks_gateway)) {
+      for (const Flow& flow : catalog_.flows) {
+        if (std::min(flow.source, flow.destination) < first_terminal_) continue;
+        const NodeId source = flow.source - first_terminal_;
+        const NodeId destination = flow.destination - first_terminal_;
+        if (components[source] == kNoNode || components[destination] == kNoNode) continue;
+        has_linked_peer[source] = has_linked_peer[destination] = true;
+        if (components[source] == components[destination])
+          reaches_peer[source] = reaches_peer[destination] = true;
+      }
+    }
+    std::vector<bool> is_served(terminals_.size());
+    for (std::size_t index = 0; index < terminals_.size(); ++index) {
+      is_served[index] = components[index] != kNoNode &&
+                         (!lacks_gateway(components[index]) || reaches_peer[index] ||
+                          (catalog_.gateways.sites.empty() && !has_linked_peer[index]));
+    }
+    return is_served;
+  }
+
+  const Scenario& catalog_;
+  NodeId first_terminal_ = catalog_.get_router_count();
+  LinkFailures link_failures_{catalog_};
+  std::span<const LinkRecord> links_;
+  /// The indices of the laser links and of the gateways' ground links.
+  std::vector<std::uint32_t> router_links_;
+  std::vector<Terminal> terminals_;
+  std::vector<std::int32_t> node_failure_counts_;
+  std::vector<std::int32_t> link_failure_counts_;
+};
+
+}  // namespace
+
+ServiceTimes compute_service_times(const Scenario& catalog, Epoch epoch,
+                                   std::span<const LinkRecord> previous_links,
+                                   std::span<const LinkRecord> links) {
+  if (catalog.terminals.sites.empty()) return {};
+  const TimeNs start_ns = catalog.get_boundary_ns(epoch);
+  const TimeNs end_ns = catalog.get_boundary_ns(epoch + 1);
+  std::map<TimeNs, std::vector<std::pair<const Downtime*, int>>> changes = {{end_ns, {}}};
+  for (const Downtime& failure : catalog.failures) {
+    const TimeNs first_ns = std::max(failure.start_ns, start_ns);
+    if (first_ns >= std::min(failure.stop_ns, end_ns)) continue;
+    changes[first_ns].emplace_back(&failure, 1);
+    if (failure.stop_ns < end_ns) changes[failure.stop_ns].emplace_back(&failure, -1);
+  }
+
+  ServiceNetwork network(catalog, previous_links, links);
+  ServiceTimes times{.unlinked_terminal_count = network.count_unlinked_terminals()};
+  TimeNs from_ns = start_ns;
+  for (const auto& [to_ns, failures] : changes) {
+    const TimeNs setup_end_ns = std::clamp(start_ns + catalog.terminals.setup_ns, from_ns, to_ns);
+    if (to_ns > from_ns) network.add_interval(to_ns - from_ns, setup_end_ns - from_ns, times);
+    for (const auto& [failure, change] : failures) network.apply_failure(*failure, change);
+    from_ns = to_ns;
+  }
+  return times;
+}
+
+}  // namespace orbitwarp
