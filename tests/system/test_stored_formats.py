@@ -8,11 +8,11 @@ import shutil
 import tarfile
 
 import pytest
-import xxhash
 from inspection import read_files, read_json
 from loopback_cluster import LoopbackCluster
 from program import REPOSITORY, run_orbitwarp, wait_until
 from studies import compare_as_json, read_summary
+from xxhash import xxh3_128_hexdigest
 
 import orbitwarp
 
@@ -81,10 +81,21 @@ def test_changed_statistics_file_fails_verification(tmp_path, name, old_text, ne
     assert name in run_orbitwarp("verify", tmp_path / "run", expected_status=1).stderr
 
 
-def copy_sweep_with_even_probes(first_run, output_directory):
-    """Returns a scenario that states the probes' old spacing, and whose fingerprints the copy has.
+def replace_scenario(run_directory, content):
+    """Returns the `inputs` of the updated manifest."""
+    (run_directory / "input/scenario.toml").write_bytes(content)
+    manifest = read_json(run_directory / "manifest.json")
+    del manifest["checksum"]
+    manifest["inputs"][-1] |= {"checksum": xxh3_128_hexdigest(content), "size_bytes": len(content)}
+    manifest["checksum"] = xxh3_128_hexdigest(json.dumps(manifest, separators=(",", ":")))
+    (run_directory / "manifest.json").write_text(json.dumps(manifest))
+    return manifest["inputs"]
 
-    The copy thus stands for a sweep of its release that no change of the model affects.
+
+def copy_sweep_with_even_probes(first_run, output_directory):
+    """Copies a sweep with the probes' old spacing stated in its inputs, and returns that scenario.
+
+    The copy stands for a sweep of its release that no change of the model affects.
     """
     shutil.copytree(first_run.parent, output_directory)
     scenario = output_directory.with_name("scenario.toml")
@@ -92,9 +103,9 @@ def copy_sweep_with_even_probes(first_run, output_directory):
     scenario.write_text(text.replace('protocol = "ping"', 'protocol = "ping"\ntiming_noise = false'))
     plan = read_json(output_directory / "sweep.json")
     for run in plan["runs"]:
-        files = [output_directory / run["name"] / "input/arguments.toml", scenario]
-        checksums = [path.name + xxhash.xxh3_128_hexdigest(path.read_bytes()) for path in files]
-        run["fingerprint"] = xxhash.xxh3_128_hexdigest("1" + "".join(checksums))
+        inputs = replace_scenario(output_directory / run["name"], scenario.read_bytes())
+        checksums = [file["name"] + file["checksum"] for file in inputs]
+        run["fingerprint"] = xxh3_128_hexdigest("1" + "".join(checksums))
     (output_directory / "sweep.json").write_text(json.dumps(plan))
     return scenario
 
@@ -108,12 +119,13 @@ def test_sweep_with_periodic_flows_does_not_continue(tmp_path):
 
 def test_unaffected_sweep_continues_with_the_current_metrics(tmp_path):
     scenario = copy_sweep_with_even_probes(UDP_RUN, tmp_path / "continued")
+    saved_files = read_files(tmp_path / "continued" / UDP_RUN.name)
     for name in ("continued", "new"):
         # Only a new sweep has to state setup_ms, and draws start times.
         setup = ["--set=terminals.setup_ms=0", "--set=start_time_s=0"] if name == "new" else []
         arguments = ["--vary=handover.scheme=least_loaded,random", "--seeds=2", *setup]
         run_orbitwarp("sweep", scenario, *arguments, "--output", tmp_path / name)
-    assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)
+    assert read_files(tmp_path / "continued" / UDP_RUN.name) == saved_files
     continued, new = (compare_as_json(tmp_path / name) for name in ("continued", "new"))
     assert continued["results"] == new["results"]
 

@@ -70,9 +70,10 @@ def test_affected_checkpoint_is_refused_and_kept(tmp_path, name, change):
 
 def test_unaffected_sweep_continues_with_the_current_goodput(tmp_path):
     scenario = copy_sweep_with_even_probes(UDP_RUN, tmp_path / "continued")
+    saved_files = read_files(tmp_path / "continued" / UDP_RUN.name)
     for name, options in (("continued", []), ("new", ["--set=start_time_s=0"])):
         run_orbitwarp("sweep", scenario, "--seeds=2", "--output", tmp_path / name, *options)
-    assert read_files(tmp_path / "continued" / UDP_RUN.name) == read_files(UDP_RUN)
+    assert read_files(tmp_path / "continued" / UDP_RUN.name) == saved_files
     continued, new = (compare_as_json(tmp_path / name) for name in ("continued", "new"))
     assert continued["results"] == new["results"]
     uplink_bps = 200_000
