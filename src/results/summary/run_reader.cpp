@@ -7,8 +7,8 @@
 #include "base/storage/object_file.h"
 #include "model/scenario/loader.h"
 #include "results/statistics/run_statistics.h"
-#include "results/summary/goodput.h"
 #include "results/summary/link_utilization.h"
+#include "results/summary/statistics_migration.h"
 
 namespace orbitwarp {
 namespace {
@@ -127,7 +127,7 @@ std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {
 Statistics RunReader::read_statistics() const {
   Statistics statistics = read_statistics_objects(
       directory_ / kObjectDirectoryName, get_statistics_shape(catalog_), manifest_.statistics);
-  if (manifest_.model_version <= 3) derive_late_goodput_from_trace(*this, statistics);
+  if (manifest_.model_version < 5) migrate_statistics(*this, statistics);
   return statistics;
 }
 
