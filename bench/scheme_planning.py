@@ -25,7 +25,7 @@ OPTION_VARIANTS = [
     "handover.max_terminals_per_satellite=400",
     "terminals.antennas=2",
     "terminals.gso_avoidance_deg=10",
-    "terminals.rate_by_elevation=[[25,0.5],[50,1.0]]",
+    "terminals.rate_by_elevation=[{elevation_deg=25,fraction=0.5},{elevation_deg=50,fraction=1}]",
 ]
 
 

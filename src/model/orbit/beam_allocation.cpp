@@ -1,14 +1,24 @@
 #include "model/orbit/beam_allocation.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <functional>
 #include <numeric>
 
 namespace orbitwarp {
 namespace {
 
-/// A cell, and the index of a link or of a downlink in it.
-using CellMember = std::pair<CellId, std::uint32_t>;
+/// A cell, and the index of a link or of a downlink in it. One word, so that sorting is fast.
+class CellMember {
+ public:
+  CellMember(CellId cell, std::uint32_t index) : key_(std::uint64_t{cell} << 32 | index) {}
+  CellId get_cell() const { return key_ >> 32; }
+  std::uint32_t get_index() const { return static_cast<std::uint32_t>(key_); }
+  std::uint64_t get_key() const { return key_; }
+
+ private:
+  std::uint64_t key_;
+};
 
 /// Calls `visit(run)` for each maximal run of `values` with equal keys.
 template <typename Value>
@@ -19,6 +29,14 @@ void visit_runs(std::span<Value> values, auto get_key, auto visit) {
     });
     visit(std::span(std::exchange(begin, end), end));
   }
+}
+
+/// Sorts `members`, and calls `visit(run)` for those of each cell.
+void visit_cells(std::vector<CellMember>& members, auto visit) {
+  boost::sort::pdqsort_branchless(members.begin(), members.end(), [](CellMember a, CellMember b) {
+    return a.get_key() < b.get_key();
+  });
+  visit_runs(std::span<const CellMember>(members), &CellMember::get_cell, visit);
 }
 
 /// Sets the rates of one satellite's `downlinks`, which have `terminal_counts`.
@@ -45,16 +63,16 @@ void divide_beams(std::int64_t beam_count, std::int64_t beam_bps,
 
 /// Scales the rates in each cell down to a sum of at most `max_cell_bps`.
 void limit_cell_rates(std::int64_t max_cell_bps, std::span<CellDownlink> downlinks) {
-  std::vector<CellMember> members(downlinks.size());
-  for (std::uint32_t index = 0; index < members.size(); ++index)
-    members[index] = {downlinks[index].cell, index};
-  std::ranges::sort(members);
-  visit_runs(std::span(members), &CellMember::first, [&](std::span<const CellMember> run) {
+  std::vector<CellMember> members;
+  members.reserve(downlinks.size());
+  for (const CellDownlink& downlink : downlinks)
+    members.emplace_back(downlink.cell, members.size());
+  visit_cells(members, [&](std::span<const CellMember> run) {
     std::int64_t sum_bps = 0;
-    for (const auto& [cell, index] : run) sum_bps += downlinks[index].rate_bps;
+    for (const CellMember member : run) sum_bps += downlinks[member.get_index()].rate_bps;
     if (sum_bps <= max_cell_bps) return;
-    for (const auto& [cell, index] : run) {
-      std::int64_t& rate_bps = downlinks[index].rate_bps;
+    for (const CellMember member : run) {
+      std::int64_t& rate_bps = downlinks[member.get_index()].rate_bps;
       rate_bps = static_cast<std::int64_t>(__int128_t{rate_bps} * max_cell_bps / sum_bps);
     }
   });
@@ -75,12 +93,16 @@ BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
   visit_runs(links, &TerminalLink::satellite, [&](std::span<const TerminalLink> satellite_links) {
     members.clear();
     terminal_counts.clear();
-    for (const TerminalLink& link : satellite_links)
+    for (const TerminalLink& link : satellite_links) {
+      constexpr std::size_t kPrefetchDistance = 32;
+      const std::size_t position = &link - links.data();
+      cells.prefetch_cell(links[std::min(position + kPrefetchDistance, links.size() - 1)].terminal);
       members.emplace_back(cells.find_cell(link.terminal, epoch * scenario.epoch_ns), link.index);
-    std::ranges::sort(members);
-    visit_runs(std::span(members), &CellMember::first, [&](std::span<const CellMember> run) {
-      for (const auto& [cell, index] : run) allocation.downlink_indices[index] = downlinks.size();
-      downlinks.push_back({satellite_links.front().satellite, run.front().first});
+    }
+    visit_cells(members, [&](std::span<const CellMember> run) {
+      for (const CellMember member : run)
+        allocation.downlink_indices[member.get_index()] = downlinks.size();
+      downlinks.push_back({satellite_links.front().satellite, run.front().get_cell()});
       terminal_counts.push_back(std::ssize(run));
     });
     divide_beams(beams.per_satellite, beam_bps, terminal_counts,

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/large_vector.h"
+#include "base/prefetch.h"
 #include "model/scenario/scenario.h"
 #include "model/scenario/sphere.h"
 #include "orbitwarp/beams.h"
@@ -41,6 +42,9 @@ class TerminalCells {
   CellId find_cell(NodeId terminal, TimeNs time_ns) const {
     const CellId cell = stationary_cells_[terminal - first_terminal_];
     return cell != kNoCell ? cell : grid_.find_site_cell(scenario_.get_site(terminal), time_ns);
+  }
+  void prefetch_cell(NodeId terminal) const {
+    prefetch(&stationary_cells_[terminal - first_terminal_]);
   }
 
  private:

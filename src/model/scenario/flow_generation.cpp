@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "base/random.h"
 #include "model/scenario/csv/csv_reader.h"
 #include "model/scenario/limits.h"
@@ -19,6 +20,9 @@ NodeId draw_site(std::uint64_t bits, std::span<const NodeId> sites, NodeId exclu
   const bool has_excluded = excluded >= sites.front() && excluded <= sites.back() &&
                             (is_contiguous || std::ranges::binary_search(sites, excluded));
   const std::size_t index = to_bounded_integer(bits, sites.size() - (has_excluded ? 1 : 0));
+  // Without gaps, the draw needs no random access.
+  if (is_contiguous)
+    return sites.front() + index + (has_excluded && sites.front() + index >= excluded ? 1 : 0);
   return has_excluded && sites[index] >= excluded ? sites[index + 1] : sites[index];
 }
 
@@ -97,11 +101,12 @@ class FlowGenerator {
     const std::vector<NodeId> terminals = list_sites(NodeKind::kTerminal, source_.region);
     require_sites(peer_kind);
     const std::span<const NodeId> peers = sites_.find_nearest_sites(peer_kind);
-    for (std::uint32_t i = 0; i < source_.flow_count; ++i) {
-      const NodeId terminal = draw_site(draw_endpoint_bits(i)[0], terminals);
-      Flow& flow = append_flow(terminal, peers[terminal - scenario_.get_router_count()]);
-      if (source_.pattern.value == download_pattern) std::swap(flow.source, flow.destination);
-    }
+    append_drawn_flows([&](const std::array<std::uint64_t, 2>& bits) {
+      const NodeId terminal = draw_site(bits[0], terminals);
+      const NodeId peer = peers[terminal - scenario_.get_router_count()];
+      return source_.pattern.value == download_pattern ? std::pair(peer, terminal)
+                                                       : std::pair(terminal, peer);
+    });
   }
 
   void append_drawn_pairs(NodeKind kind) {
@@ -113,11 +118,20 @@ class FlowGenerator {
           "{}: needs two distinct sites, but the site table and regions leave only \"{}\"",
           source_.pattern.location, scenario_.get_site(sources[0]).name);
     }
-    for (std::uint32_t i = 0; i < source_.flow_count; ++i) {
-      const auto bits = draw_endpoint_bits(i);
+    append_drawn_flows([&](const std::array<std::uint64_t, 2>& bits) {
       const NodeId source = draw_site(bits[0], sources, only_destination);
-      append_flow(source, draw_site(bits[1], destinations, source));
-    }
+      return std::pair(source, draw_site(bits[1], destinations, source));
+    });
+  }
+
+  /// `draw_ends(bits)` returns a source and a destination, and is thread-safe.
+  void append_drawn_flows(const auto& draw_ends) {
+    scenario_.flows.resize(scenario_.flows.size() + source_.flow_count, source_.prototype);
+    const std::span<Flow> flows = std::span(scenario_.flows).last(source_.flow_count);
+    run_in_chunks(flows.size(), [&](std::uint32_t index) {
+      std::tie(flows[index].source, flows[index].destination) =
+          draw_ends(draw_endpoint_bits(index));
+    });
   }
 
   void append_listed_pairs() {

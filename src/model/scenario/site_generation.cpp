@@ -81,11 +81,11 @@ std::vector<sphere::Coordinates> draw_by_population(const SiteSource& source, st
 std::vector<sphere::Coordinates> draw_by_area(const SiteSource& source, std::uint64_t seed) {
   const double max_z = math::sin(math::to_radians(source.max_latitude_deg));
   std::vector<sphere::Coordinates> positions(source.count.value);
-  for (std::uint32_t site = 0; site < positions.size(); ++site) {
+  run_in_chunks(positions.size(), [&](std::uint32_t site) {
     const auto bits = draw_site_bits(source, seed, site, 0);
     positions[site] = {math::to_degrees(math::asin(2 * max_z * to_unit_interval(bits[0]) - max_z)),
                        360 * to_unit_interval(bits[1]) - 180};
-  }
+  });
   return positions;
 }
 
@@ -160,10 +160,12 @@ std::vector<Site> generate_sites(const SiteSource& source, std::uint64_t seed) {
                        [&](Site site) { sites.push_back(std::move(site)); });
     return sites;
   }
-  sites.reserve(source.count.value);
-  for (const auto& [latitude_deg, longitude_deg] : generate_positions(source, seed)) {
-    sites.push_back({format_default_name(source.kind, sites.size()), latitude_deg, longitude_deg});
-  }
+  const std::vector<sphere::Coordinates> positions = generate_positions(source, seed);
+  sites.resize(positions.size());
+  run_in_chunks(sites.size(), [&](std::size_t index) {
+    sites[index] = {format_default_name(source.kind, index), positions[index].latitude_deg,
+                    positions[index].longitude_deg};
+  });
   return sites;
 }
 

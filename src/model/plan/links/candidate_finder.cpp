@@ -15,14 +15,13 @@ Candidates CandidateSearch::find_candidates(const EpochGeometry& geometry,
   }
   classify_satellites(conditions, track.get_pose(geometry.get_start_ns()),
                       track.get_pose(geometry.get_end_ns()), blocks, visibilities_);
-  // The classification covers only the elevation and the range.
-  const bool needs_exact_test = conditions.avoids_gso_arc() || geometry.has_failed_link(site);
+  const bool has_failed_link = geometry.has_failed_link(site);
   NodeId* candidates_end = candidates_.data();
   NodeId* highest_end = highest_candidates_.data();
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const auto& satellites = blocks[index].satellites;
     BlockVisibility& lanes = visibilities_[index];
-    if (needs_exact_test) {
+    if (has_failed_link) {
       lanes.undecided |= std::exchange(lanes.visible, 0);
       lanes.highest = lanes.undecided;
     }

@@ -3,7 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "base/arena.h"
+#include "base/large_vector.h"
+#include "base/prefetch.h"
 #include "model/plan/links/ground_conditions.h"
 
 namespace orbitwarp {
@@ -26,6 +27,8 @@ class CandidateLists {
     satellites.insert(satellites.end(), candidates.begin(), candidates.end());
   }
 
+  void prefetch_location(NodeId site) const { prefetch(&locations_[site - first_site_]); }
+
   std::span<NodeId> get_candidates(NodeId site) {
     const Location& location = locations_[site - first_site_];
     return std::span(regions_[location.region].satellites).subspan(location.offset, location.count);
@@ -42,7 +45,7 @@ class CandidateLists {
   };
 
   NodeId first_site_ = 0;
-  std::vector<Location> locations_;
+  LargeVector<Location> locations_;
   std::vector<RegionStorage> regions_;
 };
 

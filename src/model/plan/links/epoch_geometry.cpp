@@ -19,6 +19,10 @@ void EpochGeometry::set_epoch(Epoch epoch) {
   const TimeNs start_ns = epoch * scenario_.epoch_ns;
   set_interval(start_ns, start_ns + scenario_.epoch_ns);
   update_availability();
+  if (scenario_.gateways.rate_steps.empty() && scenario_.terminals.rate_steps.empty()) return;
+  midpoint_positions_.clear();
+  for (const PositionSamples& samples : samples_)
+    midpoint_positions_.push_back(samples[kMidpointSample]);
 }
 
 void EpochGeometry::set_interval(TimeNs start_ns, TimeNs end_ns) {

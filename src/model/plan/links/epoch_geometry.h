@@ -52,7 +52,8 @@ class EpochGeometry {
   std::span<const Vector3> get_end_positions() const { return end_positions_; }
 
   LinkClassIndex find_link_class(NodeId from_node, NodeId to_node) const {
-    return find_epoch_link_class(scenario_, ephemeris_, epoch_, from_node, to_node);
+    return find_epoch_link_class(scenario_, ephemeris_, epoch_, from_node, to_node,
+                                 midpoint_positions_);
   }
 
   /// False during an outage or a detected failure.
@@ -84,6 +85,8 @@ class EpochGeometry {
   std::vector<PositionSamples> samples_;
   std::vector<Vector3> start_positions_;
   std::vector<Vector3> end_positions_;
+  /// Of epoch_, whatever the interval. Empty without `rate_by_elevation`.
+  std::vector<Vector3> midpoint_positions_;
   /// One bit per node, which fits the second-level cache.
   std::vector<bool> is_available_;
   std::vector<NodeId> available_satellites_;

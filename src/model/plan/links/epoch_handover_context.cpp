@@ -75,8 +75,7 @@ NodeId EpochHandoverContext::validate_site(NodeId node) const {
 }
 
 std::int64_t EpochHandoverContext::get_rate_bps(NodeId from_node, NodeId to_node) const {
-  return get_link_parameters(get_scenario(), get_geometry().find_link_class(from_node, to_node))
-      .rate_bps;
+  return link_classes_[get_geometry().find_link_class(from_node, to_node)].rate_bps;
 }
 
 const SiteTrack& EpochHandoverContext::get_site_track(NodeId site) const {

@@ -75,6 +75,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   Inputs inputs_;
   /// By site index. Empty if no link was measured.
   std::vector<std::uint64_t> site_bytes_;
+  std::vector<LinkParameters> link_classes_ = list_link_classes(get_scenario());
   bool has_beams_ = get_beams().has_value();
   /// By satellite. Filled on first use.
   mutable std::vector<BeamUse> beam_uses_;

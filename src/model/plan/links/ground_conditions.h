@@ -22,6 +22,7 @@ class GroundConditions {
 
   double get_min_elevation_sine() const { return min_elevation_sine_; }
   double get_max_range_km() const { return max_range_km_; }
+  double get_max_gso_cosine() const { return max_gso_cosine_; }
   bool avoids_gso_arc() const { return max_gso_cosine_ < 1; }
 
   /// Not negative if and only if all conditions hold.
@@ -36,7 +37,7 @@ class GroundConditions {
   }
   double compute_margin_km(const SiteTrack& site, NodeId satellite, TimeNs time_ns) const;
 
-  /// A satellite with this margin of elevation and range at both ends of the epoch meets those two
+  /// A satellite with this margin at both ends of the epoch meets the
   /// conditions throughout it.
   double get_sufficient_margin_km() const {
     return bound_chord_deviation_km(max_curvature_,

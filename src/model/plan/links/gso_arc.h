@@ -27,13 +27,17 @@ inline double compute_gso_cosine(const Vector3& site, const Vector3& direction) 
   return cosine;
 }
 
-/// An upper bound of compute_gso_cosine, from the declinations that the arc can have.
-inline double bound_gso_cosine(const Vector3& site, const Vector3& direction) {
+/// The least and the greatest sine of the declinations that the arc can have from `site`.
+inline std::pair<double, double> bound_gso_declination_sines(const Vector3& site) {
   const double radius_km = get_length(site);
-  const double near_sine = -site.z / (kGeostationaryRadiusKm - radius_km);
-  const double far_sine = -site.z / (kGeostationaryRadiusKm + radius_km);
-  const double sine =
-      std::clamp(direction.z, std::min(near_sine, far_sine), std::max(near_sine, far_sine));
+  return std::minmax({-site.z / (kGeostationaryRadiusKm - radius_km),
+                      -site.z / (kGeostationaryRadiusKm + radius_km)});
+}
+
+/// An upper bound of compute_gso_cosine, from those declinations.
+inline double bound_gso_cosine(const Vector3& site, const Vector3& direction) {
+  const auto [min_sine, max_sine] = bound_gso_declination_sines(site);
+  const double sine = std::clamp(direction.z, min_sine, max_sine);
   return direction.z * sine +
          std::sqrt(std::max(0.0, (1 - direction.z * direction.z) * (1 - sine * sine)));
 }

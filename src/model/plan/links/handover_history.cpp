@@ -69,12 +69,14 @@ HistorySchedule create_schedule(const EpochGeometry& geometry, NodeKind kind) {
 }
 
 HandoverHistory run_schedule(EpochGeometry geometry, const SchemeRegistry& registry, NodeKind kind,
-                             const HistorySchedule& schedule) {
+                             const HistorySchedule& schedule, const HandoverPlanner* index_owner) {
   const std::size_t step_count = schedule.boundaries_ns.size() - 1;
   std::vector<std::vector<NodePair>> gateway_links(step_count);
   if (kind == NodeKind::kTerminal)
-    gateway_links = run_schedule(geometry, registry, NodeKind::kGateway, schedule).links_by_step;
+    gateway_links =
+        run_schedule(geometry, registry, NodeKind::kGateway, schedule, nullptr).links_by_step;
   const auto run_steps = [&](HandoverPlanner& planner) {
+    if (index_owner != nullptr) planner.share_index(*index_owner);
     std::vector<std::vector<NodePair>> links_by_step;
     for (const std::vector<NodeId>& sites : schedule.starting_sites) {
       for (const NodeId site : sites) geometry.set_site_availability(site, false);
@@ -106,8 +108,9 @@ HandoverHistory run_schedule(EpochGeometry geometry, const SchemeRegistry& regis
 }  // namespace
 
 HandoverHistory simulate_handover_history(const EpochGeometry& geometry,
-                                          const SchemeRegistry& registry, NodeKind kind) {
-  return run_schedule(geometry, registry, kind, create_schedule(geometry, kind));
+                                          const SchemeRegistry& registry, NodeKind kind,
+                                          const HandoverPlanner& planner) {
+  return run_schedule(geometry, registry, kind, create_schedule(geometry, kind), &planner);
 }
 
 }  // namespace orbitwarp

@@ -7,6 +7,8 @@
 
 namespace orbitwarp {
 
+class HandoverPlanner;
+
 /// The state of the gateways or of the terminals just before time 0.
 struct HandoverHistory {
   SiteAssignment assignment;
@@ -16,8 +18,9 @@ struct HandoverHistory {
   std::vector<std::vector<NodePair>> links_by_step;
 };
 
-/// `geometry` is at epoch 0.
+/// `geometry` is at epoch 0. `planner` is that of the same sites, and lends its spatial index.
 HandoverHistory simulate_handover_history(const EpochGeometry& geometry,
-                                          const SchemeRegistry& registry, NodeKind kind);
+                                          const SchemeRegistry& registry, NodeKind kind,
+                                          const HandoverPlanner& planner);
 
 }  // namespace orbitwarp

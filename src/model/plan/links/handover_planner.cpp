@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
-#include <numeric>
-#include <tuple>
 
 #include "base/prefetch.h"
-#include "base/random.h"
 #include "base/serialization.h"
 #include "model/plan/links/epoch_handover_context.h"
 #include "model/plan/links/handover_history.h"
+#include "model/plan/links/site_priority.h"
 
 namespace orbitwarp {
 
@@ -47,7 +45,7 @@ class HandoverPlanner::EpochCandidates final : public CandidateSource {
 
   Candidates list_candidates(NodeId site) override {
     CandidateLists& lists = planner_.all_candidate_lists_;
-    std::call_once(listing_flag_, [&] { planner_.list_candidates(planner_.batches_, lists); });
+    std::call_once(listing_flag_, [&] { planner_.list_candidates(*planner_.batches_, lists); });
     const std::span<const NodeId> candidates = lists.get_candidates(site);
     return {candidates, candidates};
   }
@@ -56,7 +54,7 @@ class HandoverPlanner::EpochCandidates final : public CandidateSource {
     GroupSatellites& groups = planner_.group_satellites_;
     std::call_once(culling_flag_, [&] {
       groups.cull_for_groups(geometry_, planner_.conditions_, planner_.available_satellites_,
-                             planner_.batches_);
+                             *planner_.batches_);
     });
     groups.visit_candidates(geometry_, planner_.conditions_, sites, visit_site);
   }
@@ -92,7 +90,7 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
   const NodeId batch_size =
       is_sequential() && !max_sites_per_satellite_ ? kOrderedBatchSize : sites_.get_size();
   for (NodeId site = sites_.first_site; site < sites_.end_site; site += batch_size) {
-    batches_.emplace_back(SiteRange{site, std::min(site + batch_size, sites_.end_site)});
+    batches_->emplace_back(SiteRange{site, std::min(site + batch_size, sites_.end_site)});
   }
 }
 
@@ -104,7 +102,7 @@ void HandoverPlanner::create_instance(const Located<std::string>& scheme) {
 
 void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
                                         std::span<const NodePair> gateway_links) {
-  if (batches_.empty()) return;
+  if (batches_->empty()) return;
   if (geometry_.get_start_ns() != 0 || !geometry_.get_scenario().handover.steady_start)
     return choose_for_all_sites(measured_links, gateway_links);
   // Without state or a limit, only the previous satellites carry the past into an epoch. Choices
@@ -114,7 +112,7 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
     if (!has_read_previous_) return;
     create_instance(table_.handover_scheme);
   }
-  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_);
+  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_, *this);
   assignment_ = std::move(history.assignment);
   if (history.scheme_state) instance_.restore_state(*history.scheme_state);
   choose_for_all_sites(measured_links, gateway_links);
@@ -131,7 +129,7 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
                        geometry_.get_scenario().handover.make_before_break;
   load_available_satellites(geometry_, available_satellites_);
   if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
-  for (SiteClusterIndex& batch : batches_)
+  for (SiteClusterIndex& batch : *batches_)
     batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
   EpochCandidates candidates(*this);
   const EpochHandoverContext context(
@@ -146,7 +144,7 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
        .visit_candidates = std::bind_front(&EpochCandidates::visit_candidates, &candidates)});
   instance_.call_with_error_context(geometry_.get_epoch(), [&] {
     instance_.scheme->begin_epoch(context);
-    for (SiteClusterIndex& batch : batches_) {
+    for (SiteClusterIndex& batch : *batches_) {
       if (is_sequential()) {
         choose_sequentially(context, batch);
       } else {
@@ -236,19 +234,22 @@ SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTra
   });
 }
 
+inline void HandoverPlanner::prefetch_site(NodeId site) const {
+  previous_assignment_.prefetch_site(site);
+  assignment_.prefetch_site(site);
+  if (independent_scheme_ != nullptr) independent_scheme_->prefetch_site(site);
+}
+
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
-    const auto prefetch_site = [&](NodeId site) {
-      previous_assignment_.prefetch_site(site);
-      assignment_.prefetch_site(site);
-      independent_scheme_->prefetch_site(site);
-    };
     std::vector<NodeId> selected;
     RegionSearch search(geometry_, conditions_, available_satellites_, region);
-    search.visit_sites(prefetch_site, [&](const IndexedSite& site) {
-      choose_for_site(context, describe_site(site.site, site.track, {}, &search), selected);
-    });
+    search.visit_sites([&](NodeId site) { prefetch_site(site); },
+                       [&](const IndexedSite& site) {
+                         choose_for_site(context, describe_site(site.site, site.track, {}, &search),
+                                         selected);
+                       });
   });
 }
 
@@ -260,9 +261,12 @@ void HandoverPlanner::choose_sequentially(const HandoverContext& context,
   const std::vector<NodeId> order = order_sites(sites);
   for (std::size_t rank = 0; rank < order.size(); ++rank) {
     constexpr std::size_t kPrefetchDistance = 8;
-    if (rank + kPrefetchDistance < order.size()) {
-      prefetch_bytes(
-          view_range_bytes(candidate_lists_.get_candidates(order[rank + kPrefetchDistance])));
+    if (rank + 2 * kPrefetchDistance < order.size()) {
+      candidate_lists_.prefetch_location(order[rank + 2 * kPrefetchDistance]);
+      const NodeId upcoming_site = order[rank + kPrefetchDistance];
+      prefetch_bytes(view_range_bytes(candidate_lists_.get_candidates(upcoming_site)));
+      prefetch_object(geometry_.get_ephemeris().get_site_track(upcoming_site));
+      prefetch_site(upcoming_site);
     }
     const NodeId site = order[rank];
     const std::span<const NodeId> candidates =
@@ -275,28 +279,13 @@ void HandoverPlanner::choose_sequentially(const HandoverContext& context,
   }
 }
 
-std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) {
-  std::vector<NodeId> order(sites.get_size());
-  std::iota(order.begin(), order.end(), sites.first_site);
-  if (!max_sites_per_satellite_) return order;
-
-  enum class Priority : std::uint8_t { kCanKeepLink, kMustHandOver, kHasNoLink };
-  std::vector<std::tuple<Priority, std::uint64_t, NodeId>> keys;
-  keys.reserve(order.size());
-  for (const NodeId site : order) {
-    const std::span<const NodeId> previous = previous_assignment_.get_satellites(site);
-    Priority priority = previous.empty() ? Priority::kHasNoLink : Priority::kMustHandOver;
-    const std::span<const NodeId> candidates = candidate_lists_.get_candidates(site);
-    if (!previous.empty() && std::ranges::binary_search(candidates, previous.front()))
-      priority = Priority::kCanKeepLink;
-    const std::uint64_t bits =
-        draw_random_bits(geometry_.get_scenario().seed, RandomPurpose::kTerminalOrder, site,
-                         geometry_.get_epoch())[0];
-    keys.emplace_back(priority, bits, site);
+std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) const {
+  std::vector<NodeId> order;
+  for (NodeId site = sites.first_site; site < sites.end_site; ++site) {
+    if (geometry_.is_available(site)) order.push_back(site);
   }
-  std::ranges::sort(keys);
-  std::ranges::transform(keys, order.begin(),
-                         [](const auto& key) { return std::get<NodeId>(key); });
+  if (max_sites_per_satellite_)
+    sort_by_priority(geometry_, conditions_, previous_assignment_, order);
   return order;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -31,6 +32,11 @@ class HandoverPlanner {
   void assign_satellites(MeasuredLinks measured_links,
                          std::span<const NodePair> gateway_links = {});
 
+  /// Uses the spatial index of `other`, which has the same sites, if its batches are the same.
+  void share_index(const HandoverPlanner& other) {
+    if (other.batches_->size() == batches_->size()) batches_ = other.batches_;
+  }
+
   const SiteAssignment& get_assignment() const { return assignment_; }
   const SiteAssignment& get_previous_assignment() const { return previous_assignment_; }
 
@@ -51,9 +57,9 @@ class HandoverPlanner {
                                        const Candidates& candidates, CandidateSource* source) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
   void choose_sequentially(const HandoverContext& context, const SiteClusterIndex& index);
-  /// The order of a sequential choice: by id, unless satellites can be full. Then connected sites
-  /// come first, and a seeded draw breaks the ties. Requires the sites' candidate lists.
-  std::vector<NodeId> order_sites(SiteRange sites);
+  /// The available sites in the order of a sequential choice: by id, unless satellites can be full.
+  std::vector<NodeId> order_sites(SiteRange sites) const;
+  void prefetch_site(NodeId site) const;
   /// Runs the scheme for one site, records its choice, and leaves it in `selected`.
   void choose_for_site(const HandoverContext& context, const SiteCandidates::Inputs& site,
                        std::vector<NodeId>& selected);
@@ -81,7 +87,8 @@ class HandoverPlanner {
   const HandoverScheme* independent_scheme_ = nullptr;
   std::optional<std::uint32_t> max_sites_per_satellite_;
   /// Consecutive ranges of sites, each with its own index.
-  std::vector<SiteClusterIndex> batches_;
+  std::shared_ptr<std::vector<SiteClusterIndex>> batches_ =
+      std::make_shared<std::vector<SiteClusterIndex>>();
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
   /// Whether the scheme has read previous_assignment_ in epoch 0.

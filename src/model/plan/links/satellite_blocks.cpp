@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include "model/plan/links/gso_arc.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -33,6 +35,8 @@ class FloatPose {
     const float z = lanes.z[lane] - position_[2];
     return {std::sqrt(x * x + y * y + z * z), x * zenith_[0] + y * zenith_[1] + z * zenith_[2]};
   }
+
+  const std::array<float, 3>& get_position() const { return position_; }
 
  private:
   static std::array<float, 3> convert_to_floats(const Vector3& vector) {
@@ -137,6 +141,76 @@ __attribute__((target_clones("avx512f", "avx2", "default"))) void classify_lanes
   }
 }
 
+/// Bounds of GroundConditions::compute_gso_margin_km at one end of the epoch. See gso_arc.h.
+class GsoBounds {
+ public:
+  GsoBounds(const SitePose& pose, double max_cosine)
+      : site_(FloatPose(pose).get_position()), max_cosine_(static_cast<float>(max_cosine)) {
+    const auto [min_sine, max_sine] = bound_gso_declination_sines(pose.position);
+    min_sine_ = static_cast<float>(min_sine);
+    max_sine_ = static_cast<float>(max_sine);
+  }
+
+  /// The lower bound, from the declinations of the arc, and the upper one, from one of its points.
+  [[gnu::always_inline]] std::pair<float, float> bound_margin_km(const PositionLanes& lanes,
+                                                                 std::size_t lane) const {
+    constexpr float kRadiusKm = kGeostationaryRadiusKm;
+    const float x = lanes.x[lane] - site_[0];
+    const float y = lanes.y[lane] - site_[1];
+    const float z = lanes.z[lane] - site_[2];
+    const float range_km = std::sqrt(x * x + y * y + z * z);
+    const float sine = std::min(std::max(z / range_km, min_sine_), max_sine_);
+    const float max_projection_km = z * sine + std::sqrt((x * x + y * y) * (1 - sine * sine));
+
+    const float radial_x = kRadiusKm * x + range_km * site_[0];
+    const float radial_y = kRadiusKm * y + range_km * site_[1];
+    const float scale = kRadiusKm / std::sqrt(radial_x * radial_x + radial_y * radial_y);
+    const float arc_x = scale * radial_x - site_[0];
+    const float arc_y = scale * radial_y - site_[1];
+    const float min_projection_km = (arc_x * x + arc_y * y - site_[2] * z) /
+                                    std::sqrt(arc_x * arc_x + arc_y * arc_y + site_[2] * site_[2]);
+    return {range_km * max_cosine_ - max_projection_km,
+            range_km * (max_cosine_ + kCosineTolerance) - min_projection_km};
+  }
+
+ private:
+  /// Exceeds the error of compute_gso_cosine up to 60 degrees, the greatest `gso_avoidance_deg`.
+  static constexpr float kCosineTolerance = 1e-3F;
+
+  std::array<float, 3> site_;
+  float max_cosine_;
+  float min_sine_;
+  float max_sine_;
+};
+
+struct GsoTest {
+  GsoBounds start;
+  GsoBounds end;
+  /// A lane is visible above the first, and not visible below the second.
+  float sufficient_margin_km;
+  float necessary_margin_km;
+};
+
+__attribute__((target_clones("avx512f", "avx2", "default"))) void classify_gso_lanes(
+    const GsoTest& __restrict test, const SatelliteBlock* __restrict blocks,
+    BlockVisibility* __restrict results, std::size_t block_count) {
+  for (std::size_t index = 0; index < block_count; ++index) {
+    LaneMask clear = 0;
+    LaneMask blocked = 0;
+    for (std::size_t lane = 0; lane < kBlockLaneCount; ++lane) {
+      const auto [min_start_km, max_start_km] =
+          test.start.bound_margin_km(blocks[index].start, lane);
+      const auto [min_end_km, max_end_km] = test.end.bound_margin_km(blocks[index].end, lane);
+      clear |= make_lane_bit(lane, std::min(min_start_km, min_end_km) >= test.sufficient_margin_km);
+      blocked |= make_lane_bit(lane, std::min(max_start_km, max_end_km) < test.necessary_margin_km);
+    }
+    BlockVisibility& result = results[index];
+    result.undecided = (result.undecided | (result.visible & ~clear)) & ~blocked;
+    result.visible &= clear;
+    result.highest = result.visible | result.undecided;
+  }
+}
+
 __attribute__((target("avx512f"))) NodeId* compress_satellites(const SatelliteBlock& block,
                                                                LaneMask mask, NodeId* output) {
   constexpr std::size_t kRegisterLaneCount = 16;
@@ -205,6 +279,13 @@ void classify_satellites(const GroundConditions& conditions, const SitePose& sta
                   static_cast<float>(error_km),
                   static_cast<float>(conditions.get_sufficient_margin_km() + error_km)},
                  blocks.data(), results.data(), blocks.size());
+  if (!conditions.avoids_gso_arc()) return;
+  const double max_cosine = conditions.get_max_gso_cosine();
+  const double gso_error_km = 4 * error_km;
+  classify_gso_lanes({GsoBounds(start_pose, max_cosine), GsoBounds(end_pose, max_cosine),
+                      static_cast<float>(conditions.get_sufficient_margin_km() + gso_error_km),
+                      static_cast<float>(-gso_error_km)},
+                     blocks.data(), results.data(), blocks.size());
 }
 
 }  // namespace orbitwarp

@@ -1,6 +1,7 @@
 #include "cell_groups.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <numeric>
 
@@ -8,6 +9,20 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::size_t kSitesPerTask = 4096;
+
+/// A stable radix sort. If terminals move, it runs in every epoch.
+void sort_by_high_word(std::vector<std::uint64_t>& keys) {
+  constexpr int kDigitBits = 11;
+  constexpr std::size_t kDigitCount = 1 << kDigitBits;
+  std::vector<std::uint64_t> sorted(keys.size());
+  for (int shift = 32; shift < 64; shift += kDigitBits) {
+    std::array<std::uint32_t, kDigitCount> offsets{};
+    for (const std::uint64_t key : keys) ++offsets[(key >> shift) % kDigitCount];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    for (const std::uint64_t key : keys) sorted[offsets[(key >> shift) % kDigitCount]++] = key;
+    keys.swap(sorted);
+  }
+}
 
 /// Calls `visit_group(group, common)` for each of `groups`, with the candidates that its sites
 /// share. Ignores a site that would leave none, and a group whose sites are all unavailable.
@@ -82,7 +97,8 @@ class CellGroups::CellSplitter {
       groups[index].satellite = index < ranking_.size() ? ranking_[index].satellite : kNoNode;
       groups[index].options = {};
     }
-    if (groups.size() > 1) distribute_sites(sites, groups);
+    // Even within one group, the order matters: to the common candidates and to the rates.
+    if (sites.size() > 1) distribute_sites(sites, groups);
     for (CellGroup& group : groups) {
       const auto is_on_satellite = [&](NodeId site) {
         const SiteState& state = get_state(site);
@@ -198,7 +214,7 @@ void CellGroups::sort_cells(const HandoverContext& context, std::size_t max_grou
   std::vector<std::uint64_t> keys(site_cells_.size());
   for (std::size_t index = 0; index < keys.size(); ++index)
     keys[index] = std::uint64_t{site_cells_[index]} << 32 | (context.get_first_site() + index);
-  std::ranges::sort(keys);
+  sort_by_high_word(keys);
   sorted_sites_.assign(keys.begin(), keys.end());
   grouped_sites_ = sorted_sites_;
   cells_.clear();
@@ -209,12 +225,13 @@ void CellGroups::sort_cells(const HandoverContext& context, std::size_t max_grou
     ++cells_.back().site_count;
   }
 
-  std::vector<std::uint32_t> order(cells_.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(),
-                           [&](std::uint32_t index) { return cells_[index].site_count; });
+  // The largest cell first.
+  keys.resize(cells_.size());
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    keys[index] = std::uint64_t{~cells_[index].site_count} << 32 | index;
+  sort_by_high_word(keys);
   groups_.clear();
-  for (const std::uint32_t cell_index : order) {
+  for (const std::uint32_t cell_index : keys) {
     Cell& cell = cells_[cell_index];
     cell.first_group = groups_.size();
     cell.group_count = std::min(max_groups_per_cell, (cell.site_count - 1) / max_group_size + 1);

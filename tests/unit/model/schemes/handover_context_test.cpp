@@ -76,7 +76,7 @@ TEST(HandoverContextTest, BeginEpochSeesTheCandidatesOfAllSitesAndTheGatewayLink
 TEST(HandoverContextTest, EveryWayToFindCandidatesGivesTheSameSatellites) {
   for (const std::string setting :
        {"terminals.gso_avoidance_deg=0", "terminals.gso_avoidance_deg=10",
-        "handover.max_terminals_per_satellite=1000",
+        "terminals.gso_avoidance_deg=60", "handover.max_terminals_per_satellite=1000",
         "failures=[{satellite_fraction=0.2, start_s=30, stop_s=150, detection_s=1}]"}) {
     const Scenario scenario = load_link_scenario(
         {"epoch_s=60", "handover.scheme=observed", "handover.steady_start=false", setting});
