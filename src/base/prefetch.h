@@ -34,6 +34,18 @@ void prefetch_object(const auto& object) {
   prefetch(first + sizeof object - 1);
 }
 
+/// Starts loading the cache lines from `kFirstLine` to `kEndLine` of an object that starts on one.
+template <std::size_t kFirstLine, std::size_t kEndLine>
+void prefetch_lines(const void* object) {
+#pragma GCC unroll 16
+  for (std::size_t line = kFirstLine; line < kEndLine; ++line) {
+    // Integer arithmetic is defined for a null `object` too.
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(object) +
+                                           line * kCacheLineBytes));
+  }
+}
+
 /// Starts taking a line from the other cores' caches. Processors without the instruction ignore it.
 inline void prefetch_for_writing(const void* address) {
   asm volatile("prefetchw (%0)" : : "r"(address));

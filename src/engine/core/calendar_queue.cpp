@@ -99,7 +99,7 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
     keys_.resize(capacity);
     steps_.resize(capacity);
     unrouted_indices_.resize(capacity);
-    tie_positions_.resize(capacity);
+    positions_.resize(capacity);
     call_ids_.resize(capacity);
     sorted_calls_.resize(capacity);
     sorted_events_.resize(capacity, &padding_event_);
@@ -129,7 +129,7 @@ void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
   Event* const* const events = events_.data();
   Event** const sorted_events = sorted_events_.data();
   SortedCall* const calls = sorted_calls_.data();
-  std::uint32_t* const call_positions = tie_positions_.data();
+  std::uint32_t* const call_positions = positions_.data();
   std::size_t call_count = 0;
 #pragma GCC unroll 4
   for (std::size_t position = 0; position < count; ++position) {
@@ -138,12 +138,12 @@ void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
     sorted_events[position - call_count] = events[index];
     sorted_transmitters[position - call_count] = transmitter;
     call_positions[call_count] = position;
-    call_count += reinterpret_cast<std::uintptr_t>(transmitter) & SortedCall::kTag;
+    call_count += reinterpret_cast<std::uintptr_t>(transmitter) % 2;
   }
   for (std::size_t ordinal = 0; ordinal < call_count; ++ordinal) {
     const std::uint32_t index = keys[call_positions[ordinal]] & index_mask;
     calls[ordinal].event = events[index];
-    calls[ordinal].tagged_endpoint = reinterpret_cast<std::uintptr_t>(transmitters[index]);
+    calls[ordinal].endpoint = reinterpret_cast<char*>(transmitters[index]) - 1;
     calls[ordinal].hop_position = call_positions[ordinal] - ordinal;
   }
   calls[call_count] = SortedEvents::kNoCall;
@@ -159,7 +159,7 @@ void CalendarQueue::order_ties(std::uint32_t index_mask) {
     return is_before(*events[left & index_mask], *events[right & index_mask]);
   };
   // Ties are unpredictable, but most are bursts of one sender, which are already in order.
-  std::uint32_t* tie_end = tie_positions_.data();
+  std::uint32_t* tie_end = positions_.data();
   const __m128i mask = _mm_set1_epi32(~index_mask);
   const auto compare_keys = [&](std::size_t first) {
     const auto load = [&](std::size_t position) {
@@ -188,7 +188,7 @@ void CalendarQueue::order_ties(std::uint32_t index_mask) {
     });
   }
   std::size_t end = 0;
-  for (const std::uint32_t position : std::span(tie_positions_.data(), tie_end)) {
+  for (const std::uint32_t position : std::span(positions_.data(), tie_end)) {
     if (position < end || !is_key_before(keys[position], keys[position - 1])) continue;
     std::size_t first = position - 1;
     while (first > 0 && is_tie(first)) --first;

@@ -23,31 +23,37 @@ struct UnsortedEvents {
   std::span<const RouteStep> steps;
   /// The indices of the events with kEndCode.
   std::span<const std::uint32_t> unrouted_indices;
-  /// They are not among those.
+  /// Their indices are not among `unrouted_indices`.
   std::span<const CallId> calls;
 };
 
-/// A TCP delivery or timer of the open bucket.
-struct SortedCall {
-  /// Set in the transmitter pointer of such an event, which is then the address of its endpoint.
-  static constexpr std::uintptr_t kTag = 1;
+/// A *call* is a TCP delivery or timer. In the array of transmitters that sort_bucket takes, it has
+/// the address of its endpoint instead, marked by the lowest bit.
+inline Transmitter* tag_endpoint(void* endpoint) {
+  return reinterpret_cast<Transmitter*>(static_cast<char*>(endpoint) + 1);
+}
 
+/// A call of the open bucket.
+struct SortedCall {
   Event* event = nullptr;
-  std::uintptr_t tagged_endpoint = 0;
+  /// The argument of tag_endpoint.
+  void* endpoint = nullptr;
   /// The number of SortedEvents::events that precede it.
-  std::size_t hop_position = SIZE_MAX;
+  std::uint32_t hop_position = UINT32_MAX;
+  // CallPrefetcher sets these two.
+  bool is_at_receiver = false;
   std::uint64_t jitter_bits = 0;
 };
 
 /// The events of the open bucket in order. Those before `position` and `next_call` have been
 /// executed.
 struct SortedEvents {
-  static constexpr SortedCall kNoCall{nullptr, 0, SIZE_MAX, 0};
+  static constexpr SortedCall kNoCall{};
 
   /// All but the calls. Followed by valid pointers, up to a multiple of HopBatch::kCapacity.
   std::span<Event* const> events;
   std::size_t position = 0;
-  /// Followed by kNoCall.
+  /// Followed by kNoCall, and by more valid elements.
   std::span<SortedCall> calls;
   const SortedCall* next_call = &kNoCall;
 
@@ -124,16 +130,18 @@ class CalendarQueue {
   /// Closes the open bucket, which must have no event left. Selects the next one that has an event,
   /// or that of `limit_ns` if it is earlier, and returns its end.
   TimeNs select_next_bucket(TimeNs limit_ns);
-  /// Opens the selected bucket. `node_table` is that of IndexCursor.
-  UnsortedEvents open_bucket(const std::uint32_t* node_table,
-                             const std::uint32_t* endpoint_table = nullptr);
+  /// Opens the selected bucket. The tables are those of IndexCursor.
+  UnsortedEvents open_bucket(const std::uint32_t* node_table, const std::uint32_t* endpoint_table);
   /// Follows open_bucket. Also prefetches `transmitters`, which are by index and followed by
-  /// VectorKernel::kPadding more, and writes them to `sorted_transmitters` in order.
+  /// VectorKernel::kPadding more, and writes those of all but the calls to `sorted_transmitters` in
+  /// order. It may overwrite one more element.
   void sort_bucket(Transmitter* const* transmitters, Transmitter** sorted_transmitters);
 
   /// The chunk of the next bucket to prefetch during a HopBatch of the open one, or null.
   const Event* get_later_chunk(std::size_t batch) const {
-    ring_.prefetch_link((next_bucket_ + 1) & ring_mask_, batch);
+    // The cost of prefetch_link grows with its ordinal.
+    constexpr std::size_t kMaxLinkCount = 32;
+    if (batch < kMaxLinkCount) ring_.prefetch_link((next_bucket_ + 1) & ring_mask_, batch);
     return batch < later_chunks_.size() ? later_chunks_[batch] : nullptr;
   }
   /// See ChunkedLists.
@@ -186,7 +194,8 @@ class CalendarQueue {
   LargeVector<RouteStep> steps_;
   std::vector<std::uint32_t> unrouted_indices_;
   std::vector<CallId> call_ids_;
-  std::vector<std::uint32_t> tie_positions_;
+  /// Scratch space of order_ties and sort_bucket.
+  std::vector<std::uint32_t> positions_;
   std::vector<Event*> sorted_events_;
   LargeVector<SortedCall> sorted_calls_;
   SortedEvents sorted_;

@@ -98,6 +98,10 @@ struct alignas(kCacheLineBytes) Event {
     destination_high = destination >> 10;
   }
   bool is_at_destination() const { return node == get_destination(); }
+  /// True for a TCP delivery or timer.
+  bool is_tcp_call() const {
+    return kind == EventKind::kTcpTimer || (kind == EventKind::kTcpPacket && is_at_destination());
+  }
 
   /// Free of branches.
   std::uint32_t get_route_code(std::uint32_t hop) const {

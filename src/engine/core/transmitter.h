@@ -50,10 +50,6 @@ struct alignas(kCacheLineBytes) Transmitter {
            std::min<TimeNs>(max_wait_ns >> kCellWaitShift, (1 << 23) - 1) << kCellRateBits;
   }
 
-  /// `bytes_sent += size_bytes` in one instruction.
-  void add_sent_bytes(std::uint64_t size_bytes) { 
-    reinterpret_cast<std::uint64_t*>(this)[5] += size_bytes << 2;
-  }
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }
   /// How long a packet offered to this queue at `now_ns` waits.
   TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }

@@ -60,7 +60,7 @@ void BucketRouter::find_tcp_endpoints(std::span<const CallId> calls) {
   endpoints.move_endpoints();
   Transmitter** const transmitters = transmitters_.data();
   for (const auto [index, id] : calls)
-    transmitters[index] = reinterpret_cast<Transmitter*>(endpoints.find_tagged_endpoint(id));
+    transmitters[index] = tag_endpoint(&endpoints.find_tcp_responder(id));
 }
 
 void BucketRouter::list_likely_decisions() {
@@ -141,9 +141,7 @@ void BucketRouter::open_bucket() {
   if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
   find_tcp_endpoints(calls);
   state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
-  const SortedEvents& sorted = state_.queue.get_sorted_events();
-  sorted_transmitters_[sorted.events.size()] = &unplanned_;
-  if (has_tcp_) state_.endpoints.prepare_calls(sorted.calls);
+  sorted_transmitters_[state_.queue.get_sorted_events().events.size()] = &unplanned_;
   if (state_.model.has_packet_decisions) list_likely_decisions();
 }
 

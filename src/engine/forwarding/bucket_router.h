@@ -46,7 +46,6 @@ class BucketRouter {
   Transmitter undecided_{.bypass_kind = BypassKind::kNone, .link = unplanned_.link};
   PartitionState& state_;
   const RouterAgents* agents_;
-  bool has_tcp_ = state_.model.scenario.has_tcp();
   /// By the index of an event.
   std::vector<Transmitter*> transmitters_;
   std::vector<Transmitter*> sorted_transmitters_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "engine/forwarding/route_tracing.h"
-
 namespace orbitwarp {
 namespace {
 
@@ -14,11 +12,10 @@ std::size_t count_tcp_ids(const Scenario& scenario) {
 }  // namespace
 
 FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
-                             EpochRecorder& recorder, bool records_output)
+                             EpochRecorder& recorder)
     : model_(model),
       queue_(queue),
       recorder_(recorder),
-      records_output_(records_output),
       first_indices_(
           std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())),
       index_arena_(count_tcp_ids(model.scenario) * sizeof(std::uint32_t) + kCacheLineBytes),
@@ -26,31 +23,16 @@ FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
 
 void FlowEndpoints::begin_epoch(const EpochPlan& plan) {
   plan_ = &plan;
-  predicted_jitter_ns_.clear();
-  for (const TrafficTable& table : model_.scenario.traffic) {
-    const bool is_predictable = table.protocol == Protocol::kTcp && table.tcp.delayed_ack &&
-                                table.tcp.send_jitter_ns > 1 &&
-                                model_.scenario.failures.empty() &&
-                                recorder_.get_hop_sampler().is_empty();
-    predicted_jitter_ns_.push_back(is_predictable ? table.tcp.send_jitter_ns : 0);
-  }
-  prediction_end_ns_ = plan.end_ns - 2 * std::ranges::max(predicted_jitter_ns_) - 2;
   for (Responder& responder : responders_) begin_responder(responder);
 }
 
 void FlowEndpoints::begin_responder(Responder& responder) {
   responder.packets_created = 0;
   responder.goodput_bytes = 0;
-  responder.is_predictable = false;
   responder.scheduled_timer_ns = kInfiniteTime;
-  if (!responder.endpoint) return;
-  tcp_indices_[2 * responder.packets.get_flow() + responder.packets.key % 2] =
-      &responder - responders_.data();
-  responder.deliveries = {get_history(responder)};
-  responder.counts_deliveries =
-      records_output_ && !model_.has_packet_decisions && !model_.scenario.has_series(responder.packets.get_flow()) &&
-      responder.deliveries.history.last_delay_ns != FlowReceiver::History::kDetached;
-  schedule_timer(responder);
+  if (!responder.is_tcp) return;
+  tcp_indices_[responder.get_endpoint_id()] = &responder - responders_.data();
+  schedule_timer(responder, responder.endpoint.get_timer_ns());
 }
 
 void FlowEndpoints::start_site(NodeId site) {
@@ -74,27 +56,41 @@ void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
     responder.traffic_table = info.traffic_table;
     if (info.protocol != Protocol::kTcp) continue;
 
+    responder.is_tcp = true;
+    responder.deliveries.history = history;
+    responder.has_series = recorder_.has_series(info.flow, info.traffic_table);
+    responder.may_fail = !model_.failures.get_failures(site).empty();
     if (state == nullptr) {
-      responder.endpoint.emplace(model_.scenario, info.flow, info.direction);
+      responder.endpoint = TcpEndpoint(model_.scenario, info.flow, info.direction);
     } else {
       responder.packets.key += 2 * state->read_value<std::uint64_t>();
-      responder.endpoint.emplace(model_.scenario, info.flow, info.direction, *state);
+      responder.endpoint = TcpEndpoint(model_.scenario, info.flow, info.direction, *state);
     }
     begin_responder(responder);
   }
 }
 
-void FlowEndpoints::save_endpoint(std::size_t index, Bytes& payload) const {
-  append_value(payload, histories_[index]);
-  if (responder_indices_[index] == kNoResponder) return;
-  const Responder& responder = responders_[responder_indices_[index]];
-  if (!responder.endpoint) return;
-  append_value(payload, responder.packets.get_packet() / 2);
-  responder.endpoint->save_state(payload);
+Responder* FlowEndpoints::find_tcp_responder_at(std::size_t index) {
+  const std::uint32_t responder = responder_indices_[index];
+  return responder != kNoResponder && responders_[responder].is_tcp ? &responders_[responder]
+                                                                      : nullptr;
+}
+
+FlowReceiver::History& FlowEndpoints::get_history_at(std::size_t index) {
+  Responder* const responder = find_tcp_responder_at(index);
+  return responder != nullptr ? responder->deliveries.history : histories_[index];
+}
+
+void FlowEndpoints::save_endpoint(std::size_t index, Bytes& payload) {
+  append_value(payload, get_history_at(index));
+  if (const Responder* const responder = find_tcp_responder_at(index)) {
+    append_value(payload, responder->packets.get_packet() / 2);
+    responder->endpoint.save_state(payload);
+  }
 }
 
 void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site) {
-  deactivate_endpoints();
+  deactivate_responders();
   std::size_t end = 0;
   std::size_t kept_count = 0;
   std::uint32_t responder_count = 0;
@@ -121,96 +117,13 @@ void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keep
   responders_.resize(responder_count);
 }
 
-ORBITWARP_HOT_LOOP void FlowEndpoints::draw_jitter(std::span<SortedCall> calls) {
-  // A prefetch that misses the TLB retires after the page walk. In a short loop, walks overlap.
-  if (senders_.size() <= calls.size()) senders_.resize(calls.size() + 1);
-  const Responder** sender = senders_.data();
-  for (std::size_t first = 0; first < calls.size(); first += RandomBatch::kLaneCount) {
-    const auto lanes = calls.subspan(first, std::min(RandomBatch::kLaneCount, calls.size() - first));
-    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
-      const Responder& responder = get_responder(lanes[lane]);
-      prefetch(&responder.packets);
-      prefetch(&responder.deliveries);
-      const std::uint32_t id = get_tcp_endpoint_id(*lanes[lane].event);
-      jitter_draws_.set_counter(lane, id, lanes[lane].event->time_ns, 0);
-      *sender = &responder;
-      sender += 1 - id % 2;
-    }
-    jitter_draws_.draw_bits(model_.scenario.seed, RandomPurpose::kSendJitter, lanes.size());
-    for (std::size_t lane = 0; lane < lanes.size(); ++lane)
-      lanes[lane].jitter_bits = jitter_draws_.get_bits(lane);
-  }
-  sender_count_ = sender - senders_.data();
-}
-
-[[gnu::flatten]] void FlowEndpoints::prepare_calls(std::span<SortedCall> calls) {
-  bucket_call_count_ = calls.size();
-  reserve_deliveries(bucket_call_count_);
-  draw_jitter(calls);
-  if (bbr_states_.size() <= sender_count_) {
-    sender_hints_.resize(sender_count_ + 2);
-    bbr_states_.resize(sender_count_ + 1);
-  }
-  const std::span hints(sender_hints_.data(), sender_count_);
-  for (std::size_t index = 0; index < hints.size(); ++index) {
-    hints[index].transfer =
-        const_cast<Responder*>(senders_[index])->endpoint->get_sender().get_transfer();
-    if (hints[index].transfer != nullptr) prefetch_lines<TcpTransfer::kHotLineCount>(hints[index].transfer);
-  }
-  next_sender_hint_ = hints.data();
-  if (general_responders_.size() <= calls.size()) general_responders_.resize(calls.size() + 1);
-  const Responder** end_general = general_responders_.data();
-  for (const SortedCall& call : calls) {
-    *end_general = &get_responder(call);
-    end_general += get_responder(call).is_predictable ? 0 : 1;
-  }
-  const std::span general(general_responders_.data(), end_general);
-  for (const Responder* responder : general) responder->endpoint->prefetch_heap_state();
-  const Bbr** end_bbr = bbr_states_.data();
-  for (SenderHint& hint : hints) {
-    const TcpTransfer* const transfer = hint.transfer;
-    if (transfer == nullptr) continue;
-    hint.entries = transfer->list_next_entries();
-    for (const void* entry : hint.entries) prefetch(entry);
-    *end_bbr = &static_cast<const Bbr&>(transfer->get_congestion());
-    end_bbr += transfer->get_bbr() != nullptr ? 1 : 0;
-  }
-  const std::span bbr_states(bbr_states_.data(), end_bbr);
-  for (const Bbr* bbr : bbr_states) prefetch_lines<sizeof(Bbr) / kCacheLineBytes>(bbr);
-  for (const Responder* responder : general) responder->endpoint->prefetch_window_entry();
-  for (const Bbr* bbr : bbr_states) bbr->prefetch_entries();
-}
-
-ORBITWARP_HOT_LOOP void FlowEndpoints::record_samples() {
-  for (const std::uint64_t sample : std::span(delay_samples_.data(), std::exchange(delay_count_, 0)))
-    recorder_.record_tcp_delay(sample & UINT16_MAX, sample >> 16);
-  for (const std::uint64_t sample : std::span(rtt_samples_.data(), std::exchange(rtt_count_, 0)))
-    recorder_.record_rtt_sample(sample & UINT16_MAX, sample >> 16);
-}
-
-std::span<const Event* const> FlowEndpoints::record_counted_deliveries() {
-  sampled_packets_.clear();
-  if (delivery_count_ == 0) return {};
-  record_samples();
-  for (std::size_t first = 0; first < delivery_count_; first += HopBatch::kCapacity) {
-    const DeliveryResults results = kernel_.hash_deliveries(
-        &delivered_packets_[first], std::min(HopBatch::kCapacity, delivery_count_ - first),
-        recorder_.get_packet_sampler().get_threshold());
-    recorder_.add_packet_digest(results.digest);
-    for_each_hop(results.sampled, [&](std::size_t index) {
-      sampled_packets_.push_back(delivered_packets_[first + index]);
-    });
-  }
-  delivery_count_ = 0;
-  return sampled_packets_;
-}
-
 std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
+  deactivate_responders();
   std::vector<std::uint64_t> highest_keys;
-  auto next_history = histories_.begin();
+  std::size_t index = 0;
   for (const auto& [site, count] : sites_) {
     for (const EndpointInfo& info : model_.receivers[site]) {
-      FlowReceiver::History& history = *next_history++;
+      FlowReceiver::History& history = get_history_at(index++);
       if (history.last_delay_ns >= 0)
         recorder_.record_last_delay(info.flow, 1 - info.direction, history.last_delay_ns);
       history.last_delay_ns = FlowReceiver::History::kDetached;
@@ -221,113 +134,7 @@ std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
   return highest_keys;
 }
 
-std::span<Event> FlowEndpoints::deliver_packet(const Event& packet) {
-  responses_.clear();
-  const PacketId id = packet.get_packet();
-  if (packet.kind == EventKind::kTcpPacket) {
-    const TcpPacket segment{packet.get_payload<TcpHeader>(),
-                            static_cast<std::uint16_t>(packet.size_bytes),
-                            packet.time_ns - static_cast<TimeNs>(packet.created_ns)};
-    const auto [responder, jitter_bits] = take_tcp_call(packet);
-    reserve_deliveries(bucket_call_count_ + 1);
-    has_counted_delivery_ = responder.counts_deliveries;
-    if (has_counted_delivery_) count_delivery(responder, packet, id % 2 == 0);
-    responder.endpoint->receive_packet(packet.time_ns, segment, tcp_output_, jitter_bits);
-    if (records_output_)
-      recorder_.record_tcp_goodput(responder.traffic_table, packet.time_ns,
-                                   tcp_output_.goodput_bytes);
-    consume_tcp_output(responder);
-  } else if (id % 2 == 0) {
-    Responder& responder =
-        responders_[responder_indices_[get_receiver_index(packet.node, packet.key)]];
-    prepare_responses(responder, 1);
-    responder.packets.key = packet.key + 1;
-    create_response(responder.packets, packet.time_ns)
-        .set_payload(static_cast<TimeNs>(packet.created_ns));
-  } else if (records_output_) {
-    const auto sent_ns = packet.get_payload<TimeNs>();
-    recorder_.record_rtt({id, sent_ns, packet.time_ns - sent_ns, packet.get_flow()});
-  }
-  return responses_;
-}
-
-std::span<Event> FlowEndpoints::expire_timer(const Event& timer) {
-  responses_.clear();
-  const auto [responder, jitter_bits] = take_tcp_call(timer);
-  if (responder.scheduled_timer_ns == timer.time_ns) responder.scheduled_timer_ns = kInfiniteTime;
-  if (responder.endpoint->get_timer_ns() == timer.time_ns)
-    responder.endpoint->expire_timer(timer.time_ns, tcp_output_, jitter_bits);
-  consume_tcp_output(responder);
-  return responses_;
-}
-
-[[gnu::noinline]] void FlowEndpoints::trace_route(Responder& responder) const {
-  Event prototype{};
-  responder.packets.set_fields(prototype);
-  trace_routes(*plan_, model_.unconditional_forwarder, std::array{&prototype});
-  prototype.route_word_count = std::min<std::uint32_t>(prototype.route_word_count, 1);
-  responder.packets = PacketTemplate(prototype);
-}
-
-inline void FlowEndpoints::prepare_responses(Responder& responder, std::size_t count) const {
-  if (responder.packets_created == 0) trace_route(responder);
-  responder.packets_created += count;
-  check_packet_count(responder.packets.get_flow(), responder.packets.get_packet() / 2 + count);
-}
-
-inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeNs time_ns) {
-  Event& packet =
-      time_ns > queue_.get_clock_ns() ? queue_.allocate(time_ns) : responses_.emplace_back();
-  fields.create_packet(time_ns, recorder_.get_hop_sampler(), packet);
-  return packet;
-}
-
-[[gnu::flatten]] void FlowEndpoints::consume_tcp_output(Responder& responder) {
-  if (!tcp_output_.packets.empty() && tcp_output_.send_ns < plan_->end_ns) {
-    prepare_responses(responder, tcp_output_.packets.size());
-    for (const TcpPacket& segment : tcp_output_.packets) {
-      responder.packets.set_size(segment.size_bytes);
-      create_response(responder.packets, tcp_output_.send_ns).set_payload(segment.header);
-      responder.packets.key += 2;
-    }
-  }
-  if (records_output_) {
-    for (const TcpSampleRecord& sample : tcp_output_.samples) recorder_.record_tcp_sample(sample);
-    for (const TransferRecord& transfer : tcp_output_.transfers)
-      recorder_.record_transfer(transfer);
-    const std::uint16_t table = responder.traffic_table;
-    if (tcp_output_.rtt_ns > 0) recorder_.record_rtt_sample(table, tcp_output_.rtt_ns);
-    if (tcp_output_.has_started_transfer) recorder_.record_transfer_start(table);
-    if (tcp_output_.retransmission_count > 0)
-      recorder_.record_retransmissions(responder.packets.get_flow(),
-                                       tcp_output_.retransmission_count);
-    if (tcp_output_.buffered_bytes + tcp_output_.released_bytes > 0)
-      recorder_.record_reassembly(responder.packets.get_flow(), tcp_output_.buffered_bytes,
-                                  tcp_output_.released_bytes);
-  }
-  responder.goodput_bytes += std::exchange(tcp_output_.goodput_bytes, 0);
-  tcp_output_.buffered_bytes = tcp_output_.released_bytes = 0;
-  tcp_output_.rtt_ns = 0;
-  tcp_output_.retransmission_count = 0;
-  tcp_output_.has_started_transfer = false;
-  tcp_output_.packets.clear();
-  tcp_output_.samples.clear();
-  tcp_output_.transfers.clear();
-  const bool is_active = std::size_t(&responder - active_responders_.data()) < home_indices_.size();
-  if (responder.endpoint->has_transfer() != is_active)
-    moving_ids_.push_back(2 * responder.packets.get_flow() + responder.packets.key % 2);
-  responder.is_predictable =
-      responder.counts_deliveries && responder.packets_created > 0 &&
-      predicted_jitter_ns_[responder.traffic_table] > 0 &&
-      (responder.packets.key % 2 == 1 ? !responder.endpoint->get_receiver().has_gap()
-                                      : responder.endpoint->get_sender().is_loss_free());
-  schedule_timer(responder);
-}
-
-[[gnu::noinline]] void FlowEndpoints::schedule_timer(Responder& responder) {
-  const TimeNs timer_ns = responder.endpoint->get_timer_ns();
-  // A timer of a later epoch is scheduled when the endpoint is restored.
-  if (timer_ns >= std::min(responder.scheduled_timer_ns, plan_->end_ns)) return;
+void FlowEndpoints::add_timer_event(Responder& responder, TimeNs timer_ns) {
   responder.scheduled_timer_ns = timer_ns;
   PacketTemplate fields;
   fields.position = (responder.packets.position & kNodeMask) |
@@ -335,7 +142,7 @@ inline Event& FlowEndpoints::create_response(const PacketTemplate& fields, TimeN
   fields.key = make_packet_key(responder.packets.get_flow(), kTimerPacketId);
   Event& timer = queue_.allocate(timer_ns);
   fields.set_fields(timer, timer_ns);
-  timer.set_payload(responder.packets.key % 2);
+  timer.set_payload(std::uint64_t{responder.get_direction()});
 }
 
 void FlowEndpoints::record_tcp_header(const Event& packet) const {
@@ -347,54 +154,69 @@ void FlowEndpoints::record_tcp_header(const Event& packet) const {
                                fields.acknowledgment_number, fields.flags});
 }
 
-void FlowEndpoints::move_listed_endpoints() {
+void FlowEndpoints::request_move(const Responder& responder) {
+  moving_ids_.push_back(responder.get_endpoint_id());
+}
+
+void FlowEndpoints::move_requested_endpoints() {
   for (const std::uint32_t id : moving_ids_) {
-    const std::uint32_t index = tcp_indices_[id];
-    if (!find_responder(id).endpoint->has_transfer()) {
-      if (index >= kActiveBit) deactivate_endpoint(index - kActiveBit);
-    } else if (index < kActiveBit) {
-      if (free_slots_.empty()) {
-        free_slots_.push_back(home_indices_.size());
-        home_indices_.emplace_back();
-        active_responders_.emplace_back();
-      }
-      const std::uint32_t slot = free_slots_.back();
-      free_slots_.pop_back();
-      active_responders_[slot] = std::move(responders_[index]);
-      home_indices_[slot] = index;
-      tcp_indices_[id] = kActiveBit + slot;
+    const Responder& responder = find_tcp_responder(id);
+    const bool has_transfer = id % 2 == 0 ? responder.endpoint.has_transfer<TcpSender>()
+                                          : responder.endpoint.has_transfer<TcpReceiver>();
+    if (has_transfer == responder.is_active) continue;
+    if (has_transfer) {
+      activate_responder(tcp_indices_[id]);
+    } else {
+      deactivate_responder(tcp_indices_[id] - kActiveBit);
     }
   }
   moving_ids_.clear();
 }
 
-void FlowEndpoints::deactivate_endpoint(std::uint32_t slot) {
-  const std::uint32_t index = std::exchange(home_indices_[slot], kNoResponder);
-  const Responder& responder = responders_[index] = std::move(active_responders_[slot]);
-  tcp_indices_[2 * responder.packets.get_flow() + responder.packets.key % 2] = index;
-  free_slots_.push_back(slot);
+void FlowEndpoints::activate_responder(std::uint32_t home_index) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(home_indices_.size());
+    home_indices_.emplace_back();
+    active_responders_.emplace_back();
+  }
+  const std::uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  home_indices_[slot] = home_index;
+  Responder& responder = active_responders_[slot] = std::move(responders_[home_index]);
+  responder.is_active = true;
+  tcp_indices_[responder.get_endpoint_id()] = kActiveBit + slot;
 }
 
-void FlowEndpoints::deactivate_endpoints() {
+void FlowEndpoints::deactivate_responder(std::uint32_t slot) {
+  free_slots_.push_back(slot);
+  const std::uint32_t home_index = std::exchange(home_indices_[slot], kNoResponder);
+  Responder& responder = responders_[home_index] = std::move(active_responders_[slot]);
+  responder.is_active = false;
+  tcp_indices_[responder.get_endpoint_id()] = home_index;
+}
+
+void FlowEndpoints::deactivate_responders() {
   moving_ids_.clear();
   for (std::uint32_t slot = 0; slot < home_indices_.size(); ++slot) {
-    if (home_indices_[slot] != kNoResponder) deactivate_endpoint(slot);
+    if (home_indices_[slot] != kNoResponder) deactivate_responder(slot);
   }
+  home_indices_.clear();
+  free_slots_.clear();
+  active_responders_.clear();
+}
+
+void FlowEndpoints::record_deliveries(Responder& responder) {
+  recorder_.record_deliveries(responder.packets.get_flow(), responder.traffic_table,
+                              1 - responder.get_direction(), responder.deliveries.take_totals());
 }
 
 void FlowEndpoints::record_activity() {
-  deactivate_endpoints();
-  for (const Responder& responder : responders_) {
-    if (const Deliveries& totals = responder.deliveries; totals.count > 0) {
-      get_history(responder) = totals.history;
-      recorder_.record_tcp_totals(
-          responder.packets.get_flow(), responder.traffic_table, 1 - responder.packets.key % 2,
-          {totals.history, totals.count, totals.reordered_count, totals.bytes, totals.delay_sum_ns,
-           totals.delay_variation_sum_ns, totals.min_delay_ns, totals.max_delay_ns});
-    }
+  deactivate_responders();
+  for (Responder& responder : responders_) {
+    if (responder.deliveries.packets_delivered > 0) record_deliveries(responder);
     if (responder.packets_created == 0 && responder.goodput_bytes == 0) continue;
     recorder_.record_creations(responder.packets.get_flow(), responder.traffic_table,
-                               responder.packets.key % 2, responder.packets_created,
+                               responder.get_direction(), responder.packets_created,
                                responder.goodput_bytes);
   }
 }

@@ -7,6 +7,13 @@
 
 namespace orbitwarp {
 
+inline PacketEnd make_packet_end(const Event& packet, TimeNs ended_ns, NodeId last_node,
+                                 std::uint8_t hop_count, Outcome outcome) {
+  return {packet.key, static_cast<TimeNs>(packet.created_ns),        ended_ns,
+          last_node,  static_cast<std::uint16_t>(packet.size_bytes), hop_count,
+          outcome};
+}
+
 /// Ends packets, and records them later, flow by flow.
 ///
 /// An end is appended to the list of its range of flows. Workers differ more in their ends than in
@@ -16,7 +23,8 @@ class PacketEndBuffer {
  public:
   explicit PacketEndBuffer(PartitionState& state);
 
-  /// Ends any packet at its time and node. A control packet leaves no record.
+  /// Ends any packet at its time and node. A control packet leaves no record. A TCP delivery
+  /// leaves only its rows, because EndpointDriver counts it.
   void end_packet(const Event& packet, Outcome outcome);
 
   /// `packet` may still be at the sender of its last hop.
@@ -46,9 +54,7 @@ class PacketEndBuffer {
     PacketEnd& end = lists_.append(packet.key >> key_shift_);
     // There are more lists than the hardware prefetcher follows.
     prefetch(&end + 4);
-    end = {packet.key, static_cast<TimeNs>(packet.created_ns),        ended_ns,
-           last_node,  static_cast<std::uint16_t>(packet.size_bytes), hop_count,
-           outcome};
+    end = make_packet_end(packet, ended_ns, last_node, hop_count, outcome);
   }
 
   PartitionState& state_;

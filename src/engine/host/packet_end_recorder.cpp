@@ -103,8 +103,10 @@ bool PacketEndRecorder::try_record_deliveries(std::span<const PacketEnd> packets
 }
 
 void PacketEndRecorder::record_deliveries(std::span<const PacketEnd> packets, std::uint16_t table) {
-  const bool is_udp = model_.scenario.traffic[table].protocol == Protocol::kUdp;
-  if (is_udp && is_delivery(packets.front(), 0) && try_record_deliveries(packets, table)) return;
+  const Protocol protocol = model_.scenario.traffic[table].protocol;
+  // EndpointDriver counts TCP deliveries.
+  if (protocol == Protocol::kTcp) return;
+  if (protocol == Protocol::kUdp && is_delivery(packets.front(), 0) && try_record_deliveries(packets, table)) return;
   if (sorted_deliveries_.size() < packets.size()) sorted_deliveries_.resize(packets.size());
   for (const unsigned direction : {0, 1}) {
     // The directions alternate unpredictably, so this does not branch.

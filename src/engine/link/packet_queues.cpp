@@ -3,7 +3,6 @@
 #include "engine/link/packet_queues.h"
 
 #include "base/errors.h"
-#include "engine/host/predicted_calls.h"
 #include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
@@ -101,7 +100,7 @@ inline std::size_t PacketQueues::accept_hops(std::size_t batch_start, std::size_
                                              (kHasCellRates ? batch.cell_duration_ns[hop] : 0);
         if (kHasCellRates)
           transmitter.max_queue_ns = std::max(transmitter.max_queue_ns, start_ns - now_ns);
-        transmitter.add_sent_bytes((batch.positions[hop] & kSizeMask) >> kSizeShift);
+        transmitter.bytes_sent += (batch.positions[hop] & kSizeMask) >> kSizeShift;
       } while (++hop < stop_hop);
       queue.advance_clock(clock_ns);
     }
@@ -109,13 +108,8 @@ inline std::size_t PacketQueues::accept_hops(std::size_t batch_start, std::size_
       break;
     }
     queue.advance_clock(call->event->time_ns);
-    FlowEndpoints::prefetch_later_calls(call);
-    if (!state_.endpoints.try_predicted_call(*call)) [[unlikely]] {
-      has_general_call_ = true;
-      break;
-    }
-    ++call;
-    limit_ns = std::min(limit_ns, queue.get_late_time_ns());
+    driver_.execute_call(*call++);
+    limit_ns = driver_.has_responses() ? 0 : std::min(limit_ns, queue.get_late_time_ns());
   }
   queue.get_sorted_events().next_call = call;
   shared_limit_ns = limit_ns;
@@ -160,7 +154,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
     const std::size_t hop = accept_hops(batch_start, first_hop, end_hop, limit_ns);
     if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);
     sorted.position = batch_start + hop;
-    if (sorted.is_call_next()) return std::exchange(has_general_call_, false);
+    if (sorted.is_call_next() || driver_.has_responses()) return false;
     if (hop == end_hop) continue;
 
     const Event& packet = sorted.get_next_event();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/host/endpoint_driver.h"
 #include "engine/link/link_propagator.h"
 
 namespace orbitwarp {
@@ -7,8 +8,9 @@ namespace orbitwarp {
 /// Rules 5 to 7 of "At a node" in docs/packet-rules.md, for all kinds of packets.
 class PacketQueues {
  public:
-  PacketQueues(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator)
-      : state_(state), scheduler_(scheduler), propagator_(propagator) {}
+  PacketQueues(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator,
+               EndpointDriver& driver)
+      : state_(state), scheduler_(scheduler), propagator_(propagator), driver_(driver) {}
 
   /// Offers a packet at its time, which is that of the clock.
   void offer_packet(Event& packet, Transmitter& transmitter);
@@ -21,8 +23,9 @@ class PacketQueues {
   }
 
   /// Offers the sorted events before `limit_ns`, of which there must be one, to their transmitters,
-  /// and advances the clock. Returns true if it stopped at one that needs more than the queue rule:
-  /// for one of the `stop_flags`, or for a decision of the routing scheme.
+  /// executes the calls among them, and advances the clock. It stops after a call with responses.
+  /// Returns true if it stopped at an event that needs more than the queue rule: for one of the
+  /// `stop_flags`, or for a decision of the routing scheme.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
     if (sorted.is_call_next()) return fill_batches(limit_ns);
@@ -35,8 +38,7 @@ class PacketQueues {
 
  private:
   /// Accepts the hops of the sorted batch from `hop` on, and returns the first one that it does
-  /// not.
-  /// It executes the predicted calls between them, whose late events may lower `limit_ns`.
+  /// not. It executes the calls between them, whose late events and responses lower `limit_ns`.
   std::size_t accept_hops(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
                           TimeNs& limit_ns);
   template <bool kHasBypassLimits, bool kHasCellRates>
@@ -54,10 +56,9 @@ class PacketQueues {
   PartitionState& state_;
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
+  EndpointDriver& driver_;
   Transmitter* const* transmitters_ = nullptr;
   std::uint32_t stop_flags_ = 0;
-  /// accept_hops stopped at a call that needs the general rules.
-  bool has_general_call_ = false;
   /// The position after the last event in the sorted batch.
   std::size_t batch_end_ = 0;
   /// Orders the held control packets of a router. It reaches no snapshot and no other partition.

@@ -26,6 +26,7 @@ void EventLoop::execute_until(TimeNs bound_ns) {
     state_.sources.schedule_packets(
         queue.select_next_bucket(std::min(bound_ns - 1, state_.sources.get_next_time_ns())));
     router_.open_bucket();
+    driver_.prepare_calls(queue.get_sorted_events().calls);
     queues_.begin_bucket(
         router_.get_transmitters(),
         LinkEnd::kNeedsChecks | (queue.get_clock_ns() < setup_end_ns_ ? LinkEnd::kHasSetup : 0));
@@ -44,10 +45,11 @@ void EventLoop::execute_bucket(TimeNs bound_ns) {
         std::min({bound_ns, queue.get_late_time_ns(), propagator_.get_earliest_arrival_ns()});
     const TimeNs sorted_ns = sorted.is_empty() ? kInfiniteTime : sorted.get_next_event().time_ns;
     if (sorted_ns < limit_ns) {
-      if (!queues_.enqueue_sorted_packets(limit_ns)) continue;
+      if (!queues_.enqueue_sorted_packets(limit_ns)) {
+        route_responses();
+        continue;
+      }
     } else if (limit_ns == bound_ns) {
-      for (const Event* packet : state_.endpoints.record_counted_deliveries())
-        packet_ends_.end_packet(*packet, EpochRecorder::kCountedDelivery);
       return propagator_.propagate_packets();
     } else if (limit_ns == propagator_.get_earliest_arrival_ns()) {
       propagator_.propagate_copies();
@@ -56,13 +58,10 @@ void EventLoop::execute_bucket(TimeNs bound_ns) {
       Event& event = queue.take_late_event();
       execute_event(event, router_.find_transmitter(event));
       continue;
-    }
-    if (sorted.is_call_next()) {
-      const SortedCall& call = *sorted.next_call++;
-      queue.advance_clock(call.event->time_ns);
-      state_.endpoints.announce_call(&call);
-      dispatch_event(*call.event);
-      state_.endpoints.announce_call(nullptr);
+    } else if (sorted.is_call_next()) {
+      queue.advance_clock(sorted_ns);
+      driver_.execute_call(*sorted.next_call++);
+      route_responses();
       continue;
     }
     const std::size_t position = sorted.position++;
@@ -78,9 +77,11 @@ inline void EventLoop::execute_event(Event& event, Transmitter& planned) {
 }
 
 void EventLoop::dispatch_event(Event& event) {
+  if (event.is_tcp_call()) {
+    driver_.execute_late_call(event);
+    return route_responses();
+  }
   if (event.is_flow_packet()) return process_packet(event);
-  if (event.kind == EventKind::kTcpTimer)
-    return route_responses(state_.endpoints.expire_timer(event));
   if (event.kind == EventKind::kNodeFailure) return state_.transmitters.clear_queues(event.node);
   if (agents_ == nullptr)
     throw Error("node {} has a control packet but no agent", NodeId{event.node});
@@ -107,10 +108,8 @@ void EventLoop::process_packet(Event& packet) {
   if (model_.failures.is_failed(packet.node, packet.time_ns))
     return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
   if (packet.is_at_destination()) {
-    route_responses(state_.endpoints.deliver_packet(packet));
-    if (state_.endpoints.needs_packet_end(packet))
-      packet_ends_.end_packet(packet, Outcome::kDelivered);
-    return;
+    driver_.deliver_ping_packet(packet);
+    return route_responses();
   }
   if (packet.hop_count == kMaxHopCount)
     return packet_ends_.end_packet(packet, Outcome::kTtlExpired);
@@ -121,8 +120,9 @@ void EventLoop::process_packet(Event& packet) {
   queues_.offer_packet(packet, *next_hop.transmitter);
 }
 
-void EventLoop::route_responses(std::span<Event> responses) {
-  for (Event& response : responses) execute_event(response, router_.find_transmitter(response));
+void EventLoop::route_responses() {
+  driver_.take_responses(
+      [this](Event& response) { execute_event(response, router_.find_transmitter(response)); });
 }
 
 }  // namespace orbitwarp

@@ -10,13 +10,14 @@ class EventLoop {
  public:
   /// `agents` is null unless the routing scheme is distributed.
   EventLoop(PartitionState& state, PacketQueues& queues, LinkPropagator& propagator,
-            PacketEndBuffer& packet_ends, RouterAgents* agents)
+            PacketEndBuffer& packet_ends, EndpointDriver& driver, RouterAgents* agents)
       : router_(state, agents),
         model_(state.model),
         state_(state),
         queues_(queues),
         propagator_(propagator),
         packet_ends_(packet_ends),
+        driver_(driver),
         agents_(agents) {}
 
   /// Follows begin_epoch of the members of PartitionState.
@@ -33,7 +34,7 @@ class EventLoop {
   /// The rules of "At a node" in docs/packet-rules.md, for a packet with and without a planned hop.
   void forward_packet(Event& packet, Transmitter& planned);
   void process_packet(Event& packet);
-  void route_responses(std::span<Event> responses);
+  void route_responses();
 
   BucketRouter router_;
   const NetworkModel& model_;
@@ -41,6 +42,7 @@ class EventLoop {
   PacketQueues& queues_;
   LinkPropagator& propagator_;
   PacketEndBuffer& packet_ends_;
+  EndpointDriver& driver_;
   RouterAgents* agents_;
   /// From this time on, no link is in set-up.
   TimeNs setup_end_ns_ = 0;

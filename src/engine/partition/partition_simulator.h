@@ -83,12 +83,13 @@ class PartitionSimulator {
   PacketEndBuffer packet_ends_{state_};
   PacketScheduler scheduler_{state_, packet_ends_};
   LinkPropagator propagator_;
-  PacketQueues queues_{state_, scheduler_, propagator_};
+  EndpointDriver driver_{state_, packet_ends_};
+  PacketQueues queues_{state_, scheduler_, propagator_, driver_};
   /// Null unless the routing scheme is distributed.
   std::unique_ptr<RouterAgents> agents_ = state_.model.distributed_scheme == nullptr
                                               ? nullptr
                                               : std::make_unique<RouterAgents>(state_, queues_);
-  EventLoop event_loop_{state_, queues_, propagator_, packet_ends_, agents_.get()};
+  EventLoop event_loop_{state_, queues_, propagator_, packet_ends_, driver_, agents_.get()};
 };
 
 }  // namespace orbitwarp

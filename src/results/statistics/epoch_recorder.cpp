@@ -134,22 +134,17 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
   Histogram& delays = table.statistics.histograms[TableStatistics::kDelay];
   DurationSummary summary = delays.summary;
   std::uint64_t digest = 0;
-  for (const PacketEnd& packet : packets) {
-    if (packet.outcome != kCountedDelivery) digest += hash_record(packet.make_record());
-  }
-  // One bit for each direction.
-  const unsigned unmeasured_directions = is_warmup_ ? 3 : 2 * unsigned{is_ack(table.protocol, 1)};
+  for (const PacketEnd& packet : packets) digest += hash_record(packet.make_record());
   for (const PacketEnd& packet : packets) {
     const std::uint64_t delay_ns = packet.get_delay_ns();
     if (packet.outcome != Outcome::kDelivered) [[unlikely]] {
-      if (packet.outcome != kCountedDelivery) count_drop(table, packet);
-    } else if ((unmeasured_directions >> packet.key % 2 & 1) != 0) {
-      ++balance_.unmeasured_count;
-      balance_.unmeasured_delay_sum_ns += delay_ns;
+      count_drop(table, packet);
+    } else if (is_warmup_) {
+      balance_.add_unmeasured_delivery(delay_ns);
     } else {
       summary.merge({delay_ns, delay_ns, delay_ns});
       delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
-      if (packet.ended_ns >= table.stop_ns && table.protocol != Protocol::kTcp) [[unlikely]] {
+      if (packet.ended_ns >= table.stop_ns) [[unlikely]] {
         table.statistics.add_late_goodput(table.stop_ns, packet.ended_ns, packet.size_bytes);
       }
     }
@@ -158,13 +153,24 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
   totals_.packet_digest += digest;
 }
 
+void EpochRecorder::process_tcp_drops(Table& table, std::span<const PacketEnd> packets) {
+  for (const PacketEnd& packet : packets) {
+    if (packet.outcome == Outcome::kDelivered) continue;
+    totals_.packet_digest += hash_record(packet.make_record());
+    count_drop(table, packet);
+  }
+}
+
 void EpochRecorder::record_packet_ends(std::span<const PacketEnd> packets,
                                        std::uint16_t table_index) {
   const FlowId flow = packets.front().get_flow();
   Table& table = tables_[table_index];
-  process_packet_ends(table, packets);
-  if (flow < table.end_series_flow && scenario_.has_series(flow))
-    save_series_rows(table.protocol, packets);
+  if (table.protocol == Protocol::kTcp) {
+    process_tcp_drops(table, packets);
+  } else {
+    process_packet_ends(table, packets);
+  }
+  if (has_series(flow, table_index)) save_series_rows(table.protocol, packets);
 }
 
 void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
@@ -173,9 +179,6 @@ void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
   };
   if (scenario_.output.packet_sample != 1)
     packets = {packets.begin(), std::ranges::remove_if(packets, is_omitted).begin()};
-  for (PacketEnd& packet : packets) {
-    if (packet.outcome == kCountedDelivery) packet.outcome = Outcome::kDelivered;
-  }
   packet_writer_.write_rows(packet_sorter_.sort_rows(packets),
                             [](const PacketEnd& packet) { return packet.make_record(); });
 }
@@ -187,21 +190,6 @@ void EpochRecorder::record_tcp_header(const TcpHeaderRecord& header) {
 void EpochRecorder::record_rtt(const RttRecord& rtt) {
   record_rtt_sample(scenario_.flows[rtt.flow].table, rtt.rtt_ns);
   save_row(round_trips_, rtt);
-}
-
-void EpochRecorder::record_tcp_totals(FlowId flow, std::uint16_t table, unsigned direction,
-                                      const FlowReceiver& receiver) {
-  if (is_warmup_ || direction == 1) {
-    balance_.unmeasured_count += receiver.packets_delivered;
-    balance_.unmeasured_delay_sum_ns += receiver.delay_sum_ns;
-  } else {
-    DurationSummary summary;
-    summary.sum_ns = receiver.delay_sum_ns;
-    summary.min_ns = receiver.min_delay_ns;
-    summary.max_ns = receiver.max_delay_ns;
-    tables_[table].statistics.histograms[TableStatistics::kDelay].summary.merge(summary);
-  }
-  record_deliveries(flow, table, direction, receiver);
 }
 
 void EpochRecorder::record_transfer_start(std::uint16_t table) {

@@ -43,6 +43,10 @@ class EpochRecorder {
     return packet_sampler_.is_sampled(flow, packet);
   }
   const PacketSampler& get_hop_sampler() const { return hop_sampler_; }
+  /// Scenario::has_series, mostly without a cache miss.
+  bool has_series(FlowId flow, std::uint16_t table_index) const {
+    return flow < tables_[table_index].end_series_flow && scenario_.has_series(flow);
+  }
 
   /// Takes every packet event. `digest` is the sum of their hash_record.
   void count_hops(std::uint64_t count, std::uint64_t digest) {
@@ -64,20 +68,17 @@ class EpochRecorder {
   void count_link_bytes(std::span<const TableLinkBytes> addends) {
     table_link_counters_.add_bytes(addends);
   }
-  /// Takes every packet that ends. Those of one call belong to one flow.
-  void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
-  /// Marks a delivery that the endpoint has counted, and that only needs its row.
-  static constexpr auto kCountedDelivery = static_cast<Outcome>(128);
-  // These replace record_packet_ends for TCP deliveries. record_tcp_totals follows in the epoch.
-  const PacketSampler& get_packet_sampler() const { return packet_sampler_; }
-  void add_packet_digest(std::uint64_t digest) { totals_.packet_digest += digest; }
-  void record_tcp_delay(std::uint16_t table, TimeNs delay_ns) {
-    if (is_warmup_) return;
-    tables_[table].statistics.histograms[TableStatistics::kDelay].add_to_bucket(
-        Histogram::get_bucket(delay_ns), 1);
+  /// Takes every delivered TCP packet.
+  void record_tcp_delivery(const PacketEnd& packet, std::uint16_t table_index) {
+    totals_.packet_digest += hash_record(packet.make_record());
+    if (is_warmup_ || is_ack(Protocol::kTcp, packet.key % 2))
+      return balance_.add_unmeasured_delivery(packet.get_delay_ns());
+    tables_[table_index].statistics.histograms[TableStatistics::kDelay].add_duration(
+        packet.get_delay_ns());
   }
-  void record_tcp_totals(FlowId flow, std::uint16_t table, unsigned direction,
-                         const FlowReceiver& receiver);
+  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose flow
+  /// has a series. Those of one call belong to one flow.
+  void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
   /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
   /// order. Between two calls of flush_packet_rows, the flows of each call follow those of the
   /// last.
@@ -141,7 +142,7 @@ class EpochRecorder {
 
   /// Flushes the remaining blocks, and returns the argument of RunStatistics::add_worker_epoch.
   /// `packets_in_flight` is a count of the packets that the worker hands to the next epoch.
-  /// Throws Error if the endpoints' deliveries are not those given to record_packet_ends.
+  /// Throws Error if the endpoints' deliveries are not those of the packets that ended.
   Bytes finish_epoch(std::uint64_t packets_in_flight);
 
  private:
@@ -167,6 +168,11 @@ class EpochRecorder {
     std::uint64_t unmeasured_count = 0;
     __uint128_t unmeasured_delay_sum_ns = 0;
     __uint128_t receiver_delay_sum_ns = 0;
+
+    void add_unmeasured_delivery(std::uint64_t delay_ns) {
+      ++unmeasured_count;
+      unmeasured_delay_sum_ns += delay_ns;
+    }
   };
 
   /// The identity would put evenly spaced flows into the same few slots.
@@ -176,6 +182,7 @@ class EpochRecorder {
 
   void count_drop(Table& table, const PacketEnd& packet);
   void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
+  void process_tcp_drops(Table& table, std::span<const PacketEnd> packets);
   void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>
   void save_row(RowBuffer<Row>& buffer, const Row& row);

@@ -64,8 +64,6 @@ class PacketSampler {
     if (period == 1) end_complete_flow_ = std::numeric_limits<FlowId>::max();
   }
 
-  std::uint64_t get_threshold() const { return threshold_; }
-  bool is_empty() const { return threshold_ == 0 && end_complete_flow_ == 0; }
   bool is_sampled(FlowId flow, PacketId packet) const {
     return (flow < end_complete_flow_ && (threshold_ == kAll || is_traced(flow))) ||
            hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_;

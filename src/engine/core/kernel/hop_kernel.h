@@ -15,8 +15,7 @@ template <typename Lanes>
 class HopKernel {
  public:
   static constexpr VectorKernel make_kernel() {
-    return {&index_events, &KeySort<Lanes>::sort_keys, &load_hops, &complete_hops,
-            &hash_deliveries};
+    return {&index_events, &KeySort<Lanes>::sort_keys, &load_hops, &complete_hops};
   }
 
  private:
@@ -209,28 +208,6 @@ class HopKernel {
     const Words second = fold_products(words[2] ^ kHashConstants[2], words[3] ^ kHashConstants[3]);
     const Words third = fold_products(words[4] ^ kHashConstants[4], words[5] ^ kHashConstants[5]);
     return fold_products(first + third, second ^ third);
-  }
-
-  [[gnu::flatten]] ORBITWARP_KERNEL static DeliveryResults hash_deliveries(
-      const Event* const* packets, std::size_t count, std::uint64_t sample_threshold) {
-    Words digests{};
-    DeliveryResults results;
-    for (std::size_t first = 0; first < count; first += kLaneCount) {
-      const auto [time_ns, position] = load_columns(packets + first, 0);
-      const auto [origin, key] = load_columns(packets + first, 1);
-      const Words is_valid = (load_words(&kLaneIndices) + first - count) >> 63;
-      const Words packet = key & kTimerPacketId;
-      const Words flow = key >> kPacketIdBits;
-      digests += -is_valid &
-                 hash_lanes({packet, origin >> kCreatedShift, flow | (position & kNodeMask) << 32,
-                             time_ns, (position & kSizeMask) >> kSizeShift | (position & kHopMask) >> 8,
-                             ~Words{}});
-      const Words sample = hash_lanes({packet, flow, Words{}, Words{}, Words{}, Words{}}) >> 1;
-      results.sampled |= get_zero_bits(((sample - sample_threshold) >> 63 & is_valid) ^ 1) << first;
-    }
-#pragma GCC unroll 8
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) results.digest += digests[lane];
-    return results;
   }
 
   template <bool kComputesDigest>

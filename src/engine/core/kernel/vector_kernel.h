@@ -115,12 +115,6 @@ struct HopResults {
   HopMask delivered = 0;
 };
 
-struct DeliveryResults {
-  /// The sum of hash_record of the packets.
-  std::uint64_t digest = 0;
-  HopMask sampled = 0;
-};
-
 struct VectorKernel {
   /// index_events and sort_keys overwrite up to this many elements after the last one.
   static constexpr std::size_t kPadding = 16;
@@ -138,10 +132,6 @@ struct VectorKernel {
   /// Completes the accepted hops, and schedules the arrivals within the epoch that are neither
   /// exported nor delivered. The digest is 0 unless `computes_digest`.
   HopResults (*complete_hops)(HopBatch& batch, bool computes_digest, CalendarQueue& queue);
-  /// Takes up to HopBatch::kCapacity delivered packets, followed by valid pointers up to that
-  /// count. `sample_threshold` is that of PacketSampler.
-  DeliveryResults (*hash_deliveries)(const Event* const* packets, std::size_t count,
-                                     std::uint64_t sample_threshold);
 };
 
 extern const VectorKernel kSse2Kernel;

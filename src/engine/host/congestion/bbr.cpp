@@ -38,7 +38,7 @@ TimeNs Bbr::handle_transmission(TimeNs now_ns, SegmentNumber segment) {
   return now_ns;
 }
 
-void Bbr::handle_ack(const AckEvent& ack) {
+[[gnu::flatten]] void Bbr::handle_ack(const AckEvent& ack) {
   const DeliveryRateSampler::Sample sample = sampler_.record_ack(ack);
   if (!ack.has_unsent_data) mark_application_limited(ack);
   if (sample.rate > 0) update_bandwidth(ack, sample);

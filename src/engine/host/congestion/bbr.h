@@ -18,9 +18,8 @@ class Bbr final : public CongestionControl, public PooledState {
   void handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
                       bool is_new_congestion) override;
   void undo_reduction() override;
+  void prefetch_entries() const override { sampler_.prefetch_entries(); }
   void serialize_state(TcpStateArchive& archive) override;
-
-  void prefetch_entries() const { sampler_.prefetch_entries(); }
 
  private:
   enum class Mode : std::uint8_t { kStartup, kDrain, kProbeBandwidth, kProbeRtt };

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/prefetch.h"
 #include "engine/host/congestion/congestion_control.h"
 
 namespace orbitwarp {

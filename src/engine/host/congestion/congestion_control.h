@@ -53,6 +53,8 @@ class CongestionControl {
   /// The latest fast recovery or timeout was spurious.
   virtual void undo_reduction() = 0;
 
+  /// Starts loading the per-segment state that the next calls will probably use.
+  virtual void prefetch_entries() const {}
   virtual void serialize_state(TcpStateArchive& archive) = 0;
 
  protected:

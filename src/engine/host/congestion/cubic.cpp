@@ -34,7 +34,7 @@ bool HyStart::detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns) {
          (sample_count_ > kMinHyStartSampleCount && round_min_rtt_ns_ > min_rtt_ns + rise_ns);
 }
 
-void Cubic::handle_ack(const AckEvent& ack) {
+[[gnu::flatten]] void Cubic::handle_ack(const AckEvent& ack) {
   // The queue that caused a loss inflates the samples of the next second.
   if (ack.shortest_rtt_ns > 0 && ack.now_ns - stage_start_ns_ >= kSecond) {
     if (min_rtt_ns_ == 0 || ack.shortest_rtt_ns < min_rtt_ns_) min_rtt_ns_ = ack.shortest_rtt_ns;

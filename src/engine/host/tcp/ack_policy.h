@@ -13,7 +13,7 @@ namespace orbitwarp {
 class AckPolicy {
  public:
   TimeNs get_timer_ns() const { return timer_ns_; }
-  bool has_delayed_ack() const { return timer_ns_ != kInfiniteTime && !has_compressed_acks(); }
+  bool has_delayed_ack() const { return (timer_ns_ != kInfiniteTime) & !has_compressed_acks(); }
   bool has_compressed_acks() const { return state_.compressed_count > 0; }
 
   /// Called for each SYN-ACK. The time from the last one to the first segment is the RTT.

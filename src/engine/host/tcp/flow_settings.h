@@ -20,6 +20,11 @@ inline std::int64_t get_segment_bytes(const Flow& flow) {
   return flow.packet_bytes - kTcpHeaderBytes;
 }
 
+/// The next multiple of `epoch_ns` after `time_ns`, even if the run ends earlier.
+inline TimeNs get_nominal_epoch_end_ns(const Scenario& scenario, TimeNs time_ns) {
+  return time_ns - time_ns % scenario.epoch_ns + scenario.epoch_ns;
+}
+
 /// The constants that an endpoint passes to its role. Reading them through the flow would miss the
 /// cache, and storing them in the role would enlarge it.
 struct FlowContext {

@@ -21,34 +21,46 @@ void LossRecovery::finish_handshake(TimeNs now_ns, TimeNs rtt_ns) {
   rtt_.add_sample(rtt_ns, {});
   rtt_.update_min_rtt(now_ns, rtt_ns);
   timer_ns_ = kInfiniteTime;
+  update_loss_free_flag();
 }
 
-LossRecovery::AckResult LossRecovery::handle_ack(TimeNs now_ns, const TcpHeader& header,
-                                                 std::int32_t echo_ms, bool has_unsent_data) {
+LossRecovery::AckResult LossRecovery::handle_ack(const TcpCall& call, const TcpPacket& packet,
+                                                 bool has_unsent_data) {
+  const SegmentNumber end = packet.header.get_segment();
   // An overtaken ACK has an old timestamp, for which PAWS (RFC 7323) discards it.
-  if (header.get_segment() < scoreboard_.get_first_unacked() ||
-      header.get_segment() > scoreboard_.get_next_unsent()) {
-    return {};
+  if (end < scoreboard_.get_first_unacked() || end > scoreboard_.get_next_unsent()) return {};
+  if (call.allows_prediction && is_loss_free_ && end > scoreboard_.get_first_unacked() &&
+      packet.header.is_cumulative_ack()) [[likely]] {
+    return process_ack(call.now_ns, packet, has_unsent_data, true);
   }
-  AckEvent ack = record_ack(now_ns, header, echo_ms);
+  return process_general_ack(call.now_ns, packet, has_unsent_data);
+}
+
+[[gnu::noinline, gnu::flatten]] LossRecovery::AckResult LossRecovery::process_general_ack(
+    TimeNs now_ns, const TcpPacket& packet, bool has_unsent_data) {
+  const AckResult result = process_ack(now_ns, packet, has_unsent_data, false);
+  update_loss_free_flag();
+  return result;
+}
+
+void LossRecovery::update_loss_free_flag() {
+  is_loss_free_ = phase_ == RecoveryPhase::kOpen && probe_segment_ == kNoSegment &&
+                  !prefers_new_data_ && !spurious_loss_.is_proven_by_dsacks() &&
+                  scoreboard_.is_loss_free();
+}
+
+LossRecovery::AckResult LossRecovery::process_ack(TimeNs now_ns, const TcpPacket& packet,
+                                                  bool has_unsent_data, bool is_predicted) {
+  const TcpHeader& header = packet.header;
+  const std::int32_t echo_ms = packet.get_echoed_timestamp_ms(now_ns);
+  AckEvent ack = record_ack(now_ns, header, echo_ms, is_predicted);
   update_rtt(ack, echo_ms);
   AckResult result{.rtt_ns = ack.shortest_rtt_ns};
-  if (probe_segment_ != kNoSegment) resolve_probe(ack, header.get_duplicate_segment());
-
-  prefers_new_data_ = false;
-  const bool is_echo_early = ack.acked_count > 0 && spurious_loss_.is_proven_by_timestamp(echo_ms);
-  if (phase_ == RecoveryPhase::kFastRecovery) {
-    continue_fast_recovery(is_echo_early);
-  } else if (phase_ == RecoveryPhase::kTimeoutRecovery) {
-    continue_timeout_recovery(ack, is_echo_early);
-  }
-  if (phase_ != RecoveryPhase::kTimeoutRecovery && spurious_loss_.is_proven_by_dsacks()) {
-    reordering_.discount_recovery();
-    undo_reduction();
-  }
+  if (!is_predicted) continue_recovery(ack, header.get_duplicate_segment(), echo_ms);
   update_timer_after_ack(ack);
   if (ack.acked_count > 0) has_partial_ack_ = true;
-  if (!prefers_new_data_) ack.lost_count = detect_losses(now_ns, ack.acked_count > 0);
+  if (!is_predicted && !prefers_new_data_)
+    ack.lost_count = detect_losses(now_ns, ack.acked_count > 0);
 
   ack.in_flight_count = scoreboard_.get_in_flight_count();
   ack.phase = phase_;
@@ -56,15 +68,15 @@ LossRecovery::AckResult LossRecovery::handle_ack(TimeNs now_ns, const TcpHeader&
   ack.has_unsent_data = has_unsent_data;
   congestion_.handle_ack(ack);
   // RFC 6582 retransmits regardless of the window.
-  if (!scoreboard_.uses_sack() && ack.lost_count > 0) {
+  if (!is_predicted && !scoreboard_.uses_sack() && ack.lost_count > 0) {
     if (!has_partial_ack_) restart_timer(now_ns);
     result.segment = resend_first_segment(now_ns);
   }
   return result;
 }
 
-SegmentNumber LossRecovery::expire_timer(TimeNs now_ns, bool has_new_segment) {
-  prefers_new_data_ = false;
+[[gnu::noinline]] SegmentNumber LossRecovery::expire_timer(TimeNs now_ns, bool has_new_segment) {
+  is_loss_free_ = prefers_new_data_ = false;
   if (timer_ == Timer::kRetransmission) return handle_timeout(now_ns);
   if (timer_ == Timer::kLossProbe) return send_probe(now_ns, has_new_segment);
   handle_reordering_timeout(now_ns);
@@ -84,17 +96,13 @@ SegmentNumber LossRecovery::take_next_segment(TimeNs now_ns, bool has_new_segmen
   if (!has_new_segment) return kNoSegment;
   const SegmentNumber segment = scoreboard_.send_new_segment(now_ns);
   if (can_probe()) {
-    set_probe_timer(now_ns);
+    const TimeNs probe_ns = now_ns + get_probe_delay_ns();
+    const TimeNs timeout_ns = get_timeout_ns();
+    set_timer(Timer::kLossProbe, timeout_ns > now_ns ? std::min(probe_ns, timeout_ns) : probe_ns);
   } else if (timer_ns_ == kInfiniteTime) {
     restart_timer(now_ns);
   }
   return segment;
-}
-
-void LossRecovery::set_probe_timer(TimeNs now_ns) {
-  const TimeNs probe_ns = now_ns + get_probe_delay_ns();
-  const TimeNs timeout_ns = get_timeout_ns();
-  set_timer(Timer::kLossProbe, timeout_ns > now_ns ? std::min(probe_ns, timeout_ns) : probe_ns);
 }
 
 bool LossRecovery::check_window() {
@@ -109,6 +117,7 @@ void LossRecovery::serialize_state(TcpStateArchive& archive) {
   reordering_.serialize_state(archive);
   spurious_loss_.serialize_state(archive);
   scoreboard_.serialize_state(archive);
+  if (archive.is_restoring()) update_loss_free_flag();
 }
 
 bool LossRecovery::can_probe() const {
@@ -121,26 +130,49 @@ TimeNs LossRecovery::get_probe_delay_ns() const {
          (scoreboard_.get_outstanding_count() == 1 ? kMaxAckDelayNs : kTimerSlackNs);
 }
 
-AckEvent LossRecovery::record_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms) {
+AckEvent LossRecovery::record_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms,
+                                  bool is_predicted) {
   const std::int32_t prior_in_flight_count = scoreboard_.get_in_flight_count();
-  const SegmentNumber prior_first_unacked = scoreboard_.get_first_unacked();
-  // RFC 8985, section 6.2, step 2. Only an ACK that advances echoes the segment that caused it.
-  const bool answers_original =
-      header.get_segment() > prior_first_unacked && spurious_loss_.is_proven_by_timestamp(echo_ms);
-  const TimeNs ambiguous_after_ns = answers_original ? 0 : now_ns - rtt_.get_min_rtt_ns();
-  AckEvent ack{scoreboard_.record_ack(now_ns, header, ambiguous_after_ns)};
+  const bool is_window_limited = scoreboard_.get_first_unacked() < window_limited_end_;
+  AckEvent ack{is_predicted ? scoreboard_.record_predicted_ack(now_ns, header.get_segment())
+                            : record_general_ack(now_ns, header, echo_ms)};
   ack.now_ns = now_ns;
   ack.outstanding = {scoreboard_.get_first_unacked(), scoreboard_.get_next_unsent()};
   ack.prior_in_flight_count = prior_in_flight_count;
-  ack.is_window_limited = prior_first_unacked < window_limited_end_;
+  ack.is_window_limited = is_window_limited;
+  reordering_.record_ack(now_ns, ack);
+  return ack;
+}
 
+AckSample LossRecovery::record_general_ack(TimeNs now_ns, const TcpHeader& header,
+                                           std::int32_t echo_ms) {
+  // RFC 8985, section 6.2, step 2. Only an ACK that advances echoes the segment that caused it.
+  const bool answers_original = header.get_segment() > scoreboard_.get_first_unacked() &&
+                                spurious_loss_.is_proven_by_timestamp(echo_ms);
+  const TimeNs ambiguous_after_ns = answers_original ? 0 : now_ns - rtt_.get_min_rtt_ns();
+  AckSample ack = scoreboard_.record_ack(now_ns, header, ambiguous_after_ns);
   if (!scoreboard_.uses_sack()) count_duplicate_acks(ack);
   if (const SegmentNumber duplicate = header.get_duplicate_segment(); duplicate != kNoSegment) {
     spurious_loss_.record_dsack(duplicate);
     if (duplicate != probe_segment_) reordering_.record_dsack();
   }
-  reordering_.record_ack(now_ns, ack);
   return ack;
+}
+
+void LossRecovery::continue_recovery(const AckSample& ack, SegmentNumber duplicate,
+                                     std::int32_t echo_ms) {
+  if (probe_segment_ != kNoSegment) resolve_probe(ack, duplicate);
+  prefers_new_data_ = false;
+  const bool is_echo_early = ack.acked_count > 0 && spurious_loss_.is_proven_by_timestamp(echo_ms);
+  if (phase_ == RecoveryPhase::kFastRecovery) {
+    continue_fast_recovery(is_echo_early);
+  } else if (phase_ == RecoveryPhase::kTimeoutRecovery) {
+    continue_timeout_recovery(ack, is_echo_early);
+  }
+  if (phase_ != RecoveryPhase::kTimeoutRecovery && spurious_loss_.is_proven_by_dsacks()) {
+    reordering_.discount_recovery();
+    undo_reduction();
+  }
 }
 
 void LossRecovery::update_rtt(AckEvent& ack, std::int32_t echo_ms) {

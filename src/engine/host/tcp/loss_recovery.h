@@ -5,6 +5,7 @@
 #include "engine/host/tcp/rtt_estimator.h"
 #include "engine/host/tcp/scoreboard.h"
 #include "engine/host/tcp/spurious_loss_detector.h"
+#include "engine/host/tcp/tcp_output.h"
 
 namespace orbitwarp {
 
@@ -25,6 +26,8 @@ class LossRecovery {
   const Scoreboard& get_scoreboard() const { return scoreboard_; }
   const RttEstimator& get_rtt() const { return rtt_; }
   TimeNs get_timer_ns() const { return timer_ns_; }
+  /// True if handle_ack would predict an ACK. 
+  bool is_loss_free() const { return is_loss_free_; }
 
   /// Starts the timer, which the caller handles during the handshake.
   void record_syn(TimeNs now_ns, bool is_retransmission);
@@ -33,9 +36,11 @@ class LossRecovery {
   // `has_new_segment` means that there is unsent data and that the receive window permits it. The
   // caller must send each returned segment other than kNoSegment at once.
 
-  /// `echo_ms` is the echoed timestamp. `has_unsent_data` is passed on to congestion control.
-  AckResult handle_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms,
-                       bool has_unsent_data);
+  /// `has_unsent_data` is passed on to congestion control.
+  ///
+  /// *Header prediction*: most ACKs advance, have no blocks and find a connection without loss. For
+  /// those, the steps that could have no effect are skipped, if `call` allows it.
+  AckResult handle_ack(const TcpCall& call, const TcpPacket& packet, bool has_unsent_data);
   SegmentNumber expire_timer(TimeNs now_ns, bool has_new_segment);
   /// Requires that the congestion window has room.
   SegmentNumber take_next_segment(TimeNs now_ns, bool has_new_segment);
@@ -43,36 +48,6 @@ class LossRecovery {
   bool check_window();
 
   void serialize_state(TcpStateArchive& archive);
-
-  /// True if no rule of loss recovery applies to a cumulative ACK, nor to any that follow it.
-  bool is_loss_free() const {
-    return phase_ == RecoveryPhase::kOpen && probe_segment_ == kNoSegment && !prefers_new_data_ &&
-           !reordering_.has_pending_dsack() && !spurious_loss_.is_proven_by_dsacks() &&
-           scoreboard_.is_loss_free();
-  }
-  // These require is_loss_free. `algorithm` is the congestion control, with its final type.
-  /// Returns the RTT sample.
-  TimeNs handle_loss_free_ack(TimeNs now_ns, SegmentNumber end, bool has_unsent_data,
-                              auto& algorithm) {
-    AckEvent ack;
-    ack.prior_in_flight_count = scoreboard_.get_outstanding_count();
-    ack.is_window_limited = scoreboard_.get_first_unacked() < window_limited_end_;
-    scoreboard_.record_loss_free_ack(now_ns, end, ack);
-    ack.now_ns = now_ns;
-    ack.outstanding = {end, scoreboard_.get_next_unsent()};
-    rtt_.add_sample(ack.longest_rtt_ns, ack.outstanding);
-    rtt_.update_min_rtt(now_ns, ack.shortest_rtt_ns);
-    restart_timer(now_ns);
-    has_partial_ack_ = true;
-    ack.in_flight_count = scoreboard_.get_outstanding_count();
-    // No algorithm reads `has_seen_reordering` of an ACK that advances.
-    ack.has_unsent_data = has_unsent_data;
-    algorithm.handle_ack(ack);
-    return ack.shortest_rtt_ns;
-  }
-  SegmentNumber send_loss_free_segment(TimeNs now_ns) { return scoreboard_.send_new_segment(now_ns); }
-  /// Follows the last call of send_loss_free_segment at `now_ns`.
-  void set_probe_timer(TimeNs now_ns);
 
  private:
   /// One timer runs at a time.
@@ -84,7 +59,16 @@ class LossRecovery {
   bool can_probe() const;
   TimeNs get_probe_delay_ns() const;
 
-  AckEvent record_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms);
+  void update_loss_free_flag();
+  // `is_predicted` is a constant in each caller, so each gets its own code from the one source.
+  AckResult process_ack(TimeNs now_ns, const TcpPacket& packet, bool has_unsent_data,
+                        bool is_predicted);
+  AckResult process_general_ack(TimeNs now_ns, const TcpPacket& packet, bool has_unsent_data);
+  AckEvent record_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms,
+                      bool is_predicted);
+  AckSample record_general_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms);
+  /// Ends a probe or a recovery, or undoes its reduction, if `ack` calls for it.
+  void continue_recovery(const AckSample& ack, SegmentNumber duplicate, std::int32_t echo_ms);
   void update_rtt(AckEvent& ack, std::int32_t echo_ms);
   void count_duplicate_acks(AckSample& ack);
   void resolve_probe(const AckSample& ack, SegmentNumber duplicate);
@@ -119,10 +103,12 @@ class LossRecovery {
   bool is_testing_timeout_ = false;
   /// The latest ACK casts doubt on the marked losses, so new data goes before retransmissions.
   bool prefers_new_data_ = false;
+  /// Caches a condition on the other members. It is not saved, and false is always correct.
+  bool is_loss_free_ = false;
   RttEstimator rtt_;
-  Scoreboard scoreboard_;
-  // A predicted call reads nothing from the scoreboard's inline entries on.
   ReorderingWindow reordering_;
+  Scoreboard scoreboard_;
+  // A predicted ACK reads none of the following members.
   SpuriousLossDetector spurious_loss_;
   /// The next unsent segment when the latest recovery began.
   SegmentNumber recovery_end_ = kNoSegment;

@@ -11,13 +11,13 @@ namespace orbitwarp {
 /// takes amortized constant time.
 class ReassemblyBuffer : public PooledState {
  public:
+  explicit ReassemblyBuffer(SegmentNumber next_expected) { run_lengths_.erase_before(next_expected); }
+
   SegmentNumber get_next_expected() const { return run_lengths_.get_begin(); }
   bool is_empty() const { return run_lengths_.get_size() == 0; }
   /// For prefetching: the entry of the segment that will probably arrive next.
   const void* get_expected_entry() const { return &run_lengths_[run_lengths_.get_end()]; }
 
-  /// Moves an empty buffer to `next_expected`, and keeps its memory.
-  void restart_at(SegmentNumber next_expected) { run_lengths_.erase_before(next_expected); }
   /// Requires `segment >= get_next_expected()`. Returns false for a duplicate, which changes
   /// nothing.
   bool insert_segment(SegmentNumber segment);

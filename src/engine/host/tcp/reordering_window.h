@@ -17,7 +17,6 @@ class ReorderingWindow {
     return std::min(rtt.get_min_rtt_ns() / 4 * multiplier_, rtt.get_smoothed_rtt_ns());
   }
 
-  bool has_pending_dsack() const { return has_pending_dsack_; }
   void record_reordering() { has_seen_reordering_ = true; }
   /// As in Linux, a DSACK counts only on a path that is known to reorder.
   void record_dsack() { has_pending_dsack_ = has_seen_reordering_; }

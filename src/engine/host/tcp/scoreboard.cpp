@@ -43,11 +43,22 @@ AckSample Scoreboard::record_ack(TimeNs now_ns, const TcpHeader& ack, TimeNs amb
   return sample;
 }
 
+AckSample Scoreboard::record_predicted_ack(TimeNs now_ns, SegmentNumber end) {
+  AckSample sample;
+  // The segments were sent in order, so those between these two would not change the sample.
+  sample_delivery(get_first_unacked(), now_ns, 0, true, sample);
+  sample_delivery(end - 1, now_ns, 0, true, sample);
+  sample.acked_count = sample.delivered_count = end - get_first_unacked();
+  segments_.erase_before(end);
+  counts_[kSent] -= sample.acked_count;
+  if (counts_[kSent] > 0) sent_cursor_ = end;
+  return sample;
+}
+
 bool Scoreboard::is_loss_free() const {
-  return uses_sack_ && counts_[kSent] == get_outstanding_count() &&
-         resent_queue_.get_size() == 0 && highest_delivered_ < get_first_unacked() &&
-         (counts_[kSent] == 0 ||
-          std::pair(get_first_sent_ns(), get_first_unacked()) > std::pair(rack_sent_ns_, rack_segment_));
+  return uses_sack_ && counts_[kSent] == get_outstanding_count() && resent_queue_.get_size() == 0 &&
+         highest_delivered_ < get_first_unacked() &&
+         (counts_[kSent] == 0 || !is_overtaken(get_first_unacked()));
 }
 
 void Scoreboard::record_duplicate_ack(AckSample& sample) {
@@ -164,7 +175,7 @@ void Scoreboard::mark_delivered(SegmentRange range, TimeNs now_ns, TimeNs ambigu
   for (SegmentNumber segment = range.begin; segment < end;) {
     const Entry entry = segments_[segment];
     if (entry.get_state() != kDelivered) {
-      sample_delivery(segment, now_ns, ambiguous_after_ns, sample);
+      sample_delivery(segment, now_ns, ambiguous_after_ns, false, sample);
     }
     // Path compression: the next ACK that repeats this block skips it in one step.
     set_state(segment, kDelivered, std::max(entry.get_stride(), end - segment));
@@ -173,13 +184,13 @@ void Scoreboard::mark_delivered(SegmentRange range, TimeNs now_ns, TimeNs ambigu
 }
 
 inline void Scoreboard::sample_delivery(SegmentNumber segment, TimeNs now_ns,
-                                        TimeNs ambiguous_after_ns, AckSample& sample) {
+                                        TimeNs ambiguous_after_ns, bool is_in_order, AckSample& sample) {
   const Entry entry = segments_[segment];
   const TimeNs sent_ns = entry.get_sent_ns();
   const TimeNs rtt_ns = now_ns - sent_ns;
   ++sample.delivered_count;
   highest_delivered_ = std::max(highest_delivered_, segment);
-  if (entry.get_state() == kSent || entry.get_state() == kLost) {
+  if (is_in_order || entry.get_state() == kSent || entry.get_state() == kLost) {
     sample.lowest_original = std::min(sample.lowest_original, segment);
     if (sample.shortest_rtt_ns == 0) sample.shortest_rtt_ns = rtt_ns;
     sample.shortest_rtt_ns = std::min(sample.shortest_rtt_ns, rtt_ns);
@@ -187,12 +198,12 @@ inline void Scoreboard::sample_delivery(SegmentNumber segment, TimeNs now_ns,
   } else if (sent_ns > ambiguous_after_ns) {
     return;
   }
-  if (sent_ns >= sample.newest_sent_ns) {
+  if (is_in_order || sent_ns >= sample.newest_sent_ns) {
     sample.newest_segment = segment;
     sample.newest_sent_ns = sent_ns;
     rack_rtt_ns_ = rtt_ns;
   }
-  if (is_overtaken(segment)) return;
+  if (!is_in_order && is_overtaken(segment)) return;
   rack_segment_ = segment;
   rack_sent_ns_ = sent_ns;
 }

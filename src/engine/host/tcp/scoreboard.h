@@ -52,13 +52,22 @@ class Scoreboard {
   /// The latest transmission of the first unacknowledged segment, which must exist.
   TimeNs get_first_sent_ns() const { return segments_[get_first_unacked()].get_sent_ns(); }
 
-  /// For prefetching: the entry of the segment that the next ACK will probably report.
-  const void* get_expected_entry() const { return &segments_[highest_delivered_ + 1]; }
+  /// For prefetching: the entries that the next ACK and the segments after it will probably use.
+  std::array<const void*, 3> list_next_entries() const {
+    return {&segments_[highest_delivered_ + 1], &segments_[highest_delivered_ + 3],
+            &segments_[get_next_unsent() + 2]};
+  }
+  /// True if all outstanding segments are first transmissions in flight that none has overtaken.
+  /// record_predicted_ack and send_new_segment keep it true.
+  bool is_loss_free() const;
 
   /// Requires that `ack` covers only segments that were sent, and all that earlier ACKs covered
   /// cumulatively. RACK ignores a retransmitted segment that was sent after `ambiguous_after_ns`,
   /// because the ACK may answer its earlier transmission.
   AckSample record_ack(TimeNs now_ns, const TcpHeader& ack, TimeNs ambiguous_after_ns);
+  /// Has the effect of record_ack and mark_overtaken_lost. Requires is_loss_free, and an ACK without
+  /// blocks that advances to `end`.
+  AckSample record_predicted_ack(TimeNs now_ns, SegmentNumber end);
   /// Without SACK, takes one unidentified segment out of the flight, and adds it to `sample`.
   void record_duplicate_ack(AckSample& sample);
   void clear_duplicate_acks() { duplicate_ack_count_ = 0; }
@@ -85,24 +94,6 @@ class Scoreboard {
   SegmentNumber resend_last_segment(TimeNs now_ns);
 
   void serialize_state(TcpStateArchive& archive);
-
-  /// True if all outstanding segments are first transmissions in flight that none has overtaken.
-  bool is_loss_free() const;
-  /// record_ack and mark_overtaken_lost for a cumulative ACK that advances, if is_loss_free.
-  void record_loss_free_ack(TimeNs now_ns, SegmentNumber end, AckSample& sample) {
-    const SegmentNumber first = get_first_unacked();
-    sample.acked_count = sample.delivered_count = end - first;
-    sample.lowest_original = first;
-    sample.newest_segment = highest_delivered_ = rack_segment_ = end - 1;
-    sample.newest_sent_ns = rack_sent_ns_ = segments_[end - 1].get_sent_ns();
-    sample.shortest_rtt_ns = rack_rtt_ns_ = now_ns - sample.newest_sent_ns;
-    sample.longest_rtt_ns = now_ns - segments_[first].get_sent_ns();
-    segments_.erase_before(end);
-    counts_[kSent] -= sample.acked_count;
-    if (counts_[kSent] > 0) sent_cursor_ = end;
-  }
-  const void* get_later_entry() const { return &segments_[get_first_unacked() + 2]; }
-  const void* get_next_entry() const { return &segments_[get_next_unsent() + 2]; }
 
  private:
   enum State : std::uint8_t { kSent, kLost, kResent, kResentLost, kDelivered, kStateCount };
@@ -135,8 +126,9 @@ class Scoreboard {
 
   void mark_delivered(SegmentRange range, TimeNs now_ns, TimeNs ambiguous_after_ns,
                       AckSample& sample);
+  /// `is_in_order` promises a first transmission that follows all delivered segments.
   void sample_delivery(SegmentNumber segment, TimeNs now_ns, TimeNs ambiguous_after_ns,
-                       AckSample& sample);
+                       bool is_in_order, AckSample& sample);
   /// Requires that `segment` is in flight.
   void mark_lost(SegmentNumber segment);
   /// Marks first transmissions and retransmissions, each in time order, while `is_lost(segment)`.
@@ -147,7 +139,7 @@ class Scoreboard {
   /// The number of outstanding segments in each state.
   std::array<std::int32_t, kStateCount> counts_{};
   std::int32_t duplicate_ack_count_ = 0;
-  /// No lower segment is in state kSent, kLost and kResentLost, respectively.
+  /// No lower segment is in state kSent.
   SegmentNumber sent_cursor_ = 0;
   /// RACK.fack, RACK.segment, RACK.xmit_ts and RACK.rtt.
   SegmentNumber highest_delivered_ = kNoSegment;
@@ -156,6 +148,8 @@ class Scoreboard {
   TimeNs rack_rtt_ns_ = 0;
   bool uses_sack_;
   SegmentWindow<Entry, 16> segments_;
+  // A predicted ACK reads none of the following members.
+  /// No lower segment is in state kLost and kResentLost, respectively.
   SegmentNumber lost_cursor_ = 0;
   SegmentNumber resent_lost_cursor_ = 0;
   /// Retransmitted segments in time order. Delivered ones are removed on reaching the front.

@@ -54,7 +54,7 @@ class SegmentWindow {
  private:
   using HeapEntries = std::unique_ptr<Entry[], PoolDeleter>;
 
-  void reserve(std::uint32_t entry_count) {
+  [[gnu::noinline]] void reserve(std::uint32_t entry_count) {
     const std::int32_t mask = std::bit_ceil(entry_count) - 1;
     const std::size_t size_bytes = (mask + 1) * sizeof(Entry);
     HeapEntries entries(static_cast<Entry*>(PooledState::operator new(size_bytes)), {size_bytes});

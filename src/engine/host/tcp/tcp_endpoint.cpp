@@ -15,15 +15,15 @@ struct StatePrefix {
 
 TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
     : scenario_(&scenario),
-      role_(direction == 0 ? Role(TcpSender({scenario, flow, scenario.flows[flow].table}))
-                           : Role(TcpReceiver(scenario.flows[flow]))),
+      role_(direction == 0 ? AnyRole(TcpSender({scenario, flow, scenario.flows[flow].table}))
+                           : AnyRole(TcpReceiver(scenario.flows[flow]))),
       table_(scenario.flows[flow].table),
       id_(2 * flow + direction) {}
 
 TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction,
                          ByteReader& state)
     : scenario_(&scenario),
-      role_(direction == 0 ? Role(TcpSender()) : Role(TcpReceiver())),
+      role_(direction == 0 ? AnyRole(TcpSender()) : AnyRole(TcpReceiver())),
       id_(2 * flow + direction) {
   const auto prefix = state.read_value<StatePrefix>();
   const ByteView payload = state.read_bytes(prefix.payload_bytes);
@@ -45,25 +45,20 @@ void TcpEndpoint::save_state(Bytes& state) const {
   std::memcpy(&state[prefix_offset], &prefix, sizeof prefix);
 }
 
-void TcpEndpoint::call_role(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits,
-                            const auto& handle_event) {
-  const std::size_t prior_packet_count = output.packets.size();
-  std::visit(handle_event, role_);
-  if (output.packets.size() == prior_packet_count) return;
-  output.send_ns =
-      jitter_.draw_send_ns(*scenario_, get_context().get_settings(), id_, now_ns, jitter_bits);
+TcpCall TcpEndpoint::make_call(TimeNs now_ns, bool allows_prediction) const {
+  return {now_ns, get_nominal_epoch_end_ns(*scenario_, now_ns),
+          SendJitter::draw_bits(scenario_->seed, id_, now_ns), allows_prediction};
 }
 
-void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits) {
-  call_role(now_ns, output, jitter_bits,
-            [&](auto& role) { role.expire_timer(get_context(), now_ns, output); });
+void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output) {
+  const TcpCall call = make_call(now_ns, false);
+  std::visit([&]<typename Role>(Role&) { expire_timer<Role>(call, output); }, role_);
 }
 
-[[gnu::flatten]] void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet,
-                                                  TcpOutput& output,
-                                                  const std::uint64_t* jitter_bits) {
-  call_role(now_ns, output, jitter_bits,
-            [&](auto& role) { role.receive_packet(get_context(), now_ns, packet, output); });
+void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output,
+                                 bool allows_prediction) {
+  const TcpCall call = make_call(now_ns, allows_prediction);
+  std::visit([&]<typename Role>(Role&) { receive_packet<Role>(call, packet, output); }, role_);
 }
 
 void TcpEndpoint::serialize_state(TcpStateArchive& archive) {

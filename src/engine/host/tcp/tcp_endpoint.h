@@ -14,6 +14,8 @@ namespace orbitwarp {
 /// One end of a TCP flow: a state machine without I/O. Movable. The scenario must outlive it.
 class TcpEndpoint {
  public:
+  /// Belongs to no flow, and can only be assigned to.
+  TcpEndpoint() = default;
   /// `direction` is 0 at the flow's source, which sends the data, and 1 at its destination.
   TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction);
   /// Restores the state that save_state wrote. Throws Error if it is truncated, corrupt or that of
@@ -29,55 +31,56 @@ class TcpEndpoint {
     return std::visit([](const auto& role) { return role.get_timer_ns(); }, role_);
   }
 
-  // These two start loading, in this order, what the next call will probably read.
-  void prefetch_heap_state() const {
-    std::visit([](const auto& role) { role.prefetch_heap_state(); }, role_);
-  }
-  void prefetch_window_entry() const {
-    std::visit([](const auto& role) { role.prefetch_window_entry(); }, role_);
-  }
-
-  // `jitter_bits` is the `drawn_bits` of SendJitter.
   /// Requires `now_ns == get_timer_ns()`.
-  void expire_timer(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits = nullptr);
+  void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// `packet` must come from the other end of the flow.
   void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output,
-                      const std::uint64_t* jitter_bits = nullptr);
+                      bool allows_prediction = false);
 
-  /// True from the first packet of a transfer to its last one.
-  bool has_transfer() const {
-    const auto* sender = std::get_if<TcpSender>(&role_);
-    return sender != nullptr ? sender->get_transfer() != nullptr
-                             : !std::get<TcpReceiver>(role_).is_complete(get_context().get_settings());
+  // The following are for a caller that knows the endpoint's `Role`: TcpSender or TcpReceiver.
+  template <typename Role>
+  const Role& get_role() const {
+    if (!std::holds_alternative<Role>(role_)) __builtin_unreachable();
+    return *std::get_if<Role>(&role_);
   }
-  // For predicted calls. The endpoint must have that role.
-  TcpSender& get_sender() { return get_role<TcpSender>(); }
-  TcpReceiver& get_receiver() { return get_role<TcpReceiver>(); }
-  SendJitter& get_jitter() { return jitter_; }
+  template <typename Role>
+  bool has_transfer() const {
+    return get_role<Role>().has_transfer(get_context());
+  }
+  template <typename Role>
+  void expire_timer(const TcpCall& call, TcpOutput& output) {
+    call_role<Role>(call, output,
+                    [&](Role& role) { role.expire_timer(get_context(), call.now_ns, output); });
+  }
+  template <typename Role>
+  void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
+    call_role<Role>(call, output,
+                    [&](Role& role) { role.receive_packet(get_context(), call, packet, output); });
+  }
 
  private:
-  template <typename Type>
-  Type& get_role() {
-    if (!std::holds_alternative<Type>(role_)) __builtin_unreachable();
-    return *std::get_if<Type>(&role_);
-  }
-
-  using Role = std::variant<TcpSender, TcpReceiver>;
+  using AnyRole = std::variant<TcpSender, TcpReceiver>;
 
   FlowContext get_context() const { return {*scenario_, id_ / 2, table_}; }
+  TcpCall make_call(TimeNs now_ns, bool allows_prediction) const;
   /// Calls `handle_event(role)`, and sets the send time of the packets that this appends.
-  void call_role(TimeNs now_ns, TcpOutput& output, const std::uint64_t* jitter_bits,
-                 const auto& handle_event);
+  template <typename Role>
+  void call_role(const TcpCall& call, TcpOutput& output, const auto& handle_event) {
+    const std::size_t prior_packet_count = output.packets.size();
+    handle_event(const_cast<Role&>(get_role<Role>()));
+    if (output.packets.size() == prior_packet_count) return;
+    output.send_ns = jitter_.draw_send_ns(call, get_context().get_settings().send_jitter_ns);
+  }
   void serialize_state(TcpStateArchive& archive);
   std::uint32_t compute_checksum(ByteView payload) const;
 
-  const Scenario* scenario_;
+  const Scenario* scenario_ = nullptr;
   SendJitter jitter_;
   /// The next two members use its padding.
-  [[no_unique_address]] Role role_;
+  [[no_unique_address]] AnyRole role_;
   std::uint16_t table_ = 0;
   /// `2 * flow + direction`.
-  std::uint32_t id_;
+  std::uint32_t id_ = 0;
 };
 static_assert(sizeof(TcpEndpoint) <= 64);
 

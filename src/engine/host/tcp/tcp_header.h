@@ -47,7 +47,9 @@ constexpr bool is_long_echo(std::int32_t timestamp_ms, TimeNs time_ns) {
   return time_ns >= (timestamp_ms + TimeNs{1 << kEchoBits}) * kMillisecond;
 }
 
-/// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long.
+/// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long. The
+/// frequent accessors use whole words: GCC reads a packed bit field byte by byte, and the processor
+/// stalls on reading a word that was just written in parts.
 struct [[gnu::packed]] TcpHeader {
   /// Offsets from `segment`. An unused block is empty, or holds the high bits of the echo.
   struct [[gnu::packed]] Block {
@@ -65,37 +67,61 @@ struct [[gnu::packed]] TcpHeader {
   /// Packets from the flow's source have no blocks, and store their timestamp here.
   std::array<Block, kMaxSackBlocks> blocks;
 
-  SegmentNumber get_segment() const { return static_cast<SegmentNumber>(segment); }
+  /// Sets all fields. The blocks and the echo become 0.
+  void assign(TcpPacketKind new_kind, std::uint64_t new_transfer, SegmentNumber new_segment) {
+    set_word(0, static_cast<std::uint64_t>(new_kind) | new_segment << kSegmentShift |
+                    new_transfer << kTransferShift);
+    set_word(1, 0);
+    set_word(2, 0);
+  }
 
-  std::int32_t get_timestamp_ms() const {
-    std::int32_t timestamp_ms = 0;
-    std::memcpy(&timestamp_ms, blocks.data(), sizeof timestamp_ms);
-    return timestamp_ms;
+  std::uint64_t get_word(std::size_t index) const {
+    std::uint64_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const char*>(this) + index * sizeof word, sizeof word);
+    return word;
   }
+  void set_word(std::size_t index, std::uint64_t word) {
+    std::memcpy(reinterpret_cast<char*>(this) + index * sizeof word, &word, sizeof word);
+  }
+
+  SegmentNumber get_segment() const {
+    return (get_word(0) % (1ULL << kTransferShift)) >> kSegmentShift;
+  }
+  /// True for an ACK without SACK blocks and without a long echo.
+  bool is_cumulative_ack() const {
+    return kind == TcpPacketKind::kAck && (get_word(1) >> kBlocksShift | get_word(2)) == 0;
+  }
+
+  std::int32_t get_timestamp_ms() const { return get_word(1) >> kBlocksShift; }
+  /// Requires that the blocks are 0.
   void set_timestamp(TimeNs now_ns) {
-    const std::int32_t timestamp_ms = to_timestamp_ms(now_ns);
-    std::memcpy(blocks.data(), &timestamp_ms, sizeof timestamp_ms);
+    set_word(1, get_word(1) | std::int64_t{to_timestamp_ms(now_ns)} << kBlocksShift);
   }
-  /// Follows the SACK blocks. The packet is created at `latest_send_ns` or earlier. If the low bits
-  /// would be ambiguous then, the high bits replace the last block, as offsets in the wrong order.
+  /// Follows the SACK blocks, and requires that the echo is 0. The packet is created at
+  /// `latest_send_ns` or earlier. If the low bits would be ambiguous then, the high bits replace the
+  /// last block, as offsets in the wrong order.
   void set_echo(std::int32_t timestamp_ms, TimeNs latest_send_ns) {
-    echo_ms = timestamp_ms;
-    if (!is_long_echo(timestamp_ms, latest_send_ns)) return;
+    const std::uint64_t low_bits = static_cast<std::uint16_t>(timestamp_ms);
+    set_word(0, get_word(0) | low_bits << (64 - kBlocksShift));
+    set_word(1, get_word(1) | low_bits >> kBlocksShift);
+    if (!is_long_echo(timestamp_ms, latest_send_ns)) [[likely]] {
+      return;
+    }
     blocks.back().begin_offset = kMaxWindowSegments;
     blocks.back().end_offset = timestamp_ms >> kEchoBits;
   }
   /// `sent_ns` is the time at which the packet was created.
   std::int32_t get_echoed_timestamp_ms(TimeNs sent_ns) const {
-    if (blocks.back().begin_offset > blocks.back().end_offset)
-      return static_cast<std::int32_t>(blocks.back().end_offset) << kEchoBits | echo_ms;
+    if (const SegmentRange last = get_offsets(kMaxSackBlocks - 1); last.begin > last.end)
+      return static_cast<std::int32_t>(last.end) << kEchoBits | echo_ms;
     const std::int32_t sent_ms = to_timestamp_ms(sent_ns);
     return sent_ms - static_cast<std::uint16_t>(sent_ms - echo_ms);
   }
 
   unsigned get_first_sack_index() const { return kind == TcpPacketKind::kDsack ? 1 : 0; }
   SegmentRange get_sack_block(unsigned index) const {
-    return {get_segment() + SegmentNumber(blocks[index].begin_offset),
-            get_segment() + SegmentNumber(blocks[index].end_offset)};
+    const SegmentRange offsets = get_offsets(index);
+    return {get_segment() + offsets.begin, get_segment() + offsets.end};
   }
   void set_sack_block(unsigned index, SegmentRange range) {
     blocks[index].begin_offset = range.begin - get_segment();
@@ -115,12 +141,19 @@ struct [[gnu::packed]] TcpHeader {
     blocks[0].begin_offset = offset < 0 ? -offset : 0;
     blocks[0].end_offset = offset < 0 ? 0 : offset;
   }
+
+ private:
+  // The first bits of `segment` and `transfer` in word 0, and of `blocks` in word 1.
+  static constexpr int kSegmentShift = 3;
+  static constexpr int kTransferShift = 40;
+  static constexpr int kBlocksShift = 8;
+
+  SegmentRange get_offsets(unsigned block_index) const {
+    const __uint128_t words = __uint128_t{get_word(2)} << 64 | get_word(1);
+    const SegmentNumber bits = words >> (kBlocksShift + 2 * kSackOffsetBits * block_index);
+    return {bits & kMaxWindowSegments, bits >> kSackOffsetBits & kMaxWindowSegments};
+  }
 };
-/// The first seven bytes of a TcpHeader.
-constexpr std::uint64_t make_header_word(TcpPacketKind kind, std::uint64_t transfer,
-                                         SegmentNumber segment) {
-  return static_cast<std::uint64_t>(kind) | segment << 3 | transfer << 40;
-}
 static_assert(sizeof(TcpHeader) == 24);
 static_assert(std::is_trivial_v<TcpHeader> && std::has_unique_object_representations_v<TcpHeader>);
 

@@ -13,6 +13,22 @@ struct TcpPacket {
   std::uint16_t size_bytes = 0;
   /// Of a received packet: the time since its creation.
   TimeNs delay_ns = 0;
+
+  /// The timestamp that a packet from the receiver echoes, if it arrives at `now_ns`.
+  std::int32_t get_echoed_timestamp_ms(TimeNs now_ns) const {
+    return header.get_echoed_timestamp_ms(now_ns - delay_ns);
+  }
+};
+
+/// The time of a call to an endpoint, and what its caller may compute for many calls at once.
+struct TcpCall {
+  TimeNs now_ns = 0;
+  /// The next multiple of `epoch_ns`.
+  TimeNs epoch_end_ns = 0;
+  /// The result of SendJitter::draw_bits.
+  std::uint64_t jitter_bits = 0;
+  /// See LossRecovery::handle_ack. The results do not depend on it.
+  bool allows_prediction = true;
 };
 
 /// What one call to an endpoint produced. The endpoint appends, and the caller clears.
@@ -35,13 +51,11 @@ struct TcpOutput {
   std::uint32_t retransmission_count = 0;
   bool has_started_transfer = false;
 
-  /// Builds the packet in place: copying bit fields that were just written stalls the processor.
+  /// The caller completes the returned header.
   TcpHeader& append_packet(TcpPacketKind kind, std::uint16_t transfer, SegmentNumber segment = 0,
                            std::uint16_t payload_bytes = 0) {
     TcpPacket& packet = packets.emplace_back();
-    packet.header.segment = segment;
-    packet.header.transfer = transfer;
-    packet.header.kind = kind;
+    packet.header.assign(kind, transfer, segment);
     packet.size_bytes = kTcpHeaderBytes + payload_bytes;
     return packet.header;
   }

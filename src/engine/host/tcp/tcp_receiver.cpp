@@ -15,8 +15,9 @@ void TcpReceiver::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& ou
   send_ack(context.get_settings(), now_ns, output);
 }
 
-void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+void TcpReceiver::receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                                  TcpOutput& output) {
+  const TimeNs now_ns = call.now_ns;
   const TcpHeader& header = packet.header;
   // A sender starts a transfer only after the previous one has arrived completely.
   if (header.kind == TcpPacketKind::kSyn &&
@@ -26,7 +27,7 @@ void TcpReceiver::receive_packet(FlowContext context, TimeNs now_ns, const TcpPa
     ack_policy_ = {};
   }
   if (header.transfer != transfer_) return;
-  if (header.kind == TcpPacketKind::kSyn) {
+  if (header.kind == TcpPacketKind::kSyn) [[unlikely]] {
     recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
     output.append_packet(TcpPacketKind::kSynAck, transfer_);
     echo_timestamp(header.get_timestamp_ms(), now_ns + context.get_settings().send_jitter_ns,
@@ -42,7 +43,7 @@ void TcpReceiver::serialize_state(FlowContext /*context*/, TcpStateArchive& arch
   archive(next_expected_, recent_timestamp_ms_, transfer_, segment_bytes_, has_buffer);
   ack_policy_.serialize_state(archive);
   if (!has_buffer) return;
-  if (archive.is_restoring()) buffer_ = std::make_unique<ReassemblyBuffer>();
+  if (archive.is_restoring()) buffer_ = std::make_unique<ReassemblyBuffer>(next_expected_);
   buffer_->serialize_state(archive);
 }
 
@@ -50,16 +51,16 @@ void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
                                   const TcpHeader& header, TcpOutput& output) {
   const SegmentNumber segment = header.get_segment();
   // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
-  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) {
+  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) [[unlikely]] {
     return send_ack(settings, now_ns, output);
   }
   const SegmentNumber last_ack = next_expected_ - (ack_policy_.has_delayed_ack() ? 1 : 0);
-  if (segment <= last_ack) {
-    recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
-  }
+  // The condition alternates unpredictably, so it is a mask instead of a branch.
+  const std::int32_t timestamp_ms = header.get_timestamp_ms() & -std::int32_t{segment <= last_ack};
+  recent_timestamp_ms_ = std::max(recent_timestamp_ms_, timestamp_ms);
 
   const std::int64_t prior_bytes = get_received_bytes(settings);
-  if (segment == next_expected_ && !has_gap()) {
+  if (segment == next_expected_ && !has_gap()) [[likely]] {
     ++next_expected_;
     ack_policy_.update_timeout(now_ns);
     if (!settings.delayed_ack || header.kind == TcpPacketKind::kLastData ||
@@ -70,18 +71,16 @@ void TcpReceiver::receive_segment(const TcpSettings& settings, TimeNs now_ns,
     receive_out_of_order(settings, now_ns, segment, output);
   }
   output.goodput_bytes += get_received_bytes(settings) - prior_bytes;
-  if (get_received_bytes(settings) == settings.transfer_bytes) buffer_.reset();
 }
 
-void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_ns,
+[[gnu::noinline, gnu::flatten]] void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_ns,
                                        SegmentNumber segment, TcpOutput& output) {
   if (segment < next_expected_) {
     ack_policy_.enter_quick_mode();
     return send_ack(settings, now_ns, output, segment);
   }
-  if (!buffer_) buffer_ = std::make_unique<ReassemblyBuffer>();
-  if (buffer_->is_empty()) {
-    buffer_->restart_at(next_expected_);
+  if (!has_gap()) {
+    buffer_ = std::make_unique<ReassemblyBuffer>(next_expected_);
     ack_policy_.reset_duplicate_count();
   }
   // Otherwise a block could leave the ACK before it was ever reported.
@@ -92,6 +91,7 @@ void TcpReceiver::receive_out_of_order(const TcpSettings& settings, TimeNs now_n
   const std::int64_t end_bytes = get_offset_bytes(settings, segment + 1);
   if (segment == next_expected_) {
     next_expected_ = buffer_->get_next_expected();
+    if (buffer_->is_empty()) buffer_.reset();
     output.released_bytes += get_received_bytes(settings) - end_bytes;
     ack_policy_.update_timeout(now_ns);
     ack_policy_.reset_duplicate_count();
@@ -112,7 +112,7 @@ void TcpReceiver::send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput
     if (duplicate != kNoSegment && next_expected_ - duplicate <= kMaxWindowSegments) {
       ack.set_duplicate_segment(duplicate);
     }
-    if (has_gap()) buffer_->write_sack_blocks(ack);
+    if (has_gap()) [[unlikely]] buffer_->write_sack_blocks(ack);
   }
   echo_timestamp(recent_timestamp_ms_, now_ns + settings.send_jitter_ns, output);
 }

@@ -22,11 +22,11 @@ void TcpSender::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& outp
   observe_transfer(context, now_ns, output);
 }
 
-void TcpSender::receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+void TcpSender::receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                                TcpOutput& output) {
   if (!transfer_) return;
-  transfer_->receive_packet(now_ns, packet, output);
-  observe_transfer(context, now_ns, output);
+  transfer_->receive_packet(call, packet, output);
+  observe_transfer(context, call.now_ns, output);
 }
 
 void TcpSender::serialize_state(FlowContext context, TcpStateArchive& archive) {
@@ -56,7 +56,7 @@ void TcpSender::observe_transfer(FlowContext context, TimeNs now_ns, TcpOutput& 
   if (transfer_->is_finished()) finish_transfer(context, now_ns, output);
 }
 
-void TcpSender::record_sample(FlowContext context, TimeNs now_ns, TcpOutput& output) {
+[[gnu::noinline]] void TcpSender::record_sample(FlowContext context, TimeNs now_ns, TcpOutput& output) {
   const bool is_due = now_ns - last_sample_ns_ >= context.scenario.output.series_interval_ns ||
                       transfer_->is_finished();
   if (!is_due || transfer_->get_smoothed_rtt_ns() == 0) return;
@@ -68,7 +68,7 @@ void TcpSender::record_sample(FlowContext context, TimeNs now_ns, TcpOutput& out
                             .acked_bytes = finished_bytes_ + transfer_->get_acked_bytes()});
 }
 
-void TcpSender::finish_transfer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
+[[gnu::noinline]] void TcpSender::finish_transfer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
   // An unlimited transfer is empty if the flow stops during the handshake.
   if (const std::uint64_t bytes = transfer_->get_acked_bytes(); bytes > 0) {
     output.transfers.push_back({.flow = context.flow,

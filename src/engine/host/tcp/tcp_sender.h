@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "base/prefetch.h"
 #include "engine/host/tcp/flow_settings.h"
 #include "engine/host/tcp/tcp_transfer.h"
 
@@ -17,23 +16,14 @@ class TcpSender {
   TcpSender() = default;
 
   TimeNs get_timer_ns() const { return timer_ns_; }
-  void prefetch_heap_state() const {
-    if (transfer_) prefetch_object(*transfer_);
-  }
-  void prefetch_window_entry() const {
-    if (transfer_) prefetch(transfer_->get_expected_entry());
-  }
+  /// Null during a think time.
+  const TcpTransfer* get_transfer() const { return transfer_.get(); }
+  bool has_transfer(FlowContext /*context*/) const { return transfer_ != nullptr; }
+
   void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
-  void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+  void receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                       TcpOutput& output);
   void serialize_state(FlowContext context, TcpStateArchive& archive);
-
-  /// True if predicted calls may go to get_transfer, each followed by set_timer.
-  bool is_loss_free() const {
-    return transfer_ && last_sample_ns_ == kInfiniteTime && transfer_->is_loss_free();
-  }
-  TcpTransfer* get_transfer() const { return transfer_.get(); }
-  void set_timer(TimeNs timer_ns) { timer_ns_ = timer_ns; }
 
  private:
   void schedule_transfer(FlowContext context, TimeNs earliest_ns);

@@ -1,12 +1,11 @@
 #include "engine/host/tcp/tcp_transfer.h"
 
-#include "base/instruction_set.h"
 #include "base/random.h"
 #include "engine/host/tcp/flow_settings.h"
 
 namespace orbitwarp {
 
-TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t index)
+[[gnu::noinline]] TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t index)
     : congestion_(emplace_algorithm(scenario, flow, index)),
       id_(index),
       recovery_(get_traffic_table(scenario, flow).tcp.sack,
@@ -61,72 +60,21 @@ void TcpTransfer::expire_timer(TimeNs now_ns, TcpOutput& output) {
   send_permitted_segments(now_ns, output);
 }
 
-void TcpTransfer::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
+void TcpTransfer::receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
+  const TimeNs now_ns = call.now_ns;
   const TcpHeader& header = packet.header;
   if (header.transfer != id_) return;
-  const std::int32_t echo_ms = header.get_echoed_timestamp_ms(now_ns - packet.delay_ns);
   apply_stop_time(now_ns);
-  if (!is_established_) {
-    finish_handshake(now_ns, echo_ms);
+  if (!is_established_) [[unlikely]] {
+    finish_handshake(now_ns, packet.get_echoed_timestamp_ms(now_ns));
   } else if (header.kind != TcpPacketKind::kSynAck) {
     send_segment(now_ns, output, [&] {
-      const auto result = recovery_.handle_ack(now_ns, header, echo_ms, has_unsent_data());
+      const auto result = recovery_.handle_ack(call, packet, has_unsent_data());
       output.rtt_ns = result.rtt_ns;
       return result.segment;
     });
   }
   send_permitted_segments(now_ns, output);
-}
-
-void TcpTransfer::send_burst(TimeNs now_ns, auto& algorithm, SegmentBurst& burst) {
-  const SegmentNumber first = get_scoreboard().get_next_unsent();
-  const SegmentNumber limit =
-      std::min(segment_count_, get_scoreboard().get_first_unacked() + receive_window_segments_);
-  SegmentNumber segment = first;
-  awaits_pacing_ = false;
-  for (; recovery_.check_window(); ++segment) {
-    awaits_pacing_ = now_ns < next_send_ns_;
-    if (awaits_pacing_ || segment >= limit) break;
-    next_send_ns_ = algorithm.handle_transmission(now_ns, recovery_.send_loss_free_segment(now_ns));
-  }
-  if (segment > first) recovery_.set_probe_timer(now_ns);
-  burst.header_word = make_header_word(TcpPacketKind::kData, id_, first);
-  burst.timer_ns = get_timer_ns();
-  burst.count = segment - first;
-  burst.payload_bytes = segment_bytes_;
-  burst.last_payload_bytes =
-      segment == segment_count_ ? size_bytes_ - (segment - 1) * segment_bytes_ : 0;
-}
-
-ORBITWARP_HOT_LOOP bool TcpTransfer::receive_predicted_ack(TimeNs now_ns, std::uint64_t header_word,
-                                                   SegmentBurst& burst) {
-  const SegmentNumber end = header_word << 24 >> 27;
-  if (header_word << 8 != make_header_word(TcpPacketKind::kAck, id_, end) << 8 ||
-      end <= get_scoreboard().get_first_unacked() || end > get_scoreboard().get_next_unsent() ||
-      end == segment_count_) [[unlikely]] {
-    return false;
-  }
-  const auto handle_ack = [&](auto& algorithm) {
-    burst.rtt_ns = recovery_.handle_loss_free_ack(now_ns, end, has_unsent_data(), algorithm);
-    send_burst(now_ns, algorithm, burst);
-  };
-  if (Cubic* const cubic = std::get_if<Cubic>(&algorithm_)) {
-    handle_ack(*cubic);
-  } else {
-    handle_ack(static_cast<Bbr&>(congestion_));
-  }
-  return true;
-}
-
-bool TcpTransfer::try_receive_ack(TimeNs now_ns, std::uint64_t header_word, SegmentBurst& burst) {
-  return receive_predicted_ack(now_ns, header_word, burst);
-}
-
-[[gnu::flatten]] bool TcpTransfer::try_expire_pacing_timer(TimeNs now_ns, SegmentBurst& burst) {
-  if (now_ns >= recovery_.get_timer_ns() || algorithm_.index() != 2) return false;
-  burst.rtt_ns = 0;
-  send_burst(now_ns, static_cast<Bbr&>(congestion_), burst);
-  return true;
 }
 
 void TcpTransfer::serialize_state(TcpStateArchive& archive) {
@@ -148,14 +96,14 @@ CongestionControl& TcpTransfer::emplace_algorithm(const Scenario& scenario, Flow
   }
   // Word 0 of this draw is the think time.
   const std::uint64_t seed = draw_random_bits(scenario.seed, RandomPurpose::kTcp, flow, index)[1];
-  return *algorithm_.emplace<std::unique_ptr<Bbr>>(std::make_unique<Bbr>(seed));
+  return *algorithm_.emplace<Separate>(std::make_unique<Bbr>(seed));
 }
 
 void TcpTransfer::apply_stop_time(TimeNs now_ns) {
   if (now_ns >= stop_ns_) segment_count_ = get_scoreboard().get_next_unsent();
 }
 
-void TcpTransfer::finish_handshake(TimeNs now_ns, std::int32_t echo_ms) {
+[[gnu::noinline]] void TcpTransfer::finish_handshake(TimeNs now_ns, std::int32_t echo_ms) {
   is_established_ = true;
   const TimeNs syn_sent_ns = std::max(echo_ms * kMillisecond, started_ns_);
   const TimeNs rtt_ns = std::max<TimeNs>(now_ns - syn_sent_ns, 1);

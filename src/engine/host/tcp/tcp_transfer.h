@@ -13,18 +13,6 @@
 
 namespace orbitwarp {
 
-/// The result of a predicted call: consecutive new segments.
-struct SegmentBurst {
-  /// That of the first segment, with kind kData.
-  std::uint64_t header_word;
-  TimeNs rtt_ns;
-  TimeNs timer_ns;
-  std::uint32_t count;
-  std::uint16_t payload_bytes;
-  /// Not 0 if the last segment ends the transfer.
-  std::uint16_t last_payload_bytes;
-};
-
 /// The sending side of one connection, from its SYN until its last segment is acknowledged: the
 /// handshake, the application's data, the receive window and pacing. With a small window, all of
 /// its state is in this one object.
@@ -38,18 +26,26 @@ class TcpTransfer : public PooledState {
   }
   bool is_finished() const { return get_scoreboard().get_first_unacked() == segment_count_; }
 
-  const void* get_expected_entry() const { return get_scoreboard().get_expected_entry(); }
-  /// The leading cache lines, which hold all that a predicted call reads.
-  static constexpr std::size_t kHotLineCount = 7;
-  const CongestionControl& get_congestion() const { return congestion_; }
-  /// Null for the other algorithms.
-  const Bbr* get_bbr() const {
-    return algorithm_.index() == 2 ? static_cast<const Bbr*>(&congestion_) : nullptr;
+  // Prefetching, in the order of its stages.
+  /// Starts loading what a predicted ACK reads of `transfer`, which may be null.
+  static void prefetch_hot_state(const TcpTransfer* transfer) {
+    prefetch_lines<0, kHotLineCount>(transfer);
   }
   std::array<const void*, 3> list_next_entries() const {
-    return {get_expected_entry(), get_scoreboard().get_later_entry(),
-            get_scoreboard().get_next_entry()};
+    return get_scoreboard().list_next_entries();
   }
+  /// True if the next ACK will probably read the rest of this object.
+  bool needs_cold_state() const { return !recovery_.is_loss_free(); }
+  void prefetch_cold_state() const {
+    prefetch_lines<kHotLineCount, (sizeof *this - 1) / kCacheLineBytes + 1>(this);
+  }
+  bool has_separate_algorithm() const { return std::holds_alternative<Separate>(algorithm_); }
+  /// These two require has_separate_algorithm.
+  void prefetch_algorithm() const {
+    prefetch_lines<0, (sizeof(Bbr) - 1) / kCacheLineBytes + 1>(&congestion_);
+  }
+  void prefetch_algorithm_entries() const { congestion_.prefetch_entries(); }
+
   TimeNs get_started_ns() const { return started_ns_; }
   TimeNs get_smoothed_rtt_ns() const { return recovery_.get_rtt().get_smoothed_rtt_ns(); }
   std::uint64_t get_window_bytes() const {
@@ -64,24 +60,16 @@ class TcpTransfer : public PooledState {
   void send_first_syn(TimeNs now_ns, TcpOutput& output);
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// Ignores the packets of other transfers.
-  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
+  void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output);
 
   void serialize_state(TcpStateArchive& archive);
 
-  /// Header prediction. The next two require it, and keep it true.
-  bool is_loss_free() const {
-    return is_established_ && stop_ns_ == kInfiniteTime && algorithm_.index() != 0 &&
-           recovery_.is_loss_free();
-  }
-  // Both return false, having changed nothing, for a case that needs the general rules.
-  /// `header_word` starts the header of an ACK without blocks.
-  bool try_receive_ack(TimeNs now_ns, std::uint64_t header_word, SegmentBurst& burst);
-  /// Requires `now_ns == get_timer_ns()`.
-  bool try_expire_pacing_timer(TimeNs now_ns, SegmentBurst& burst);
-
  private:
-  /// BBR is three times as large as the others, so it is a separate allocation.
-  using Algorithm = std::variant<NewReno, Cubic, std::unique_ptr<Bbr>>;
+  /// An algorithm in an allocation of its own. BBR is three times as large as the others.
+  using Separate = std::unique_ptr<CongestionControl>;
+  using Algorithm = std::variant<NewReno, Cubic, Separate>;
+  /// The cache lines that hold the members up to the scoreboard's inline entries.
+  static constexpr std::size_t kHotLineCount = 7;
 
   CongestionControl& emplace_algorithm(const Scenario& scenario, FlowId flow, std::uint32_t index);
 
@@ -91,8 +79,6 @@ class TcpTransfer : public PooledState {
     return has_unsent_data() && get_scoreboard().get_outstanding_count() < receive_window_segments_;
   }
 
-  bool receive_predicted_ack(TimeNs now_ns, std::uint64_t header_word, SegmentBurst& burst);
-  void send_burst(TimeNs now_ns, auto& algorithm, SegmentBurst& burst);
   void apply_stop_time(TimeNs now_ns);
   void finish_handshake(TimeNs now_ns, std::int32_t echo_ms);
   void send_syn(TimeNs now_ns, TcpOutput& output);
@@ -119,6 +105,7 @@ class TcpTransfer : public PooledState {
   bool is_established_ = false;
   bool awaits_pacing_ = false;
   LossRecovery recovery_;
+  // Only rare calls use these two.
   TimeNs started_ns_ = 0;
   std::uint64_t retransmission_count_ = 0;
 };

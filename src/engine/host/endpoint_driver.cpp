@@ -1,0 +1,193 @@
+#include "engine/host/endpoint_driver.h"
+
+#include "engine/forwarding/route_tracing.h"
+
+namespace orbitwarp {
+
+void EndpointDriver::begin_epoch(const EpochPlan& plan) {
+  plan_ = &plan;
+  nominal_epoch_end_ns_ = get_nominal_epoch_end_ns(state_.model.scenario, plan.start_ns);
+}
+
+[[gnu::noinline]] void EndpointDriver::trace_route(Responder& responder) const {
+  Event prototype{};
+  responder.packets.set_fields(prototype);
+  trace_routes(*plan_, state_.model.unconditional_forwarder, std::array{&prototype});
+  prototype.route_word_count = std::min<std::uint32_t>(prototype.route_word_count, 1);
+  responder.packets = PacketTemplate(prototype);
+}
+
+inline void EndpointDriver::prepare_packets(Responder& responder, std::size_t count) const {
+  if (responder.packets_created == 0) [[unlikely]] {
+    trace_route(responder);
+  }
+  responder.packets_created += count;
+  check_packet_count(responder.packets.get_flow(), responder.packets.get_packet() / 2 + count);
+}
+
+inline Event& EndpointDriver::create_packet(const PacketTemplate& fields, TimeNs time_ns) {
+  Event& packet = time_ns > state_.queue.get_clock_ns() ? state_.queue.allocate(time_ns)
+                                                        : responses_.emplace_back();
+  fields.create_packet(time_ns, state_.recorder.get_hop_sampler(), packet);
+  return packet;
+}
+
+inline void EndpointDriver::create_segments(Responder& responder) {
+  const TimeNs send_ns = tcp_output_.send_ns;
+  if (send_ns >= state_.end_ns) return;
+  prepare_packets(responder, tcp_output_.packets.size());
+  PacketTemplate fields = responder.packets;
+  for (const TcpPacket& segment : tcp_output_.packets) {
+    fields.set_size(segment.size_bytes);
+    Event& packet = create_packet(fields, send_ns);
+    // Wider loads would stall on the words that the endpoint has just written.
+    packet.words[1] = segment.header.get_word(0);
+    packet.words[2] = segment.header.get_word(1);
+    packet.words[3] = segment.header.get_word(2);
+    fields.key += 2;
+  }
+  responder.packets.key = fields.key;
+}
+
+[[gnu::noinline]] void EndpointDriver::consume_rare_output(const Responder& responder) {
+  TcpOutput& output = tcp_output_;
+  if (state_.options.records_output) {
+    EpochRecorder& recorder = state_.recorder;
+    const FlowId flow = responder.packets.get_flow();
+    for (const TcpSampleRecord& sample : output.samples) recorder.record_tcp_sample(sample);
+    for (const TransferRecord& transfer : output.transfers) recorder.record_transfer(transfer);
+    if (output.has_started_transfer) recorder.record_transfer_start(responder.traffic_table);
+    if (output.retransmission_count > 0)
+      recorder.record_retransmissions(flow, output.retransmission_count);
+    if (output.buffered_bytes + output.released_bytes > 0)
+      recorder.record_reassembly(flow, output.buffered_bytes, output.released_bytes);
+  }
+  output.buffered_bytes = output.released_bytes = output.retransmission_count = 0;
+  output.has_started_transfer = false;
+  output.samples.clear();
+  output.transfers.clear();
+}
+
+template <typename Role>
+void EndpointDriver::consume_output(Responder& responder) {
+  TcpOutput& output = tcp_output_;
+  if (!output.packets.empty()) create_segments(responder);
+  output.packets.clear();
+  bool has_rare_output = false;
+  if constexpr (std::is_same_v<Role, TcpSender>) {
+    if (const TimeNs rtt_ns = std::exchange(output.rtt_ns, 0);
+        rtt_ns > 0 && state_.options.records_output) {
+      state_.recorder.record_rtt_sample(responder.traffic_table, rtt_ns);
+    }
+    has_rare_output = output.has_started_transfer || output.retransmission_count > 0 ||
+                      !output.samples.empty() || !output.transfers.empty();
+  } else {
+    responder.goodput_bytes += std::exchange(output.goodput_bytes, 0);
+    has_rare_output = output.buffered_bytes + output.released_bytes > 0;
+  }
+  if (has_rare_output) [[unlikely]] {
+    consume_rare_output(responder);
+  }
+  const TcpEndpoint& endpoint = responder.endpoint;
+  if (endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
+    state_.endpoints.request_move(responder);
+  }
+  state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
+}
+
+inline void EndpointDriver::count_delivery(Responder& responder, const Event& packet) {
+  const PacketEnd end =
+      make_packet_end(packet, packet.time_ns, packet.node, packet.hop_count, Outcome::kDelivered);
+  auto& deliveries = responder.deliveries;
+  if (deliveries.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
+    state_.recorder.record_first_delay(end.get_flow(), end.key % 2, end.get_delay_ns());
+  }
+  deliveries.add_delivery(end.get_packet(), end.get_delay_ns(), end.size_bytes);
+  if (deliveries.is_nearly_full()) [[unlikely]] {
+    state_.endpoints.record_deliveries(responder);
+  }
+  state_.recorder.record_tcp_delivery(end, responder.traffic_table);
+}
+
+template <typename Role>
+void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
+                                     const TcpCall& call) {
+  if (responder.may_fail && state_.model.failures.is_failed(packet.node, call.now_ns))
+      [[unlikely]] {
+    return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
+  }
+  const TcpPacket segment{packet.get_payload<TcpHeader>(),
+                          static_cast<std::uint16_t>(packet.size_bytes),
+                          call.now_ns - static_cast<TimeNs>(packet.created_ns)};
+  // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
+  const bool records_output = state_.options.records_output;
+  if (records_output) count_delivery(responder, packet);
+  if (packet.has_routing_header || responder.has_series ||
+      state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet())) {
+    packet_ends_.end_packet(packet, Outcome::kDelivered);
+  }
+  responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
+  if (std::is_same_v<Role, TcpReceiver> && records_output) {
+    state_.recorder.record_tcp_goodput(responder.traffic_table, call.now_ns,
+                                       tcp_output_.goodput_bytes);
+  }
+  consume_output<Role>(responder);
+}
+
+template <typename Role>
+[[gnu::noinline, gnu::flatten]] void EndpointDriver::expire_timer(Responder& responder,
+                                                                  const TcpCall& call) {
+  if (responder.scheduled_timer_ns == call.now_ns) responder.scheduled_timer_ns = kInfiniteTime;
+  if (responder.endpoint.get_role<Role>().get_timer_ns() == call.now_ns)
+    responder.endpoint.expire_timer<Role>(call, tcp_output_);
+  consume_output<Role>(responder);
+}
+
+ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {
+  const Event& event = *call.event;
+  Responder& responder = get_responder(call);
+  const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
+  const bool is_packet = event.kind == EventKind::kTcpPacket;
+  if (call.is_at_receiver) {
+    if (is_packet) [[likely]] {
+      return deliver_segment<TcpReceiver>(responder, event, tcp_call);
+    }
+    return expire_timer<TcpReceiver>(responder, tcp_call);
+  }
+  if (is_prefetched) prefetcher_.prefetch_next_sender();
+  if (is_packet) [[likely]] {
+    return deliver_segment<TcpSender>(responder, event, tcp_call);
+  }
+  expire_timer<TcpSender>(responder, tcp_call);
+}
+
+void EndpointDriver::execute_call(const SortedCall& call) {
+  CallPrefetcher::prefetch_later_call(call);
+  dispatch_call(call, true);
+}
+
+void EndpointDriver::execute_late_call(Event& event) {
+  const std::uint32_t id = get_tcp_endpoint_id(event);
+  dispatch_call({.event = &event,
+                 .endpoint = &state_.endpoints.find_tcp_responder(id),
+                 .is_at_receiver = id % 2 == 1,
+                 .jitter_bits = SendJitter::draw_bits(state_.model.scenario.seed, id, event.time_ns)},
+                false);
+}
+
+void EndpointDriver::deliver_ping_packet(const Event& packet) {
+  if (packet.get_packet() % 2 == 0) {
+    Responder& responder = state_.endpoints.find_ping_responder(packet);
+    prepare_packets(responder, 1);
+    responder.packets.key = packet.key + 1;
+    create_packet(responder.packets, packet.time_ns)
+        .set_payload(static_cast<TimeNs>(packet.created_ns));
+  } else if (state_.options.records_output) {
+    const auto sent_ns = packet.get_payload<TimeNs>();
+    state_.recorder.record_rtt(
+        {packet.get_packet(), sent_ns, packet.time_ns - sent_ns, packet.get_flow()});
+  }
+  packet_ends_.end_packet(packet, Outcome::kDelivered);
+}
+
+}  // namespace orbitwarp
