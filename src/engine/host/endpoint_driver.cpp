@@ -95,18 +95,21 @@ void EndpointDriver::consume_output(Responder& responder) {
   state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
 }
 
-inline void EndpointDriver::count_delivery(Responder& responder, const Event& packet) {
+inline void EndpointDriver::count_delivery(Responder& responder, const Event& packet,
+                                           unsigned direction) {
+  const TimeNs delay_ns = packet.time_ns - static_cast<TimeNs>(packet.created_ns);
   const PacketEnd end =
       make_packet_end(packet, packet.time_ns, packet.node, packet.hop_count, Outcome::kDelivered);
+  state_.recorder.record_tcp_delivery(responder.traffic_table, direction, delay_ns,
+                                      hash_record(end.make_record()));
   auto& deliveries = responder.deliveries;
   if (deliveries.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
-    state_.recorder.record_first_delay(end.get_flow(), end.key % 2, end.get_delay_ns());
+    state_.recorder.record_first_delay(packet.get_flow(), direction, delay_ns);
   }
-  deliveries.add_delivery(end.get_packet(), end.get_delay_ns(), end.size_bytes);
+  deliveries.add_delivery(packet.get_packet(), delay_ns, packet.size_bytes);
   if (deliveries.is_nearly_full()) [[unlikely]] {
     state_.endpoints.record_deliveries(responder);
   }
-  state_.recorder.record_tcp_delivery(end, responder.traffic_table);
 }
 
 template <typename Role>
@@ -121,7 +124,7 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
                           call.now_ns - static_cast<TimeNs>(packet.created_ns)};
   // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
   const bool records_output = state_.options.records_output;
-  if (records_output) count_delivery(responder, packet);
+  if (records_output) count_delivery(responder, packet, std::is_same_v<Role, TcpSender> ? 1 : 0);
   if (packet.has_routing_header || responder.has_series ||
       state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet())) {
     packet_ends_.end_packet(packet, Outcome::kDelivered);

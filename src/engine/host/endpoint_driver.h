@@ -42,7 +42,8 @@ class EndpointDriver {
   void deliver_segment(Responder& responder, const Event& packet, const TcpCall& call);
   template <typename Role>
   void expire_timer(Responder& responder, const TcpCall& call);
-  void count_delivery(Responder& responder, const Event& packet);
+  /// `direction` is that of the sender of `packet`.
+  void count_delivery(Responder& responder, const Event& packet, unsigned direction);
   /// Follows each call to the endpoint, and clears `tcp_output_`.
   template <typename Role>
   void consume_output(Responder& responder);

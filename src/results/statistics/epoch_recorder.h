@@ -68,13 +68,13 @@ class EpochRecorder {
   void count_link_bytes(std::span<const TableLinkBytes> addends) {
     table_link_counters_.add_bytes(addends);
   }
-  /// Takes every delivered TCP packet.
-  void record_tcp_delivery(const PacketEnd& packet, std::uint16_t table_index) {
-    totals_.packet_digest += hash_record(packet.make_record());
-    if (is_warmup_ || is_ack(Protocol::kTcp, packet.key % 2))
-      return balance_.add_unmeasured_delivery(packet.get_delay_ns());
-    tables_[table_index].statistics.histograms[TableStatistics::kDelay].add_duration(
-        packet.get_delay_ns());
+  /// Takes every delivered TCP packet. `digest` is its hash_record.
+  void record_tcp_delivery(std::uint16_t table, unsigned direction, TimeNs delay_ns,
+                           std::uint64_t digest) {
+    totals_.packet_digest += digest;
+    if (is_warmup_ || is_ack(Protocol::kTcp, direction))
+      return balance_.add_unmeasured_delivery(delay_ns);
+    tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
   }
   /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose flow
   /// has a series. Those of one call belong to one flow.

@@ -49,8 +49,8 @@ struct BasicFlowReceiver {
 
   /// True if take_totals must precede the next delivery, so that no total overflows.
   bool is_nearly_full() const {
-    return static_cast<std::int64_t>(delay_sum_ns | delay_variation_sum_ns |
-                                     std::uint64_t{packets_delivered} << 32) < 0;
+    return static_cast<std::int64_t>(delay_sum_ns | delay_variation_sum_ns) < 0 ||
+           packets_delivered == UINT32_MAX;
   }
   /// Resets all but the history.
   BasicFlowReceiver<__uint128_t> take_totals() {

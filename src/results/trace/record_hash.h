@@ -13,6 +13,8 @@ namespace orbitwarp {
 
 /// The two halves of the 128-bit product, combined.
 inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
+  if (__builtin_constant_p(left) && __builtin_constant_p(right))
+    return left * right ^ static_cast<std::uint64_t>(__uint128_t{left} * right >> 64);
   // With __uint128_t, GCC 12 moves each product through the stack.
   std::uint64_t high = 0;
   asm("mulq %2" : "+a"(left), "=d"(high) : "r"(right) : "cc");

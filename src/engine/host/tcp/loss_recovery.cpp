@@ -28,12 +28,14 @@ LossRecovery::AckResult LossRecovery::handle_ack(const TcpCall& call, const TcpP
                                                  bool has_unsent_data) {
   const SegmentNumber end = packet.header.get_segment();
   // An overtaken ACK has an old timestamp, for which PAWS (RFC 7323) discards it.
-  if (end < scoreboard_.get_first_unacked() || end > scoreboard_.get_next_unsent()) return {};
-  if (call.allows_prediction && is_loss_free_ && end > scoreboard_.get_first_unacked() &&
-      packet.header.is_cumulative_ack()) [[likely]] {
-    return process_ack(call.now_ns, packet, has_unsent_data, true);
+  if (end < scoreboard_.get_first_unacked() || end > scoreboard_.get_next_unsent()) [[unlikely]] {
+    return {};
   }
-  return process_general_ack(call.now_ns, packet, has_unsent_data);
+  if (!call.allows_prediction || !is_loss_free_ || end == scoreboard_.get_first_unacked() ||
+      !packet.header.is_cumulative_ack()) [[unlikely]] {
+    return process_general_ack(call.now_ns, packet, has_unsent_data);
+  }
+  return process_ack(call.now_ns, packet, has_unsent_data, true);
 }
 
 [[gnu::noinline, gnu::flatten]] LossRecovery::AckResult LossRecovery::process_general_ack(
@@ -176,7 +178,7 @@ void LossRecovery::continue_recovery(const AckSample& ack, SegmentNumber duplica
 }
 
 void LossRecovery::update_rtt(AckEvent& ack, std::int32_t echo_ms) {
-  if (ack.shortest_rtt_ns == 0 && ack.acked_count > 0) {
+  if (ack.shortest_rtt_ns == 0 && ack.acked_count > 0) [[unlikely]] {
     ack.shortest_rtt_ns = ack.longest_rtt_ns = ack.now_ns - echo_ms * kMillisecond;
   }
   if (ack.shortest_rtt_ns > 0) {

@@ -26,7 +26,9 @@ void TcpReceiver::receive_packet(FlowContext context, const TcpCall& call, const
     next_expected_ = 0;
     ack_policy_ = {};
   }
-  if (header.transfer != transfer_) return;
+  if (header.transfer != transfer_) [[unlikely]] {
+    return;
+  }
   if (header.kind == TcpPacketKind::kSyn) [[unlikely]] {
     recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
     output.append_packet(TcpPacketKind::kSynAck, transfer_);

@@ -24,7 +24,9 @@ void TcpSender::expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& outp
 
 void TcpSender::receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                                TcpOutput& output) {
-  if (!transfer_) return;
+  if (!transfer_) [[unlikely]] {
+    return;
+  }
   transfer_->receive_packet(call, packet, output);
   observe_transfer(context, call.now_ns, output);
 }

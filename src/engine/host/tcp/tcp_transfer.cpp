@@ -63,7 +63,9 @@ void TcpTransfer::expire_timer(TimeNs now_ns, TcpOutput& output) {
 void TcpTransfer::receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
   const TimeNs now_ns = call.now_ns;
   const TcpHeader& header = packet.header;
-  if (header.transfer != id_) return;
+  if (header.transfer != id_) [[unlikely]] {
+    return;
+  }
   apply_stop_time(now_ns);
   if (!is_established_) [[unlikely]] {
     finish_handshake(now_ns, packet.get_echoed_timestamp_ms(now_ns));
