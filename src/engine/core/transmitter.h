@@ -12,8 +12,8 @@ struct LinkEnd {
   static constexpr std::uint32_t kIsLocal = 1;
   /// The link starts the epoch with a set-up.
   static constexpr std::uint32_t kHasSetup = 2;
-  /// The sender or the link may fail, the link has no fitted curve, or a packet may arrive within
-  /// the calendar bucket in which it is sent.
+  /// The sender or the link may fail, the link has no fitted curve or stored cell rate, or a packet
+  /// may arrive within the calendar bucket in which it is sent.
   static constexpr std::uint32_t kNeedsChecks = 4;
   /// The rate and the queue limit are those of a cell, not those of `link_class`.
   static constexpr std::uint32_t kHasCellRate = 8;
@@ -35,7 +35,7 @@ struct alignas(kCacheLineBytes) Transmitter {
   static constexpr std::uint32_t kDownlinkOffset = 1;
 
   DelayCurve curve;
-  /// With kHasCellRate, the queue is another transmitter, and this is the result of pack_cell_rate.
+  /// With kHasCellRate, the queue is another transmitter, and try_store_cell_rate uses this.
   TimeNs busy_until_ns = 0;
   BypassKind bypass_kind : 2 = BypassKind::kUnlimited;
   std::uint64_t bytes_sent : 62 = 0;
@@ -44,10 +44,13 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   static constexpr int kCellRateBits = 40;
   static constexpr int kCellWaitShift = 10;
-  /// A negative value with the rate and a lower bound of `max_wait_ns`.
-  static TimeNs pack_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
-    return INT64_MIN | rate_bps |
-           std::min<TimeNs>(max_wait_ns >> kCellWaitShift, (1 << 23) - 1) << kCellRateBits;
+  /// Stores the rate and a lower bound of `max_wait_ns` for load_hops, as a negative `busy_until_ns`.
+  /// Returns false if the rate is too high for that.
+  bool try_store_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
+    if (rate_bps >> kCellRateBits != 0) return false;
+    const TimeNs wait = std::min(max_wait_ns >> kCellWaitShift, INT64_MAX >> kCellRateBits);
+    busy_until_ns = INT64_MIN | wait << kCellRateBits | rate_bps;
+    return true;
   }
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }

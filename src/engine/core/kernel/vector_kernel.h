@@ -13,7 +13,8 @@ namespace orbitwarp {
 
 class CalendarQueue;
 
-/// The transmitter that a route code selects: the first one of `node`, plus `offset`.
+/// The transmitter that a route code selects: the first one of `node`, plus `offset`. kEndCode
+/// gives zeros, which cause no cache miss.
 struct RouteStep {
   NodeId node;
   std::uint32_t offset;
@@ -32,7 +33,7 @@ struct IndexCursor {
   /// The time within the bucket, followed by a prefix of hash_node.
   std::uint32_t* key;
   RouteStep* step;
-  /// A list of the events with kEndCode.
+  /// A list of the events with kEndCode, other than calls.
   std::uint32_t* unrouted_index;
   std::uint32_t index;
   /// By node. The element of each step's node is prefetched.

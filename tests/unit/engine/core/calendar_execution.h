@@ -17,16 +17,20 @@ inline std::vector<const VectorKernel*> list_supported_kernels() {
 void execute_until(CalendarQueue& queue, TimeNs bound_ns, auto execute) {
   for (SortedEvents& sorted = queue.get_sorted_events();;) {
     while (queue.get_next_time_ns() < std::min(bound_ns, queue.get_bucket_end_ns())) {
-      const Event& event =
-          queue.is_late_event_next() ? queue.take_late_event() : *sorted.events[sorted.position++];
+      const Event& event = queue.is_late_event_next() ? queue.take_late_event()
+                           : sorted.is_call_next()    ? *sorted.next_call++->event
+                                                      : *sorted.events[sorted.position++];
       queue.advance_clock(event.time_ns);
       execute(event);
     }
     if (queue.get_bucket_end_ns() >= bound_ns) return queue.advance_clock(bound_ns);
     queue.select_next_bucket(bound_ns - 1);
-    std::vector<Transmitter*> transmitters(queue.open_bucket(nullptr).events.size() +
-                                           VectorKernel::kPadding);
-    queue.sort_bucket(transmitters.data(), transmitters.data());
+    const UnsortedEvents unsorted = queue.open_bucket(nullptr, nullptr);
+    std::vector<Transmitter*> transmitters(unsorted.events.size() + VectorKernel::kPadding);
+    for (const CallId call : unsorted.calls)
+      transmitters[call.index] = tag_endpoint(unsorted.events[call.index]);
+    std::vector<Transmitter*> sorted_transmitters(transmitters.size());
+    queue.sort_bucket(transmitters.data(), sorted_transmitters.data());
   }
 }
 

@@ -30,8 +30,10 @@ RC_GTEST_PROP(CalendarQueue, ExecutesInTheOrderOfAnOrderedSet, (std::uint32_t se
   queue.reset(clock_ns, 1 << random() % 28);
   std::set<EventOrder> expected;
   const auto add_event = [&](TimeNs time_ns) {
-    const Event event{
-        .time_ns = time_ns, .node = static_cast<NodeId>(random() % 4), .key = random()};
+    const Event event{.time_ns = time_ns,
+                      .node = static_cast<NodeId>(random() % 4),
+                      .kind = random() % 3 == 0 ? EventKind::kTcpTimer : EventKind::kUdpPacket,
+                      .key = random()};
     expected.insert(get_order(event));
     queue.schedule(event);
   };

@@ -59,20 +59,30 @@ RC_GTEST_PROP(HopKernel, DecodesRoutesAsTheEventDoes, (std::uint32_t seed)) {
   for (const VectorKernel* kernel : list_supported_kernels()) {
     std::mt19937_64 random(seed);
     CalendarQueue queue(*kernel);
-    for (std::size_t count = 1 + random() % 100; count > 0; --count)
-      queue.schedule(draw_packet(random, random() % queue.get_bucket_ns()));
+    for (std::size_t count = 1 + random() % 100; count > 0; --count) {
+      Event event = draw_packet(random, random() % queue.get_bucket_ns());
+      if (random() % 8 == 0) event.kind = EventKind::kTcpTimer;
+      queue.schedule(event);
+    }
     queue.select_next_bucket(0);
-    const auto [events, steps, unrouted_indices] = queue.open_bucket(nullptr);
+    const auto [events, steps, unrouted_indices, calls] = queue.open_bucket(nullptr, nullptr);
+    std::vector<CallId> expected_calls;
     std::vector<std::uint32_t> expected_indices;
     for (std::uint32_t index = 0; index < events.size(); ++index) {
       const Event& event = *events[index];
       const std::uint32_t code = event.get_route_code(event.hop_count);
-      RouteStep expected{event.node, code % kEndCode};
+      RouteStep expected{event.node, code};
+      if (code == kEndCode) expected = {};
       if (code == kDownlinkCode) expected = {event.get_destination(), Transmitter::kDownlinkOffset};
-      if (code == kEndCode) expected_indices.push_back(index);
+      if (event.is_tcp_call()) {
+        expected_calls.push_back({index, get_tcp_endpoint_id(event)});
+      } else if (code == kEndCode) {
+        expected_indices.push_back(index);
+      }
       RC_ASSERT(view_bytes(steps[index]) == view_bytes(expected));
     }
     RC_ASSERT(std::ranges::equal(unrouted_indices, expected_indices));
+    RC_ASSERT(std::ranges::equal(std::as_bytes(calls), std::as_bytes(std::span(expected_calls))));
   }
 }
 

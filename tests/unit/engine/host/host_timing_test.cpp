@@ -87,10 +87,18 @@ TEST_F(AckPolicyTest, CompressionReportsEveryBlock) {
   EXPECT_THAT(output_.packets[0].header.get_sack_block(0), FieldsAre(25, 27));
 }
 
+TimeNs draw_send_ns(SendJitter& jitter, const Scenario& scenario, std::uint32_t endpoint_id,
+                    TimeNs now_ns) {
+  return jitter.draw_send_ns({now_ns, get_nominal_epoch_end_ns(scenario, now_ns),
+                              SendJitter::draw_bits(scenario.seed, endpoint_id, now_ns)},
+                             TcpSettings().send_jitter_ns);
+}
+
 TEST(SendJitter, IsUniformAndDependsOnTheSeedAndTheEndpoint) {
   Scenario scenario;
   const auto draw_delay_ns = [&](std::uint32_t endpoint_id, TimeNs now_ns) {
-    return SendJitter().draw_send_ns(scenario, {}, endpoint_id, now_ns) - now_ns;
+    SendJitter jitter;
+    return draw_send_ns(jitter, scenario, endpoint_id, now_ns) - now_ns;
   };
   std::array<int, 5> counts{};
   for (TimeNs now_ns = 0; now_ns < 5 * kSecond; now_ns += kMillisecond)
@@ -109,7 +117,7 @@ TEST(SendJitter, KeepsTheOrderAndTheEpoch) {
   SendJitter jitter;
   TimeNs previous_send_ns = 0;
   for (TimeNs now_ns = 0; now_ns < 3 * kMillisecond; now_ns += 37) {
-    const TimeNs send_ns = jitter.draw_send_ns(scenario, {}, 0, now_ns);
+    const TimeNs send_ns = draw_send_ns(jitter, scenario, 0, now_ns);
     ASSERT_GE(send_ns, std::max(now_ns, std::exchange(previous_send_ns, send_ns)));
     ASSERT_EQ(send_ns / kMillisecond, now_ns / kMillisecond);
   }

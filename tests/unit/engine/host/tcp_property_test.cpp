@@ -157,6 +157,48 @@ RC_GTEST_PROP(TcpProperty, SavingAndRestoringChangesNothing, ()) {
                                tie_transfer, tie_transfer));
 }
 
+RC_GTEST_PROP(TcpProperty, HeaderPredictionChangesNoState, ()) {
+  Scenario scenario = draw_scenario();
+  // Prediction requires SACK.
+  if (draw_integer(0, 3) > 0) scenario.traffic[0].tcp.sack = true;
+  const FaultyChannel channel;
+  TestNetwork expected(scenario, channel, /*allows_prediction=*/false);
+  TestNetwork actual(scenario, channel, /*allows_prediction=*/true);
+  while (expected.get_next_event_ns() < kDeadlineNs) {
+    RC_ASSERT(actual.get_next_event_ns() == expected.get_next_event_ns());
+    expected.run_next_event();
+    actual.run_next_event();
+    RC_ASSERT(actual.save_endpoint(0) == expected.save_endpoint(0));
+    RC_ASSERT(actual.get_output().rtt_ns == expected.get_output().rtt_ns);
+  }
+  RC_ASSERT(std::ranges::equal(actual.get_trace(), expected.get_trace()));
+}
+
+TEST(HeaderPrediction, PausesOnlyDuringTheRecoveryFromALoss) {
+  for (const auto algorithm :
+       {CongestionAlgorithm::kNewReno, CongestionAlgorithm::kCubic, CongestionAlgorithm::kBbr}) {
+    bool has_dropped = false;
+    const Scenario scenario = make_tcp_scenario(
+        {.congestion_control = algorithm, .receive_window_bytes = 20 * kSegmentBytes});
+    TestNetwork network(scenario, [&](const SentPacket& packet) -> std::optional<TimeNs> {
+      if (packet.time_ns >= kSecond && packet.has_payload() && !std::exchange(has_dropped, true))
+        return std::nullopt;
+      return 10 * kMillisecond;
+    });
+    network.run_until(100 * kMillisecond);
+    std::vector<TimeNs> change_times_ns;
+    for (bool was_loss_free = true; network.get_next_event_ns() < 2 * kSecond;) {
+      const TimeNs now_ns = network.get_next_event_ns();
+      network.run_next_event();
+      if (network.is_sender_loss_free() != was_loss_free) change_times_ns.push_back(now_ns);
+      was_loss_free = network.is_sender_loss_free();
+    }
+    ASSERT_EQ(change_times_ns.size(), 2U);
+    EXPECT_GT(change_times_ns[0], kSecond);
+    EXPECT_LT(change_times_ns[1], kSecond + 100 * kMillisecond);
+  }
+}
+
 RC_GTEST_PROP(TcpProperty, PacketsOfAnEarlierTransferChangeNothing, ()) {
   Scenario scenario = draw_scenario();
   scenario.traffic[0].tcp.transfer_bytes = 20 * kSegmentBytes;

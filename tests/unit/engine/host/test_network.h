@@ -34,14 +34,22 @@ using Channel = std::function<std::optional<TimeNs>(const SentPacket&)>;
 
 class TestNetwork {
  public:
-  TestNetwork(Scenario scenario, Channel channel)
-      : scenario_(std::move(scenario)), channel_(std::move(channel)) {}
+  TestNetwork(Scenario scenario, Channel channel, bool allows_prediction = true)
+      : scenario_(std::move(scenario)),
+        channel_(std::move(channel)),
+        allows_prediction_(allows_prediction) {}
 
   /// Every packet that was sent, in order.
   const std::vector<SentPacket>& get_trace() const { return trace_; }
   /// The rows and goodput of both endpoints.
   const TcpOutput& get_output() const { return output_; }
   const Scenario& get_scenario() const { return scenario_; }
+
+  /// True if the sender would predict a cumulative ACK.
+  bool is_sender_loss_free() const {
+    const TcpTransfer* const transfer = endpoints_[0].get_role<TcpSender>().get_transfer();
+    return transfer != nullptr && !transfer->needs_cold_state();
+  }
 
   Bytes save_endpoint(unsigned direction) const {
     Bytes state;
@@ -81,7 +89,7 @@ class TestNetwork {
       packet.delay_ns = now_ns - packet.time_ns;
       direction = 1 - packet.direction;
       min_timer_ns = std::min(min_timer_ns, endpoints_[direction].get_timer_ns());
-      endpoints_[direction].receive_packet(now_ns, packet, output_);
+      endpoints_[direction].receive_packet(now_ns, packet, output_, allows_prediction_);
     } else {
       endpoints_[direction].expire_timer(now_ns, output_);
     }
@@ -99,6 +107,7 @@ class TestNetwork {
  private:
   const Scenario scenario_;
   Channel channel_;
+  bool allows_prediction_;
   std::array<TcpEndpoint, 2> endpoints_{TcpEndpoint(scenario_, 0, 0), TcpEndpoint(scenario_, 0, 1)};
   std::multimap<TimeNs, SentPacket> arrivals_;
   std::vector<SentPacket> trace_;
