@@ -69,7 +69,7 @@ inline void EndpointDriver::create_segments(Responder& responder) {
 }
 
 template <typename Role>
-void EndpointDriver::consume_output(Responder& responder) {
+void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment) {
   TcpOutput& output = tcp_output_;
   if (!output.packets.empty()) create_segments(responder);
   output.packets.clear();
@@ -89,7 +89,9 @@ void EndpointDriver::consume_output(Responder& responder) {
     consume_rare_output(responder);
   }
   const TcpEndpoint& endpoint = responder.endpoint;
-  if (endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
+  // A receiver's has_transfer may miss the cache.
+  const bool stays_active = is_inner_segment && responder.is_active && !has_rare_output;
+  if (!stays_active && endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
     state_.endpoints.request_move(responder);
   }
   state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
@@ -134,7 +136,7 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
     state_.recorder.record_tcp_goodput(responder.traffic_table, call.now_ns,
                                        tcp_output_.goodput_bytes);
   }
-  consume_output<Role>(responder);
+  consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }
 
 template <typename Role>
@@ -143,7 +145,7 @@ template <typename Role>
   if (responder.scheduled_timer_ns == call.now_ns) responder.scheduled_timer_ns = kInfiniteTime;
   if (responder.endpoint.get_role<Role>().get_timer_ns() == call.now_ns)
     responder.endpoint.expire_timer<Role>(call, tcp_output_);
-  consume_output<Role>(responder);
+  consume_output<Role>(responder, false);
 }
 
 ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {

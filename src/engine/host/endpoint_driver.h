@@ -44,9 +44,10 @@ class EndpointDriver {
   void expire_timer(Responder& responder, const TcpCall& call);
   /// `direction` is that of the sender of `packet`.
   void count_delivery(Responder& responder, const Event& packet, unsigned direction);
-  /// Follows each call to the endpoint, and clears `tcp_output_`.
+  /// Follows each call to the endpoint, and clears `tcp_output_`. `is_inner_segment` means that the
+  /// call delivered data other than the last of a transfer.
   template <typename Role>
-  void consume_output(Responder& responder);
+  void consume_output(Responder& responder, bool is_inner_segment);
   void consume_rare_output(const Responder& responder);
   void create_segments(Responder& responder);
   /// Counts the packets that `responder` is about to create, and gives it its route.
