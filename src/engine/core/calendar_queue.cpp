@@ -104,8 +104,8 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
     sorted_calls_.resize(capacity);
     sorted_events_.resize(capacity, &padding_event_);
   }
-  IndexCursor cursor{events_.data(), keys_.data(), steps_.data(), unrouted_indices_.data(), 0,
-                     node_table, call_ids_.data(), endpoint_table};
+  IndexCursor cursor{events_.data(), keys_.data(),     steps_.data(), unrouted_indices_.data(), 0,
+                     node_table,     call_ids_.data(), endpoint_table};
   ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
     kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
   });

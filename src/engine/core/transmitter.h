@@ -44,8 +44,8 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   static constexpr int kCellRateBits = 40;
   static constexpr int kCellWaitShift = 10;
-  /// Stores the rate and a lower bound of `max_wait_ns` for load_hops, as a negative `busy_until_ns`.
-  /// Returns false if the rate is too high for that.
+  /// Stores the rate and a lower bound of `max_wait_ns` for load_hops, as a negative
+  /// `busy_until_ns`. Returns false if the rate is too high for that.
   bool try_store_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
     if (rate_bps >> kCellRateBits != 0) return false;
     const TimeNs wait = std::min(max_wait_ns >> kCellWaitShift, INT64_MAX >> kCellRateBits);

@@ -8,7 +8,8 @@ ORBITWARP_HOT_LOOP void CallPrefetcher::draw_jitter(std::span<SortedCall> calls)
   SenderState* sender = senders_.data();
   const Responder** receiver = receivers_.data();
   for (std::size_t first = 0; first < calls.size(); first += RandomBatch::kLaneCount) {
-    const auto lanes = calls.subspan(first, std::min(RandomBatch::kLaneCount, calls.size() - first));
+    const auto lanes =
+        calls.subspan(first, std::min(RandomBatch::kLaneCount, calls.size() - first));
     for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
       SortedCall& call = lanes[lane];
       // The sort has prefetched the first line.

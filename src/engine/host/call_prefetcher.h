@@ -13,8 +13,8 @@ inline Responder& get_responder(const SortedCall& call) {
   return *static_cast<Responder*>(call.endpoint);
 }
 
-/// Prepares all TCP calls of a bucket together, and changes no endpoint. Almost every call finds its
-/// state outside the cache, up to three pointers deep. One short loop for each depth lets those
+/// Prepares all TCP calls of a bucket together, and changes no endpoint. Almost every call finds
+/// its state outside the cache, up to three pointers deep. One short loop for each depth lets those
 /// misses overlap, and leaves the state in the second cache level.
 class CallPrefetcher {
  public:

@@ -173,11 +173,12 @@ void EndpointDriver::execute_call(const SortedCall& call) {
 
 void EndpointDriver::execute_late_call(Event& event) {
   const std::uint32_t id = get_tcp_endpoint_id(event);
-  dispatch_call({.event = &event,
-                 .endpoint = &state_.endpoints.find_tcp_responder(id),
-                 .is_at_receiver = id % 2 == 1,
-                 .jitter_bits = SendJitter::draw_bits(state_.model.scenario.seed, id, event.time_ns)},
-                false);
+  dispatch_call(
+      {.event = &event,
+       .endpoint = &state_.endpoints.find_tcp_responder(id),
+       .is_at_receiver = id % 2 == 1,
+       .jitter_bits = SendJitter::draw_bits(state_.model.scenario.seed, id, event.time_ns)},
+      false);
 }
 
 void EndpointDriver::deliver_ping_packet(const Event& packet) {

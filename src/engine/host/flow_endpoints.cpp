@@ -73,7 +73,7 @@ void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
 Responder* FlowEndpoints::find_tcp_responder_at(std::size_t index) {
   const std::uint32_t responder = responder_indices_[index];
   return responder != kNoResponder && responders_[responder].is_tcp ? &responders_[responder]
-                                                                      : nullptr;
+                                                                    : nullptr;
 }
 
 FlowReceiver::History& FlowEndpoints::get_history_at(std::size_t index) {

@@ -12,8 +12,8 @@
 
 namespace orbitwarp {
 
-/// Stores the endpoints at one worker's sites that receive packets: UDP sinks, both ends of a ping flow,
-/// and both ends of a TCP flow.
+/// Stores the endpoints at one worker's sites that receive packets: UDP sinks, both ends of a ping
+/// flow, and both ends of a TCP flow.
 class FlowEndpoints {
  public:
   FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder);
@@ -35,8 +35,8 @@ class FlowEndpoints {
     return responders_[responder_indices_[get_receiver_index(request.node, request.key)]];
   }
 
-  /// During a transfer, a TCP responder is *active*, and is stored apart from the idle majority. The
-  /// active ones then share few pages. Takes one whose `is_active` is out of date.
+  /// During a transfer, a TCP responder is *active*, and is stored apart from the idle majority.
+  /// The active ones then share few pages. Takes one whose `is_active` is out of date.
   void request_move(const Responder& responder);
   /// Applies those requests, and invalidates the addresses of responders.
   void move_endpoints() {

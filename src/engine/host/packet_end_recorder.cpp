@@ -106,7 +106,9 @@ void PacketEndRecorder::record_deliveries(std::span<const PacketEnd> packets, st
   const Protocol protocol = model_.scenario.traffic[table].protocol;
   // EndpointDriver counts TCP deliveries.
   if (protocol == Protocol::kTcp) return;
-  if (protocol == Protocol::kUdp && is_delivery(packets.front(), 0) && try_record_deliveries(packets, table)) return;
+  if (protocol == Protocol::kUdp && is_delivery(packets.front(), 0) &&
+      try_record_deliveries(packets, table))
+    return;
   if (sorted_deliveries_.size() < packets.size()) sorted_deliveries_.resize(packets.size());
   for (const unsigned direction : {0, 1}) {
     // The directions alternate unpredictably, so this does not branch.

@@ -90,9 +90,8 @@ inline std::size_t PacketQueues::accept_hops(std::size_t batch_start, std::size_
         const TimeNs start_ns = std::max(busy_until_ns, now_ns);
         Transmitter& transmitter = *transmitters[hop];
         if (now_ns >= limit_ns || now_ns < clock_ns || start_ns > batch.latest_start_ns[hop] ||
-            (kHasBypassLimits &&
-             start_ns - now_ns > state_.transmitters.get_bypass_limit_ns(transmitter)))
-            [[unlikely]] {
+            (kHasBypassLimits && start_ns - now_ns > state_.transmitters.get_bypass_limit_ns(
+                                                         transmitter))) [[unlikely]] {
           break;
         }
         clock_ns = now_ns;

@@ -128,7 +128,8 @@ void TransmitterTable::attach_downlink(LinkIndex link) {
   cell_rates_.resize(transmitters_.size());
   cell_rates_.back() = {parameters.rate_bps,
                         get_serialization_ns(parameters.queue_bytes, parameters.rate_bps)};
-  if (!transmitters_.back().try_store_cell_rate(parameters.rate_bps, cell_rates_.back().max_wait_ns))
+  if (!transmitters_.back().try_store_cell_rate(parameters.rate_bps,
+                                                cell_rates_.back().max_wait_ns))
     link_end.flags |= LinkEnd::kNeedsChecks;
 }
 

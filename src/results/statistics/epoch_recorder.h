@@ -76,8 +76,8 @@ class EpochRecorder {
       return balance_.add_unmeasured_delivery(delay_ns);
     tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
   }
-  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose flow
-  /// has a series. Those of one call belong to one flow.
+  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose
+  /// flow has a series. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
   /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
   /// order. Between two calls of flush_packet_rows, the flows of each call follow those of the

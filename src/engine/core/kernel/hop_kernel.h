@@ -117,9 +117,8 @@ class HopKernel {
     for_each_hop(unrouted & ~calls & valid,
                  [&](std::size_t index) { *output.unrouted_index++ = output.index + index; });
     const std::uint32_t count = chunk.size();
-    cursor = {output.event + count,  output.key + count,   output.step + count,
-              output.unrouted_index, output.index + count, output.node_table,
-              output.call,           output.endpoint_table};
+    cursor = {output.event + count, output.key + count, output.step + count, output.unrouted_index,
+              output.index + count, output.node_table,  output.call,         output.endpoint_table};
   }
 
   [[gnu::flatten]] ORBITWARP_KERNEL static void load_hops(HopBatch& batch, std::size_t count,
@@ -139,16 +138,17 @@ class HopKernel {
       // Exact, because the dividend is below 2^47.
       const Doubles bit_ns = Lanes::convert_to_doubles((position & kSizeMask) >> kSizeShift) * 8e9;
       const Doubles quotient =
-          bit_ns / Lanes::convert_to_doubles(
-                       (cell & is_cell & ((1ULL << Transmitter::kCellRateBits) - 1)) | (~is_cell & 1));
+          bit_ns /
+          Lanes::convert_to_doubles((cell & is_cell & ((1ULL << Transmitter::kCellRateBits) - 1)) |
+                                    (~is_cell & 1));
       const Words floor_ns = Lanes::truncate_doubles(quotient);
       store_words(&batch.cell_duration_ns[first],
                   (floor_ns - Words(Lanes::convert_to_doubles(floor_ns) < quotient)) & is_cell);
       store_words(&batch.queue_entries[first],
                   link >> kQueueShift |
                       (((position & kSizeMask) | link_class << (32 + kSizeBits)) & ~is_cell));
-      const Words cell_wait_ns =
-          cell << 1 >> (Transmitter::kCellRateBits + 1) << Transmitter::kCellWaitShift;
+      const Words cell_wait_ns = cell << 1 >> (Transmitter::kCellRateBits + 1)
+                                                  << Transmitter::kCellWaitShift;
       const Words wait_ns = (cell_wait_ns & is_cell) | (max_queue_ns & ~is_cell);
       store_words(&batch.latest_start_ns[first],
                   (link >> kFlagShift & stop_flags) == 0 ? enqueue_ns + wait_ns : ~Words{});

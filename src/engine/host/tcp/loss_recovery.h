@@ -26,7 +26,7 @@ class LossRecovery {
   const Scoreboard& get_scoreboard() const { return scoreboard_; }
   const RttEstimator& get_rtt() const { return rtt_; }
   TimeNs get_timer_ns() const { return timer_ns_; }
-  /// True if handle_ack would predict an ACK. 
+  /// True if handle_ack would predict an ACK.
   bool is_loss_free() const { return is_loss_free_; }
 
   /// Starts the timer, which the caller handles during the handshake.

@@ -11,7 +11,9 @@ namespace orbitwarp {
 /// takes amortized constant time.
 class ReassemblyBuffer : public PooledState {
  public:
-  explicit ReassemblyBuffer(SegmentNumber next_expected) { run_lengths_.erase_before(next_expected); }
+  explicit ReassemblyBuffer(SegmentNumber next_expected) {
+    run_lengths_.erase_before(next_expected);
+  }
 
   SegmentNumber get_next_expected() const { return run_lengths_.get_begin(); }
   bool is_empty() const { return run_lengths_.get_size() == 0; }

@@ -184,7 +184,8 @@ void Scoreboard::mark_delivered(SegmentRange range, TimeNs now_ns, TimeNs ambigu
 }
 
 inline void Scoreboard::sample_delivery(SegmentNumber segment, TimeNs now_ns,
-                                        TimeNs ambiguous_after_ns, bool is_in_order, AckSample& sample) {
+                                        TimeNs ambiguous_after_ns, bool is_in_order,
+                                        AckSample& sample) {
   const Entry entry = segments_[segment];
   const TimeNs sent_ns = entry.get_sent_ns();
   const TimeNs rtt_ns = now_ns - sent_ns;

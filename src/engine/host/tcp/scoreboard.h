@@ -65,8 +65,8 @@ class Scoreboard {
   /// cumulatively. RACK ignores a retransmitted segment that was sent after `ambiguous_after_ns`,
   /// because the ACK may answer its earlier transmission.
   AckSample record_ack(TimeNs now_ns, const TcpHeader& ack, TimeNs ambiguous_after_ns);
-  /// Has the effect of record_ack and mark_overtaken_lost. Requires is_loss_free, and an ACK without
-  /// blocks that advances to `end`.
+  /// Has the effect of record_ack and mark_overtaken_lost. Requires is_loss_free, and an ACK
+  /// without blocks that advances to `end`.
   AckSample record_predicted_ack(TimeNs now_ns, SegmentNumber end);
   /// Without SACK, takes one unidentified segment out of the flight, and adds it to `sample`.
   void record_duplicate_ack(AckSample& sample);

@@ -98,8 +98,8 @@ struct [[gnu::packed]] TcpHeader {
     set_word(1, get_word(1) | std::int64_t{to_timestamp_ms(now_ns)} << kBlocksShift);
   }
   /// Follows the SACK blocks, and requires that the echo is 0. The packet is created at
-  /// `latest_send_ns` or earlier. If the low bits would be ambiguous then, the high bits replace the
-  /// last block, as offsets in the wrong order.
+  /// `latest_send_ns` or earlier. If the low bits would be ambiguous then, the high bits replace
+  /// the last block, as offsets in the wrong order.
   void set_echo(std::int32_t timestamp_ms, TimeNs latest_send_ns) {
     const std::uint64_t low_bits = static_cast<std::uint16_t>(timestamp_ms);
     set_word(0, get_word(0) | low_bits << (64 - kBlocksShift));

@@ -55,7 +55,8 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
   const TcpSettings& settings = context.get_settings();
   const SegmentNumber segment = header.get_segment();
   // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
-  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_) [[unlikely]] {
+  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_)
+      [[unlikely]] {
     return send_ack(settings, now_ns, output);
   }
   const SegmentNumber last_ack = next_expected_ - (ack_policy_.has_delayed_ack() ? 1 : 0);
@@ -75,8 +76,10 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
   }
 }
 
-[[gnu::noinline, gnu::flatten]] void TcpReceiver::receive_out_of_order(FlowContext context, TimeNs now_ns,
-                                       SegmentNumber segment, TcpOutput& output) {
+[[gnu::noinline, gnu::flatten]] void TcpReceiver::receive_out_of_order(FlowContext context,
+                                                                       TimeNs now_ns,
+                                                                       SegmentNumber segment,
+                                                                       TcpOutput& output) {
   const TcpSettings& settings = context.get_settings();
   if (segment < next_expected_) {
     ack_policy_.enter_quick_mode();
@@ -116,7 +119,8 @@ void TcpReceiver::send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput
     if (duplicate != kNoSegment && next_expected_ - duplicate <= kMaxWindowSegments) {
       ack.set_duplicate_segment(duplicate);
     }
-    if (has_gap()) [[unlikely]] buffer_->write_sack_blocks(ack);
+    if (has_gap()) [[unlikely]]
+      buffer_->write_sack_blocks(ack);
   }
   echo_timestamp(recent_timestamp_ms_, now_ns + settings.send_jitter_ns, output);
 }

@@ -58,7 +58,8 @@ void TcpSender::observe_transfer(FlowContext context, TimeNs now_ns, TcpOutput& 
   if (transfer_->is_finished()) finish_transfer(context, now_ns, output);
 }
 
-[[gnu::noinline]] void TcpSender::record_sample(FlowContext context, TimeNs now_ns, TcpOutput& output) {
+[[gnu::noinline]] void TcpSender::record_sample(FlowContext context, TimeNs now_ns,
+                                                TcpOutput& output) {
   const bool is_due = now_ns - last_sample_ns_ >= context.scenario.output.series_interval_ns ||
                       transfer_->is_finished();
   if (!is_due || transfer_->get_smoothed_rtt_ns() == 0) return;
@@ -70,7 +71,8 @@ void TcpSender::observe_transfer(FlowContext context, TimeNs now_ns, TcpOutput& 
                             .acked_bytes = finished_bytes_ + transfer_->get_acked_bytes()});
 }
 
-[[gnu::noinline]] void TcpSender::finish_transfer(FlowContext context, TimeNs now_ns, TcpOutput& output) {
+[[gnu::noinline]] void TcpSender::finish_transfer(FlowContext context, TimeNs now_ns,
+                                                  TcpOutput& output) {
   // An unlimited transfer is empty if the flow stops during the handshake.
   if (const std::uint64_t bytes = transfer_->get_acked_bytes(); bytes > 0) {
     output.transfers.push_back({.flow = context.flow,

@@ -5,7 +5,8 @@
 
 namespace orbitwarp {
 
-[[gnu::noinline]] TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t index)
+[[gnu::noinline]] TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow,
+                                           std::uint32_t index)
     : congestion_(emplace_algorithm(scenario, flow, index)),
       id_(index),
       recovery_(get_traffic_table(scenario, flow).tcp.sack,
