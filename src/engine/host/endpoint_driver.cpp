@@ -133,8 +133,9 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
   }
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
   if (std::is_same_v<Role, TcpReceiver> && records_output) {
-    state_.recorder.record_tcp_goodput(responder.traffic_table, call.now_ns,
-                                       tcp_output_.goodput_bytes);
+    state_.recorder.record_tcp_arrival(
+        responder.traffic_table, call.now_ns,
+        tcp_output_.goodput_bytes + tcp_output_.buffered_bytes - tcp_output_.released_bytes);
   }
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }
