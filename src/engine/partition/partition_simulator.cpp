@@ -23,6 +23,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
   state_.sources.begin_epoch(*epoch.plan, epoch.nodes);
   state_.endpoints.begin_epoch(*epoch.plan);
+  driver_.begin_epoch(*epoch.plan);
   propagator_.begin_epoch();
   event_loop_.begin_epoch(epoch.nodes);
   if (agents_ != nullptr) agents_->begin_epoch(*epoch.plan, epoch.nodes);
@@ -140,7 +141,7 @@ std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
   return scheduler_.save_snapshots(writer);
 }
 
-void PartitionSimulator::record_totals(std::span<LinkCounters> counters) const {
+void PartitionSimulator::record_totals(std::span<LinkCounters> counters) {
   state_.transmitters.write_counters(counters);
   state_.sources.record_created_packets();
   state_.endpoints.record_activity();
