@@ -14,6 +14,7 @@ void add_schemes_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
+void add_profile_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_queue_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);

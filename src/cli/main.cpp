@@ -43,6 +43,7 @@ int run_program(int argument_count, char** arguments) {
   add_run_command(app);
   add_export_command(app);
   add_explain_command(app);
+  add_profile_command(app);
   add_verify_command(app);
   add_queue_commands(app);
   add_cluster_commands(app);

@@ -23,12 +23,18 @@ std::string format_progress(const RunStatus& status, std::string_view durability
                   convert_to_seconds(status.committed_ns), convert_to_seconds(status.duration_ns),
                   status.is_output_lost ? "lost" : durability);
   if (status.state == RunState::kRunning) {
-    line += fmt::format(", {:.2f} M events/s", status.events_per_s / 1e6);
+    line += fmt::format(", at {:.1f} s, {:.2f} M events/s", convert_to_seconds(status.simulated_ns),
+                        status.events_per_s / 1e6);
   }
+  if (status.simulated_s_per_s)
+    line += fmt::format(", {:.3g} x real time", *status.simulated_s_per_s);
   if (status.remaining_wall_s) {
     const long long remaining_s = std::llround(*status.remaining_wall_s);
     line += fmt::format(", {}:{:02} left", remaining_s / 60, remaining_s % 60);
   }
+  // A local run has no id, and only one machine.
+  if (!status.id.empty() && !status.limiting_machine.empty())
+    line += fmt::format(", limited by {}: {}", status.limiting_machine, status.limiting_cause);
   if (!status.reason.empty()) line += fmt::format(" ({})", status.reason);
   return line;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "run/complete_segment.h"
+#include "run/profile/machine_recorder.h"
 #include "run/run_status.h"
 #include "run/timing.h"
 
@@ -28,6 +29,9 @@ class Execution {
   /// Sets the workers and the progress of `status`. Sets its state and reason unless the workers
   /// are still starting.
   virtual void update_status(RunStatus& status) const = 0;
+
+  /// One element per machine. Like `update_status`, it may be called from any thread.
+  virtual std::vector<MachineMeasurement> list_measurements() const { return {}; }
 
   /// False once the generation has no more work for this machine of its job.
   virtual bool uses_machine(const std::string& /*node_name*/) const { return true; }

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/nonce.h"
+#include "run/profile/bottleneck.h"
 
 namespace orbitwarp {
 namespace {
@@ -72,6 +73,7 @@ void GenerationMonitor::record_report(Machine& machine, const WorkersStarted& re
 
 void GenerationMonitor::record_report(Machine& machine, const Heartbeat& report) {
   machine.heartbeat = report;
+  machine.recorder.record_heartbeat(report);
   machine.mode = std::max(machine.mode, report.mode);
   machine.simulated_ns = std::max(machine.simulated_ns, report.simulated_ns);
   if (report.packet_events == 0) samples_.clear();
@@ -84,8 +86,10 @@ void GenerationMonitor::record_report(Machine& machine, const SegmentWritten& re
   machine.simulated_ns = std::max(machine.simulated_ns, report.end_ns);
   machine.mode = std::max(machine.mode, report.mode);
   machine.segment_packet_events += report.packet_events;
+  SegmentWritten share = report;
+  machine.recorder.record_segment(share);
   if (report.end_epoch <= first_epoch_) return;
-  machine.shares.push_back(report);
+  machine.shares.push_back(std::move(share));
   if (std::ranges::any_of(machines_, [](const Machine& other) { return other.shares.empty(); })) {
     return;
   }
@@ -143,6 +147,25 @@ std::uint64_t GenerationMonitor::count_packet_events() const {
   return sample_progress().packet_events;
 }
 
+std::vector<MachineMeasurement> GenerationMonitor::list_measurements() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<MachineMeasurement> measurements;
+  measurements.reserve(machines_.size());
+  for (const Machine& machine : machines_)
+    measurements.push_back(machine.recorder.get_measurement(machine.name));
+  return measurements;
+}
+
+void GenerationMonitor::set_bottleneck(RunStatus& status) const {
+  MachineUsages usages;
+  for (const Machine& machine : machines_)
+    usages[machine.name] = machine.recorder.get_measurement(machine.name).recent_usage;
+  if (const std::optional<Bottleneck> bottleneck = find_bottleneck(usages)) {
+    status.limiting_machine = bottleneck->machine;
+    status.limiting_cause = bottleneck->cause;
+  }
+}
+
 void GenerationMonitor::update_status(RunStatus& status) const {
   const std::lock_guard lock(mutex_);
   const auto is_starting = [](const Machine& machine) { return machine.worker_pids.empty(); };
@@ -168,11 +191,14 @@ void GenerationMonitor::update_status(RunStatus& status) const {
   halt_reasons.resize(std::min(halt_reasons.size(), kMaxHaltReasons));
   status.reason = fmt::to_string(fmt::join(halt_reasons, "; "));
   if (!halt_reasons.empty() || samples_.empty()) return;
+  set_bottleneck(status);
   const ProgressSample& oldest = samples_.front();
   const double elapsed_s = get_elapsed_s(oldest.time);
   status.events_per_s =
       static_cast<double>(latest.packet_events - oldest.packet_events) / elapsed_s;
   if (latest.simulated_ns > oldest.simulated_ns && has_elapsed(oldest.time, kMinForecastWindow)) {
+    status.simulated_s_per_s =
+        static_cast<double>(latest.simulated_ns - oldest.simulated_ns) / kSecond / elapsed_s;
     status.remaining_wall_s = elapsed_s *
                               static_cast<double>(status.duration_ns - latest.simulated_ns) /
                               static_cast<double>(latest.simulated_ns - oldest.simulated_ns);

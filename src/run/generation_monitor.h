@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "run/complete_segment.h"
+#include "run/profile/machine_recorder.h"
 #include "run/run_status.h"
 #include "run/timing.h"
 
@@ -42,6 +43,9 @@ class GenerationMonitor {
   /// are still starting.
   void update_status(RunStatus& status) const;
 
+  /// By machine index.
+  std::vector<MachineMeasurement> list_measurements() const;
+
   /// Executed so far, as far as the machines have reported them.
   std::uint64_t count_packet_events() const;
 
@@ -51,6 +55,7 @@ class GenerationMonitor {
     std::vector<int> worker_pids;
     SteadyClock::time_point worker_start_time;
     Heartbeat heartbeat;
+    MachineRecorder recorder;
     /// Its workers have passed this time. A heartbeat can lag behind a segment.
     TimeNs simulated_ns = 0;
     /// The greatest of its heartbeats and segments.
@@ -75,6 +80,7 @@ class GenerationMonitor {
   std::optional<std::string> describe_timeout(const Machine& machine) const;
   /// Null if there is none. A peer that is still loading the scenario cannot answer yet.
   const Machine* find_silent_peer(const Machine& machine) const;
+  void set_bottleneck(RunStatus& status) const;
   bool has_available_segments() const;
   ProgressSample sample_progress() const;
 

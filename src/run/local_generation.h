@@ -19,6 +19,9 @@ class LocalGeneration final : public Execution {
   void acknowledge_commit(Epoch end_epoch) override { machine_.acknowledge_segment(end_epoch); }
   std::optional<MachineFailed> get_failure() const override { return monitor_.get_failure(); }
   void update_status(RunStatus& status) const override { monitor_.update_status(status); }
+  std::vector<MachineMeasurement> list_measurements() const override {
+    return monitor_.list_measurements();
+  }
 
  private:
   MachineHandle machine_;

@@ -9,6 +9,7 @@
 #include "base/storage/object_file.h"
 #include "model/scenario/model_changes.h"
 #include "run/local_generation.h"
+#include "run/profile/run_profiler.h"
 #include "run/run_directory.h"
 #include "run/time_ranges/local_range_host.h"
 #include "run/time_ranges/range_execution.h"
@@ -17,6 +18,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr Milliseconds kPollInterval = 100ms;
+constexpr Milliseconds kProfileInterval = 1s;
 
 struct LocalLayout {
   MachineInfo machine;
@@ -76,6 +78,15 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
   });
 }
 
+/// A power loss can damage the file, since a running run does not sync it. No result depends on it.
+std::optional<RunProfile> read_profile_if_intact(const RunDirectory& directory) {
+  try {
+    return read_run_profile(directory.get_path());
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 class LocalRun {
  public:
   LocalRun(const LoadedScenario& loaded, const LocalRunRequest& request,
@@ -113,20 +124,21 @@ class LocalRun {
     RestartPolicy restart_policy;
     while (manifest_.get_end_epoch() < end_epoch_ && !is_stopped_) {
       const std::optional<MachineFailed> failure = execute_generation();
+      profiler_.end_generation(failure);
       directory_.remove_unreferenced_files(manifest_);
       if (!failure) break;
       if (failure->kind == MachineFailed::Kind::kDiskFull) {
         throw Error("{}; free disk space, then continue with --resume", failure->message);
       }
       if (const auto reason = restart_policy.record_failure(*failure, manifest_.get_end_epoch())) {
-        directory_.write_summary(manifest_.execution);
+        write_summary();
         throw Error("the run failed: {}", *reason);
       }
       ++manifest_.execution.restarts;
       is_stopped_ = !observer_(get_status(RunState::kRecovering, failure->message));
     }
     crash_at_failpoint("run_before_summary");
-    directory_.write_summary(manifest_.execution);
+    write_summary();
     return get_status(manifest_.is_finished() ? RunState::kFinished : RunState::kCancelled);
   }
 
@@ -145,6 +157,7 @@ class LocalRun {
                          .end_epoch = end_epoch_,
                          .checkpoints = manifest_.checkpoints,
                          .statistics = manifest_.statistics};
+    profiler_.start_generation(job, read_profile_if_intact(directory_));
     TaskGroup tasks;
     const std::unique_ptr<Execution> execution = start_execution(job, tasks);
     while (true) {
@@ -153,6 +166,8 @@ class LocalRun {
         execution->acknowledge_commit(manifest_.get_end_epoch());
       }
 
+      profiler_.record_progress(*execution);
+      if (has_elapsed(profile_time_, kProfileInterval)) write_interim_profile();
       RunStatus status = get_status(RunState::kRunning);
       execution->update_status(status);
       is_stopped_ = !observer_(status);
@@ -174,9 +189,26 @@ class LocalRun {
     crash_at_failpoint("run_before_commit");
     directory_.commit_manifest(manifest_);
     crash_at_failpoint("run_after_commit");
+    profiler_.record_commit(segments, {{layout_.machine.name, SteadyClock::now()}});
     for (const ObjectInfo& object : superseded_objects) {
       std::filesystem::remove(directory_.get_object_directory() / object.name);
     }
+  }
+
+  void write_interim_profile() {
+    profile_time_ = SteadyClock::now();
+    const SyncSuspension suspension;
+    try {
+      directory_.write_profile(profiler_.get_profile().value());
+    } catch (const std::system_error&) {
+      // A full disk is reported by the next write that the run depends on.
+    }
+  }
+
+  void write_summary() const {
+    directory_.write_summary(manifest_.execution);
+    if (const std::optional<RunProfile> profile = profiler_.get_profile())
+      directory_.write_profile(*profile);
   }
 
   RunStatus get_status(RunState state, const std::string& reason = "") const {
@@ -190,6 +222,8 @@ class LocalRun {
   }
 
   const SteadyClock::time_point start_time_ = SteadyClock::now();
+  RunProfiler profiler_;
+  SteadyClock::time_point profile_time_ = start_time_;
   const Scenario& scenario_;
   const ExecutionOptions options_;
   const std::filesystem::path action_file_;

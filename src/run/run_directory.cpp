@@ -1,10 +1,12 @@
 #include "run/run_directory.h"
 
+#include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
 
 #include "base/errors.h"
 #include "base/storage/disk_reserve.h"
+#include "base/storage/json_file.h"
 #include "base/storage/object_file.h"
 #include "base/version.h"
 #include "results/summary/derived_files.h"
@@ -84,7 +86,7 @@ void RunDirectory::check_unused() const {
   if (exists(path_ / kSweepPlanFileName))
     throw InputError("{} holds a sweep; choose another --output", path_.string());
   for (const char* name : {kInputDirectoryName, kObjectDirectoryName, kStatisticsDirectoryName,
-                           kRunJsonFileName, kManifestFileName}) {
+                           kRunJsonFileName, kProfileFileName, kManifestFileName}) {
     if (exists(symlink_status(path_ / name))) {
       throw InputError("{} already exists and would be overwritten; choose another --output",
                        (path_ / name).string());
@@ -119,6 +121,10 @@ void RunDirectory::write_summary(const RunInfo& info) const {
     });
   };
   visit_derived_files(RunSnapshot(path_), info, replace_file);
+}
+
+void RunDirectory::write_profile(const RunProfile& profile) const {
+  write_file(kProfileFileName, encode_json_file(kProfileFormatVersion, profile));
 }
 
 void RunDirectory::write_inputs(const InputBundle& bundle) const {

@@ -7,6 +7,7 @@
 #include "base/storage/manifest.h"
 #include "model/scenario/loader.h"
 #include "run/directory_lock.h"
+#include "run/profile/run_profile.h"
 
 namespace orbitwarp {
 
@@ -39,7 +40,7 @@ class RunDirectory {
   /// overwrite.
   void check_unused() const;
 
-  /// See write_manifest. This and the next four throw Error if another process has taken over the
+  /// See write_manifest. This and the next five throw Error if another process has taken over the
   /// directory.
   void commit_manifest(const Manifest& manifest, const std::string& source_run = "") const;
 
@@ -48,6 +49,8 @@ class RunDirectory {
 
   /// Writes stats/ and run.json for the committed prefix of the run, which may be empty.
   void write_summary(const RunInfo& info) const;
+
+  void write_profile(const RunProfile& profile) const;
 
   /// Creates input/ and objects/, and writes the files of `bundle` that are missing or different.
   void write_inputs(const InputBundle& bundle) const;

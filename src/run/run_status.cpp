@@ -31,6 +31,7 @@ ORBITWARP_DEFINE_JSON_FIELDS(RunTags, user, label, priority, seed, settings)
 ORBITWARP_DEFINE_JSON_FIELDS(RunStatus, id, name, state, reason, committed_ns, simulated_ns,
                              duration_ns, restarts, events_per_s, remaining_wall_s, workers,
                              coordinator, mode, age_s, cores, size_bytes, queue_position,
-                             suspensions, user, label, priority, seed, settings, is_output_lost)
+                             suspensions, user, label, priority, seed, settings, is_output_lost,
+                             simulated_s_per_s, limiting_machine, limiting_cause)
 
 }  // namespace orbitwarp

@@ -44,7 +44,12 @@ struct RunStatus {
   std::uint32_t restarts = 0;
   /// Packet events per wall-clock second, over the last few seconds.
   double events_per_s = 0;
+  /// Simulated seconds per wall-clock second, in the same interval.
+  std::optional<double> simulated_s_per_s;
   std::optional<double> remaining_wall_s;
+  /// The Bottleneck of the last few seconds. Empty unless the run is running.
+  std::string limiting_machine;
+  std::string limiting_cause;
   std::vector<ProcessLocation> workers;
   std::optional<ProcessLocation> coordinator;
   ExecutionMode mode = ExecutionMode::kPartitioned;

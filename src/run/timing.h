@@ -20,6 +20,10 @@ inline double get_elapsed_s(SteadyClock::time_point start_time) {
   return std::chrono::duration<double>(SteadyClock::now() - start_time).count();
 }
 
+inline double convert_to_clock_s(SteadyClock::time_point time) {
+  return std::chrono::duration<double>(time.time_since_epoch()).count();
+}
+
 inline bool has_elapsed(SteadyClock::time_point start_time, Milliseconds duration) {
   return SteadyClock::now() - start_time >= duration;
 }

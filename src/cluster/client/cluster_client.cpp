@@ -136,6 +136,10 @@ bool ClusterClient::delete_run(const std::string& run_id, const RunFilter& filte
   return leader_->call_leader(CancelRunRequest{run_id, /*deletes_data=*/true, filter});
 }
 
+std::optional<RunProfile> ClusterClient::find_run_profile(const std::string& run_id) {
+  return leader_->call_leader(RunProfileRequest{run_id});
+}
+
 std::string ClusterClient::collect_logs(const std::string& run_id) {
   std::string text;
   for (const auto& [node_name, log] : leader_->call_leader(CollectLogsRequest{run_id})) {

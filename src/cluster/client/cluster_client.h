@@ -9,6 +9,7 @@
 #include "cluster/protocol/run_filter.h"
 #include "cluster/protocol/run_record.h"
 #include "model/scenario/loader.h"
+#include "run/profile/run_profile.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
 
@@ -51,6 +52,8 @@ class ClusterClient {
   void check_run_fits(const Scenario& scenario, const RunOptions& options);
 
   RunStatus get_run_status(const std::string& run_id);
+  /// Absent if the run has not started, or was executed by a release before 0.5.0.
+  std::optional<RunProfile> find_run_profile(const std::string& run_id);
 
   // These three return the runs in the order of submission.
 

@@ -39,6 +39,7 @@ class RunFetch {
     directory_.commit_manifest(output_.manifest, source_run_);
     directory_.remove_unreferenced_files(output_.manifest);
     directory_.write_summary(output_.manifest.execution);
+    if (output_.profile) directory_.write_profile(*output_.profile);
     return output_.manifest.committed_ns;
   }
 

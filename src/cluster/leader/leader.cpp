@@ -116,6 +116,7 @@ nlohmann::json Leader::dispatch_request(const RequestEnvelope& request) {
   if (method == CountDeletedRunsRequest::kMethod) return count_deleted_runs(request.body);
   if (method == RunStatusRequest::kMethod) return list_statuses(request.body);
   if (method == LocateOutputRequest::kMethod) return locate_output(request.body);
+  if (method == RunProfileRequest::kMethod) return find_profile(request.body);
   if (method == CancelRunRequest::kMethod) return cancel_run(request.body);
   if (method == CollectLogsRequest::kMethod) return collect_logs(request.body);
   if (method == SetMembershipRequest::kMethod) return set_membership(request.body);
@@ -284,19 +285,28 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
   const RunRecord record = runs_.get_record(request.run_id);
   try {
     ObjectLocations locations(nodes_, record.id);
-    Manifest manifest = locations.download_manifest(record.manifest);
+    auto [manifest, profile] = locations.download_manifest_and_profile(record.manifest);
     context_.fetch_leases.add_leases(manifest.statistics);
     manifest.checkpoints.clear();
     locations.require_objects({record.input_bundle});
     locations.require_objects(manifest.list_objects());
     return {manifest, locations.locate_object(record.input_bundle),
-            locations.locate_objects(manifest.list_objects())};
+            locations.locate_objects(manifest.list_objects()), profile};
   } catch (const MissingObjectError& error) {
     replicator_.request_check(record.id);
     if (record.is_lost()) throw Error("run {}: {}", record.id, record.loss_reason);
     if (!record.needs_recomputation) throw;
     throw MissingObjectError("{}; {}", error.what(), scheduler_.get_status(record).reason);
   }
+}
+
+std::optional<RunProfile> Leader::find_profile(const RunProfileRequest& request) {
+  const RunRecord record = runs_.get_record(request.run_id);
+  if (record.needs_execution()) {
+    if (std::optional<RunProfile> profile = scheduler_.find_profile(record.id)) return profile;
+  }
+  if (record.is_lost()) throw Error("run {}: {}", record.id, record.loss_reason);
+  return ObjectLocations(nodes_, record.id).download_manifest_and_profile(record.manifest).second;
 }
 
 bool Leader::cancel_run(const CancelRunRequest& request) {

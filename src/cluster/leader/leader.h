@@ -50,6 +50,7 @@ class Leader {
   std::vector<RunStatus> list_status_page(const RunStatusRequest& request);
   SavedOutput locate_output(const LocateOutputRequest& request);
   bool cancel_run(const CancelRunRequest& request);
+  std::optional<RunProfile> find_profile(const RunProfileRequest& request);
   CollectLogsRequest::Response collect_logs(const CollectLogsRequest& request);
   nlohmann::json describe_cluster() const;
   std::optional<Endpoint> find_node(const FindNodeRequest& request);

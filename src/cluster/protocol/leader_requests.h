@@ -6,6 +6,7 @@
 #include "base/nonce.h"
 #include "cluster/protocol/node_requests.h"
 #include "cluster/protocol/run_filter.h"
+#include "run/profile/run_profile.h"
 
 namespace orbitwarp {
 
@@ -63,7 +64,9 @@ struct SavedOutput {
   LocatedObject input_bundle;
   /// The statistics first, since later commits supersede them.
   std::vector<LocatedObject> objects;
-  ORBITWARP_JSON_MEMBERS(SavedOutput, manifest, input_bundle, objects)
+  /// At the commit of `manifest`.
+  std::optional<RunProfile> profile;
+  ORBITWARP_JSON_MEMBERS(SavedOutput, manifest, input_bundle, objects, profile)
 };
 
 struct LocateOutputRequest {
@@ -71,6 +74,14 @@ struct LocateOutputRequest {
   using Response = SavedOutput;
   std::string run_id;
   ORBITWARP_JSON_MEMBERS(LocateOutputRequest, run_id)
+};
+
+struct RunProfileRequest {
+  static constexpr const char* kMethod = "run_profile";
+  /// Absent if the run has not started, or was executed by a release before 0.5.0.
+  using Response = std::optional<RunProfile>;
+  std::string run_id;
+  ORBITWARP_JSON_MEMBERS(RunProfileRequest, run_id)
 };
 
 /// The response is false if the run stays unchanged because it does not match `filter`.
@@ -139,11 +150,11 @@ struct FindNodeRequest {
   ORBITWARP_JSON_MEMBERS(FindNodeRequest, name)
 };
 
-inline constexpr std::array<std::string_view, 10> kLeaderMethods = {
+inline constexpr std::array<std::string_view, 11> kLeaderMethods = {
     SubmitRunRequest::kMethod,     RunStatusRequest::kMethod,   LocateOutputRequest::kMethod,
     CancelRunRequest::kMethod,     CollectLogsRequest::kMethod, ClusterStatusRequest::kMethod,
     SetMembershipRequest::kMethod, CheckLayoutRequest::kMethod, CountDeletedRunsRequest::kMethod,
-    FindNodeRequest::kMethod};
+    FindNodeRequest::kMethod,      RunProfileRequest::kMethod};
 
 /// The leader answers only once two nodes have the attachment. Even a slow, shared network
 /// transfers it faster than this, at 200 kB/s.

@@ -8,7 +8,7 @@
 namespace orbitwarp {
 namespace {
 
-constexpr int kProtocolVersion = 4;
+constexpr int kProtocolVersion = 5;
 
 std::string_view get_error_type(const std::exception& error) {
   if (dynamic_cast<const InputError*>(&error) != nullptr) return "input";

@@ -85,7 +85,7 @@ void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
   run.is_fenced = false;
   run.is_adopted = adopted_job.has_value();
   run.coordinator = std::make_unique<Coordinator>(
-      leader_, run_id, layout, [this] { notify_change(); }, std::move(adopted_job));
+      leader_, run_id, layout, run.profiler, [this] { notify_change(); }, std::move(adopted_job));
 }
 
 void Scheduler::check_demand(const RunDemand& demand) const {
@@ -365,6 +365,11 @@ RunStatus Scheduler::get_generation_status(const RunRecord& record) const {
     status.state = RunState::kHalted;
   }
   return status;
+}
+
+std::optional<RunProfile> Scheduler::find_profile(const std::string& run_id) const {
+  const std::scoped_lock lock(mutex_);
+  return runs_.contains(run_id) ? runs_.at(run_id).profiler->get_profile() : std::nullopt;
 }
 
 std::int64_t Scheduler::count_used_slots(const std::string& node_name) const {

@@ -22,12 +22,15 @@ class Scheduler {
   bool is_adopting(const std::string& run_id) const;
   /// The worker processes that runs have on `node_name`.
   std::int64_t count_used_slots(const std::string& node_name) const;
+  /// Up to now. Absent unless the run is unfinished, and this leader has executed it.
+  std::optional<RunProfile> find_profile(const std::string& run_id) const;
   /// Why runs avoid the node. Empty if they do not.
   std::string describe_node_fault(const NodeState& node) const;
 
  private:
   struct ActiveRun {
     std::unique_ptr<Coordinator> coordinator;
+    std::shared_ptr<RunProfiler> profiler = std::make_shared<RunProfiler>();
     RestartPolicy restart_policy;
     FaultAvoidance::RunFailures failures;
     /// FaultAvoidance knows of the coordinator's progress.

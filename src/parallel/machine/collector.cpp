@@ -6,8 +6,9 @@
 
 namespace orbitwarp {
 
-Collector::Collector(const MachineContext& machine, ControlChannel& control)
-    : machine_(machine), job_(machine.settings.job), control_(control) {}
+Collector::Collector(const MachineContext& machine, ControlChannel& control,
+                     UsageMeter& usage_meter)
+    : machine_(machine), job_(machine.settings.job), control_(control), usage_meter_(usage_meter) {}
 
 void Collector::load_statistics() {
   Statistics& statistics = statistics_.emplace(machine_.scenario);
@@ -17,15 +18,38 @@ void Collector::load_statistics() {
   }
 }
 
-void Collector::open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode) {
-  mode_ = mode;
+void Collector::wait_for_backlog(std::unique_lock<std::mutex>& lock) {
   // The pipeline itself keeps up to three epochs open.
   constexpr std::size_t kMaxOpenEpochs = 4;
+  for (;;) {
+    const bool awaits_merge = open_epochs_.size() >= kMaxOpenEpochs;
+    if (!awaits_merge &&
+        (job_.is_time_range() || uncommitted_end_epochs_.size() < kMaxUncommittedSegments))
+      return;
+    const TimeCategory segment_category =
+        complete_segments_.empty() ? TimeCategory::kWaitingForCommit : TimeCategory::kDisk;
+    const ScopedTimeCategory category(awaits_merge ? TimeCategory::kDisk : segment_category);
+    backlog_reduced_.wait(lock);
+  }
+}
+
+std::optional<double> Collector::get_planned_s() const {
+  const std::scoped_lock lock(mutex_);
+  return planned_s_;
+}
+
+bool Collector::is_timed(Epoch epoch) const {
+  const Epoch epoch_count = machine_.scenario.get_epoch_count();
+  const Epoch stride = (epoch_count + kMaxTimedEpochCount - 1) / kMaxTimedEpochCount;
+  return (epoch + 1) % stride == 0 || epoch + 1 == epoch_count;
+}
+
+void Collector::open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode) {
+  mode_ = mode;
+  const double planned_s = read_clock_s();
   std::unique_lock lock(mutex_);
-  backlog_reduced_.wait(lock, [&] {
-    return open_epochs_.size() < kMaxOpenEpochs &&
-           (job_.is_time_range() || uncommitted_end_epochs_.size() < kMaxUncommittedSegments);
-  });
+  planned_s_ = planned_s_.value_or(planned_s);
+  wait_for_backlog(lock);
   lock.unlock();
   if (!growing_segment_) {
     growing_segment_ = std::make_shared<SegmentFiles>();
@@ -35,7 +59,7 @@ void Collector::open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode) {
   }
   growing_segment_->report.mode = std::max(growing_segment_->report.mode, mode);
   lock.lock();
-  open_epochs_[epoch] = {growing_segment_, ends_segment};
+  open_epochs_[epoch] = {growing_segment_, ends_segment, planned_s};
   if (ends_segment) growing_segment_.reset();
 }
 
@@ -135,10 +159,13 @@ void Collector::merge_epoch(Epoch epoch, const OpenEpoch& state) {
   const MachineEpochOutput& output = *state.machine_output;
   std::vector profiles = {output.profile};
   segment.report.state_digest = output.state_digest;
+  EpochTimes times{epoch, state.planned_s};
   for (const Bytes& bytes : state.worker_reports) {
     ByteReader reader(bytes);
     const auto report = reader.read_value<EpochReport>();
     profiles.push_back(report.profile);
+    times.executed_s = std::max(times.executed_s, report.executed_s);
+    times.handed_off_s = std::max(times.handed_off_s, report.handed_off_s);
     segment.report.transfer_balance += report.transfer_balance;
     segment.report.state_digest += report.state_digest;
     segment.report.packet_events += report.packet_events;
@@ -147,6 +174,8 @@ void Collector::merge_epoch(Epoch epoch, const OpenEpoch& state) {
     segment.report.digest += worker_epoch.digest;
     encoded_statistics.push_back(worker_epoch.statistics);
   }
+  segment.report.executed_s = times.executed_s;
+  if (is_timed(epoch)) segment.report.epoch_times.push_back(times);
   const Bytes machine_statistics = encode_machine_epoch(epoch, profiles, output.topology);
   encoded_statistics.emplace_back(machine_statistics);
   const unsigned thread_count = machine_.settings.core_count;
@@ -180,6 +209,8 @@ void Collector::finish_segments() {
     if (segment->checkpoint) report.checkpoint = segment->checkpoint->finish();
     report.statistics =
         write_object(job_.object_directory, segment->name + ".statistics", segment->statistics);
+    report.usage = usage_meter_.sample_usage();
+    report.written_s = read_clock_s();
     control_.send_report(report);
     end_epoch = report.end_epoch;
   }

@@ -9,6 +9,7 @@
 
 #include "base/storage/object_file.h"
 #include "parallel/machine/control_channel.h"
+#include "parallel/machine/usage_meter.h"
 #include "parallel/worker/worker.h"
 
 namespace orbitwarp {
@@ -27,13 +28,15 @@ struct MachineEpochOutput {
 /// durable. Thread-safe.
 class Collector {
  public:
-  Collector(const MachineContext& machine, ControlChannel& control);
+  Collector(const MachineContext& machine, ControlChannel& control, UsageMeter& usage_meter);
 
   /// Must precede the publication of the epoch. Blocks while too many epochs are unmerged, or
   /// too many segments uncommitted.
   void open_epoch(Epoch epoch, bool ends_segment, ExecutionMode mode);
   /// Of the last opened epoch.
   ExecutionMode get_mode() const { return mode_; }
+  /// When the job's first epoch was opened.
+  std::optional<double> get_planned_s() const;
   void add_machine_output(Epoch epoch, MachineEpochOutput output);
   /// The statistics of `epoch` alone, once all workers have reported it. Must precede its
   /// add_machine_output.
@@ -63,6 +66,7 @@ class Collector {
   struct OpenEpoch {
     std::shared_ptr<SegmentFiles> segment;
     bool ends_segment = false;
+    double planned_s = 0;
     std::vector<Bytes> worker_reports;
     std::optional<MachineEpochOutput> machine_output;
   };
@@ -71,12 +75,16 @@ class Collector {
   void append_trace_blocks(Epoch epoch, ByteView blocks);
   void append_checkpoint_chunks(Epoch epoch, ByteView chunks);
   void load_statistics();
+  /// Blocks while too many epochs are unmerged, or too many segments uncommitted.
+  void wait_for_backlog(std::unique_lock<std::mutex>& lock);
+  bool is_timed(Epoch epoch) const;
   bool is_complete(const OpenEpoch& state) const;
   void merge_epoch(Epoch epoch, const OpenEpoch& state);
 
   const MachineContext& machine_;
   const MachineJob& job_;
   ControlChannel& control_;
+  UsageMeter& usage_meter_;
   std::atomic<ExecutionMode> mode_ = ExecutionMode::kPartitioned;
 
   /// From time 0. Absent in a time range. Only merge_epochs uses it.
@@ -85,7 +93,8 @@ class Collector {
   std::shared_ptr<SegmentFiles> growing_segment_;
 
   /// Guards the members below. It is never held during I/O.
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::optional<double> planned_s_;
   std::condition_variable report_added_;
   std::condition_variable epoch_completed_;
   std::condition_variable segment_completed_;

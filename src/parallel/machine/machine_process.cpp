@@ -50,23 +50,26 @@ class MachineProcess {
     auto loading =
         std::async(std::launch::async, [&] { return std::make_unique<MachineContext>(job); });
     while (loading.wait_for(kHeartbeatInterval) != std::future_status::ready) {
-      control_.send_report(Heartbeat());
+      control_.send_report(Heartbeat{.clock_s = read_clock_s()});
     }
     machine_ = loading.get();
   }
 
   void start_workers() {
     plans_.emplace(*machine_);
+    loaded_s_ = read_clock_s();
     workers_.emplace(*machine_);
     for (std::uint32_t index = 0; index < machine_->settings.layout.get_worker_count(); ++index) {
       workers_->start_worker();
-      if (index % 32 == 31) control_.send_report(Heartbeat());
+      if (index % 32 == 31) control_.send_report(Heartbeat{.clock_s = read_clock_s()});
     }
     control_.send_report(workers_->get_process_ids());
   }
 
   void start_threads() {
-    collector_.emplace(*machine_, control_);
+    usage_meter_.emplace(*machine_, workers_->get_process_ids(), start_s_, loaded_s_);
+    start_thread([this] { usage_meter_->sample_periodically(); });
+    collector_.emplace(*machine_, control_, *usage_meter_);
     start_thread([this] { collector_->receive_frames(); });
     start_thread([this] { collector_->merge_epochs(); });
     start_thread([this] {
@@ -78,7 +81,10 @@ class MachineProcess {
       start_thread([this] { relay_->forward_frames(); });
     }
     start_thread([this] {
+      start_thread_timer(machine_->bus.get_planner_times());
+      set_time_category(TimeCategory::kPlanning);
       EpochPipeline(*machine_, *plans_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
+      set_thread_idle();
     });
   }
 
@@ -111,16 +117,23 @@ class MachineProcess {
   }
 
   Heartbeat make_heartbeat() const {
-    if (!workers_) return {};
+    if (!workers_) return {.clock_s = read_clock_s()};
     const MachineBus& bus = machine_->bus;
     const TimeNs start_ns = machine_->scenario.get_boundary_ns(machine_->settings.job.first_epoch);
     Heartbeat heartbeat{
         .simulated_ns = std::max(start_ns, get_promised_time_ns(bus.get_owner_promise())),
-        .unresponsive_pids = workers_->list_paused_workers()};
+        .unresponsive_pids = workers_->list_paused_workers(),
+        .clock_s = read_clock_s(),
+        .loaded_s = loaded_s_};
     for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
       heartbeat.packet_events += bus.get_progress(worker).packet_events;
     }
-    if (collector_) heartbeat.mode = collector_->get_mode();
+    if (collector_) {
+      heartbeat.mode = collector_->get_mode();
+      heartbeat.planned_s = collector_->get_planned_s();
+      // The time after the last segment is no part of the job.
+      if (!is_job_complete_) heartbeat.usage = usage_meter_->get_usage();
+    }
     if (relay_ && !is_job_complete_) {
       heartbeat.unresponsive_machines =
           relay_->get_mesh().find_unresponsive_peers(kPeerHeartbeatTimeout);
@@ -129,10 +142,13 @@ class MachineProcess {
     return heartbeat;
   }
 
+  const double start_s_ = read_clock_s();
+  double loaded_s_ = 0;
   ControlChannel control_;
   std::unique_ptr<MachineContext> machine_;
   std::optional<PlanSequence> plans_;
   std::optional<WorkerPool> workers_;
+  std::optional<UsageMeter> usage_meter_;
   std::optional<Collector> collector_;
   std::optional<Relay> relay_;
 

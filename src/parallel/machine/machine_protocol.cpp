@@ -29,10 +29,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_ind
                                    retains_agents, first_epoch, end_epoch, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
-                                   unresponsive_machines, mode, is_connected)
+                                   unresponsive_machines, mode, is_connected, clock_s, loaded_s,
+                                   planned_s, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochTimes, epoch, planned_s, executed_s, handed_off_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,
                                    transfer_balance, trace, statistics, checkpoint, state_digest,
-                                   packet_events, mode)
+                                   packet_events, mode, executed_s, written_s, epoch_times, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {

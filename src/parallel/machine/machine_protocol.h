@@ -16,6 +16,7 @@
 #include <variant>
 #include <vector>
 
+#include "parallel/machine/machine_usage.h"
 #include "parallel/worker/machine_job.h"
 
 namespace orbitwarp {
@@ -44,7 +45,25 @@ struct Heartbeat {
   ExecutionMode mode = ExecutionMode::kPartitioned;
   /// False until every peer has answered this machine.
   bool is_connected = true;
+  /// The machine's steady clock, on which all times of its reports are. Its origin is arbitrary.
+  double clock_s = 0;
+  /// When it had loaded the scenario, and when it had planned the job's first epoch.
+  std::optional<double> loaded_s;
+  std::optional<double> planned_s;
+  /// Since the start of the process. Empty while no workers exist.
+  MachineUsage usage;
 };
+
+/// When the machine had finished each phase of an epoch.
+struct EpochTimes {
+  Epoch epoch = 0;
+  double planned_s = 0;
+  double executed_s = 0;
+  double handed_off_s = 0;
+};
+
+/// A run has EpochTimes for at most this many epochs, which are evenly spaced.
+inline constexpr Epoch kMaxTimedEpochCount = 128;
 
 /// This machine's share of a segment is durable on its disk. All machines report the same sequence
 /// of epoch ranges.
@@ -65,6 +84,12 @@ struct SegmentWritten {
   std::uint64_t state_digest = 0;
   std::uint64_t packet_events = 0;
   ExecutionMode mode = ExecutionMode::kPartitioned;
+  /// When its last epoch had been executed, and when its objects were durable.
+  double executed_s = 0;
+  double written_s = 0;
+  std::vector<EpochTimes> epoch_times;
+  /// As in a Heartbeat. MachineRecorder reduces it to the time since the previous segment.
+  MachineUsage usage;
 };
 
 /// The generation cannot continue. The workers have been killed.

@@ -57,6 +57,7 @@ void Relay::broadcast(const Frame& frame) const {
 
 std::map<MachineIndex, Bytes> Relay::receive_broadcasts(FrameKind kind, Epoch epoch,
                                                         std::size_t count) {
+  const ScopedTimeCategory category(TimeCategory::kWaitingForMachines);
   const std::pair key(kind, epoch);
   std::unique_lock lock(mutex_);
   broadcast_received_.wait(lock, [&] { return broadcasts_[key].size() == count; });

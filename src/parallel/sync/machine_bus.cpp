@@ -10,11 +10,13 @@ namespace orbitwarp {
 namespace {
 
 void send_with_backoff(Inbox& inbox, Notifier& notifier, const Frame& frame,
-                       const std::function<void()>& make_progress) {
+                       const std::function<void()>& make_progress, TimeCategory blocked_category) {
   constexpr std::chrono::microseconds kBackoffStep(50);
   for (auto backoff = kBackoffStep; !inbox.try_send(frame); backoff += kBackoffStep) {
     notifier.wake();
     make_progress();
+    const ScopedTimeCategory category(blocked_category);
+    const ScopedSleep sleep;
     std::this_thread::sleep_for(backoff);
   }
 }
@@ -24,11 +26,16 @@ void send_with_backoff(Inbox& inbox, Notifier& notifier, const Frame& frame,
 MachineBus::MachineBus(const MachineLayout& layout, std::size_t inbox_capacity_bytes)
     : layout_(layout),
       ring_worker_count_(std::min(layout.get_worker_count(), kMaxRingWorkers)),
-      arena_(2 * inbox_capacity_bytes * (layout.get_worker_count() + 3) +
-                 sizeof(EventRing) * ring_worker_count_ * ring_worker_count_,
-             Arena::Sharing::kSharedWithChildren),
+      arena_(
+          2 * inbox_capacity_bytes * (layout.get_worker_count() + 3) +
+              sizeof(EventRing) * ring_worker_count_ * ring_worker_count_ +
+              (sizeof(ThreadTimes) + kCacheLineBytes + sizeof(TimeCounter) * layout.machine_count) *
+                  (layout.get_worker_count() + 1),
+          Arena::Sharing::kSharedWithChildren),
       progress_(arena_.construct<PartitionProgress>(layout.get_partition_count())),
       activities_(arena_.construct<WorkerActivity>(layout.get_worker_count())),
+      thread_times_(arena_.construct<ThreadTimes>(layout.get_worker_count() + 1, arena_,
+                                                  layout.machine_count)),
       // A fresh mapping holds zeros, so an unused ring takes no memory.
       rings_(arena_.allocate<EventRing>(std::size_t{ring_worker_count_} * ring_worker_count_)),
       window_(arena_.construct<WindowReduction>(1).data()),
@@ -40,7 +47,8 @@ MachineBus::MachineBus(const MachineLayout& layout, std::size_t inbox_capacity_b
 void MachineBus::send(PartitionIndex receiver, Frame frame,
                       const std::function<void()>& make_progress) const {
   if (receiver >= layout_.get_worker_count()) frame.machine = receiver - get_receiver(receiver);
-  send_with_backoff(get_inbox(receiver), get_notifier(receiver), frame, make_progress);
+  send_with_backoff(get_inbox(receiver), get_notifier(receiver), frame, make_progress,
+                    TimeCategory::kSending);
 }
 
 void MachineBus::send_all(std::span<AddressedFrame> frames,
@@ -66,7 +74,8 @@ void MachineBus::send_to_collector(PartitionIndex worker, Frame frame) const {
   Inbox& inbox = get_collector_inbox();
   frame.sending_worker = worker;
   split_frame(frame, inbox.get_capacity_bytes() / 4, [&](const Frame& part) {
-    send_with_backoff(inbox, get_collector_notifier(), part, [] {});
+    send_with_backoff(
+        inbox, get_collector_notifier(), part, [] {}, TimeCategory::kDisk);
   });
   get_collector_notifier().wake();
 }

@@ -8,6 +8,7 @@
 #include "parallel/placement/node_map.h"
 #include "parallel/sync/inbox.h"
 #include "parallel/sync/notifier.h"
+#include "parallel/sync/thread_timer.h"
 
 namespace orbitwarp {
 
@@ -81,6 +82,8 @@ class MachineBus {
   const MachineLayout& get_layout() const { return layout_; }
   PartitionProgress& get_progress(PartitionIndex partition) const { return progress_[partition]; }
   WorkerActivity& get_activity(PartitionIndex worker) const { return activities_[worker]; }
+  ThreadTimes& get_worker_times(PartitionIndex worker) const { return thread_times_[worker]; }
+  ThreadTimes& get_planner_times() const { return thread_times_.back(); }
   WindowReduction& get_window() const { return *window_; }
   /// A worker increments this to make all workers encode their buffered rows.
   std::atomic<std::uint64_t>& get_flush_count() const { return *flush_count_; }
@@ -144,6 +147,8 @@ class MachineBus {
   Arena arena_;
   std::span<PartitionProgress> progress_;
   std::span<WorkerActivity> activities_;
+  /// Of the workers and the planner.
+  std::span<ThreadTimes> thread_times_;
   std::span<EventRing> rings_;
   WindowReduction* window_;
   std::atomic<std::uint64_t>* flush_count_;

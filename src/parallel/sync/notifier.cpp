@@ -7,6 +7,8 @@
 
 #include <utility>
 
+#include "parallel/sync/thread_timer.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -18,17 +20,30 @@ constexpr auto kSlowYield = 600us;
 constexpr auto kYieldTimePerProcess = 100us;
 constexpr auto kMinYieldSuspension = 1ms;
 constexpr auto kMaxYieldSuspension = 256ms;
+/// A longer iteration of the polling loop means that the thread lost its core.
+constexpr auto kMinPollingGap = 20us;
+
+std::int64_t count_nanoseconds(std::chrono::nanoseconds duration) { return duration.count(); }
 
 }  // namespace
 
 void Notifier::wake() {
-  if (topic_.exchange(0) != 0) syscall(SYS_futex, &topic_, FUTEX_WAKE, 1, nullptr, nullptr, 0);
+  if (topic_.exchange(0) == 0) return;
+  wakeup_time_ns_.store(read_clock_ns(), std::memory_order_relaxed);
+  syscall(SYS_futex, &topic_, FUTEX_WAKE, 1, nullptr, nullptr, 0);
 }
 
 void Notifier::sleep_unless(Topic topic, const std::function<bool()>& is_ready) {
   topic_.store(topic);
   const timespec relative_timeout{.tv_nsec = 500'000'000};
-  if (!is_ready()) syscall(SYS_futex, &topic_, FUTEX_WAIT, topic, &relative_timeout, nullptr, 0);
+  if (!is_ready()) {
+    const ScopedSleep sleep;
+    const std::int64_t previous_wakeup_ns = wakeup_time_ns_.load(std::memory_order_relaxed);
+    syscall(SYS_futex, &topic_, FUTEX_WAIT, topic, &relative_timeout, nullptr, 0);
+    const std::int64_t wakeup_ns = wakeup_time_ns_.load(std::memory_order_relaxed);
+    if (ThreadTimes* times = find_thread_times(); times && wakeup_ns != previous_wakeup_ns)
+      times->wakeup_delay.add_duration(read_clock_ns() - wakeup_ns);
+  }
   topic_.store(0);
 }
 
@@ -54,12 +69,20 @@ void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
   }
   const Clock::time_point start = Clock::now();
   Clock::time_point now = start;
+  TimeCounter* const previous_counter =
+      begin_timed_wait(topic, count_nanoseconds(start.time_since_epoch()));
+  const auto end_poll = [&](Clock::time_point end) {
+    if (end - now > kMinPollingGap && previous_counter != nullptr)
+      find_thread_times()->polling_gaps.add_duration(count_nanoseconds(end - now));
+    now = end;
+  };
   do {
-    if (now - start < spin_limit_ ||
-        (now - start > kLongWait && has_own_core() && run_idle_task_(true))) {
+    if (now - start < spin_limit_) {
+      end_poll(Clock::now());
+    } else if (now - start > kLongWait && has_own_core() && run_idle_task_(true)) {
       now = Clock::now();
     } else if (now >= yield_resume_time_ && now - start < 4 * slow_yield_threshold_) {
-      now = yield_processor(now);
+      end_poll(yield_processor(now));
     } else {
       before_sleep_();
       notifier_.sleep_unless(topic, is_ready);
@@ -67,6 +90,7 @@ void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
     }
   } while (!is_ready());
   waiting_time_ += now - start;
+  end_timed_wait(previous_counter, count_nanoseconds(now.time_since_epoch()));
 }
 
 Waiter::Clock::time_point Waiter::yield_processor(Clock::time_point start) {

@@ -33,6 +33,8 @@ class alignas(kCacheLineBytes) Notifier {
  private:
   /// The futex word. 0 while the thread is awake.
   std::atomic<Topic> topic_ = 0;
+  /// When another thread last woke this one.
+  std::atomic<std::int64_t> wakeup_time_ns_ = 0;
 };
 
 /// Waits by the cheapest means: spinning, then sched_yield, then the futex.

@@ -111,10 +111,14 @@ class Worker final : private LogicalProcess {
       using Role = ExecutionProfile::Role;
       profile_ = {.role = is_owner_ ? Role::kOwnerWorker : Role::kReplicaWorker};
       const EpochContext& context = wait_for_context(epoch_);
+      enter_phase(context, TimeCategory::kHandoff);
       begin_epoch(context);
       charge_time(profile_.handoff_s);
+      enter_phase(context, TimeCategory::kComputing);
       execute_epoch(context);
       charge_time(profile_.events_s);
+      executed_s_ = read_clock_s();
+      enter_phase(context, TimeCategory::kHandoff);
       crash_at_failpoint("before_handoff");
       if (is_owner_) record_totals(context);
       // The planner would stall the lockstep, so it starts while the workers write their output.
@@ -129,9 +133,25 @@ class Worker final : private LogicalProcess {
       charge_time(profile_.handoff_s);
       report_epoch(packets_in_flight);
     }
+    set_thread_idle();
   }
 
  private:
+  void enter_phase(const EpochContext& context, TimeCategory category) const {
+    if (is_owner_) return set_time_category(category);
+    context.placement.node_map.has_replicas() ? set_time_category(TimeCategory::kReplicating)
+                                              : set_thread_idle();
+  }
+
+  /// Calls `transfer_events`, which takes about as long as the timer's two clock readings unless
+  /// it encodes or decodes for other machines.
+  template <typename Function>
+  auto time_transfer(Function transfer_events) const {
+    std::optional<ScopedTimeCategory> category;
+    if (has_remote_links_) category.emplace(TimeCategory::kSending);
+    return transfer_events();
+  }
+
   /// Adds the time since the last call to `phase_s`, apart from the time spent waiting.
   void charge_time(double& phase_s) {
     const double waiting_s = waiter_.take_waiting_seconds();
@@ -147,6 +167,8 @@ class Worker final : private LogicalProcess {
   void begin_epoch(const EpochContext& context) {
     const WorkerPlacement& placement = context.placement.workers[index_];
     waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
+    has_remote_links_ =
+        settings_.layout.machine_count > 1 && !context.placement.node_map.has_replicas();
     if (is_owner_) recorder_.begin_epoch(epoch_);
     exchange_.begin_epoch(context.plan, context.placement);
     simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
@@ -244,14 +266,17 @@ class Worker final : private LogicalProcess {
   }
 
   void report_epoch(std::uint64_t packets_in_flight) {
+    const double handed_off_s = read_clock_s();
+    const ScopedTimeCategory category(TimeCategory::kOutput);
     const std::uint64_t state_digest = checkpoint_.send_to_collector(bus_, index_, epoch_);
     charge_time(profile_.checkpoint_s);
     const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
     charge_time(profile_.output_s);
     const std::uint64_t packet_events = simulator_.get_packet_event_count();
-    const EpochReport report{profile_, is_owner_ ? simulator_.take_transfer_balance() : 0,
-                             state_digest,
-                             packet_events - std::exchange(reported_packet_events_, packet_events)};
+    const EpochReport report{
+        profile_,     is_owner_ ? simulator_.take_transfer_balance() : 0,
+        state_digest, packet_events - std::exchange(reported_packet_events_, packet_events),
+        executed_s_,  handed_off_s};
     bus_.send_to_collector(
         index_, {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
   }
@@ -264,6 +289,8 @@ class Worker final : private LogicalProcess {
                   frame.epoch, index_, epoch_);
     } else if (frame.kind == FrameKind::kSnapshots) {
       simulator_.restore_snapshots(frame.payload);
+    } else if (frame.kind == FrameKind::kEncodedEvents) {
+      time_transfer([&] { exchange_.receive_events(frame, simulator_); });
     } else {
       exchange_.receive_events(frame, simulator_);
     }
@@ -273,7 +300,9 @@ class Worker final : private LogicalProcess {
   void flush_rows_together() {
     if (simulator_.is_output_nearly_full()) ++bus_.get_flush_count();
     const std::uint64_t flush_count = bus_.get_flush_count();
-    if (std::exchange(flush_count_, flush_count) != flush_count) simulator_.flush_large_output();
+    if (std::exchange(flush_count_, flush_count) == flush_count) return;
+    const ScopedTimeCategory category(TimeCategory::kOutput);
+    simulator_.flush_large_output();
   }
 
   void receive_events() override {
@@ -286,7 +315,8 @@ class Worker final : private LogicalProcess {
     simulator_.execute_until(bound_ns);
     const bool includes_owners = bound_ns >= holding_end_ns_;
     holding_end_ns_ = std::min((bound_ns & -holding_interval_ns_) + holding_interval_ns_, end_ns_);
-    const std::size_t frame_count = exchange_.send_events(includes_owners);
+    const std::size_t frame_count =
+        time_transfer([&] { return exchange_.send_events(includes_owners); });
     event_frame_count_ += frame_count;
     bus_.get_progress(index_).packet_events.store(simulator_.get_packet_event_count(),
                                                   std::memory_order_relaxed);
@@ -326,6 +356,8 @@ class Worker final : private LogicalProcess {
   std::uint64_t reported_packet_events_ = 0;
   std::uint64_t event_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;
+  bool has_remote_links_ = false;
+  double executed_s_ = 0;
   ExecutionProfile profile_;
   Stopwatch stopwatch_;
 };
@@ -333,6 +365,10 @@ class Worker final : private LogicalProcess {
 }  // namespace
 
 void run_worker(const MachineContext& machine, PartitionIndex worker) {
+  const MachineLayout& layout = machine.settings.layout;
+  start_thread_timer(machine.bus.get_worker_times(worker), layout.get_worker_count(),
+                     layout.machine);
+  if (worker < layout.owner_count) set_time_category(TimeCategory::kLoading);
   Worker(machine, worker).run_epochs();
 }
 

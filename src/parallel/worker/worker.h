@@ -11,6 +11,9 @@ struct EpochReport {
   std::uint64_t transfer_balance = 0;
   std::uint64_t state_digest = 0;
   std::uint64_t packet_events = 0;
+  /// Values of read_clock_s.
+  double executed_s = 0;
+  double handed_off_s = 0;
 };
 
 /// The body of a worker process: executes its share of each epoch of the job.

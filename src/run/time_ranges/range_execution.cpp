@@ -72,6 +72,7 @@ void RangeExecution::poll_process(RangeId range, RangeProcess& process) {
                                      get_elapsed_s(*last_time));
   }
   executed_event_counts_[range] = process.monitor->count_packet_events();
+  measurements_[range] = process.monitor->list_measurements().front();
   if (const std::optional<MachineFailed> failure = process.monitor->get_failure())
     handle_failure(range, *failure);
 }
@@ -226,6 +227,30 @@ std::optional<MachineFailed> RangeExecution::get_failure() const {
 bool RangeExecution::uses_machine(const std::string& node_name) const {
   const std::scoped_lock lock(mutex_);
   return scheduler_.list_used_machines().contains(node_name);
+}
+
+std::vector<MachineMeasurement> RangeExecution::list_measurements() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<MachineMeasurement> machines;
+  for (const MachineInfo& info : job_.machines) {
+    MachineMeasurement machine{.name = info.name};
+    MachineUsage& usage = machine.usage;
+    for (const auto& [range, measured] : measurements_) {
+      if (measured.name != info.name) continue;
+      usage.add_usage(measured.usage);
+      if (!machine.loaded_s) machine.loaded_s = measured.loaded_s;
+      if (!machine.planned_s) machine.planned_s = measured.planned_s;
+    }
+    if (usage.wall_s == 0) continue;
+    // A machine runs several ranges at once, so its busiest worker is their mean.
+    const double wall_s = get_elapsed_s(start_time_);
+    usage.busiest_worker.add_times(std::exchange(usage.busiest_worker, {}),
+                                   std::min(wall_s / usage.wall_s, 1.0));
+    usage.wall_s = wall_s;
+    usage.core_s = wall_s * info.core_count;
+    machines.push_back(std::move(machine));
+  }
+  return machines;
 }
 
 void RangeExecution::update_status(RunStatus& status) const {

@@ -20,6 +20,7 @@ class RangeExecution final : public Execution {
   void acknowledge_commit(Epoch end_epoch) override;
   std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override;
+  std::vector<MachineMeasurement> list_measurements() const override;
   bool uses_machine(const std::string& node_name) const override;
 
  private:
@@ -67,6 +68,8 @@ class RangeExecution final : public Execution {
   TimeNs released_ns_ = 0;
   /// By range.
   std::map<RangeId, std::uint64_t> executed_event_counts_;
+  std::map<RangeId, MachineMeasurement> measurements_;
+  const SteadyClock::time_point start_time_ = SteadyClock::now();
 
   Thread thread_;
 };

@@ -21,10 +21,12 @@ constexpr Milliseconds kFencePollInterval = 200ms;
 }  // namespace
 
 Coordinator::Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
-                         std::function<void()> on_end, std::optional<MachineJob> adopted_job)
+                         std::shared_ptr<RunProfiler> profiler, std::function<void()> on_end,
+                         std::optional<MachineJob> adopted_job)
     : leader_(leader),
       run_id_(std::move(run_id)),
       layout_(std::move(layout)),
+      profiler_(std::move(profiler)),
       adopted_job_(std::move(adopted_job)),
       thread_([this, on_end = std::move(on_end)](const std::stop_token& stop_token) {
         run_generation(stop_token);
@@ -42,6 +44,8 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     failure_ = classify_leader_exception(error);
     is_blocked_ = dynamic_cast<const MissingObjectError*>(&error) != nullptr;
   }
+  if (execution_) profiler_->record_progress(*execution_);
+  profiler_->end_generation(failure_);
   if (failure_) reclassify_failure();
   std::unique_lock lock(status_mutex_);
   const std::unique_ptr<Execution> execution = std::move(execution_);
@@ -83,7 +87,7 @@ void Coordinator::start_generation() {
   // An attempt that finds no copy of what the machines need is no restart.
   const RunRecord previous = leader_.runs.find_record(run_id_).value();
   ObjectLocations locations(leader_.nodes, run_id_);
-  Manifest manifest = locations.download_manifest(
+  auto [manifest, stored_profile] = locations.download_manifest_and_profile(
       previous.needs_recomputation ? previous.initial_manifest : previous.manifest);
   std::vector<ObjectInfo> objects = manifest.list_state_objects();
   objects.push_back(previous.input_bundle);
@@ -98,6 +102,7 @@ void Coordinator::start_generation() {
   };
   record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
   const MachineJob& job = job_ = adopted_job_ ? *adopted_job_ : create_job(manifest);
+  profiler_->start_generation(job, stored_profile);
   // A generation that was fenced during its adoption must stay fenced.
   record_.generation = find_generation_counter(job.generation).value();
   manifest.execution.restarts = record_.restarts;
@@ -112,7 +117,7 @@ void Coordinator::start_generation() {
                            job.machines.size(), fmt::join(std::views::keys(layout_), ", ")));
 
   const bool is_complete = locations.has_objects(manifest.list_objects());
-  committer_.emplace(leader_, record_, std::move(manifest),
+  committer_.emplace(leader_, record_, std::move(manifest), *profiler_,
                      is_complete ? std::optional(initial_change_count_) : std::nullopt);
   std::unique_ptr<Execution> execution = start_execution(job, locations.locate_objects(objects));
   const std::scoped_lock lock(status_mutex_);
@@ -187,6 +192,7 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
     const bool has_backlog = !segments.empty() && first_error_time == kNever;
     std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),
                       std::back_inserter(segments));
+    profiler_->record_progress(*execution_);
     std::string commit_error;
     try {
       if (!segments.empty()) {
@@ -215,6 +221,11 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
     const std::scoped_lock lock(status_mutex_);
     commit_error_ = commit_error;
   }
+}
+
+std::vector<MachineMeasurement> Coordinator::list_measurements() const {
+  const std::scoped_lock lock(status_mutex_);
+  return execution_ ? execution_->list_measurements() : std::vector<MachineMeasurement>();
 }
 
 void Coordinator::update_status(RunStatus& status) const {

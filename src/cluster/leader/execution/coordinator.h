@@ -15,7 +15,8 @@ class Coordinator {
   /// `on_end` is called on the coordinator's thread. With `adopted_job`, it continues the
   /// generation that an earlier leader started.
   Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
-              std::function<void()> on_end, std::optional<MachineJob> adopted_job = {});
+              std::shared_ptr<RunProfiler> profiler, std::function<void()> on_end,
+              std::optional<MachineJob> adopted_job = {});
 
   /// Shrinks when time ranges give machines back.
   NodeResources get_layout() const;
@@ -36,6 +37,8 @@ class Coordinator {
 
   /// Adds what the machines report to the status of the run's record.
   void update_status(RunStatus& status) const;
+  /// The stalls, speed and waiting of each machine. Empty while the generation starts.
+  std::vector<MachineMeasurement> list_measurements() const;
 
  private:
   void run_generation(const std::stop_token& stop_token);
@@ -53,6 +56,7 @@ class Coordinator {
   const LeaderContext& leader_;
   const std::string run_id_;
   const NodeResources layout_;
+  const std::shared_ptr<RunProfiler> profiler_;
   const std::optional<MachineJob> adopted_job_;
   const std::uint64_t initial_change_count_ = leader_.nodes.get_change_count();
 

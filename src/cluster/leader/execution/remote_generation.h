@@ -27,6 +27,9 @@ class RemoteGeneration final : public Execution {
   void acknowledge_commit(Epoch end_epoch) override;
   std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override { monitor_->update_status(status); }
+  std::vector<MachineMeasurement> list_measurements() const override {
+    return monitor_->list_measurements();
+  }
 
  private:
   void suspect_links(std::uint32_t machine_index, const MachineReport& report);

@@ -80,10 +80,12 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
 }
 
 SegmentCommitter::SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
+                                   RunProfiler& profiler,
                                    std::optional<std::uint64_t> verified_change_count)
     : leader_(leader),
       record_(std::move(record)),
       manifest_(std::move(manifest)),
+      profiler_(profiler),
       verified_change_count_(verified_change_count) {}
 
 std::size_t SegmentCommitter::choose_segment_count(std::span<const CompleteSegment> backlog) const {
@@ -106,7 +108,7 @@ std::size_t SegmentCommitter::choose_segment_count(std::span<const CompleteSegme
 
 void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments) {
   crash_at_failpoint("commit_before_copies");
-  copy_objects(segments);
+  profiler_.record_commit(segments, copy_objects(segments));
   Manifest manifest = manifest_;
   std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
   manifest.execution.wall_s = earlier_wall_s_ + get_elapsed_s(start_time_);
@@ -121,7 +123,8 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
   remove_superseded_objects(std::move(superseded));
 }
 
-void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
+std::map<std::string, SteadyClock::time_point> SegmentCommitter::copy_objects(
+    std::span<const CompleteSegment> segments) {
   // The key is the holder, and the node that already has a copy.
   std::map<std::pair<std::string, std::string>, std::vector<ObjectInfo>> objects_by_holder;
   std::map<std::string, std::string> copy_nodes = segments.back().copy_nodes;
@@ -140,20 +143,25 @@ void SegmentCommitter::copy_objects(std::span<const CompleteSegment> segments) {
     }
   }
   const SteadyClock::time_point copy_start_time = SteadyClock::now();
+  std::mutex end_times_mutex;
+  std::map<std::string, SteadyClock::time_point> end_times;
   run_concurrently(objects_by_holder.size(), [&](std::size_t index) {
     const auto& [holders, objects] = *std::next(objects_by_holder.begin(), index);
     copy_to_second_node(leader_.nodes, record_.id, holders.first, objects,
                         {holders.second, /*has_copy=*/true});
+    const std::scoped_lock lock(end_times_mutex);
+    end_times[holders.first] = SteadyClock::now();
   });
   copy_bytes_per_s_ = size_bytes / get_elapsed_s(copy_start_time);
+  return end_times;
 }
 
 ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
                                               const std::string& first_node) {
   const std::string name = fmt::format("{:08}-{}.manifest", manifest.get_end_epoch(),
                                        create_generation_name(record_.generation));
-  ObjectInfo object =
-      upload_object(leader_.nodes, first_node, record_.id, name, encode_manifest_object(manifest));
+  ObjectInfo object = upload_object(leader_.nodes, first_node, record_.id, name,
+                                    encode_manifest_object(manifest, profiler_.get_profile()));
   crash_at_failpoint("commit_after_copies");
   if (is_failpoint_active("slow_commit")) sleep_unless_stopped({}, 200ms);
   // A client that sees `finished` fetches at once.

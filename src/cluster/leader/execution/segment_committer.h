@@ -3,7 +3,7 @@
 #include <span>
 
 #include "cluster/leader/leader_context.h"
-#include "run/complete_segment.h"
+#include "run/profile/run_profiler.h"
 
 namespace orbitwarp {
 
@@ -42,7 +42,7 @@ class SegmentCommitter {
   /// all objects of `manifest` were found, `verified_change_count` is the value that
   /// NodeDirectory::get_change_count had before the search.
   SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
-                   std::optional<std::uint64_t> verified_change_count);
+                   RunProfiler& profiler, std::optional<std::uint64_t> verified_change_count);
 
   Epoch get_end_epoch() const { return manifest_.get_end_epoch(); }
 
@@ -60,7 +60,9 @@ class SegmentCommitter {
     std::vector<std::string> names;
   };
 
-  void copy_objects(std::span<const CompleteSegment> segments);
+  /// Returns the time at which each machine's objects had their copies.
+  std::map<std::string, SteadyClock::time_point> copy_objects(
+      std::span<const CompleteSegment> segments);
   /// Returns the manifest object that it replaces.
   ObjectInfo publish_manifest(const Manifest& manifest, const std::string& first_node);
   bool has_lost_objects(const Manifest& manifest) const;
@@ -71,6 +73,7 @@ class SegmentCommitter {
   /// After the last commit.
   RecordVersion record_version_ = get_record_version(record_);
   Manifest manifest_;
+  RunProfiler& profiler_;
   const std::optional<std::uint64_t> verified_change_count_;
   const double earlier_wall_s_ = manifest_.execution.wall_s;
   const SteadyClock::time_point start_time_ = SteadyClock::now();

@@ -56,13 +56,21 @@ void ObjectLocations::require_objects(const std::vector<ObjectInfo>& objects) {
 }
 
 Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) {
-  require_objects({manifest});
-  return nlohmann::json::parse(
-      decompress_bytes(nodes_.get_transport().download_object(run_id_, locate_object(manifest))));
+  return download_manifest_and_profile(manifest).first;
 }
 
-Bytes encode_manifest_object(const Manifest& manifest) {
-  return compress_bytes(encode_json(manifest));
+std::pair<Manifest, std::optional<RunProfile>> ObjectLocations::download_manifest_and_profile(
+    const ObjectInfo& manifest) {
+  require_objects({manifest});
+  const nlohmann::json json = nlohmann::json::parse(
+      decompress_bytes(nodes_.get_transport().download_object(run_id_, locate_object(manifest))));
+  return {json.get<Manifest>(), json.value("profile", std::optional<RunProfile>())};
+}
+
+Bytes encode_manifest_object(const Manifest& manifest, const std::optional<RunProfile>& profile) {
+  nlohmann::json json = manifest;
+  if (profile) json["profile"] = *profile;
+  return compress_bytes(encode_json(json));
 }
 
 ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/leader/node_directory.h"
+#include "run/profile/run_profile.h"
 
 namespace orbitwarp {
 
@@ -35,6 +36,9 @@ class ObjectLocations {
 
   /// Throws UnavailableError if no node has an intact copy.
   Manifest download_manifest(const ObjectInfo& manifest);
+  /// A manifest object also holds the profile of the run at its commit.
+  std::pair<Manifest, std::optional<RunProfile>> download_manifest_and_profile(
+      const ObjectInfo& manifest);
 
  private:
   bool has_object(const ObjectInfo& object) const;
@@ -49,7 +53,8 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
                          const std::string& run_id, const std::string& name, ByteView content);
 
 /// The content of a manifest object.
-Bytes encode_manifest_object(const Manifest& manifest);
+Bytes encode_manifest_object(const Manifest& manifest,
+                             const std::optional<RunProfile>& profile = {});
 
 /// Sends `request` to the nodes that are up. Returns false if one refuses it or does not answer.
 bool broadcast_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,

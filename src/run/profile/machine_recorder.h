@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "parallel/machine/machine_protocol.h"
+#include "run/timing.h"
+
+namespace orbitwarp {
+
+/// What the coordinating process knows of one machine of the current generation. The times are on
+/// its own clock: see convert_to_clock_s.
+struct MachineMeasurement {
+  std::string name;
+  /// Since the start of the generation.
+  MachineUsage usage;
+  /// In the last kRecentUsageWindowS.
+  MachineUsage recent_usage;
+  std::optional<double> loaded_s;
+  std::optional<double> planned_s;
+  /// Since its last report.
+  double silence_s = 0;
+};
+
+inline constexpr double kRecentUsageWindowS = 10;
+
+/// Keeps the measurements of one machine process, and converts its times to the local clock.
+///
+/// The offset between the clocks is the least that any recent report showed, so it is wrong by the
+/// least delay of a report.
+class MachineRecorder {
+ public:
+  void record_heartbeat(const Heartbeat& heartbeat);
+  /// Also converts the times of `segment`.
+  void record_segment(SegmentWritten& segment);
+
+  MachineMeasurement get_measurement(const std::string& name) const;
+
+ private:
+  void record_clock(double machine_clock_s);
+  void record_usage(const MachineUsage& usage);
+
+  /// The local clock less that of the machine.
+  std::optional<double> clock_offset_s_;
+  SteadyClock::time_point report_time_ = SteadyClock::now();
+  std::optional<double> loaded_s_;
+  std::optional<double> planned_s_;
+  MachineUsage usage_;
+  /// At the end of the previous segment.
+  MachineUsage segment_usage_;
+  /// Values of `usage_`, at least a second apart. The first begins the recent window.
+  std::deque<MachineUsage> earlier_usages_{1};
+};
+
+}  // namespace orbitwarp
