@@ -142,7 +142,7 @@ void RunDirectory::remove_unreferenced_files(const Manifest& manifest) const {
         directory, [&](const std::string& name) { return names.contains(get_final_name(name)); },
         paths);
   };
-  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName});
+  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName, kProfileFileName});
   collect_temporary_files(get_input_directory(), list_names(manifest.inputs));
   collect_temporary_files(path_ / kStatisticsDirectoryName,
                           FileNames(kStatisticsFileNames.begin(), kStatisticsFileNames.end()));

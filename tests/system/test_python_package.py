@@ -83,6 +83,10 @@ def test_filters_and_chunks(run):
     abandoned_chunks.close()
 
 
+def test_profile_has_the_machine_of_a_local_run(run):
+    assert [machine["name"] for machine in run.profile()["machines"]] == ["localhost"]
+
+
 def test_explain_counts_the_drops_of_a_flow(run):
     (worst,) = run.explain(top=1)["flows"]
     outcomes = run.read_table("packets", flow=worst["flow"])["outcome"]

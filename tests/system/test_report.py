@@ -494,6 +494,13 @@ def test_execution_has_percentages_and_a_conclusion(open_report, finished_sweep,
     assert "mode time_ranges · work ratio 1.25" in text and "75%, went to waiting" in text
 
 
+def test_execution_shows_the_profile(open_report, finished_sweep):
+    run = finished_sweep / RANDOM_RUN
+    expected = run_orbitwarp("profile", run).stdout
+    assert "limited by" in expected
+    assert open_report(run).get_text("#execution .profile").split() == expected.split()
+
+
 def test_run_of_version_1_is_drawn(open_report):
     page = open_report(REPOSITORY / "tests/samples/tcp-sweep-v1")
     assert "no RTT distribution for TCP" in page.get_text("#warnings")

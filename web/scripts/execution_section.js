@@ -94,10 +94,13 @@ export function initializeExecution() {
   const layout = createNote("");
   const conclusion = createElement("p", { className: "conclusion" });
   controls.append(layout, conclusion);
+  const profile = createElement("pre", { className: "profile" });
+  document.getElementById("execution").append(profile);
   observeState(() => {
     const variant = variantChoice.getItem();
     layout.textContent = describeLayout(variant.details.execution);
     conclusion.textContent = describeConclusion(variant.details.execution);
+    profile.textContent = variant.details.execution.profile;
     setContent("execution", ...createFigures(variant));
   });
 }

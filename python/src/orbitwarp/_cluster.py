@@ -36,6 +36,10 @@ class Submission:
         """Returns the output of ``status --json``."""
         return self._request_status(None)
 
+    def profile(self) -> dict[str, Any]:
+        """Returns where the wall time went so far, by phase and by machine."""
+        return dict(json.loads(self._call_command("profile", "--json")))
+
     def fetch(self, output: PathLike) -> Run:
         """Copies all that is saved so far to the directory ``output``."""
         self._call_command("fetch", *format_options(output=output))

@@ -50,6 +50,10 @@ class Run:
         options = format_options(flow=flow, top=top, json=True)
         return dict(json.loads(call_program("explain", self.directory, *options)))
 
+    def profile(self) -> dict[str, Any]:
+        """Returns where the wall time went, by phase and by machine."""
+        return dict(json.loads(call_program("profile", self.directory, "--json")))
+
     def read_statistics(self, name: StatisticsName) -> pandas.DataFrame:
         """Returns ``stats/<name>.csv``."""
         is_stale = self._has_stale_statistics()

@@ -55,18 +55,24 @@ class CauseFinder {
       : usage_(usage), others_(std::move(others)) {}
 
   void set_cause(Bottleneck& bottleneck) const {
-    const auto get_work_share = [](const MachineUsage& usage) {
-      return usage.busiest_worker.get_work_s() / usage.wall_s;
-    };
-    double max_excess = get_excess(get_work_share);
+    // Where all machines share their cores, more work also brings more preemption.
+    const double typical_preemption = get_median(others_, [](const MachineUsage& usage) {
+      return usage.busiest_worker[kPreempted] / std::max(usage.busiest_worker.get_work_s(), 1e-9);
+    });
+    const double work_excess = get_excess(
+        [](const MachineUsage& usage) { return usage.busiest_worker.get_work_s() / usage.wall_s; });
+    const double explained_preemption = std::max(work_excess, 0.0) * typical_preemption;
+    double max_excess = work_excess;
     set_work_cause(bottleneck);
     for (const TimeCategory category :
          {kLoading, kPlanning, kReplicating, kSending, kDisk, kPreempted, kStalled}) {
       const auto get_share = [&](const MachineUsage& usage) {
         return usage.busiest_worker[category] / usage.wall_s;
       };
-      if (get_excess(get_share) <= max_excess) continue;
-      max_excess = get_excess(get_share);
+      const double excess =
+          get_excess(get_share) - (category == kPreempted ? explained_preemption : 0);
+      if (excess <= max_excess) continue;
+      max_excess = excess;
       bottleneck.cause = kTimeCategoryNames[static_cast<std::size_t>(category)];
       bottleneck.evidence = fmt::format("its busiest worker spent {:.0f}% of the time in `{}`",
                                         100 * get_share(usage_), bottleneck.cause);
@@ -146,7 +152,7 @@ std::optional<Bottleneck> find_bottleneck(const MachineUsages& machines) {
     CauseFinder(limiting, std::move(measured)).set_cause(bottleneck);
   } else if (share >= kMinBusyShare) {
     CauseFinder(limiting, {}).set_cause(bottleneck);
-    if (!measured.empty()) bottleneck.evidence += "; the other machines are alike";
+    if (!measured.empty()) bottleneck.evidence += "; the typical machine is as busy";
   } else {
     bottleneck.cause = "waiting";
     bottleneck.evidence =

@@ -11,7 +11,7 @@
 
 namespace orbitwarp {
 
-inline constexpr const char* kProfileFileName = "profile.json";
+inline constexpr const char* kProfileFileName = "timings.json";
 inline constexpr int kProfileFormatVersion = 1;
 
 /// When half, 90% and all of the machines had finished a phase.

@@ -18,6 +18,15 @@ double get_ready_s(const GenerationProfile& generation, double elapsed_s) {
   return generation.planning ? generation.planning->all_s : generation.end_s.value_or(elapsed_s);
 }
 
+void update_lost_time(RunProfile& profile, double elapsed_s) {
+  if (profile.generations.size() < 2) return;
+  const GenerationProfile& previous = profile.generations.end()[-2];
+  GenerationProfile& last = profile.generations.back();
+  last.lost_s = std::max(get_ready_s(last, elapsed_s) -
+                             previous.saved_work_s.value_or(get_ready_s(previous, elapsed_s)),
+                         0.0);
+}
+
 /// A failure's message can quote bytes that are not UTF-8, which JSON cannot hold.
 std::string shorten_message(const std::string& message) {
   return nlohmann::json::parse(encode_json(message.substr(0, kMaxFailureBytes)));
@@ -48,7 +57,7 @@ void RunProfiler::start_generation(const MachineJob& job, const std::optional<Ru
 }
 
 void RunProfiler::archive_generation() {
-  update_lost_time(profile_);
+  update_lost_time(profile_, get_elapsed_s());
   profile_.earlier_packet_events += profile_.generations.back().committed_packet_events;
   profile_.earlier_machines = profile_.sum_machine_usages();
   for (auto& [name, usage] : profile_.earlier_machines) usage.keep_top_peers(kMaxPeerCount);
@@ -171,22 +180,12 @@ void RunProfiler::end_generation(const std::optional<MachineFailed>& failure) {
   generation.failed_machine = blames_peer ? silent_machine_ : failure->node_name;
 }
 
-void RunProfiler::update_lost_time(RunProfile& profile) const {
-  if (profile.generations.size() < 2) return;
-  const GenerationProfile& previous = profile.generations.end()[-2];
-  GenerationProfile& last = profile.generations.back();
-  const double elapsed_s = get_elapsed_s();
-  last.lost_s = std::max(get_ready_s(last, elapsed_s) -
-                             previous.saved_work_s.value_or(get_ready_s(previous, elapsed_s)),
-                         0.0);
-}
-
 std::optional<RunProfile> RunProfiler::get_profile() const {
   const std::scoped_lock lock(mutex_);
   if (profile_.generations.empty()) return std::nullopt;
   RunProfile profile = profile_;
   profile.elapsed_s = get_elapsed_s();
-  update_lost_time(profile);
+  update_lost_time(profile, profile.elapsed_s);
   for (auto& [name, usage] : profile.machines) usage.keep_top_peers(kMaxPeerCount);
   return profile;
 }

@@ -30,7 +30,6 @@ class RunProfiler {
   void archive_generation();
   void align_adopted_clock(const std::vector<MachineMeasurement>& machines);
   void record_segment(const CompleteSegment& segment, const PhaseTimes& commit);
-  void update_lost_time(RunProfile& profile) const;
 
   mutable std::mutex mutex_;
   double origin_clock_s_ = convert_to_clock_s(SteadyClock::now());

@@ -194,6 +194,18 @@ Json describe_bottleneck(const RunProfile& profile, const MachineUsages& machine
           {"evidence", bottleneck->evidence}};
 }
 
+/// A killed run leaves its writer directory behind, but no longer updates its profile.
+bool is_being_written(const std::filesystem::path& run_directory) {
+  constexpr std::chrono::seconds kMaxFileAge(10);
+  return has_writer_directory(run_directory) &&
+         std::ranges::any_of(
+             std::array{kProfileFileName, kManifestFileName}, [&](const char* name) {
+               const std::filesystem::path path = run_directory / name;
+               return exists(path) &&
+                      std::chrono::file_clock::now() - last_write_time(path) < kMaxFileAge;
+             });
+}
+
 /// The totals of run.json, which count stalls as part of the other categories.
 void add_run_json_totals(const std::filesystem::path& run_directory, Json& description) {
   const auto add_totals = [&](const nlohmann::json& totals) {
@@ -238,7 +250,7 @@ Json describe_profile(const RunStatus& status, const std::optional<RunProfile>& 
 Json describe_directory_profile(const std::filesystem::path& run_directory) {
   const Manifest manifest = read_manifest(run_directory);
   const std::optional<RunProfile> profile = read_run_profile(run_directory);
-  const bool is_running = !manifest.is_finished() && has_writer_directory(run_directory);
+  const bool is_running = !manifest.is_finished() && is_being_written(run_directory);
   Json description = describe_profile(
       {.state = is_running ? RunState::kRunning : RunState::kFinished,
        .committed_ns = manifest.committed_ns,

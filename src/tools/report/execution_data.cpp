@@ -1,7 +1,9 @@
 #include "tools/report/execution_data.h"
 
+#include "base/errors.h"
 #include "results/summary/summary_files.h"
 #include "tools/compare/run_files.h"
+#include "tools/profile/profile.h"
 
 namespace orbitwarp {
 namespace {
@@ -32,6 +34,17 @@ void add_epoch_samples(TimeSeries& series, TimeNs time_ns, const nlohmann::json&
   }
 }
 
+/// Null if the run has no measurements beyond run.json.
+ReportJson encode_profile(const std::filesystem::path& run_directory) {
+  if (!exists(run_directory / kProfileFileName)) return nullptr;
+  try {
+    return format_profile(describe_directory_profile(run_directory), /*lists_all=*/false);
+  } catch (const Error& error) {
+    // The results do not depend on that file.
+    return error.what();
+  }
+}
+
 }  // namespace
 
 ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog) {
@@ -52,6 +65,7 @@ ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog) {
     }
   };
   run.files->visit_run_json(add_epoch, add_execution);
+  json["profile"] = encode_profile(run.directory);
   return json;
 }
 

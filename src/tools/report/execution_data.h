@@ -8,7 +8,8 @@
 namespace orbitwarp {
 
 /// The layout of the run, and its lookahead, balance and time breakdown over time. The phases are
-/// percentages of their sum. `mode` and `work_ratio` are null if run.json lacks them.
+/// percentages of their sum. `mode` and `work_ratio` are null if run.json lacks them. `profile` is
+/// the text of `orbitwarp profile`, or null.
 ReportJson encode_execution(const RunMetrics& run, const Scenario& catalog);
 
 }  // namespace orbitwarp

@@ -42,7 +42,8 @@ TEST(Handoff, AWorkerExecutesTheNextEpochWhileADistantOneIsDelayed) {
                           .end_epoch = 2});
   PlanSequence plans(machine);
   ControlChannel control;
-  Collector collector(machine, control);
+  UsageMeter usage_meter(machine, {}, /*start_time_s=*/0, /*loaded_time_s=*/0);
+  Collector collector(machine, control, usage_meter);
 
   std::latch resume_latch(1);
   std::vector<std::jthread> threads;
