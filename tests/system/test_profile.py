@@ -48,7 +48,7 @@ def cluster(tmp_path):
         yield started_cluster
 
 
-def submit_partitioned_run(cluster, machine_count, *options, "--wait", scenario=SMALL_SCENARIO):
+def submit_partitioned_run(cluster, machine_count, *options, scenario=SMALL_SCENARIO):
     layout = [f"--machines={machine_count}", f"--processes={machine_count}", "--halo-ms=0"]
     run_id = cluster.submit_run(scenario, *BUSY_TRAFFIC, *layout, *options)
     wait_until(lambda: cluster.get_run_status(run_id)["simulated_ns"] > 0)
@@ -173,7 +173,7 @@ def test_unbalanced_partition_is_named(cluster, tmp_path):
     scenario = tmp_path / "unbalanced.toml"
     scenario.write_text(SMALL_SCENARIO.read_text() + IDLE_SHELL)
     options = ["--partition=by-id", "--set=traffic.peer.rate_pps=1000", "--set=duration_s=30"]
-    run_id = submit_partitioned_run(cluster, 2, *options, scenario=scenario)
+    run_id = submit_partitioned_run(cluster, 2, *options, "--wait", scenario=scenario)
     profile = request_profile(cluster, run_id)
     idle, busy = sorted(profile["machines"], key=lambda machine: machine["packet_events"])
     assert busy["packet_events"] > 5 * idle["packet_events"]
