@@ -1,48 +1,61 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "engine/core/calendar_queue.h"
 #include "engine/core/snapshot.h"
-#include "engine/host/packet_factory.h"
-#include "engine/host/tcp/tcp_endpoint.h"
+#include "engine/host/responder.h"
 #include "engine/host/tcp/wire_fields.h"
-#include "engine/host/tcp_batch.h"
 #include "results/statistics/epoch_recorder.h"
 
 namespace orbitwarp {
 
-/// The endpoints at one worker's sites that receive packets: UDP sinks, both ends of a ping flow,
-/// and both ends of a TCP flow.
+/// Stores the endpoints at one worker's sites that receive packets: UDP sinks, both ends of a ping
+/// flow, and both ends of a TCP flow.
 class FlowEndpoints {
  public:
-  FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder,
-                bool records_output);
+  FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder);
 
   void begin_epoch(const EpochPlan& plan);
   /// Adds the endpoints of `site` as if they had received nothing.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
 
-  /// Starts loading what begin_tcp_batch reads for a delivery or a timer.
-  void prefetch_tcp_index(const Event& event) const {
-    prefetch(&tcp_indices_[get_tcp_endpoint_id(event)]);
+  /// What find_tcp_responder reads, by endpoint id.
+  const std::uint32_t* get_tcp_indices() const { return tcp_indices_.data(); }
+  /// `id` is `2 * flow + direction`.
+  Responder& find_tcp_responder(std::uint32_t id) {
+    const std::uint32_t index = tcp_indices_[id];
+    const std::array arrays = {responders_.data(), active_responders_.data()};
+    return arrays[index / kActiveBit][index % kActiveBit];
   }
-  /// Announces the next TCP deliveries and timers. See TcpBatch.
-  void begin_tcp_batch(std::span<const Event* const> events);
+  Responder& find_ping_responder(const Event& request) {
+    return responders_[responder_indices_[get_receiver_index(request.node, request.key)]];
+  }
 
-  // These two schedule the packets that are created later in response, and return those that are
-  // created at once. They stay valid until the next call.
-  std::span<Event> deliver_packet(const Event& packet);
-  std::span<Event> expire_timer(const Event& timer);
+  /// During a transfer, a TCP responder is *active*, and is stored apart from the idle majority.
+  /// The active ones then share few pages. Takes one whose `is_active` is out of date.
+  void request_move(const Responder& responder);
+  /// Applies those requests, and invalidates the addresses of responders.
+  void move_endpoints() {
+    if (!moving_ids_.empty()) move_requested_endpoints();
+  }
+
+  /// Makes sure that a timer event is due by `timer_ns`, which is that of the TCP endpoint.
+  void schedule_timer(Responder& responder, TimeNs timer_ns) {
+    // A timer of a later epoch is scheduled when that begins.
+    if (timer_ns < std::min(responder.scheduled_timer_ns, plan_->end_ns))
+      add_timer_event(responder, timer_ns);
+  }
+  /// Moves the totals of `responder.deliveries` into the statistics.
+  void record_deliveries(Responder& responder);
 
   /// Takes a TCP packet that ends, at any node.
   void record_tcp_header(const Event& packet) const;
 
-  /// That of the receiver of a delivered packet.
+  /// That of the receiver of a delivered packet, unless that is a TCP packet.
   FlowReceiver::History& get_history(const PacketEnd& packet) {
     return histories_[get_receiver_index(packet.last_node, packet.key)];
   }
@@ -54,26 +67,14 @@ class FlowEndpoints {
   /// Moves the last delays into the statistics, and returns the event key of each receiver's
   /// highest packet.
   std::vector<std::uint64_t> detach_histories();
-  void record_activity() const;
+  void record_activity();
   /// Moves the sites that are not kept for the next epoch to `writer`.
   void save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
 
  private:
-  /// An endpoint of a TCP flow, or the destination of a ping flow.
-  struct alignas(kCacheLineBytes) Responder {
-    /// Empty for a ping flow.
-    std::optional<TcpEndpoint> endpoint;
-    /// For TCP, that of the next packet. Its route is traced with its first packet of the epoch.
-    PacketTemplate packets;
-    /// In this epoch.
-    std::uint32_t packets_created = 0;
-    std::uint16_t traffic_table = 0;
-    /// The earliest timer event in the queue. A postponed timer leaves its event there.
-    TimeNs scheduled_timer_ns = kInfiniteTime;
-    std::uint64_t goodput_bytes = 0;
-  };
-
   static constexpr std::uint32_t kNoResponder = std::numeric_limits<std::uint32_t>::max();
+  /// In `tcp_indices_`, marks an index into `active_responders_`.
+  static constexpr std::uint32_t kActiveBit = 1U << 31;
 
   const std::uint32_t& get_receiver_ordinal(std::uint64_t packet_key) const {
     return model_.receiver_ordinals[2 * (packet_key >> kPacketIdBits) + 1 - packet_key % 2];
@@ -86,39 +87,41 @@ class FlowEndpoints {
   void add_site(NodeId site, ByteReader* state);
   /// Takes each responder at the start of the epoch.
   void begin_responder(Responder& responder);
-  void save_endpoint(std::size_t index, Bytes& payload) const;
-  /// Counts the packets that `responder` is about to create, and gives it its route.
-  void prepare_responses(Responder& responder, std::size_t count) const;
-  void trace_route(Responder& responder) const;
-  Event& create_response(const PacketTemplate& fields, TimeNs time_ns);
-  void prefetch_tcp_endpoint(std::uint32_t id, std::size_t stage) const;
-  const std::uint64_t* take_tcp_call(TimeNs time_ns, std::uint32_t id);
-  void consume_tcp_output(Responder& responder);
-  void schedule_timer(Responder& responder);
+  void save_endpoint(std::size_t index, Bytes& payload);
+  /// Null unless the endpoint at `index` belongs to a TCP flow. No responder may be active.
+  Responder* find_tcp_responder_at(std::size_t index);
+  FlowReceiver::History& get_history_at(std::size_t index);
+  void add_timer_event(Responder& responder, TimeNs timer_ns);
+  void move_requested_endpoints();
+  void activate_responder(std::uint32_t home_index);
+  void deactivate_responder(std::uint32_t slot);
+  void deactivate_responders();
 
   const NetworkModel& model_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
-  bool records_output_;
   const EpochPlan* plan_ = nullptr;
 
   /// With the number of their endpoints.
   std::vector<std::pair<NodeId, std::uint32_t>> sites_;
   /// By node. Only the entries of this worker's sites are written.
   std::unique_ptr<std::uint32_t[]> first_indices_;
-  // Parallel arrays, with the endpoints of a site adjacent.
+  // Parallel arrays, with the endpoints of a site adjacent. A TCP endpoint has its history in its
+  // responder instead.
   LargeVector<FlowReceiver::History> histories_;
   std::vector<std::uint32_t> responder_indices_;
   LargeVector<Responder> responders_;
+  LargeVector<Responder> active_responders_;
+  /// Parallel to `active_responders_`: the index in `responders_`, or kNoResponder for a free slot.
+  std::vector<std::uint32_t> home_indices_;
+  std::vector<std::uint32_t> free_slots_;
+  std::vector<std::uint32_t> moving_ids_;
   Arena index_arena_;
   /// By `2 * flow + direction`: the index of the responder. Only the entries of this worker's TCP
   /// endpoints are written.
   std::span<std::uint32_t> tcp_indices_;
 
   TcpWireEncoder wire_encoder_{model_.scenario};
-  TcpBatch tcp_batch_{model_.scenario.seed};
-  TcpOutput tcp_output_;
-  std::vector<Event> responses_;
 };
 
 }  // namespace orbitwarp

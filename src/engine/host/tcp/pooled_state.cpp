@@ -1,6 +1,9 @@
 #include "engine/host/tcp/pooled_state.h"
 
+#include <array>
 #include <memory_resource>
+#include <mutex>
+#include <utility>
 
 #include "base/large_vector.h"
 
@@ -26,19 +29,48 @@ class HugePageResource final : public std::pmr::memory_resource {
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 };
 
-std::pmr::memory_resource& get_pool() {
-  static HugePageResource chunks;
-  static std::pmr::synchronized_pool_resource pool(
-      {.max_blocks_per_chunk = 1 << 14, .largest_required_pool_block = 1 << 13}, &chunks);
+/// The standard pools search a bitmap for the lowest free block, which is rarely in the cache.
+class BlockPool {
+ public:
+  void* allocate(std::size_t size_bytes) {
+    if (size_bytes > kMaxPooledBytes) return chunks_.allocate(size_bytes, kCacheLineBytes);
+    const std::scoped_lock lock(mutex_);
+    void*& first = get_free_list(size_bytes);
+    if (first == nullptr) return new_blocks_.allocate(size_bytes, kCacheLineBytes);
+    return std::exchange(first, *static_cast<void**>(first));
+  }
+
+  void deallocate(void* block, std::size_t size_bytes) {
+    if (size_bytes > kMaxPooledBytes) return chunks_.deallocate(block, size_bytes, kCacheLineBytes);
+    const std::scoped_lock lock(mutex_);
+    new (block) void*(std::exchange(get_free_list(size_bytes), block));
+  }
+
+ private:
+  static constexpr std::size_t kMaxPooledBytes = 1 << 15;
+
+  void*& get_free_list(std::size_t size_bytes) { return free_lists_[size_bytes / kCacheLineBytes]; }
+
+  std::mutex mutex_;
+  HugePageResource chunks_;
+  std::pmr::monotonic_buffer_resource new_blocks_{&chunks_};
+  /// By the number of cache lines: the block that was freed last, which links to the next one.
+  std::array<void*, kMaxPooledBytes / kCacheLineBytes + 1> free_lists_{};
+};
+
+BlockPool& get_pool() {
+  static BlockPool pool;
   return pool;
 }
 
 }  // namespace
 
-void* PooledState::operator new(std::size_t size_bytes) { return get_pool().allocate(size_bytes); }
+[[gnu::noinline]] void* PooledState::operator new(std::size_t size_bytes) {
+  return get_pool().allocate(round_up(size_bytes, kCacheLineBytes));
+}
 
-void PooledState::operator delete(void* memory, std::size_t size_bytes) {
-  get_pool().deallocate(memory, size_bytes);
+[[gnu::noinline]] void PooledState::operator delete(void* memory, std::size_t size_bytes) {
+  get_pool().deallocate(memory, round_up(size_bytes, kCacheLineBytes));
 }
 
 }  // namespace orbitwarp

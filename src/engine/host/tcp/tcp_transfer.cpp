@@ -5,7 +5,8 @@
 
 namespace orbitwarp {
 
-TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow, std::uint32_t index)
+[[gnu::noinline]] TcpTransfer::TcpTransfer(const Scenario& scenario, FlowId flow,
+                                           std::uint32_t index)
     : congestion_(emplace_algorithm(scenario, flow, index)),
       id_(index),
       recovery_(get_traffic_table(scenario, flow).tcp.sack,
@@ -61,16 +62,18 @@ void TcpTransfer::expire_timer(TimeNs now_ns, TcpOutput& output) {
   send_permitted_segments(now_ns, output);
 }
 
-void TcpTransfer::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output) {
+void TcpTransfer::receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
+  const TimeNs now_ns = call.now_ns;
   const TcpHeader& header = packet.header;
-  if (header.transfer != id_) return;
-  const std::int32_t echo_ms = header.get_echoed_timestamp_ms(now_ns - packet.delay_ns);
+  if (header.transfer != id_) [[unlikely]] {
+    return;
+  }
   apply_stop_time(now_ns);
-  if (!is_established_) {
-    finish_handshake(now_ns, echo_ms);
+  if (!is_established_) [[unlikely]] {
+    finish_handshake(now_ns, packet.get_echoed_timestamp_ms(now_ns));
   } else if (header.kind != TcpPacketKind::kSynAck) {
     send_segment(now_ns, output, [&] {
-      const auto result = recovery_.handle_ack(now_ns, header, echo_ms, has_unsent_data());
+      const auto result = recovery_.handle_ack(call, packet, has_unsent_data());
       output.rtt_ns = result.rtt_ns;
       return result.segment;
     });
@@ -97,14 +100,14 @@ CongestionControl& TcpTransfer::emplace_algorithm(const Scenario& scenario, Flow
   }
   // Word 0 of this draw is the think time.
   const std::uint64_t seed = draw_random_bits(scenario.seed, RandomPurpose::kTcp, flow, index)[1];
-  return *algorithm_.emplace<std::unique_ptr<Bbr>>(std::make_unique<Bbr>(seed));
+  return *algorithm_.emplace<Separate>(std::make_unique<Bbr>(seed));
 }
 
 void TcpTransfer::apply_stop_time(TimeNs now_ns) {
   if (now_ns >= stop_ns_) segment_count_ = get_scoreboard().get_next_unsent();
 }
 
-void TcpTransfer::finish_handshake(TimeNs now_ns, std::int32_t echo_ms) {
+[[gnu::noinline]] void TcpTransfer::finish_handshake(TimeNs now_ns, std::int32_t echo_ms) {
   is_established_ = true;
   const TimeNs syn_sent_ns = std::max(echo_ms * kMillisecond, started_ns_);
   const TimeNs rtt_ns = std::max<TimeNs>(now_ns - syn_sent_ns, 1);
