@@ -93,6 +93,9 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [export-and-verify](export-and-verify.md) | Export is a k-way merge, and verification has one task per range of flows |
 | [measured-statistics](measured-statistics.md) | Each count also stores its unmeasured part, and a verdict is qualified by the evidence of a bias |
 | [goodput](goodput.md) | Goodput divides by the longest arrival time of any flow, so that it cannot exceed the link rate |
+| [goodput-interval](goodput-interval.md) | Goodput is the first arrivals in one interval that the scenario decides, and stored runs keep their value |
+| [verdicts](verdicts.md) | A difference is better or worse only if being slower or dropping cannot explain it |
+| [start-times](start-times.md) | Each seed of a sweep has its own start time, which is applied to the orbital elements at load |
 | [explain](explain.md) | The transmitter that dropped a packet is deduced from link counters and hops, instead of being stored |
 | [paired-comparison](paired-comparison.md) | Confidence intervals are paired by seed, and a delay is shown with its loss |
 | [sweep-scheduling](sweep-scheduling.md) | A sweep runs one run per core, and has no state but its runs |

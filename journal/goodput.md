@@ -1,6 +1,6 @@
 # Goodput that cannot exceed the link
 
-The rule of this entry was replaced: see [the bug](bugs/022-goodput.md).
+The rule of this entry was replaced, first by that of [a bug fix](bugs/022-goodput.md), and then by [one interval](goodput-interval.md).
 
 **Problem.** Bytes that arrived after `stop_s` counted, and their time did not: 80 and 16 Mbit/s over a link of 10.
 

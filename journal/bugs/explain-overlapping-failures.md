@@ -12,5 +12,8 @@
 
 **Test.** `test_overlapping_failure_gets_the_drops_after_the_first_one_ends`.
 
-**An open regression**, found by an independent model-run test of this fix: the drops between a repair and its route update went to an earlier failure. Starting the search of `find_cuts` at the latest
-ended failure changed nothing, and was undone. The fix stays, since the old bug misattributed drops for a whole failure. `test_drops_after_a_repair_belong_to_the_latest_failure` is expected to fail.
+**A regression**, found by an independent model-run test of this fix: the drops between a repair and its route update went to an earlier failure, because the search
+took all failures since the boundary together, and then the first of them. Starting at the end of the latest failure changed nothing, since a failure is no longer known at its end.
+Starting one nanosecond earlier fixes two failures, but not an update delay that is longer than the gap between them: the routes in use then avoid the earlier one.
+`find_cut` now tries single times: that of the drop, that time less the update delay, and then each earlier repair. A group of drops also ends at each route update.
+`test_each_failure_gets_the_drops_that_it_causes_alone` checks four failures in random order against runs with one each.

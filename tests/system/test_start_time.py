@@ -118,3 +118,22 @@ def test_invalid_start_time_is_refused(tmp_path, value):
     scenario = write_scenario(tmp_path / "input", PING)
     result = run_orbitwarp("check", scenario, f"--set=start_time_s={value}", expected_status=2)
     assert "start_time_s" in result.stderr
+
+
+def test_intervals_contain_the_mean_over_a_day(tmp_path):
+    settings = {}
+    for table, site in [("gateways", "gateway,40,0"), ("terminals", "terminal,45,20")]:
+        (tmp_path / f"{table}.csv").write_text(f"name,lat,lon\n{site}\n")
+        settings[table] = {"file": str(tmp_path / f"{table}.csv"), "min_elevation_deg": 5}
+
+    def sweep_delays_ms(name, argument):
+        (tmp_path / name).mkdir()
+        rows = sweep_ping(tmp_path / name, settings, argument)["results"]
+        rows = [row for row in rows if (row["traffic"], row["metric"]) == ("ping", "rtt_mean_ms")]
+        return numpy.array([value for row in rows for value in row["seed_values"].values()])
+
+    times_s = ",".join(map(str, range(0, 86_400, 1440)))
+    expected_ms = sweep_delays_ms("grid", f"--vary=start_time_s={times_s}").mean()
+    samples_ms = sweep_delays_ms("seeds", "--seeds=100").reshape(20, 5)
+    half_widths_ms = 2.776 * samples_ms.std(axis=1, ddof=1) / 5**0.5
+    assert (abs(samples_ms.mean(axis=1) - expected_ms) <= half_widths_ms).sum() >= 17
