@@ -45,7 +45,7 @@ def draw_traffic(generator):
     ]
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(24), 128])
 def test_slower_or_lossier_variant_is_not_better(tmp_path, seed):
     generator = random.Random(seed)
     settings = {"seed": 10 * seed, "duration_s": 6, "epoch_s": 2}

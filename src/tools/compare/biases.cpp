@@ -8,8 +8,10 @@ namespace orbitwarp {
 namespace {
 
 constexpr double kNoLimit = std::numeric_limits<double>::infinity();
-/// Removing a share s of the samples is assumed to lower a delay by at most this factor times s.
+// Adding or removing a share s of the packets is assumed to change a metric by at most these
+// factors times s, relative to its value.
 constexpr double kMaxDelaySensitivity = 100;
+constexpr double kMaxLossSensitivity = 2;
 
 /// The other metrics of the *favored* variant: the one of a pair that a difference makes look
 /// better.
@@ -23,13 +25,13 @@ class FavoredVariant {
     const double gain = std::abs(result_.difference.value().mean);
     const double relative_gain = gain / find_scale(result_.metric->key);
     const bool is_loss = result_.metric->unit == "%";
+    // The least share of the packets that can explain the gain.
+    const double min_share = relative_gain / (is_loss ? kMaxLossSensitivity : kMaxDelaySensitivity);
     switch (bias) {
       case Bias::kLoss:
         return is_worse("loss_percent", 0, 1);
       case Bias::kInFlight:
-        return is_worse(
-            "in_flight_percent",
-            std::min(0.1, is_loss ? gain / 2 : 100 * relative_gain / kMaxDelaySensitivity), 1);
+        return is_worse("in_flight_percent", std::min(0.1, is_loss ? gain / kMaxLossSensitivity : 100 * min_share), 1);
       case Bias::kUnfinishedTransfers:
         return is_worse("transfers_unfinished_percent", 0, 5) || is_worse("transfers") ||
                is_worse(kCumulativeTransfersKey);
@@ -38,16 +40,16 @@ class FavoredVariant {
       case Bias::kNoService:
         return is_worse("time_without_service_s");
       case Bias::kWarmupPackets:
-        return !result_.has_tcp && compute_disadvantage(kMeasuredShareKey) >
-                                       find_scale(kMeasuredShareKey) * relative_gain / 2;
+        if (!result_.has_tcp) return compute_disadvantage(kMeasuredShareKey) > find_scale(kMeasuredShareKey) * min_share;
+        // TCP's packets differ between variants, so its postponed bytes are the evidence.
+        return has_bias(Bias::kWarmupBytes) && -compute_disadvantage("goodput_mbps") > find_scale("goodput_mbps") * min_share;
       case Bias::kWarmupBytes:
         return compute_disadvantage(kCumulativeGoodputKey) >= 0;
       case Bias::kWarmupTransfers:
         return compute_disadvantage(kCumulativeTransfersKey) >= 0;
       case Bias::kSlowerTcp:
         return result_.has_tcp &&
-               (is_worse("goodput_mbps",
-                         find_scale("goodput_mbps") * relative_gain / kMaxDelaySensitivity) ||
+               ((is_worse("goodput_mbps", find_scale("goodput_mbps") * min_share) && is_worse(kCumulativeGoodputKey)) ||
                 (is_loss && is_worse("rtt_mean_ms")));
       case Bias::kStartTime:
         break;
