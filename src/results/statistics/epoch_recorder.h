@@ -42,6 +42,10 @@ class EpochRecorder {
     return packet_sampler_.is_sampled(flow, packet);
   }
   const PacketSampler& get_hop_sampler() const { return hop_sampler_; }
+  /// Scenario::has_series, mostly without a cache miss.
+  bool has_series(FlowId flow, std::uint16_t table_index) const {
+    return flow < tables_[table_index].end_series_flow && scenario_.has_series(flow);
+  }
 
   /// Takes every packet event. `digest` is the sum of their hash_record.
   void count_hops(std::uint64_t count, std::uint64_t digest) {
@@ -59,7 +63,16 @@ class EpochRecorder {
     count_hops(1, hash_record(hop));
     if (is_sampled) append_hop(hop.flow) = hop;
   }
-  /// Takes every packet that ends. Those of one call belong to one flow.
+  /// Takes every delivered TCP packet. `digest` is its hash_record.
+  void record_tcp_delivery(std::uint16_t table, unsigned direction, TimeNs delay_ns,
+                           std::uint64_t digest) {
+    totals_.packet_digest += digest;
+    if (is_warmup_ || is_ack(Protocol::kTcp, direction))
+      return balance_.add_unmeasured_delivery(delay_ns);
+    tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
+  }
+  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose
+  /// flow has a series. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
   /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
   /// order. Between two calls of flush_packet_rows, the flows of each call follow those of the
@@ -70,7 +83,10 @@ class EpochRecorder {
   void record_tcp_header(const TcpHeaderRecord& header);
   void record_rtt(const RttRecord& rtt);
   /// Adds to the statistics of a traffic table, and saves no row.
-  void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
+  void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns) {
+    if (!is_warmup_)
+      tables_[table].statistics.histograms[TableStatistics::kRtt].add_duration(rtt_ns);
+  }
   void record_transfer_start(std::uint16_t table);
   void record_retransmissions(FlowId flow, std::uint32_t count);
   /// Takes the payload that reaches a TCP receiver for the first time at `time_ns`. The call may be
@@ -122,7 +138,7 @@ class EpochRecorder {
 
   /// Flushes the remaining blocks, and returns the argument of RunStatistics::add_worker_epoch.
   /// `packets_in_flight` is a count of the packets that the worker hands to the next epoch.
-  /// Throws Error if the endpoints' deliveries are not those given to record_packet_ends.
+  /// Throws Error if the endpoints' deliveries are not those of the packets that ended.
   Bytes finish_epoch(std::uint64_t packets_in_flight);
 
  private:
@@ -149,6 +165,11 @@ class EpochRecorder {
     std::uint64_t unmeasured_count = 0;
     __uint128_t unmeasured_delay_sum_ns = 0;
     __uint128_t receiver_delay_sum_ns = 0;
+
+    void add_unmeasured_delivery(std::uint64_t delay_ns) {
+      ++unmeasured_count;
+      unmeasured_delay_sum_ns += delay_ns;
+    }
   };
 
   /// The identity would put evenly spaced flows into the same few slots.
@@ -158,6 +179,7 @@ class EpochRecorder {
 
   void count_drop(Table& table, const PacketEnd& packet);
   void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
+  void process_tcp_drops(Table& table, std::span<const PacketEnd> packets);
   void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>
   void save_row(RowBuffer<Row>& buffer, const Row& row);
