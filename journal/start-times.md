@@ -1,0 +1,28 @@
+# A start time for each seed
+
+**Problem.** All seeds of a sweep had the same orbits. With one terminal and one gateway from files, ten seeds gave `hysteresis` a mean RTT of −1.105 ± 0.001 ms against
+`highest_elevation`, and another rotation of the Earth gave +0.003 ± 0.001. The mean over a day is −0.61 ms.
+
+**Decision.** `start_time_s` advances the orbits and the Earth, and a sweep sets it to `"random"`: a time within one day, drawn from the seed.
+
+| where to apply it | outcome |
+|---|---|
+| an offset in `Ephemeris` | needs a new field in the scenario and the stored catalog, and every other user of the elements must know it |
+| **advance the elements and the rotation angle at load** | chosen. Two-body motion and J2 drift are linear in three angles. The planner, steady start, `verify`, `explain`, the map and the reference simulator are unchanged, and 0 skips the step |
+
+A number per run would make each seed a variant of its own, and could not be shared with `Environment`. The value `"random"` solves both. A stored sweep needs no new format: its runs
+list their overrides, and it draws times only if they do. The first version also drew times for a sweep of a policy's recorded actions, which then named invisible satellites.
+
+An imported catalog is fitted over at least 100 minutes, so its satellites are about 7 km from SGP4 after a day. A fit over 300 s would have been 570 km off.
+
+**Coverage.** The scenario above, 300 s long, ran with 1,200 seeds. The table has the share of 95% intervals of the paired difference that contain the mean. The first column compares disjoint groups of
+the last 1,000 seeds with the mean of the first 200, which is itself uncertain by 0.05 ms. The others compare 20,000 resamples with the mean of all.
+
+| seeds | mean RTT, disjoint groups | mean RTT | median RTT | p99 RTT |
+|---|---|---|---|---|
+| 3 | 75% of 333 | 78% | 96% | 74% |
+| 5 | 91% of 200 | 94% | 95% | 94% |
+| 10 | 90% of 100 | 93% | 95% | 95% |
+| 20 | 94% of 50 | 94% | 95% | 93% |
+
+The difference of this single flow is near either −1.1 or 0 ms, each about half of the time. Three seeds fall on one side in a quarter of the sweeps, and no interval from them alone can show that.
