@@ -121,40 +121,58 @@ class HopKernel {
               output.index + count, output.node_table,  output.call,         output.endpoint_table};
   }
 
+  ORBITWARP_KERNEL static Words broadcast_address(const void* address) {
+    return Words{} + reinterpret_cast<std::uintptr_t>(address);
+  }
+
+  /// make_queue_parameters in each lane of `is_cell`, from what store_cell_rate has stored.
+  ORBITWARP_KERNEL static void compute_cell_parameters(HopBatch& batch, std::size_t first,
+                                                       Words size_bytes, auto is_cell) {
+    const auto [negated_rate, wait_word] = load_columns(batch.transmitters + first, 2);
+    const Doubles time_ns = Lanes::convert_to_doubles(size_bytes) * (-8.0 * kSecond) /
+                            (is_cell ? Doubles(negated_rate) : Doubles{} - 1);
+    const Words floor_ns = Lanes::truncate_doubles(time_ns);
+    const Doubles fraction_ns = time_ns - Lanes::convert_to_doubles(floor_ns);
+    // A true comparison is -1.
+    const auto has_fraction = Words(fraction_ns > 0);
+    const Words fraction = Lanes::truncate_doubles(fraction_ns * (1LL << kTimeFractionBits));
+    const Words excess = (fraction == 0 ? has_fraction : -fraction) & UINT32_MAX;
+    const auto parameters = Lanes::zip_words(floor_ns - has_fraction, excess | wait_word << 32);
+    store_words(&batch.cell_parameters[first], parameters[0]);
+    store_words(&batch.cell_parameters[first + kLaneCount / 2], parameters[1]);
+  }
+
   [[gnu::flatten]] ORBITWARP_KERNEL static void load_hops(HopBatch& batch, std::size_t count,
                                                           std::uint32_t stop_flags) {
     const Event* const* const packets = batch.packets;
     Transmitter* const* const transmitters = batch.transmitters;
-    const Transmitter* const queues = batch.queues;
+    const Words transmitter_array = broadcast_address(batch.transmitter_array);
+    const Words queue_table = broadcast_address(batch.queue_table);
+    const bool has_cell_rates = batch.has_cell_rates;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
-      const auto [max_queue_ns, link] = load_columns(transmitters + first, 3);
-      const Words link_class = link >> 24 & 255;
+      const Words link = load_columns(transmitters + first, 3)[1];
       store_words(&batch.enqueue_ns[first], enqueue_ns);
       store_words(&batch.positions[first], position);
       store_words(&batch.links[first], link);
-      const Words cell = load_columns(transmitters + first, 2)[0];
-      const Words is_cell = -(cell >> 63);
-      // Exact, because the dividend is below 2^47.
-      const Doubles bit_ns = Lanes::convert_to_doubles((position & kSizeMask) >> kSizeShift) * 8e9;
-      const Doubles quotient =
-          bit_ns /
-          Lanes::convert_to_doubles((cell & is_cell & ((1ULL << Transmitter::kCellRateBits) - 1)) |
-                                    (~is_cell & 1));
-      const Words floor_ns = Lanes::truncate_doubles(quotient);
-      store_words(&batch.cell_duration_ns[first],
-                  (floor_ns - Words(Lanes::convert_to_doubles(floor_ns) < quotient)) & is_cell);
-      store_words(&batch.queue_entries[first],
-                  link >> kQueueShift |
-                      (((position & kSizeMask) | link_class << (32 + kSizeBits)) & ~is_cell));
-      const Words cell_wait_ns = cell << 1 >> (Transmitter::kCellRateBits + 1)
-                                                  << Transmitter::kCellWaitShift;
-      const Words wait_ns = (cell_wait_ns & is_cell) | (max_queue_ns & ~is_cell);
-      store_words(&batch.latest_start_ns[first],
-                  (link >> kFlagShift & stop_flags) == 0 ? enqueue_ns + wait_ns : ~Words{});
+      store_words(static_cast<void*>(&batch.queues[first]),
+                  transmitter_array + (link >> kQueueShift) * sizeof(Transmitter));
+      const Words size_bytes = (position & kSizeMask) >> kSizeShift;
+      Words parameters =
+          queue_table + ((link >> 24 & 255) << kSizeBits | size_bytes) * sizeof(QueueParameters);
+      if (has_cell_rates) {
+        const auto is_cell = (link & std::uint64_t{LinkEnd::kHasCellRate} << kFlagShift) != 0;
+        compute_cell_parameters(batch, first, size_bytes, is_cell);
+        parameters = is_cell ? broadcast_address(&batch.cell_parameters[first]) +
+                                   load_words(&kLaneIndices) * sizeof(QueueParameters)
+                             : parameters;
+      }
+      store_words(static_cast<void*>(&batch.parameters[first]),
+                  (link & std::uint64_t{stop_flags} << kFlagShift) == 0
+                      ? parameters
+                      : broadcast_address(&HopBatch::kStopParameters));
 #pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
-        prefetch(queues + batch.queue_entries[first + lane].queue_index);
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
     }
   }
 
