@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "engine/link/control_ordinal.h"
 
 namespace orbitwarp {
 namespace {
@@ -29,11 +30,6 @@ std::uint64_t hash_arrival(const Event& packet, TimeNs arrive_ns, NodeId receive
          packet.key;
 }
 
-/// Control packets appear in no link counter.
-std::uint32_t get_counted_bytes(const Event& packet) {
-  return packet.is_flow_packet() ? packet.size_bytes : 0;
-}
-
 }  // namespace
 
 void LinkPropagator::begin_epoch() {
@@ -42,7 +38,10 @@ void LinkPropagator::begin_epoch() {
   std::iota(copy_addresses_.begin(), copy_addresses_.end(), copies_.data());
   copy_transmitters_.fill(state_.transmitters.get_array());
   sorted_batch_.later_events = copied_batch_.later_events = copies_.data();
-  sorted_batch_.queues = copied_batch_.queues = state_.transmitters.get_array();
+  sorted_batch_.transmitter_array = state_.transmitters.get_array();
+  copied_batch_.transmitter_array = sorted_batch_.transmitter_array;
+  sorted_batch_.queue_table = state_.model.queue_table.data();
+  sorted_batch_.has_cell_rates = state_.transmitters.has_cell_rates();
   copied_batch_.packets = copy_addresses_.data();
   copied_batch_.transmitters = copy_transmitters_.data();
   earliest_export_ns_ = kInfiniteTime;
@@ -64,7 +63,7 @@ void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, 
     copied_batch_.known_arrivals |= HopMask{1} << hop;
     earliest_arrival_ns_ = std::min(earliest_arrival_ns_, copied_batch_.arrive_ns[hop]);
   }
-  transmitter.bytes_sent += get_counted_bytes(packet);
+  state_.transmitters.add_sent_bytes(transmitter, packet.size_bytes);
   copies_[hop] = packet;
   copy_transmitters_[hop] = &transmitter;
   copied_batch_.send_ns[hop] = send_ns;
@@ -85,14 +84,15 @@ void LinkPropagator::drop_lost_packets(HopBatch& batch) {
     const std::uint64_t bits =
         packet.is_flow_packet() ? loss_draws_.get_bits(hop)
                                 : draw_random_bits(seed, RandomPurpose::kControlLoss, packet.node,
-                                                   send_ns, transmitter.link.receiver)[0];
+                                                   get_control_loss_index(packet, send_ns),
+                                                   transmitter.link.receiver)[0];
     if (to_unit_interval(bits) >=
             state_.model.link_classes[batch.links[hop].link_class].loss_probability ||
         send_ns >= state_.end_ns) [[likely]] {
       return;
     }
     if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);
-    transmitter.bytes_sent -= get_counted_bytes(packet);
+    state_.transmitters.subtract_sent_bytes(transmitter, packet.size_bytes);
     scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkLoss);
     batch.accepted ^= HopMask{1} << hop;
   });
@@ -108,7 +108,7 @@ void LinkPropagator::defer_hop(const HopBatch& batch, std::size_t hop) {
     return scheduler_.defer_packet(
         arrival, {packet.time_ns, send_ns, packet.node, PacketPhase::kPropagating});
   }
-  transmitter.bytes_sent -= get_counted_bytes(packet);
+  state_.transmitters.subtract_sent_bytes(transmitter, packet.size_bytes);
   scheduler_.defer_packet(
       packet, {packet.time_ns, send_ns, transmitter.link.receiver, PacketPhase::kQueued});
 }

@@ -50,7 +50,7 @@ void for_each_hop(HopMask mask, auto visit) {
   for (; mask != 0; mask &= mask - 1) visit(static_cast<std::size_t>(std::countr_zero(mask)));
 }
 
-inline std::uint32_t get_serialization_index(const Transmitter& transmitter, const Event& packet) {
+inline std::uint32_t get_queue_table_index(const Transmitter& transmitter, const Event& packet) {
   return transmitter.link.link_class << kSizeBits | packet.size_bytes;
 }
 
@@ -60,21 +60,19 @@ struct alignas(kCacheLineBytes) HopBatch {
   template <typename Value>
   using Column = std::array<Value, kCapacity>;
 
-  struct QueueEntry {
-    std::uint32_t queue_index;
-    std::uint32_t serialization_index;
-  };
+  /// No packet waits as little as this allows.
+  static constexpr QueueParameters kStopParameters{.safe_wait_ns = -1};
 
   // The results of load_hops.
   Column<TimeNs> enqueue_ns;
   /// Word 1 of the packet.
   Column<std::uint64_t> positions;
   Column<LinkEnd> links;
-  Column<QueueEntry> queue_entries;
-  /// `enqueue_ns` plus the transmitter's `max_queue_ns`, or -1 if it has one of the stop flags.
-  Column<TimeNs> latest_start_ns;
-  /// The serialization time at a cell's rate, or 0. If it is not 0, `serialization_index` is 0.
-  Column<TimeNs> cell_duration_ns;
+  /// The transmitter whose `busy_until_ns` applies. It is prefetched.
+  Column<Transmitter*> queues;
+  /// In `queue_table` or `cell_parameters`, or kStopParameters for one of the stop flags.
+  Column<const QueueParameters*> parameters;
+  Column<QueueParameters> cell_parameters;
 
   Column<TimeNs> send_ns;
 
@@ -86,8 +84,12 @@ struct alignas(kCacheLineBytes) HopBatch {
   /// Each has kCapacity valid elements. The transmitters that follow them are prefetched.
   const Event* const* packets = nullptr;
   Transmitter* const* transmitters = nullptr;
-  /// The array that LinkEnd::queue_index refers to. load_hops prefetches the queues.
-  const Transmitter* queues = nullptr;
+  /// The array that LinkEnd::queue_index refers to.
+  Transmitter* transmitter_array = nullptr;
+  /// By get_queue_table_index.
+  const QueueParameters* queue_table = nullptr;
+  /// False if no transmitter has LinkEnd::kHasCellRate.
+  bool has_cell_rates = false;
   /// kCapacity events to prefetch.
   const Event* later_events = nullptr;
   /// The hops that have their `send_ns`, and await complete_hops.
