@@ -1,10 +1,12 @@
 #include "run/run_directory.h"
 
+#include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
 
 #include "base/errors.h"
 #include "base/storage/disk_reserve.h"
+#include "base/storage/json_file.h"
 #include "base/storage/object_file.h"
 #include "base/version.h"
 #include "results/summary/derived_files.h"
@@ -84,7 +86,7 @@ void RunDirectory::check_unused() const {
   if (exists(path_ / kSweepPlanFileName))
     throw InputError("{} holds a sweep; choose another --output", path_.string());
   for (const char* name : {kInputDirectoryName, kObjectDirectoryName, kStatisticsDirectoryName,
-                           kRunJsonFileName, kManifestFileName}) {
+                           kRunJsonFileName, kProfileFileName, kManifestFileName}) {
     if (exists(symlink_status(path_ / name))) {
       throw InputError("{} already exists and would be overwritten; choose another --output",
                        (path_ / name).string());
@@ -125,6 +127,10 @@ void RunDirectory::write_summary(const RunInfo& info) const {
   visit_derived_files(run, info, replace_file);
 }
 
+void RunDirectory::write_profile(const RunProfile& profile) const {
+  write_file(kProfileFileName, encode_json_file(kProfileFormatVersion, profile));
+}
+
 void RunDirectory::write_inputs(const InputBundle& bundle) const {
   lock_.check_ownership();
   create_directories_durably(get_input_directory());
@@ -140,7 +146,7 @@ void RunDirectory::remove_unreferenced_files(const Manifest& manifest) const {
         directory, [&](const std::string& name) { return names.contains(get_final_name(name)); },
         paths);
   };
-  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName});
+  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName, kProfileFileName});
   collect_temporary_files(get_input_directory(), list_names(manifest.inputs));
   collect_temporary_files(path_ / kStatisticsDirectoryName,
                           FileNames(kStatisticsFileNames.begin(), kStatisticsFileNames.end()));

@@ -55,7 +55,7 @@ inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmi
   if (wait_ns <= static_cast<TimeNs>(transmitter.max_queue_ns)) return true;
   const TimeNs max_wait_ns = state_.transmitters.get_max_wait_ns(transmitter);
   if (wait_ns <= max_wait_ns) {
-    transmitter.max_queue_ns = wait_ns;
+    transmitter.record_wait(wait_ns);
     return true;
   }
   if (max_wait_ns == kInfiniteTime) reject_queue_time_overflow(packet.node);
@@ -75,7 +75,7 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
       transmitter.has_flag(LinkEnd::kHasCellRate)
           ? get_serialization_time(packet.size_bytes,
                                    state_.transmitters.get_cell_rate(transmitter).rate_bps)
-          : state_.model.serialization_times[get_serialization_index(transmitter, packet)];
+          : state_.model.queue_table[get_queue_table_index(transmitter, packet)].get_time();
   const TimeNs send_ns = queue.append_packet(packet.time_ns, time);
   if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns)) {
     return;
@@ -85,48 +85,50 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   propagator_.send_packet(packet, transmitter, send_ns);
 }
 
-template <bool kHasBypassLimits, bool kHasCellRates>
-[[gnu::noinline]] std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
-                                                        TimeNs limit_ns) {
+template <bool kHasBypassLimits>
+inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
+                                             TimeNs limit_ns) {
   HopBatch& batch = propagator_.get_sorted_batch();
   Transmitter* const* const transmitters = batch.transmitters;
-  Transmitter* const queues = state_.transmitters.get_array();
   TransmitterTable& table = state_.transmitters;
-  const SerializationTime* const times = state_.model.serialization_times.data();
   TimeNs clock_ns = state_.queue.get_clock_ns();
   for (; hop < end_hop; ++hop) {
     const TimeNs now_ns = batch.enqueue_ns[hop];
-    const auto [queue_index, serialization_index] = batch.queue_entries[hop];
-    Transmitter& queue = queues[queue_index];
-    const TimeNs start_ns = std::max(queue.busy_until_ns, now_ns);
-    if (now_ns >= limit_ns || now_ns < clock_ns || start_ns > batch.latest_start_ns[hop] ||
-        (kHasBypassLimits && start_ns - now_ns > table.get_bypass_limit_ns(*transmitters[hop])))
-        [[unlikely]] {
+    Transmitter& queue = *batch.queues[hop];
+    Transmitter& transmitter = *transmitters[hop];
+    const QueueParameters& parameters = *batch.parameters[hop];
+    const TimeNs wait_ns = queue.get_wait_ns(now_ns);
+    if (now_ns >= limit_ns || now_ns < clock_ns || wait_ns > parameters.safe_wait_ns ||
+        (kHasBypassLimits && wait_ns > table.get_bypass_limit_ns(transmitter))) [[unlikely]] {
       break;
     }
     clock_ns = now_ns;
-    Transmitter& transmitter = *transmitters[hop];
-    const std::uint32_t size_bytes = serialization_index % (1 << kSizeBits);
-    const SerializationTime time =
-        kHasCellRates && transmitter.has_flag(LinkEnd::kHasCellRate)
-            ? get_serialization_time(size_bytes, table.get_cell_rate(transmitter).rate_bps)
-            : times[serialization_index];
-    batch.send_ns[hop] = queue.append_packet(now_ns, time);
-    table.add_sent_bytes(transmitter, size_bytes);
+    batch.send_ns[hop] = queue.append_packet(now_ns, parameters.get_time());
+    transmitter.record_wait(wait_ns);
+    table.add_sent_bytes(transmitter, (batch.positions[hop] & kSizeMask) >> kSizeShift);
   }
   state_.queue.advance_clock(clock_ns);
   return hop;
 }
 
-inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
-                                             TimeNs limit_ns) {
-  const bool has_bypass_limits = state_.model.has_packet_decisions;
-  if (state_.transmitters.has_cell_rates()) {
-    return has_bypass_limits ? accept_hops<true, true>(hop, end_hop, limit_ns)
-                             : accept_hops<false, true>(hop, end_hop, limit_ns);
+ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t batch_start,
+                                                                    std::size_t hop,
+                                                                    std::size_t end_hop,
+                                                                    TimeNs& limit_ns) {
+  CalendarQueue& queue = state_.queue;
+  const SortedCall*& call = queue.get_sorted_events().next_call;
+  for (;;) {
+    const std::size_t call_hop = call->hop_position - batch_start;
+    const std::size_t stop_hop = std::min(call_hop, end_hop);
+    hop = state_.model.has_packet_decisions ? accept_hops<true>(hop, stop_hop, limit_ns)
+                                            : accept_hops<false>(hop, stop_hop, limit_ns);
+    if (hop != call_hop || call->event->time_ns >= limit_ns) [[unlikely]] {
+      return hop;
+    }
+    queue.advance_clock(call->event->time_ns);
+    driver_.execute_call(*call++);
+    limit_ns = driver_.has_responses() ? 0 : std::min(limit_ns, queue.get_late_time_ns());
   }
-  return has_bypass_limits ? accept_hops<true, false>(hop, end_hop, limit_ns)
-                           : accept_hops<false, false>(hop, end_hop, limit_ns);
 }
 
 bool PacketQueues::fill_batches(TimeNs limit_ns) {
@@ -135,32 +137,31 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
   while (!sorted.is_empty()) {
     const std::size_t first_hop = sorted.position % HopBatch::kCapacity;
     const std::size_t batch_start = sorted.position - first_hop;
-    if (sorted.position >= batch_end_) {
+    if (sorted.position >= batch_end_ && sorted.position < sorted.events.size()) {
       batch_end_ = std::min(batch_start + HopBatch::kCapacity, sorted.events.size());
       propagator_.load_sorted_batch(sorted.events.subspan(batch_start, batch_end_ - batch_start),
                                     transmitters_ + batch_start, stop_flags_);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }
-    const std::size_t hop = accept_hops(first_hop, batch_end_ - batch_start, limit_ns);
+    const std::size_t end_hop = std::max(batch_end_, sorted.position) - batch_start;
+    const std::size_t hop = execute_hops_and_calls(batch_start, first_hop, end_hop, limit_ns);
     if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);
     sorted.position = batch_start + hop;
-    if (sorted.position == batch_end_) continue;
+    if (sorted.is_call_next() || driver_.has_responses()) return false;
+    if (hop == end_hop) continue;
 
     const Event& packet = sorted.get_next_event();
     Transmitter& transmitter = *batch.transmitters[hop];
     if (packet.time_ns >= limit_ns) return false;
-    if (batch.latest_start_ns[hop] < 0 ||
+    if (transmitter.has_flag(stop_flags_) ||
         state_.transmitters.needs_decision(transmitter, packet.time_ns)) {
       return true;
     }
     state_.queue.advance_clock(packet.time_ns);
     const TimeNs wait_ns = state_.transmitters.get_queue(transmitter).get_wait_ns(packet.time_ns);
-    if (admit_packet(packet, transmitter, wait_ns)) {
-      batch.latest_start_ns[hop] = kInfiniteTime;
-    } else {
-      ++sorted.position;
-    }
+    if (admit_packet(packet, transmitter, wait_ns)) return true;
+    ++sorted.position;
   }
   return false;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "engine/host/endpoint_driver.h"
 #include "engine/link/link_propagator.h"
 #include "engine/link/setup_backlogs.h"
 
@@ -10,8 +11,9 @@ namespace orbitwarp {
 /// Rules 5 to 7 of "At a node" in docs/packet-rules.md, for all kinds of packets.
 class PacketQueues {
  public:
-  PacketQueues(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator)
-      : state_(state), scheduler_(scheduler), propagator_(propagator) {}
+  PacketQueues(PartitionState& state, PacketScheduler& scheduler, LinkPropagator& propagator,
+               EndpointDriver& driver)
+      : state_(state), scheduler_(scheduler), propagator_(propagator), driver_(driver) {}
 
   void begin_epoch() { setup_backlogs_.begin_epoch(); }
 
@@ -31,10 +33,12 @@ class PacketQueues {
   }
 
   /// Offers the sorted events before `limit_ns`, of which there must be one, to their transmitters,
-  /// and advances the clock. Returns true if it stopped at one that needs more than the queue rule:
-  /// for one of the `stop_flags`, or for a decision of the routing scheme.
+  /// executes the calls among them, and advances the clock. It stops after a call with responses.
+  /// Returns true if it stopped at an event that needs more than the queue rule: for one of the
+  /// `stop_flags`, for a decision of the routing scheme, or for a wait above `safe_wait_ns`.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
+    if (sorted.is_call_next()) return fill_batches(limit_ns);
     const Transmitter& first = *transmitters_[sorted.position];
     return first.has_flag(stop_flags_) ||
            (state_.model.has_packet_decisions &&
@@ -45,9 +49,11 @@ class PacketQueues {
  private:
   /// Accepts the hops of the sorted batch from `hop` on, and returns the first one that it does
   /// not.
+  template <bool kHasBypassLimits>
   std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
-  template <bool kHasBypassLimits, bool kHasCellRates>
-  std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
+  /// Also executes the calls between them, whose late events and responses lower `limit_ns`.
+  std::size_t execute_hops_and_calls(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
+                                     TimeNs& limit_ns);
   bool fill_batches(TimeNs limit_ns);
   /// Returns false, having dropped the packet, if the queue is full.
   bool admit_packet(const Event& packet, Transmitter& transmitter, TimeNs wait_ns);
@@ -57,6 +63,7 @@ class PacketQueues {
   PartitionState& state_;
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
+  EndpointDriver& driver_;
   SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
   /// By the end of the set-up and the node. Each entry has a kTransmitterTimer.
   std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "base/prefetch.h"
 #include "engine/host/congestion/bbr.h"
 #include "engine/host/congestion/cubic.h"
 #include "engine/host/congestion/new_reno.h"
@@ -25,7 +26,26 @@ class TcpTransfer : public PooledState {
   }
   bool is_finished() const { return get_scoreboard().get_first_unacked() == segment_count_; }
 
-  const void* get_expected_entry() const { return get_scoreboard().get_expected_entry(); }
+  // Prefetching, in the order of its stages.
+  /// Starts loading what a predicted ACK reads of `transfer`, which may be null.
+  static void prefetch_hot_state(const TcpTransfer* transfer) {
+    prefetch_lines<0, kHotLineCount>(transfer);
+  }
+  std::array<const void*, 3> list_next_entries() const {
+    return get_scoreboard().list_next_entries();
+  }
+  /// True if the next ACK will probably read the rest of this object.
+  bool needs_cold_state() const { return !recovery_.is_loss_free(); }
+  void prefetch_cold_state() const {
+    prefetch_lines<kHotLineCount, (sizeof *this - 1) / kCacheLineBytes + 1>(this);
+  }
+  bool has_separate_algorithm() const { return std::holds_alternative<Separate>(algorithm_); }
+  /// These two require has_separate_algorithm.
+  void prefetch_algorithm() const {
+    prefetch_lines<0, (sizeof(Bbr) - 1) / kCacheLineBytes + 1>(&congestion_);
+  }
+  void prefetch_algorithm_entries() const { congestion_.prefetch_entries(); }
+
   TimeNs get_started_ns() const { return started_ns_; }
   TimeNs get_smoothed_rtt_ns() const { return recovery_.get_rtt().get_smoothed_rtt_ns(); }
   std::uint64_t get_window_bytes() const {
@@ -40,13 +60,16 @@ class TcpTransfer : public PooledState {
   void send_first_syn(TimeNs now_ns, TcpOutput& output);
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// Ignores the packets of other transfers.
-  void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output);
+  void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output);
 
   void serialize_state(TcpStateArchive& archive);
 
  private:
-  /// BBR is three times as large as the others, so it is a separate allocation.
-  using Algorithm = std::variant<NewReno, Cubic, std::unique_ptr<Bbr>>;
+  /// An algorithm in an allocation of its own. BBR is three times as large as the others.
+  using Separate = std::unique_ptr<CongestionControl>;
+  using Algorithm = std::variant<NewReno, Cubic, Separate>;
+  /// The cache lines that hold the members up to the scoreboard's inline entries.
+  static constexpr std::size_t kHotLineCount = 7;
 
   CongestionControl& emplace_algorithm(const Scenario& scenario, FlowId flow, std::uint32_t index);
 
@@ -77,13 +100,14 @@ class TcpTransfer : public PooledState {
   std::uint16_t id_;
 
   std::int64_t segment_count_ = 0;
-  TimeNs started_ns_ = 0;
   /// The earliest time at which pacing permits a segment.
   TimeNs next_send_ns_ = 0;
-  std::uint64_t retransmission_count_ = 0;
   bool is_established_ = false;
   bool awaits_pacing_ = false;
   LossRecovery recovery_;
+  // Only rare calls use these two.
+  TimeNs started_ns_ = 0;
+  std::uint64_t retransmission_count_ = 0;
 };
 
 }  // namespace orbitwarp

@@ -60,20 +60,30 @@ RC_GTEST_PROP(HopKernel, DecodesRoutesAsTheEventDoes, (std::uint32_t seed)) {
   for (const VectorKernel* kernel : list_supported_kernels()) {
     std::mt19937_64 random(seed);
     CalendarQueue queue(*kernel);
-    for (std::size_t count = 1 + random() % 100; count > 0; --count)
-      queue.schedule(draw_packet(random, random() % queue.get_bucket_ns()));
+    for (std::size_t count = 1 + random() % 100; count > 0; --count) {
+      Event event = draw_packet(random, random() % queue.get_bucket_ns());
+      if (random() % 8 == 0) event.kind = EventKind::kTcpTimer;
+      queue.schedule(event);
+    }
     queue.select_next_bucket(0);
-    const auto [events, steps, unrouted_indices] = queue.open_bucket(nullptr);
+    const auto [events, steps, unrouted_indices, calls] = queue.open_bucket(nullptr, nullptr);
+    std::vector<CallId> expected_calls;
     std::vector<std::uint32_t> expected_indices;
     for (std::uint32_t index = 0; index < events.size(); ++index) {
       const Event& event = *events[index];
       const std::uint32_t code = event.get_route_code(event.hop_count);
-      RouteStep expected{event.node, code % kEndCode};
+      RouteStep expected{event.node, code};
+      if (code == kEndCode) expected = {};
       if (code == kDownlinkCode) expected = {event.get_destination(), Transmitter::kDownlinkOffset};
-      if (code == kEndCode) expected_indices.push_back(index);
+      if (event.is_tcp_call()) {
+        expected_calls.push_back({index, get_tcp_endpoint_id(event)});
+      } else if (code == kEndCode) {
+        expected_indices.push_back(index);
+      }
       RC_ASSERT(view_bytes(steps[index]) == view_bytes(expected));
     }
     RC_ASSERT(std::ranges::equal(unrouted_indices, expected_indices));
+    RC_ASSERT(std::ranges::equal(std::as_bytes(calls), std::as_bytes(std::span(expected_calls))));
   }
 }
 
@@ -139,17 +149,36 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
   for (const VectorKernel* kernel : list_supported_kernels()) {
     std::mt19937_64 random(seed);
     RandomHops hops(random);
-    kernel->load_hops(hops.batch, HopBatch::kCapacity, LinkEnd::kHasSetup);
+    HopBatch& batch = hops.batch;
+    batch.has_cell_rates = seed % 2 == 0;
+    HopBatch::Column<QueueParameters> expected_cell_parameters;
+    for (std::size_t hop = 0; batch.has_cell_rates && hop < HopBatch::kCapacity; hop += 2) {
+      // Round rates give times without a fraction.
+      const std::int64_t rate_bps =
+          random() % 4 == 0 ? 100'000'000 : 1 + draw_value(random, 1ULL << random() % 63);
+      const TimeNs max_wait_ns = draw_value(random, 1ULL << random() % 62);
+      hops.transmitters[hop].link.flags |= LinkEnd::kHasCellRate;
+      hops.transmitters[hop].store_cell_rate(rate_bps, max_wait_ns);
+      RC_ASSERT(hops.transmitters[hop].get_wait_ns(0) == 0);
+      expected_cell_parameters[hop] =
+          make_queue_parameters(hops.packets[hop].size_bytes, rate_bps, max_wait_ns);
+    }
+    kernel->load_hops(batch, HopBatch::kCapacity, LinkEnd::kHasSetup);
+    // Both arrays are null, so an address is an offset.
+    const auto get_index = [](const auto* element) {
+      return reinterpret_cast<std::uintptr_t>(element) / sizeof *element;
+    };
     for (std::size_t hop = 0; hop < HopBatch::kCapacity; ++hop) {
-      const Event& packet = hops.packets[hop];
       const Transmitter& transmitter = hops.transmitters[hop];
-      const HopBatch::QueueEntry expected{transmitter.link.queue_index,
-                                          get_serialization_index(transmitter, packet)};
-      RC_ASSERT(view_bytes(hops.batch.queue_entries[hop]) == view_bytes(expected));
-      RC_ASSERT(hops.batch.latest_start_ns[hop] ==
-                (transmitter.has_flag(LinkEnd::kHasSetup)
-                     ? -1
-                     : packet.time_ns + static_cast<TimeNs>(transmitter.max_queue_ns)));
+      const QueueParameters* const parameters = batch.parameters[hop];
+      RC_ASSERT(get_index(batch.queues[hop]) == std::size_t{transmitter.link.queue_index});
+      if (transmitter.has_flag(LinkEnd::kHasSetup)) {
+        RC_ASSERT(parameters->safe_wait_ns < 0);
+      } else if (transmitter.has_flag(LinkEnd::kHasCellRate)) {
+        RC_ASSERT(view_bytes(*parameters) == view_bytes(expected_cell_parameters[hop]));
+      } else {
+        RC_ASSERT(get_index(parameters) == get_queue_table_index(transmitter, hops.packets[hop]));
+      }
     }
   }
 }
