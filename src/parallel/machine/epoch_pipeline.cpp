@@ -1,9 +1,7 @@
 #include "parallel/machine/epoch_pipeline.h"
 
-#include "base/compression.h"
 #include "base/failpoint.h"
 #include "base/hash.h"
-#include "base/serialization.h"
 #include "parallel/worker/checkpoint_format.h"
 #include "results/trace/topology_blocks.h"
 
@@ -42,6 +40,9 @@ EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Colle
       scenario_(machine.scenario),
       collector_(collector),
       relay_(relay),
+      exchange_(relay != nullptr
+                    ? std::make_unique<MachineExchange>(machine.settings.layout, *relay)
+                    : nullptr),
       plans_(plans),
       placer_(scenario_, machine.settings.layout, job_.options.partition,
               machine.settings.core_count) {
@@ -109,11 +110,11 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   EpochDirective directive{.ends_segment = is_first_machine() && decide_segment_end(epoch)};
   context.plan = plans_.plan_epoch(epoch, directive.ends_segment && has_successor);
   directive.plan_hash = context.plan.hash;
-  const RouterGraph graph(scenario_, machine_.ephemeris, context.plan, count_balanced_parts(),
-                          machine_.settings.core_count, load_meter_.get_flow_rates());
+  RouterGraph graph(scenario_, machine_.ephemeris, context.plan, count_balanced_parts(),
+                    machine_.settings.core_count, load_meter_.get_flow_rates());
   std::vector<double> speeds = load_meter_.gather_speeds(epoch);
   if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
-  if (relay_ != nullptr) exchange_directive(epoch, directive);
+  if (relay_ != nullptr) exchange_directive(directive, graph);
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
   if (relay_ != nullptr && !context.placement.node_map.has_replicas())
@@ -175,32 +176,45 @@ MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph,
   return assigner_->assign_routers(graph, std::move(speeds));
 }
 
-void EpochPipeline::exchange_directive(Epoch epoch, EpochDirective& directive) {
-  if (is_first_machine()) {
-    return relay_->broadcast(
-        {FrameKind::kEpochDirective, epoch, compress_bytes(serialize_values(directive))});
+void EpochPipeline::exchange_directive(EpochDirective& directive, RouterGraph& graph) {
+  const EpochPlan& plan = graph.get_plan();
+  if (!load_meter_.get_flow_rates().empty()) {
+    const PredictedLoad& load = graph.get_load();
+    directive.router_events.assign(load.router_events.begin(), load.router_events.end());
+    directive.link_packets = SparseVector<float>(load.link_packets);
+    directive.event_rate = load.event_rate;
   }
-  const std::uint64_t plan_hash = directive.plan_hash;
-  const auto payloads = relay_->receive_broadcasts(FrameKind::kEpochDirective, epoch, 1);
-  deserialize_values(decompress_bytes(payloads.at(0)), directive);
-  if (directive.plan_hash != plan_hash) {
+  exchange_->broadcast_value(FrameKind::kEpochDirective, plan.epoch, directive);
+  if (directive.plan_hash != plan.hash) {
     throw Error(
         "the plan of epoch {} differs between machines {} and {}; check the schemes with "
         "`orbitwarp plugin test`",
-        epoch, job_.machines.front().name, job_.machines[job_.machine_index].name);
+        plan.epoch, job_.machines.front().name, job_.machines[job_.machine_index].name);
   }
+  if (is_first_machine() || directive.router_events.empty()) return;
+  PredictedLoad load{{directive.router_events.begin(), directive.router_events.end()},
+                     std::vector<float>(plan.links.size()),
+                     directive.event_rate};
+  directive.link_packets.copy_to(load.link_packets);
+  graph.set_load(std::move(load));
 }
 
 void EpochPipeline::exchange_worker_maps(Epoch epoch, const RouterGraph& graph,
                                          Placement& placement, Arena& arena) {
-  TimeNs& lookahead_ns = placement.global_worker_lookahead_ns;
-  lookahead_ns = graph.get_min_cut_delay_ns(placement.node_map.workers);
-  for (const auto& [machine, workers] :
-       relay_->exchange_values(FrameKind::kWorkerMap, epoch, placement.node_map.workers)) {
-    lookahead_ns = std::min(lookahead_ns, graph.get_min_cut_delay_ns(workers));
-    if (!placement.peers[machine].senders.empty())
-      placement.peers[machine].workers = arena.copy(workers);
+  std::vector<MachineIndex> peers;
+  for (MachineIndex machine = 0; machine < placement.peers.size(); ++machine) {
+    if (!placement.peers[machine].senders.empty()) peers.push_back(machine);
   }
+  const std::span<const PartitionIndex> local_workers = placement.node_map.workers;
+  const auto worker_maps = exchange_->exchange_with_peers(
+      FrameKind::kWorkerMap, epoch, SparseVector(local_workers, kNoPartition), peers);
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    const auto workers = arena.construct<PartitionIndex>(local_workers.size(), kNoPartition);
+    worker_maps[index].copy_to(workers);
+    placement.peers[peers[index]].workers = workers;
+  }
+  placement.global_worker_lookahead_ns = std::ranges::min(exchange_->share_values(
+      FrameKind::kWorkerLookahead, epoch, graph.get_min_cut_delay_ns(local_workers)));
 }
 
 void EpochPipeline::retire_epoch(Epoch epoch) {
@@ -252,16 +266,10 @@ std::vector<LinkCounters> EpochPipeline::gather_counters(
     Epoch epoch, std::span<const LinkCounters> local_counters) {
   std::vector<LinkCounters> totals(local_counters.begin(), local_counters.end());
   if (relay_ == nullptr) return totals;
-  for (const auto& [machine, peer_counters] :
-       relay_->exchange_values(FrameKind::kLinkCounters, epoch, local_counters)) {
-    for (std::size_t index = 0; index < totals.size(); ++index) {
-      // Only the owner of the sender has a value other than 0.
-      LinkCounters& total = totals[index];
-      const LinkCounters& counters = peer_counters[index];
-      total = {total.bytes + counters.bytes, total.drops + counters.drops,
-               total.max_queue_ns + counters.max_queue_ns};
-    }
-  }
+  // Only the owner of a link's sender has counters other than 0.
+  for (const auto& counters :
+       exchange_->share_values(FrameKind::kLinkCounters, epoch, SparseVector(local_counters)))
+    counters.copy_to(totals);
   return totals;
 }
 

@@ -7,6 +7,8 @@
 #include "parallel/machine/collector.h"
 #include "parallel/machine/load_meter.h"
 #include "parallel/machine/plan_sequence.h"
+#include "parallel/machine/relay.h"
+#include "parallel/machine/sparse_vector.h"
 #include "parallel/placement/worker_placer.h"
 #include "parallel/policy/policy_session.h"
 
@@ -27,10 +29,14 @@ class EpochPipeline {
     std::uint64_t plan_hash = 0;
     bool ends_segment = false;
     MachineAssignment assignment;
+    // The PredictedLoad, if it depends on measured rates, which the other machines lack.
+    std::vector<float> router_events;
+    SparseVector<float> link_packets;
+    double event_rate = 0;
 
     template <typename Archive>
     void serialize(Archive& archive) {
-      archive(plan_hash, ends_segment, assignment);
+      archive(plan_hash, ends_segment, assignment, router_events, link_packets, event_rate);
     }
   };
 
@@ -40,7 +46,7 @@ class EpochPipeline {
   std::size_t count_balanced_parts() const;
   bool decide_segment_end(Epoch epoch);
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
-  void exchange_directive(Epoch epoch, EpochDirective& directive);
+  void exchange_directive(EpochDirective& directive, RouterGraph& graph);
   void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
                             Arena& arena);
   void report_to_policy(Epoch epoch);
@@ -56,10 +62,12 @@ class EpochPipeline {
   const Scenario& scenario_;
   Collector& collector_;
   Relay* relay_;
+  /// Null in a run on one machine.
+  std::unique_ptr<MachineExchange> exchange_;
   std::vector<std::uint32_t> process_counts_;
   std::optional<PolicySession> policy_;
   PlanSequence& plans_;
-  LoadMeter load_meter_{machine_, relay_};
+  LoadMeter load_meter_{machine_, exchange_.get()};
   std::optional<MachineAssigner> assigner_;
   WorkerPlacer placer_;
   Stopwatch time_since_segment_end_;

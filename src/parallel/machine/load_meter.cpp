@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "base/stopwatch.h"
+#include "parallel/machine/sparse_vector.h"
 
 namespace orbitwarp {
 namespace {
@@ -46,11 +47,13 @@ void LoadMeter::measure_epoch(const EpochContext& context) {
 
 void LoadMeter::measure_flows(const EpochContext& context) {
   const EpochPlan& plan = context.plan;
-  std::vector packet_counts(context.flow_packet_counts.begin(), context.flow_packet_counts.end());
-  if (relay_ != nullptr) {
-    for (const auto& [machine, counts] : relay_->exchange_values<std::uint32_t>(
-             FrameKind::kFlowPacketCounts, plan.epoch, packet_counts))
-      std::ranges::transform(packet_counts, counts, packet_counts.begin(), std::plus());
+  const std::span<std::uint32_t> packet_counts = context.flow_packet_counts;
+  if (exchange_ != nullptr) {
+    // Only the machine that runs the sender of a flow has a count other than 0.
+    const auto machine_counts = exchange_->gather_values(
+        FrameKind::kFlowPacketCounts, plan.epoch, SparseVector<std::uint32_t>(packet_counts));
+    if (machine_counts.empty()) return;
+    for (const auto& counts : machine_counts) counts.copy_to(packet_counts);
   }
   flow_rates_pps_.resize(packet_counts.size(), -1);
   for (FlowId id = 0; id < packet_counts.size(); ++id) {
@@ -75,10 +78,8 @@ std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
                     [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });
     speed_ = std::reduce(speeds.begin(), speeds.end());
   }
-  std::vector speeds(settings.layout.machine_count, speed_);
-  for (const auto& [machine, values] :
-       relay_->exchange_values<double>(FrameKind::kSpeed, epoch, {&speed_, 1}))
-    speeds[machine] = values.front();
+  std::vector<double> speeds = exchange_->gather_values(FrameKind::kSpeed, epoch, speed_);
+  if (speeds.empty()) return {};
   std::vector<double> sorted = speeds;
   std::ranges::sort(sorted);
   // A fast machine may soon be slower again, and one with almost no load could never show that it

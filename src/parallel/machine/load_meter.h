@@ -2,17 +2,18 @@
 
 #include <vector>
 
-#include "parallel/machine/relay.h"
+#include "parallel/machine/machine_exchange.h"
 #include "parallel/worker/machine_context.h"
 
 namespace orbitwarp {
 
 /// Measures what placement cannot predict: the rates of TCP flows, and the speeds of the machines.
-/// All machines must make the same calls.
+/// All machines must make the same calls, and only the first gets the results.
 class LoadMeter {
  public:
-  /// `relay` is null in a run on one machine.
-  LoadMeter(const MachineContext& machine, Relay* relay) : machine_(machine), relay_(relay) {}
+  /// `exchange` is null in a run on one machine.
+  LoadMeter(const MachineContext& machine, MachineExchange* exchange)
+      : machine_(machine), exchange_(exchange) {}
 
   /// Follows the hand-off of the epoch by all local workers.
   void measure_epoch(const EpochContext& context);
@@ -27,7 +28,7 @@ class LoadMeter {
   void measure_flows(const EpochContext& context);
 
   const MachineContext& machine_;
-  Relay* relay_;
+  MachineExchange* exchange_;
   std::vector<float> flow_rates_pps_;
   double speed_ = 0;
 };

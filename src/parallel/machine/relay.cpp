@@ -47,20 +47,17 @@ void Relay::add_epoch(Epoch epoch, const Placement& placement) {
                                      promises_per_lookahead);
 }
 
-void Relay::broadcast(const Frame& frame) const {
-  settings_.layout.for_each_other_machine([&](MachineIndex machine) {
-    const PartitionIndex partition = settings_.layout.get_machine_partition(machine);
-    split_frame(frame, bus_.get_inbox(partition).get_capacity_bytes() / 4,
-                [&](const Frame& part) { bus_.send(partition, part, [] {}); });
-  });
+void Relay::send_message(const Frame& frame) {
+  const PartitionIndex partition = settings_.layout.get_machine_partition(frame.machine);
+  split_frame(frame, bus_.get_inbox(partition).get_capacity_bytes() / 4,
+              [&](const Frame& part) { bus_.send(partition, part, [] {}); });
 }
 
-std::map<MachineIndex, Bytes> Relay::receive_broadcasts(FrameKind kind, Epoch epoch,
-                                                        std::size_t count) {
-  const std::pair key(kind, epoch);
+Bytes Relay::receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) {
+  const std::tuple key(kind, epoch, sender);
   std::unique_lock lock(mutex_);
-  broadcast_received_.wait(lock, [&] { return broadcasts_[key].size() == count; });
-  return std::move(broadcasts_.extract(key).mapped());
+  message_received_.wait(lock, [&] { return messages_.contains(key); });
+  return std::move(messages_.extract(key).mapped());
 }
 
 std::uint64_t Relay::take_round_count() {
@@ -160,10 +157,10 @@ void Relay::accept_frame(const Frame& frame) {
   } else if (frame.kind == FrameKind::kWindowTime) {
     peers_[frame.machine].window_times_ns.push_back(payload.read_value<TimeNs>());
   } else {
-    peers_[frame.machine].broadcast_parts.add_frame(frame, [this](const Frame& broadcast) {
+    peers_[frame.machine].message_parts.add_frame(frame, [this](const Frame& message) {
       const std::scoped_lock lock(mutex_);
-      broadcasts_[{broadcast.kind, broadcast.epoch}].emplace(broadcast.machine, broadcast.payload);
-      broadcast_received_.notify_all();
+      messages_[{message.kind, message.epoch, message.machine}] = message.payload;
+      message_received_.notify_all();
     });
   }
 }

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/compression.h"
+#include "parallel/machine/machine_exchange.h"
 #include "parallel/machine/peer_mesh.h"
 #include "parallel/machine/progress_sender.h"
 #include "parallel/sync/frame_assembler.h"
@@ -20,7 +20,7 @@ namespace orbitwarp {
 /// To a worker, another machine is one more partition. The relay forwards frames in both
 /// directions, sends the progress of the local owners to its peers, and publishes each peer's
 /// progress on the bus once the frames that preceded it are in the workers' inboxes.
-class Relay {
+class Relay final : public MessageTransport {
  public:
   Relay(const RunSettings& settings, const MachineBus& bus);
 
@@ -30,23 +30,8 @@ class Relay {
   // For the planner thread.
   /// Must precede the publication of the epoch to the workers.
   void add_epoch(Epoch epoch, const Placement& placement);
-  void broadcast(const Frame& frame) const;
-  /// Blocks until `count` peers have broadcast such a frame, and returns the payloads by machine.
-  std::map<MachineIndex, Bytes> receive_broadcasts(FrameKind kind, Epoch epoch, std::size_t count);
-  /// Sends `values` to all peers, and returns by machine the equally many values of each.
-  template <typename Value>
-  std::map<MachineIndex, std::vector<Value>> exchange_values(FrameKind kind, Epoch epoch,
-                                                             std::span<const Value> values) {
-    broadcast({kind, epoch, compress_bytes(view_range_bytes(values))});
-    std::map<MachineIndex, std::vector<Value>> result;
-    for (const auto& [machine, payload] : receive_broadcasts(kind, epoch, peers_.size() - 1)) {
-      const Bytes content = decompress_bytes(payload);
-      ByteReader reader(content);
-      for (Value& value : result[machine] = std::vector<Value>(values.size()))
-        value = reader.read_value<Value>();
-    }
-    return result;
-  }
+  void send_message(const Frame& frame) override;
+  Bytes receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) override;
   /// The most promises and window reductions sent to one peer since the last call.
   std::uint64_t take_round_count();
 
@@ -59,7 +44,7 @@ class Relay {
     std::atomic<std::uint64_t> round_count = 0;
     MachineProgress received_progress;
     std::deque<TimeNs> window_times_ns;
-    FrameAssembler broadcast_parts;
+    FrameAssembler message_parts;
   };
 
   /// Each returns true if there was a frame.
@@ -86,9 +71,10 @@ class Relay {
 
   /// Guards the members below, and each PeerState::sender.
   std::mutex mutex_;
-  std::condition_variable broadcast_received_;
+  std::condition_variable message_received_;
   std::map<Epoch, NodeMap> new_node_maps_;
-  std::map<std::pair<FrameKind, Epoch>, std::map<MachineIndex, Bytes>> broadcasts_;
+  /// By kind, epoch and sender.
+  std::map<std::tuple<FrameKind, Epoch, MachineIndex>, Bytes> messages_;
 };
 
 }  // namespace orbitwarp

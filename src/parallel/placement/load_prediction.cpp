@@ -181,7 +181,7 @@ void add_flow(const SampledFlow& flow, std::span<const Step> path,
     load.router_events[step.sender] += rate_pps;
     load.router_events[step.receiver] += reply_pps;
     if (!flow.is_tcp) rate_pps *= accepted_shares[step.queue];
-    load.link_packets[step.link] += rate_pps + reply_pps;
+    if (step.sender != step.receiver) load.link_packets[step.link] += rate_pps + reply_pps;
     load.event_rate += rate_pps + reply_pps;
   }
 }

@@ -10,7 +10,7 @@ namespace orbitwarp {
 struct PredictedLoad {
   /// By router: events per second at the router and its terminals. Always positive.
   std::vector<double> router_events;
-  /// By link: packets per second in both directions.
+  /// By link: packets per second in both directions, or 0 for the link of a terminal.
   std::vector<float> link_packets;
   /// Packet events per second, without the work of the flows' ends.
   double event_rate = 0;

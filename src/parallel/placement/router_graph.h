@@ -87,6 +87,8 @@ class RouterGraph {
       load_ = predict_load(scenario_, plan_, process_count_, thread_count_, measured_rates_pps_);
     return *load_;
   }
+  /// Spares get_load() the prediction.
+  void set_load(PredictedLoad load) { load_ = std::move(load); }
 
  private:
   const Scenario& scenario_;

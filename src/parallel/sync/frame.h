@@ -29,6 +29,7 @@ enum class FrameKind : std::uint16_t {
   kWindowTime,
   kEpochDirective,
   kWorkerMap,
+  kWorkerLookahead,
   kLinkCounters,
   kFlowPacketCounts,
   kSpeed,
