@@ -10,6 +10,7 @@ Example:
 """
 
 import argparse
+import itertools
 import json
 import shlex
 import statistics
@@ -80,14 +81,16 @@ def summarize_run(directory: Path) -> dict[str, Any]:
     }
 
 
-def time_case(program: str, case: str, seed: int, options: argparse.Namespace) -> dict[str, Any]:
+def time_case(
+    program: str, cluster: str | None, case: str, seed: int, measures_memory: bool
+) -> dict[str, Any]:
     name, *arguments = shlex.split(case)
     arguments = [str(REPOSITORY / f"scenarios/{name}.toml"), f"--set=seed={seed}", *arguments]
     with tempfile.TemporaryDirectory() as output:
-        if options.cluster:
-            figures = run_on_cluster(program, arguments, options.cluster, output)
+        if cluster:
+            figures = run_on_cluster(program, arguments, cluster, output)
         else:
-            figures = run_locally([program, "run", *arguments, "--output", output], options.memory)
+            figures = run_locally([program, "run", *arguments, "--output", output], measures_memory)
         inputs = json.loads(Path(output, "manifest.json").read_text())["inputs"]
         return figures | summarize_run(Path(output)) | {"inputs": json.dumps(inputs)}
 
@@ -98,17 +101,26 @@ def main() -> None:
     )
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--program", action="append", help="default: the release build")
-    parser.add_argument("--cluster", help="a cluster file; default: `run` on this machine")
+    parser.add_argument(
+        "--cluster",
+        action="append",
+        help="a cluster file, or one for each program; default: `run` on this machine",
+    )
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--memory", action="store_true", help="sample memory, which costs time")
     options = parser.parse_args()
 
+    programs = options.program or [str(REPOSITORY / "build/release/bin/orbitwarp")]
+    clusters = options.cluster or [None]
+    if len(clusters) not in (1, len(programs)):
+        parser.error(f"got {len(clusters)} cluster files for {len(programs)} programs")
+
     digests: dict[str, str] = {}
     for seed in range(options.first_seed, options.first_seed + options.repeats):
         for case in options.cases:
-            for program in options.program or [str(REPOSITORY / "build/release/bin/orbitwarp")]:
-                figures = time_case(program, case, seed, options)
+            for program, cluster in zip(programs, itertools.cycle(clusters)):
+                figures = time_case(program, cluster, case, seed, options.memory)
                 expected_digest = digests.setdefault(figures.pop("inputs"), figures["digest"])
                 values = " ".join(
                     f"{key}={round(value, 3) if isinstance(value, float) else value}"

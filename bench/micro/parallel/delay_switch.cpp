@@ -1,0 +1,92 @@
+// The network of bench/emulated-cluster: forwards IPv4 packets between TUN devices after a delay.
+//
+//   bench_delay_switch NODE_COUNT CORES_PER_NODE DELAY_US
+//
+// It creates the devices `port0` to `port<NODE_COUNT>`, and prints a line. A packet goes to the
+// device whose number is the last byte of its destination, less 1. The last device is the client's.
+// Like a tunnel, the thread that reads a node's device runs on that node's cores.
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/if.h>
+#include <linux/if_tun.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "base/affinity.h"
+#include "base/files.h"
+
+namespace orbitwarp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+FileDescriptor create_device(unsigned index) {
+  FileDescriptor device = open_file("/dev/net/tun", O_RDWR | O_NONBLOCK);
+  ifreq request{};
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  fmt::format_to(request.ifr_name, "port{}", index);
+  if (ioctl(device.get(), TUNSETIFF, &request) != 0) throw_system_error("TUNSETIFF");
+  return device;
+}
+
+[[noreturn]] void forward_packets(int source, const std::vector<FileDescriptor>& devices,
+                                  Clock::duration delay) {
+  constexpr std::size_t kHeaderBytes = 20;
+  std::deque<std::pair<Clock::time_point, Bytes>> queue;
+  Bytes buffer(1 << 16, '\0');
+  for (;;) {
+    for (; !queue.empty() && queue.front().first <= Clock::now(); queue.pop_front()) {
+      const Bytes& packet = queue.front().second;
+      const std::size_t index = static_cast<std::uint8_t>(packet[kHeaderBytes - 1]) - 1U;
+      // A device that is down loses the packet.
+      if (index < devices.size())
+        std::ignore = write(devices[index].get(), packet.data(), packet.size());
+    }
+    if (const ssize_t size = read(source, buffer.data(), buffer.size()); size > 0) {
+      if (std::cmp_greater_equal(size, kHeaderBytes) && buffer[0] >> 4 == 4)
+        queue.emplace_back(Clock::now() + delay, buffer.substr(0, size));
+      continue;
+    }
+    const std::int64_t timeout_ns =
+        queue.empty() ? 0 : std::max<std::int64_t>((queue.front().first - Clock::now()).count(), 0);
+    const timespec timeout{timeout_ns / 1'000'000'000, timeout_ns % 1'000'000'000};
+    pollfd request{source, POLLIN};
+    ppoll(&request, 1, queue.empty() ? nullptr : &timeout, nullptr);
+  }
+}
+
+void run_switch(unsigned node_count, unsigned cores_per_node, std::chrono::microseconds delay) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  std::vector<FileDescriptor> devices(node_count + 1);
+  for (unsigned index = 0; index <= node_count; ++index) devices[index] = create_device(index);
+  fmt::print("ready\n");
+  std::fflush(stdout);
+  std::vector<std::jthread> threads(node_count);
+  for (unsigned node = 0; node < node_count; ++node) {
+    threads[node] = std::jthread([&, node] {
+      pin_thread(node * cores_per_node, cores_per_node);
+      forward_packets(devices[node].get(), devices, delay);
+    });
+  }
+  forward_packets(devices.back().get(), devices, delay);
+}
+
+}  // namespace
+}  // namespace orbitwarp
+
+int main(int argc, char** argv) {
+  if (argc != 4) {
+    fmt::print(stderr, "usage: {} NODE_COUNT CORES_PER_NODE DELAY_US\n", argv[0]);
+    return 2;
+  }
+  orbitwarp::run_switch(std::stoul(argv[1]), std::stoul(argv[2]),
+                        std::chrono::microseconds(std::stoul(argv[3])));
+}
