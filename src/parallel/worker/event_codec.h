@@ -41,14 +41,16 @@ class EventEncoder {
 /// Takes all frames of one EventEncoder, in order.
 class EventDecoder {
  public:
-  using Visit = std::function<void(const Event&)>;
+  using Validate = std::function<void(const Event&)>;
+  using Visit = std::function<void(std::span<const Event>)>;
 
-  /// Calls `visit` for each event. `validate` precedes it unless the event differs from one that
+  /// Passes all events to `visit`. `validate` gets each one first, unless it differs from one that
   /// was validated only in its times, packet id and payload. Throws Error if `frame` is malformed.
-  void decode_events(ByteView frame, const Visit& validate, const Visit& visit);
+  void decode_events(ByteView frame, const Validate& validate, const Visit& visit);
 
  private:
   std::vector<Event> contexts_;
+  Bytes padded_frame_;
 };
 
 }  // namespace orbitwarp

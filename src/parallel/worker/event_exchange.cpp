@@ -110,9 +110,7 @@ void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simul
   }
   decoders_[make_stream_key(frame.machine, frame.sending_worker)].decode_events(
       frame.payload, [this](const Event& event) { validate_event(event); },
-      [&](const Event& event) {
-        simulator.receive_events({&event, 1});
-      });
+      [&](std::span<const Event> events) { simulator.receive_events(events); });
 }
 
 void EventExchange::validate_event(const Event& event) const {

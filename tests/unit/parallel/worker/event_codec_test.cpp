@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/errors.h"
+#include "engine/host/tcp/tcp_header.h"
 
 namespace orbitwarp {
 namespace {
@@ -36,6 +37,8 @@ std::vector<Event> draw_arrivals(std::mt19937_64& random, std::size_t count) {
   return events;
 }
 
+void ignore_events(std::span<const Event> /*events*/) {}
+
 Bytes encode_frame(const std::vector<Event>& events, EventEncoder& encoder) {
   Bytes frame;
   encoder.encode_events(events, frame);
@@ -50,7 +53,10 @@ Bytes encode_first_frame(const std::vector<Event>& events) {
 std::vector<Event> decode_frame(ByteView frame, EventDecoder& decoder) {
   std::vector<Event> events;
   decoder.decode_events(
-      frame, [](const Event&) {}, [&](const Event& event) { events.push_back(event); });
+      frame, [](const Event&) {},
+      [&](std::span<const Event> batch) {
+        events.insert(events.end(), batch.begin(), batch.end());
+      });
   return events;
 }
 
@@ -86,10 +92,10 @@ TEST(EventCodec, ValidatesAFlowOnceAndSendsItsLaterPacketsInEightBytes) {
   EXPECT_LE(frame.size(), sizeof(Event) + 8 * events.size());
   int validation_count = 0;
   const auto count_validation = [&](const Event&) { ++validation_count; };
-  decoder.decode_events(frame, count_validation, [](const Event&) {});
+  decoder.decode_events(frame, count_validation, ignore_events);
   EXPECT_EQ(validation_count, 1);
   ++events.back().destination_high;
-  decoder.decode_events(encode_frame(events, encoder), count_validation, [](const Event&) {});
+  decoder.decode_events(encode_frame(events, encoder), count_validation, ignore_events);
   EXPECT_EQ(validation_count, 2);
 }
 
@@ -99,8 +105,40 @@ TEST(EventCodec, ValidatesAChangedRouteButNotAChangedPayload) {
     events.back().words.at(word) = 1ULL << 63;
     int validation_count = 0;
     EventDecoder().decode_events(
-        encode_first_frame(events), [&](const Event&) { ++validation_count; }, [](const Event&) {});
+        encode_first_frame(events), [&](const Event&) { ++validation_count; }, ignore_events);
     EXPECT_EQ(validation_count, word == 0 ? 2 : 1);
+  }
+}
+
+/// Data segments or ACKs of one flow, a few milliseconds apart, whose clock passes 2^16 ms.
+std::vector<Event> make_tcp_packets(bool are_acks, std::uint32_t route_word_count) {
+  std::vector<Event> events(200);
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const TimeNs time_ns = 65 * kSecond + static_cast<TimeNs>(index * 7 / 2) * kMillisecond;
+    TcpHeader header{.segment = (are_acks ? 2 : 1) * index};
+    are_acks ? header.set_echo(to_timestamp_ms(time_ns), time_ns) : header.set_timestamp(time_ns);
+    events[index] = {.route_word_count = route_word_count, .key = 2 * index + (are_acks ? 1 : 0)};
+    events[index].set_payload(header);
+  }
+  return events;
+}
+
+TEST(EventCodec, SendsTheUsualChangeOfATcpHeaderInOneByte) {
+  for (const bool are_acks : {false, true}) {
+    const std::vector<Event> events = make_tcp_packets(are_acks, 1);
+    // The others are the context index and the control byte.
+    EXPECT_LE(encode_first_frame(events).size(), sizeof(Event) + 3 * events.size());
+    EXPECT_TRUE(survives_round_trip(events));
+  }
+}
+
+TEST(EventCodec, ValidatesARouteThatChangesLikeATcpHeader) {
+  for (const std::uint32_t route_word_count : {1, 2}) {
+    const std::vector<Event> events = make_tcp_packets(false, route_word_count);
+    std::size_t validation_count = 0;
+    EventDecoder().decode_events(
+        encode_first_frame(events), [&](const Event&) { ++validation_count; }, ignore_events);
+    EXPECT_EQ(validation_count, route_word_count == 1 ? 1 : events.size());
   }
 }
 
