@@ -51,6 +51,7 @@ class TableReader {
   SchemeOptionTables read_scheme_options(const std::vector<std::string>& keys) const;
 
   bool has_key(std::string_view key) const { return table_->find_child(key) != nullptr; }
+  bool has_string(std::string_view key) const;
   bool is_absent() const;
   /// True if the value of `key` comes from a run directory.
   bool is_stored(std::string_view key) const;
@@ -123,7 +124,7 @@ class TableReader {
   /// Where to read the file at `path`, which is the value of `node`.
   InputFiles::Layout locate_file(const DocumentNode& node, const Located<std::string>& path,
                                  const std::string& role = "") const;
-  CsvLayout read_csv_layout(const InputFile& file, const CsvSchema& schema, CsvVersion version,
+  CsvLayout read_csv_layout(const InputFile& file, CsvSchema schema, CsvVersion version,
                             std::vector<std::string>& warnings) const;
   /// The least version from `first_version` on that gives `file` its layout, as all later ones do.
   CsvVersion find_required_version(const CsvFile& file, const CsvSchema& schema,

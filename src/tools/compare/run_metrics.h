@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,12 +24,19 @@ struct TrafficMetrics {
   std::uint64_t packets_delivered = 0;
   /// Holds only the defined metrics. The keys point into get_metrics().
   std::map<const Metric*, double> values;
+  bool has_tcp = false;
+  /// See Goodput::ignores_stop.
+  bool goodput_ignores_stop = false;
+  /// That of stats/, if RunMetrics::stored_format_version is an earlier one.
+  std::optional<double> stored_goodput_mbps{};
 };
 
 struct RunMetrics {
   std::filesystem::path directory;
   std::string scenario_name;
   std::uint64_t seed = 0;
+  /// See LoadedScenario.
+  std::optional<TimeNs> start_time_ns{};
   /// All that determines the result apart from the seed and the model version.
   Settings settings;
   Settings plugin_defaults;
@@ -36,6 +44,11 @@ struct RunMetrics {
   int model_version = 0;
   /// The result of describe_model_changes: empty if this program gives the same run.
   std::string model_changes;
+  /// See RunFiles.
+  int stored_format_version = std::numeric_limits<int>::max();
+  bool has_current_definitions = true;
+  /// True if the transfer metrics are left out, because they have an earlier definition.
+  bool lacks_transfers = false;
   /// 0 for a run that has not committed an epoch.
   TimeNs simulated_ns = 0;
   TimeNs duration_ns = 0;
