@@ -11,10 +11,13 @@ constexpr TimeNs kUncuttableLinkNs = 100 * kMicrosecond;
 constexpr TimeNs kSufficientLookaheadNs = 2500 * kMicrosecond;
 /// The greatest load of a group that is not forced by short links, relative to that of a part.
 constexpr double kMaxGroupShare = 0.3;
-/// The same for machines, between which lookahead is worth more.
-constexpr double kMaxMachineGroupShare = 0.8;
+/// The same for machines, between which lookahead is worth more, and for a group whose router is
+/// nearly that heavy by itself.
+constexpr double kMaxLargeGroupShare = 0.8;
 /// Parts that share cores need lookahead more than balance, so one group may exceed a part's share.
 constexpr double kMaxSharedCoreImbalance = 1.15;
+/// Allows the busiest ground station to join its nearest satellites.
+constexpr double kBusiestRouterGrowth = 1.5;
 
 /// Union-find over routers, with the load of each set.
 class DisjointSets {
@@ -62,10 +65,11 @@ RouterGroups contract_short_links(const RouterGraph& graph, std::span<const Node
   const double core_load =
       total_load / static_cast<double>(std::min(part_count, resources.parallelism));
   const double part_load = total_load / static_cast<double>(part_count);
-  double balanced_load = kMaxGroupShare * part_load;
+  double balanced_load = std::clamp(kBusiestRouterGrowth * busiest_load, kMaxGroupShare * part_load,
+                                    kMaxLargeGroupShare * part_load);
   if (resources.are_machines) {
     balanced_load =
-        std::max(kMaxMachineGroupShare * part_load, kMaxSharedCoreImbalance * busiest_load);
+        std::max(kMaxLargeGroupShare * part_load, kMaxSharedCoreImbalance * busiest_load);
   } else if (part_count > resources.parallelism) {
     balanced_load = kMaxSharedCoreImbalance * std::max(part_load, busiest_load);
   }
