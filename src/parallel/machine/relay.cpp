@@ -54,6 +54,7 @@ void Relay::send_message(const Frame& frame) {
 }
 
 Bytes Relay::receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) {
+  const ScopedTimeCategory category(TimeCategory::kWaitingForMachines);
   const std::tuple key(kind, epoch, sender);
   std::unique_lock lock(mutex_);
   message_received_.wait(lock, [&] { return messages_.contains(key); });

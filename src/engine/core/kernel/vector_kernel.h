@@ -13,10 +13,18 @@ namespace orbitwarp {
 
 class CalendarQueue;
 
-/// The transmitter that a route code selects: the first one of `node`, plus `offset`.
+/// The transmitter that a route code selects: the first one of `node`, plus `offset`. kEndCode
+/// gives zeros, which cause no cache miss.
 struct RouteStep {
   NodeId node;
   std::uint32_t offset;
+};
+
+/// A TCP delivery or timer.
+struct CallId {
+  std::uint32_t index;
+  /// `2 * flow + direction`.
+  std::uint32_t endpoint_id;
 };
 
 /// Where index_events writes its results for the next event.
@@ -25,11 +33,14 @@ struct IndexCursor {
   /// The time within the bucket, followed by a prefix of hash_node.
   std::uint32_t* key;
   RouteStep* step;
-  /// A list of the events with kEndCode.
+  /// A list of the events with kEndCode, other than calls.
   std::uint32_t* unrouted_index;
   std::uint32_t index;
   /// By node. The element of each step's node is prefetched.
   const std::uint32_t* node_table;
+  CallId* call;
+  /// By endpoint. The element of each call is prefetched.
+  const std::uint32_t* endpoint_table;
 };
 
 /// A set of the hops of a HopBatch, with one bit for each.
@@ -62,6 +73,8 @@ struct alignas(kCacheLineBytes) HopBatch {
   Column<QueueEntry> queue_entries;
   /// `enqueue_ns` plus the transmitter's `max_queue_ns`, or -1 if it has one of the stop flags.
   Column<TimeNs> latest_start_ns;
+  /// The serialization time at a cell's rate, or 0. If it is not 0, `serialization_index` is 0.
+  Column<TimeNs> cell_duration_ns;
 
   Column<TimeNs> send_ns;
 
