@@ -1,7 +1,10 @@
 #pragma once
 
+#include <bit>
+
 #include "base/arena.h"
 #include "model/plan/links/delay_curve.h"
+#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -12,8 +15,8 @@ struct LinkEnd {
   static constexpr std::uint32_t kIsLocal = 1;
   /// The link starts the epoch with a set-up.
   static constexpr std::uint32_t kHasSetup = 2;
-  /// The sender or the link may fail, the link has no fitted curve or stored cell rate, or a packet
-  /// may arrive within the calendar bucket in which it is sent.
+  /// The sender or the link may fail, the link has no fitted curve, or a packet may arrive within
+  /// the calendar bucket in which it is sent.
   static constexpr std::uint32_t kNeedsChecks = 4;
   /// The rate and the queue limit are those of a cell, not those of `link_class`.
   static constexpr std::uint32_t kHasCellRate = 8;
@@ -25,6 +28,26 @@ struct LinkEnd {
   std::uint32_t queue_index : 28 = 0;
 };
 
+/// What the queue rule needs to know of one packet size at one rate.
+struct QueueParameters {
+  // Those of a SerializationTime.
+  TimeNs rounded_ns = 0;
+  std::uint32_t excess = 0;
+  /// A packet that waits no longer than this fits the queue.
+  std::int32_t safe_wait_ns = 0;
+
+  static std::int32_t limit_wait_ns(TimeNs max_wait_ns) {
+    return std::min<TimeNs>(max_wait_ns, INT32_MAX);
+  }
+  SerializationTime get_time() const { return {rounded_ns, excess}; }
+};
+
+inline QueueParameters make_queue_parameters(std::int32_t size_bytes, std::int64_t rate_bps,
+                                             TimeNs max_wait_ns) {
+  const SerializationTime time = get_serialization_time(size_bytes, rate_bps);
+  return {time.rounded_ns, time.excess, QueueParameters::limit_wait_ns(max_wait_ns)};
+}
+
 /// How long a packet may wait at a transmitter without a decision of the routing scheme.
 enum class BypassKind : std::uint8_t { kUnlimited, kIdleOnly, kNone, kOwnLimit };
 
@@ -35,27 +58,41 @@ struct alignas(kCacheLineBytes) Transmitter {
   static constexpr std::uint32_t kDownlinkOffset = 1;
 
   DelayCurve curve;
-  /// With kHasCellRate, the queue is another transmitter, and try_store_cell_rate uses this.
+  /// When the last queued bit leaves, rounded up by `busy_excess`. See SerializationTime. With
+  /// kHasCellRate, the queue is another transmitter, and store_cell_rate uses these two.
   TimeNs busy_until_ns = 0;
+  std::uint32_t busy_excess = 0;
+  /// Modulo 2^32. See TransmitterTable::add_sent_bytes.
+  std::uint32_t bytes_sent = 0;
   BypassKind bypass_kind : 2 = BypassKind::kUnlimited;
-  std::uint64_t bytes_sent : 62 = 0;
-  TimeNs max_queue_ns = 0;
+  std::uint64_t max_queue_ns : 62 = 0;
   LinkEnd link;
 
-  static constexpr int kCellRateBits = 40;
-  static constexpr int kCellWaitShift = 10;
-  /// Stores the rate and a lower bound of `max_wait_ns` for load_hops, as a negative
-  /// `busy_until_ns`. Returns false if the rate is too high for that.
-  bool try_store_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
-    if (rate_bps >> kCellRateBits != 0) return false;
-    const TimeNs wait = std::min(max_wait_ns >> kCellWaitShift, INT64_MAX >> kCellRateBits);
-    busy_until_ns = INT64_MIN | wait << kCellRateBits | rate_bps;
-    return true;
+  /// Keeps what load_hops needs of a cell in this cache line. The sign keeps the transmitter idle.
+  void store_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
+    busy_until_ns = std::bit_cast<TimeNs>(-static_cast<double>(rate_bps));
+    busy_excess = QueueParameters::limit_wait_ns(max_wait_ns);
   }
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }
   /// How long a packet offered to this queue at `now_ns` waits.
   TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
+
+  /// Takes the wait of each accepted packet.
+  void record_wait(TimeNs wait_ns) {
+    if (wait_ns > static_cast<TimeNs>(max_queue_ns)) [[unlikely]] {
+      max_queue_ns = wait_ns;
+    }
+  }
+
+  /// Queues a packet at `now_ns`, and returns its `send_ns`. Free of branches.
+  TimeNs append_packet(TimeNs now_ns, SerializationTime time) {
+    const std::uint64_t busy_mask = (now_ns - busy_until_ns) >> 63;
+    const std::uint64_t excess = (busy_excess & busy_mask) + time.excess;
+    busy_excess = static_cast<std::uint32_t>(excess);
+    return busy_until_ns = std::max(busy_until_ns, now_ns) + time.rounded_ns -
+                           static_cast<TimeNs>(excess >> kTimeFractionBits);
+  }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "engine/core/transmitter.h"
 #include "model/scenario/link_classes.h"
 
 namespace orbitwarp {
@@ -18,7 +19,7 @@ struct LinkClass {
 /// By LinkClassIndex.
 std::vector<LinkClass> make_link_classes(const Scenario& scenario);
 
-/// Serialization times by get_serialization_index, which spare each hop a division.
-std::vector<TimeNs> make_serialization_table(const Scenario& scenario);
+/// By get_queue_table_index. It spares each hop a division.
+std::vector<QueueParameters> make_queue_table(const Scenario& scenario);
 
 }  // namespace orbitwarp

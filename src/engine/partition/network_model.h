@@ -44,8 +44,8 @@ struct NetworkModel {
   /// True if the scheme may divert a packet from its source route.
   bool has_packet_decisions;
   std::vector<LinkClass> link_classes;
-  /// See make_serialization_table.
-  std::vector<TimeNs> serialization_ns;
+  /// See make_queue_table.
+  std::vector<QueueParameters> queue_table;
   FailureSchedule failures;
   /// By node: the sources of UDP and ping flows.
   GroupedValues<EndpointInfo> sources;
