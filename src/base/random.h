@@ -28,9 +28,11 @@ enum class RandomPurpose : std::uint32_t {
   kTerminalOrder = 16,
   kSendJitter = 17,
   kHandoverHistory = 18,
+  kStartTime = 19,
   kLaserFailures = 20,
   kControlLoss = 21,
   kRouterAgents = 22,
+  kTimingNoise = 23,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

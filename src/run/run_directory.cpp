@@ -1,10 +1,12 @@
 #include "run/run_directory.h"
 
+#include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
 
 #include "base/errors.h"
 #include "base/storage/disk_reserve.h"
+#include "base/storage/json_file.h"
 #include "base/storage/object_file.h"
 #include "base/version.h"
 #include "results/summary/derived_files.h"
@@ -84,7 +86,7 @@ void RunDirectory::check_unused() const {
   if (exists(path_ / kSweepPlanFileName))
     throw InputError("{} holds a sweep; choose another --output", path_.string());
   for (const char* name : {kInputDirectoryName, kObjectDirectoryName, kStatisticsDirectoryName,
-                           kRunJsonFileName, kManifestFileName}) {
+                           kRunJsonFileName, kProfileFileName, kManifestFileName}) {
     if (exists(symlink_status(path_ / name))) {
       throw InputError("{} already exists and would be overwritten; choose another --output",
                        (path_ / name).string());
@@ -112,13 +114,21 @@ void RunDirectory::write_file(const std::string& name, ByteView content, mode_t 
 void RunDirectory::write_summary(const RunInfo& info) const {
   lock_.check_ownership();
   create_directories_durably(path_ / kStatisticsDirectoryName);
+  const RunSnapshot run(path_);
+  const bool keeps_statistics = has_earlier_statistics_files(
+      path_ / kStatisticsDirectoryName, run.reader.get_manifest().committed_ns);
   const auto replace_file = [&](const std::filesystem::path& path,
                                 const ContentWriter& write_content) {
+    if (keeps_statistics && path.parent_path() == kStatisticsDirectoryName) return;
     lock_.replace_file(path, [&](const std::filesystem::path& directory) {
       stream_file_durably(directory / path.filename(), write_content);
     });
   };
-  visit_derived_files(RunSnapshot(path_), info, replace_file);
+  visit_derived_files(run, info, replace_file);
+}
+
+void RunDirectory::write_profile(const RunProfile& profile) const {
+  write_file(kProfileFileName, encode_json_file(kProfileFormatVersion, profile));
 }
 
 void RunDirectory::write_inputs(const InputBundle& bundle) const {
@@ -136,7 +146,7 @@ void RunDirectory::remove_unreferenced_files(const Manifest& manifest) const {
         directory, [&](const std::string& name) { return names.contains(get_final_name(name)); },
         paths);
   };
-  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName});
+  collect_temporary_files(path_, {kManifestFileName, kRunJsonFileName, kProfileFileName});
   collect_temporary_files(get_input_directory(), list_names(manifest.inputs));
   collect_temporary_files(path_ / kStatisticsDirectoryName,
                           FileNames(kStatisticsFileNames.begin(), kStatisticsFileNames.end()));

@@ -143,7 +143,8 @@ def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     unexplained_drops = downlinks.groupby(["from_node", "cell"]).drops.sum()
     for location in json.loads(text)["drop_locations"]:
         downlink = location["transmitter"] or {}
-        if location["reason"] in ("queue_full", "link_loss") and downlink.get("cell") is not None:
+        is_counted = location["reason"] in ("queue_full", "setup_overflow", "link_loss")
+        if is_counted and downlink.get("cell") is not None:
             unexplained_drops[downlink["from_node"], downlink["cell"]] -= location["packets"]
     assert not unexplained_drops.any()
 
@@ -160,13 +161,14 @@ def test_time_ranges_agree_with_reference_simulator(tmp_path):
 
 def test_environment_observes_cells_and_beams(tmp_path, monkeypatch):
     monkeypatch.setenv("ORBITWARP_PROGRAM", str(PROGRAM))
-    run = run_three_cells(tmp_path, "beams.per_satellite=2")
+    run = run_three_cells(tmp_path, "beams.per_satellite=2", "duration_s=3")
     settings = {"beams.per_satellite": 2, "terminals.uplink_mbps": 100}
     with Environment(tmp_path / "ring.toml", settings=settings) as environment:
         observation, _ = environment.reset(seed=1)
         assert not observation["beam_count"].any()
-        observation, *_ = environment.step(np.zeros(len(LONGITUDES), int))
-    beams = run.export_table("beams").query("epoch == 1")
+        for _ in range(2):
+            observation, *_ = environment.step(np.zeros(len(LONGITUDES), int))
+    beams = run.export_table("beams").query("epoch == 2")
     assert observation["cell"].tolist() == beams.cell.tolist()
     assert observation["cell_count"][:4].tolist() == [1, 0, 3, 0]
     assert observation["beam_count"][:4] == pytest.approx([1, 0, 2, 0])

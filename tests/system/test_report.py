@@ -453,8 +453,9 @@ def test_regional_loss_matches_the_packets_of_all_seeds(page, finished_sweep):
 
 
 def test_difference_layer_subtracts_another_variant(page):
+    page.select_option("#map", "Variant", RANDOM_VARIANT)
     page.select_option("#map", "Regions", "Loss minus baseline (points)")
-    assert re.search("B: .* minus A: ", page.get_text("#map figcaption"))
+    assert re.search("C: .* minus A: ", page.get_text("#map figcaption"))
     rows = page.download_rows("World map", "Loss minus baseline (points)")
     assert any(float(row[-1]) != 0 for row in rows)
 
@@ -492,6 +493,13 @@ def test_execution_has_percentages_and_a_conclusion(open_report, finished_sweep,
     (run / "run.json").write_text(json.dumps(execution | {"events_s": 1, "waiting_s": 3}))
     text = open_report(run).get_text("#execution")
     assert "mode time_ranges · work ratio 1.25" in text and "75%, went to waiting" in text
+
+
+def test_execution_shows_the_profile(open_report, finished_sweep):
+    run = finished_sweep / RANDOM_RUN
+    expected = run_orbitwarp("profile", run).stdout
+    assert "limited by" in expected
+    assert open_report(run).get_text("#execution .profile").split() == expected.split()
 
 
 def test_run_of_version_1_is_drawn(open_report):

@@ -21,6 +21,10 @@ class Leader {
   void stop() { store_.end_leadership(); }
   /// Also true once this node has been removed.
   bool has_lost_leadership() const;
+  /// See FencedStore::get_oldest_write_time.
+  std::optional<SteadyClock::time_point> get_oldest_write_time() const {
+    return store_.get_oldest_write_time();
+  }
   void refresh_nodes() { node_table_.refresh_nodes(); }
   /// Gives etcd three members once three nodes are up, records the new address of a member, and
   /// replaces a new member that is down or fails to join.
@@ -50,6 +54,7 @@ class Leader {
   std::vector<RunStatus> list_status_page(const RunStatusRequest& request);
   SavedOutput locate_output(const LocateOutputRequest& request);
   bool cancel_run(const CancelRunRequest& request);
+  std::optional<RunProfile> find_profile(const RunProfileRequest& request);
   CollectLogsRequest::Response collect_logs(const CollectLogsRequest& request);
   nlohmann::json describe_cluster() const;
   std::optional<Endpoint> find_node(const FindNodeRequest& request);

@@ -18,7 +18,8 @@ enum class EventKind : std::uint8_t {
   /// A message between the agents of two neighbors. Its sender is in the key.
   kControlPacket,
   kTcpTimer,
-  kNodeFailure,
+  /// The node fails, which empties its transmitters, or else a set-up of its links ends.
+  kTransmitterTimer,
   /// See RouterAgents.
   kAgentWakeup,
   /// `size_bytes` bytes of an attachment, on their way to another partition.
@@ -98,6 +99,10 @@ struct alignas(kCacheLineBytes) Event {
     destination_high = destination >> 10;
   }
   bool is_at_destination() const { return node == get_destination(); }
+  /// True for a TCP delivery or timer.
+  bool is_tcp_call() const {
+    return kind == EventKind::kTcpTimer || (kind == EventKind::kTcpPacket && is_at_destination());
+  }
 
   /// Free of branches.
   std::uint32_t get_route_code(std::uint32_t hop) const {
@@ -144,16 +149,23 @@ inline constexpr int kDestinationShift = 54;
 inline constexpr int kCreatedShift = 14;
 }  // namespace event_bits
 
+/// `2 * flow + direction` of the endpoint that handles a TCP delivery or timer. Free of branches.
+inline std::uint32_t get_tcp_endpoint_id(const Event& event) {
+  // Of the two kinds, only kTcpTimer has this bit.
+  const std::uint64_t is_timer = event.get_word(1) >> (kKindShift + 2);
+  return 2 * event.get_flow() + (((event.words[3] & is_timer) | ~(event.key | is_timer)) & 1);
+}
+
 inline constexpr std::uint32_t kNodeHashFactor = 0x9E3779B1;
 /// A bijection with uniform high bits.
 constexpr std::uint32_t hash_node(NodeId node) { return node * kNodeHashFactor; }
 
 /// The execution order. It depends only on the content of the events. Simultaneous events of
-/// different nodes are independent, so they take the order that is cheapest to sort. With key 0, an
-/// event that is no packet precedes all packets.
+/// different nodes are independent, so they take the order that is cheapest to sort. With key 0, a
+/// kAgentWakeup precedes a kTransmitterTimer, and both precede all packets.
 inline bool is_before(const Event& left, const Event& right) {
-  return std::tuple(left.time_ns, hash_node(left.node), left.key, left.is_flow_packet()) <
-         std::tuple(right.time_ns, hash_node(right.node), right.key, right.is_flow_packet());
+  return std::tuple(left.time_ns, hash_node(left.node), left.key, EventKind{right.kind}) <
+         std::tuple(right.time_ns, hash_node(right.node), right.key, EventKind{left.kind});
 }
 
 }  // namespace orbitwarp

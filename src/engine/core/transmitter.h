@@ -1,7 +1,10 @@
 #pragma once
 
+#include <bit>
+
 #include "base/arena.h"
 #include "model/plan/links/delay_curve.h"
+#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -25,6 +28,26 @@ struct LinkEnd {
   std::uint32_t queue_index : 28 = 0;
 };
 
+/// What the queue rule needs to know of one packet size at one rate.
+struct QueueParameters {
+  // Those of a SerializationTime.
+  TimeNs rounded_ns = 0;
+  std::uint32_t excess = 0;
+  /// A packet that waits no longer than this fits the queue.
+  std::int32_t safe_wait_ns = 0;
+
+  static std::int32_t limit_wait_ns(TimeNs max_wait_ns) {
+    return std::min<TimeNs>(max_wait_ns, INT32_MAX);
+  }
+  SerializationTime get_time() const { return {rounded_ns, excess}; }
+};
+
+inline QueueParameters make_queue_parameters(std::int32_t size_bytes, std::int64_t rate_bps,
+                                             TimeNs max_wait_ns) {
+  const SerializationTime time = get_serialization_time(size_bytes, rate_bps);
+  return {time.rounded_ns, time.excess, QueueParameters::limit_wait_ns(max_wait_ns)};
+}
+
 /// How long a packet may wait at a transmitter without a decision of the routing scheme.
 enum class BypassKind : std::uint8_t { kUnlimited, kIdleOnly, kNone, kOwnLimit };
 
@@ -35,15 +58,41 @@ struct alignas(kCacheLineBytes) Transmitter {
   static constexpr std::uint32_t kDownlinkOffset = 1;
 
   DelayCurve curve;
+  /// When the last queued bit leaves, rounded up by `busy_excess`. See SerializationTime. With
+  /// kHasCellRate, the queue is another transmitter, and store_cell_rate uses these two.
   TimeNs busy_until_ns = 0;
+  std::uint32_t busy_excess = 0;
+  /// Modulo 2^32. See TransmitterTable::add_sent_bytes.
+  std::uint32_t bytes_sent = 0;
   BypassKind bypass_kind : 2 = BypassKind::kUnlimited;
-  std::uint64_t bytes_sent : 62 = 0;
-  TimeNs max_queue_ns = 0;
+  std::uint64_t max_queue_ns : 62 = 0;
   LinkEnd link;
+
+  /// Keeps what load_hops needs of a cell in this cache line. The sign keeps the transmitter idle.
+  void store_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
+    busy_until_ns = std::bit_cast<TimeNs>(-static_cast<double>(rate_bps));
+    busy_excess = QueueParameters::limit_wait_ns(max_wait_ns);
+  }
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }
   /// How long a packet offered to this queue at `now_ns` waits.
   TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
+
+  /// Takes the wait of each accepted packet.
+  void record_wait(TimeNs wait_ns) {
+    if (wait_ns > static_cast<TimeNs>(max_queue_ns)) [[unlikely]] {
+      max_queue_ns = wait_ns;
+    }
+  }
+
+  /// Queues a packet at `now_ns`, and returns its `send_ns`. Free of branches.
+  TimeNs append_packet(TimeNs now_ns, SerializationTime time) {
+    const std::uint64_t busy_mask = (now_ns - busy_until_ns) >> 63;
+    const std::uint64_t excess = (busy_excess & busy_mask) + time.excess;
+    busy_excess = static_cast<std::uint32_t>(excess);
+    return busy_until_ns = std::max(busy_until_ns, now_ns) + time.rounded_ns -
+                           static_cast<TimeNs>(excess >> kTimeFractionBits);
+  }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 

@@ -1,7 +1,6 @@
 #include "engine/link/link_class.h"
 
 #include "engine/core/event.h"
-#include "model/scenario/serialization_time.h"
 
 namespace orbitwarp {
 
@@ -17,15 +16,16 @@ std::vector<LinkClass> make_link_classes(const Scenario& scenario) {
   return classes;
 }
 
-std::vector<TimeNs> make_serialization_table(const Scenario& scenario) {
+std::vector<QueueParameters> make_queue_table(const Scenario& scenario) {
   static_assert(kMaxPacketBytes < 1 << kSizeBits);
-  std::vector<TimeNs> times_ns;
+  std::vector<QueueParameters> table;
   for (const LinkParameters& parameters : list_link_classes(scenario)) {
+    const TimeNs max_wait_ns = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
     for (int size_bytes = 0; size_bytes <= kMaxPacketBytes; ++size_bytes)
-      times_ns.push_back(get_serialization_ns(size_bytes, parameters.rate_bps));
-    times_ns.resize(round_up(times_ns.size(), 1 << kSizeBits));
+      table.push_back(make_queue_parameters(size_bytes, parameters.rate_bps, max_wait_ns));
+    table.resize(round_up(table.size(), 1 << kSizeBits));
   }
-  return times_ns;
+  return table;
 }
 
 }  // namespace orbitwarp

@@ -7,7 +7,6 @@
 #include "engine/link/failure_schedule.h"
 #include "engine/link/link_class.h"
 #include "model/plan/planner.h"
-#include "model/scenario/counted_tables.h"
 
 namespace orbitwarp {
 
@@ -45,10 +44,9 @@ struct NetworkModel {
   /// True if the scheme may divert a packet from its source route.
   bool has_packet_decisions;
   std::vector<LinkClass> link_classes;
-  /// See make_serialization_table.
-  std::vector<TimeNs> serialization_ns;
+  /// See make_queue_table.
+  std::vector<QueueParameters> queue_table;
   FailureSchedule failures;
-  CountedTables counted_tables;
   /// By node: the sources of UDP and ping flows.
   GroupedValues<EndpointInfo> sources;
   double total_source_rate_pps = 0;

@@ -3,7 +3,6 @@
 #include "base/byte_stream.h"
 #include "base/instruction_set.h"
 #include "results/statistics/run_statistics.h"
-#include "results/summary/goodput.h"
 
 namespace orbitwarp {
 namespace {
@@ -45,9 +44,11 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
   for (const TrafficTable& table : scenario.traffic) {
     tables_.push_back(
         {.protocol = table.protocol,
-         .has_sized_transfers = table.tcp.transfer_bytes.has_value(),
+         .has_sized_transfers = table.has_sized_transfers(),
          .end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows,
-         .stop_ns = find_table_stop_ns(scenario, table)});
+         .stop_ns =
+             find_last_stop_ns(scenario, table.first_flow, table.first_flow + table.flow_count)});
+    last_stop_ns_ = std::max(last_stop_ns_, tables_.back().stop_ns);
   }
   for (const FlowId flow : scenario.output.trace_flows) {
     std::uint64_t& end_flow = tables_[scenario.flows[flow].table].end_series_flow;
@@ -114,8 +115,8 @@ EpochRecorder& EpochRecorder::add_shard() {
 [[gnu::noinline]] void EpochRecorder::count_drop(Table& table, const PacketEnd& packet) {
   TableCounts& counts = table.statistics.counts;
   FlowLosses& losses = losses_by_flow_[packet.get_flow()];
-  const auto outcome = static_cast<std::size_t>(packet.outcome);
-  ++counts.packets_dropped[outcome];
+  const std::size_t index = TableCounts::get_drop_index(static_cast<std::size_t>(packet.outcome));
+  ++counts.packets_dropped[index];
   ++losses.drops;
   ++totals_.packets_dropped;
   const bool is_dropped_ack = is_ack(table.protocol, packet.key % 2);
@@ -124,7 +125,7 @@ EpochRecorder& EpochRecorder::add_shard() {
     ++totals_.acks_dropped;
   }
   if (is_dropped_ack || is_warmup_) {
-    ++counts.unmeasured_drops[outcome];
+    ++counts.unmeasured_drops[index];
     ++losses.unmeasured_drops;
   }
 }
@@ -135,20 +136,17 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
   DurationSummary summary = delays.summary;
   std::uint64_t digest = 0;
   for (const PacketEnd& packet : packets) digest += hash_record(packet.make_record());
-  // One bit for each direction.
-  const unsigned unmeasured_directions = is_warmup_ ? 3 : 2 * unsigned{is_ack(table.protocol, 1)};
   for (const PacketEnd& packet : packets) {
     const std::uint64_t delay_ns = packet.get_delay_ns();
     if (packet.outcome != Outcome::kDelivered) [[unlikely]] {
       count_drop(table, packet);
-    } else if ((unmeasured_directions >> packet.key % 2 & 1) != 0) {
-      ++balance_.unmeasured_count;
-      balance_.unmeasured_delay_sum_ns += delay_ns;
+    } else if (is_warmup_) {
+      balance_.add_unmeasured_delivery(delay_ns);
     } else {
       summary.merge({delay_ns, delay_ns, delay_ns});
       delays.add_to_bucket(Histogram::get_bucket(delay_ns), 1);
-      if (packet.ended_ns >= table.stop_ns && table.protocol != Protocol::kTcp) [[unlikely]] {
-        table.statistics.add_late_goodput(table.stop_ns, packet.ended_ns, packet.size_bytes);
+      if (packet.ended_ns >= table.stop_ns) [[unlikely]] {
+        table.statistics.counts.add_late_bytes(packet.size_bytes, packet.ended_ns >= last_stop_ns_);
       }
     }
   }
@@ -156,13 +154,24 @@ ORBITWARP_HOT_LOOP void EpochRecorder::process_packet_ends(Table& table,
   totals_.packet_digest += digest;
 }
 
+void EpochRecorder::process_tcp_drops(Table& table, std::span<const PacketEnd> packets) {
+  for (const PacketEnd& packet : packets) {
+    if (packet.outcome == Outcome::kDelivered) continue;
+    totals_.packet_digest += hash_record(packet.make_record());
+    count_drop(table, packet);
+  }
+}
+
 void EpochRecorder::record_packet_ends(std::span<const PacketEnd> packets,
                                        std::uint16_t table_index) {
   const FlowId flow = packets.front().get_flow();
   Table& table = tables_[table_index];
-  process_packet_ends(table, packets);
-  if (flow < table.end_series_flow && scenario_.has_series(flow))
-    save_series_rows(table.protocol, packets);
+  if (table.protocol == Protocol::kTcp) {
+    process_tcp_drops(table, packets);
+  } else {
+    process_packet_ends(table, packets);
+  }
+  if (has_series(flow, table_index)) save_series_rows(table.protocol, packets);
 }
 
 void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
@@ -182,10 +191,6 @@ void EpochRecorder::record_tcp_header(const TcpHeaderRecord& header) {
 void EpochRecorder::record_rtt(const RttRecord& rtt) {
   record_rtt_sample(scenario_.flows[rtt.flow].table, rtt.rtt_ns);
   save_row(round_trips_, rtt);
-}
-
-void EpochRecorder::record_rtt_sample(std::uint16_t table, TimeNs rtt_ns) {
-  if (!is_warmup_) tables_[table].statistics.histograms[TableStatistics::kRtt].add_duration(rtt_ns);
 }
 
 void EpochRecorder::record_transfer_start(std::uint16_t table) {
@@ -211,7 +216,7 @@ void EpochRecorder::record_tcp_sample(const TcpSampleRecord& sample) {
 void EpochRecorder::record_transfer(const TransferRecord& transfer) {
   Table& table = tables_[scenario_.flows[transfer.flow].table];
   if (table.has_sized_transfers) ++table.statistics.counts.sized_transfers_finished;
-  if (table.has_sized_transfers && !is_warmup_) {
+  if (table.has_sized_transfers && transfer.started_ns >= scenario_.output.warmup_ns) {
     table.statistics.histograms[TableStatistics::kTransferTime].add_duration(transfer.finished_ns -
                                                                              transfer.started_ns);
   } else {
@@ -298,7 +303,6 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   flush_rows(round_trips_);
   flush_rows(tcp_samples_);
   flush_rows(transfers_);
-  table_link_counters_.flush_blocks(epoch_, sink_);
 
   totals_.packets_in_flight = packets_in_flight;
   statistics_.add_epoch(epoch_, totals_);

@@ -14,7 +14,6 @@
 #include "results/trace/row_buffer.h"
 #include "results/trace/row_sort.h"
 #include "results/trace/row_writer.h"
-#include "results/trace/table_link_bytes.h"
 
 namespace orbitwarp {
 
@@ -43,6 +42,10 @@ class EpochRecorder {
     return packet_sampler_.is_sampled(flow, packet);
   }
   const PacketSampler& get_hop_sampler() const { return hop_sampler_; }
+  /// Scenario::has_series, mostly without a cache miss.
+  bool has_series(FlowId flow, std::uint16_t table_index) const {
+    return flow < tables_[table_index].end_series_flow && scenario_.has_series(flow);
+  }
 
   /// Takes every packet event. `digest` is the sum of their hash_record.
   void count_hops(std::uint64_t count, std::uint64_t digest) {
@@ -60,11 +63,16 @@ class EpochRecorder {
     count_hops(1, hash_record(hop));
     if (is_sampled) append_hop(hop.flow) = hop;
   }
-  /// Takes every packet of a counted table that a link's byte counter includes.
-  void count_link_bytes(std::span<const TableLinkBytes> addends) {
-    table_link_counters_.add_bytes(addends);
+  /// Takes every delivered TCP packet. `digest` is its hash_record.
+  void record_tcp_delivery(std::uint16_t table, unsigned direction, TimeNs delay_ns,
+                           std::uint64_t digest) {
+    totals_.packet_digest += digest;
+    if (is_warmup_ || is_ack(Protocol::kTcp, direction))
+      return balance_.add_unmeasured_delivery(delay_ns);
+    tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
   }
-  /// Takes every packet that ends. Those of one call belong to one flow.
+  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose
+  /// flow has a series. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
   /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
   /// order. Between two calls of flush_packet_rows, the flows of each call follow those of the
@@ -75,14 +83,18 @@ class EpochRecorder {
   void record_tcp_header(const TcpHeaderRecord& header);
   void record_rtt(const RttRecord& rtt);
   /// Adds to the statistics of a traffic table, and saves no row.
-  void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns);
+  void record_rtt_sample(std::uint16_t table, TimeNs rtt_ns) {
+    if (!is_warmup_)
+      tables_[table].statistics.histograms[TableStatistics::kRtt].add_duration(rtt_ns);
+  }
   void record_transfer_start(std::uint16_t table);
   void record_retransmissions(FlowId flow, std::uint32_t count);
-  /// Takes the payload that a TCP receiver passes to its application at `time_ns`.
-  void record_tcp_goodput(std::uint16_t table_index, TimeNs time_ns, std::uint64_t bytes) {
+  /// Takes the payload that reaches a TCP receiver for the first time at `time_ns`. The call may be
+  /// omitted before the table's last `stop_ns`.
+  void record_tcp_arrival(std::uint16_t table_index, TimeNs time_ns, std::uint64_t bytes) {
     Table& table = tables_[table_index];
-    if (time_ns >= table.stop_ns && bytes > 0 && !is_warmup_) [[unlikely]] {
-      table.statistics.add_late_goodput(table.stop_ns, time_ns, bytes);
+    if (time_ns >= table.stop_ns && !is_warmup_) [[unlikely]] {
+      table.statistics.counts.add_late_bytes(bytes, time_ns >= last_stop_ns_);
     }
   }
   /// Takes the payload that enters and leaves a TCP receiver's reassembly buffer.
@@ -126,7 +138,7 @@ class EpochRecorder {
 
   /// Flushes the remaining blocks, and returns the argument of RunStatistics::add_worker_epoch.
   /// `packets_in_flight` is a count of the packets that the worker hands to the next epoch.
-  /// Throws Error if the endpoints' deliveries are not those given to record_packet_ends.
+  /// Throws Error if the endpoints' deliveries are not those of the packets that ended.
   Bytes finish_epoch(std::uint64_t packets_in_flight);
 
  private:
@@ -136,6 +148,7 @@ class EpochRecorder {
     bool has_sized_transfers = false;
     /// No flow of the table from this one on has a time series.
     std::uint64_t end_series_flow = 0;
+    /// The latest of its flows.
     TimeNs stop_ns = kInfiniteTime;
   };
 
@@ -152,6 +165,11 @@ class EpochRecorder {
     std::uint64_t unmeasured_count = 0;
     __uint128_t unmeasured_delay_sum_ns = 0;
     __uint128_t receiver_delay_sum_ns = 0;
+
+    void add_unmeasured_delivery(std::uint64_t delay_ns) {
+      ++unmeasured_count;
+      unmeasured_delay_sum_ns += delay_ns;
+    }
   };
 
   /// The identity would put evenly spaced flows into the same few slots.
@@ -161,6 +179,7 @@ class EpochRecorder {
 
   void count_drop(Table& table, const PacketEnd& packet);
   void process_packet_ends(Table& table, std::span<const PacketEnd> packets);
+  void process_tcp_drops(Table& table, std::span<const PacketEnd> packets);
   void save_series_rows(Protocol protocol, std::span<const PacketEnd> packets);
   template <typename Row>
   void save_row(RowBuffer<Row>& buffer, const Row& row);
@@ -176,6 +195,8 @@ class EpochRecorder {
   PacketSampler packet_sampler_;
   PacketSampler hop_sampler_;
   TimeNs series_interval_ns_;
+  /// The latest `stop_ns` of all tables.
+  TimeNs last_stop_ns_ = 0;
   BlockSink sink_;
   const Scenario& scenario_;
   std::vector<Table> tables_;
@@ -183,7 +204,6 @@ class EpochRecorder {
   std::span<std::uint32_t> tcp_packet_counts_;
   std::vector<std::unique_ptr<EpochRecorder>> shards_;
   StatisticsEncoder statistics_;
-  TableLinkCounters table_link_counters_;
   RowSorter<PacketEnd> packet_sorter_;
   RowWriter<PacketRecord> packet_writer_{0, std::ref(sink_)};
   RowBuffer<HopRecord> hops_;

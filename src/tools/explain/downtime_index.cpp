@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "model/scenario/model_changes.h"
+
 namespace orbitwarp {
 
 const Downtime& DowntimeIndex::get_table(DowntimeId id) const {
@@ -19,6 +21,8 @@ std::size_t DowntimeIndex::count_failure_changes(TimeNs time_ns) const {
   for (const Downtime& failure : scenario_.failures) {
     for (const TimeNs change_ns : {failure.start_ns, failure.get_detected_ns(), failure.stop_ns})
       change_count += change_ns <= time_ns ? 1 : 0;
+    for (const TimeNs change_ns : {failure.get_detected_ns(), failure.stop_ns})
+      change_count += change_ns <= time_ns - scenario_.routing.update_delay_ns ? 1 : 0;
   }
   return change_count;
 }
@@ -83,7 +87,7 @@ TimeNs DowntimeIndex::get_effective_start_ns(DowntimeId id) const {
 bool DowntimeIndex::covers_epoch(DowntimeId id, Epoch epoch) const {
   const Downtime& table = get_table(id);
   const TimeNs start_ns = scenario_.get_boundary_ns(epoch);
-  if (is_failure(id)) return table.is_detected(start_ns);
+  if (is_failure(id)) return was_failure_planned(scenario_, model_version_, table, start_ns);
   // The last epoch is planned with its nominal length.
   return std::max(table.start_ns, start_ns) <
          std::min(table.stop_ns, start_ns + scenario_.epoch_ns);

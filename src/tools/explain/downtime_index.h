@@ -14,14 +14,16 @@ using DowntimeId = std::size_t;
 /// Unless stated otherwise, a search returns the first table that applies.
 class DowntimeIndex {
  public:
-  explicit DowntimeIndex(const Scenario& scenario) : scenario_(scenario), links_(scenario) {}
+  DowntimeIndex(const Scenario& scenario, int model_version)
+      : scenario_(scenario), model_version_(model_version), links_(scenario) {}
 
   const Scenario& get_scenario() const { return scenario_; }
   std::size_t count_tables() const { return scenario_.failures.size() + scenario_.outages.size(); }
   const Downtime& get_table(DowntimeId id) const;
   /// As for `--set`, such as "failures.0".
   std::string format_key(DowntimeId id) const;
-  /// The starts, detections and ends of failures at or before `time_ns`.
+  /// The starts, detections and ends of failures, and the route updates after them, at or before
+  /// `time_ns`.
   std::size_t count_failure_changes(TimeNs time_ns) const;
 
   /// A failure of the node, or of the link, at some time in [from_ns, to_ns]. Of several
@@ -46,6 +48,7 @@ class DowntimeIndex {
   bool includes_link_or_end(DowntimeId id, NodeId node, NodeId neighbor) const;
 
   const Scenario& scenario_;
+  int model_version_;
   LinkFailures links_;
 };
 

@@ -18,7 +18,7 @@ using LocatedDrops = std::pair<DropLocation, DropTotals>;
 
 /// True if LinkCounters::drops includes `reason`.
 bool is_counted_by_link(Outcome reason) {
-  return reason == Outcome::kQueueFull || reason == Outcome::kLinkLoss;
+  return is_queue_overflow(reason) || reason == Outcome::kLinkLoss;
 }
 
 /// What the locators of all epochs share.
@@ -89,7 +89,7 @@ class EpochDropLocator {
   /// Adds the candidates of a drop before the queue, and removes those that a counter rules out.
   void update_candidates(DropGroup& group) {
     const NodeId node = group.origin.node;
-    if (group.reason == Outcome::kQueueFull || group.reason == Outcome::kLinkSetup) {
+    if (is_queue_overflow(group.reason) || group.reason == Outcome::kLinkSetup) {
       for (const auto& [neighbor, direction] : links_[node]) {
         if (can_be_next_node(catalog_, group.origin, neighbor))
           group.candidates.push_back({neighbor, direction.transmitter, {}, group.route_period});
@@ -152,12 +152,29 @@ class EpochDropLocator {
     CutFinder finder(downtimes_, reader_.read_links(epoch_));
     for (const auto& [target, group] : groups_by_target) {
       std::optional<DowntimeId>& cut = cuts_[group];
-      // Routes may still avoid a failure that has ended.
-      for (const TimeNs from_ns : {group->totals.first_ns, catalog_.get_boundary_ns(epoch_)}) {
-        if (!cut)
-          cut = finder.find_cut(group->origin.node, target, from_ns, group->totals.first_ns);
-      }
+      if (!cut) cut = find_cut(finder, *group, target);
     }
+  }
+
+  /// Tries the failures that are known at the group's first drop, then those that its routes may
+  /// still avoid, from the latest to the earliest, and then all of those together.
+  std::optional<DowntimeId> find_cut(CutFinder& finder, const DropGroup& group,
+                                     NodeId target) const {
+    const Scenario& scenario = downtimes_.get_scenario();
+    const TimeNs drop_ns = group.totals.first_ns;
+    const TimeNs revision_ns = drop_ns - scenario.routing.update_delay_ns;
+    const TimeNs earliest_ns =
+        std::min(catalog_.get_boundary_ns(epoch_), revision_ns - scenario.routing.update_jitter_ns);
+    std::set<TimeNs, std::greater<>> times_ns = {drop_ns, revision_ns};
+    for (const Downtime& failure : scenario.failures) {
+      if (earliest_ns < failure.stop_ns && failure.stop_ns <= revision_ns)
+        times_ns.insert(failure.stop_ns - 1);
+    }
+    for (const TimeNs time_ns : times_ns) {
+      if (const std::optional id = finder.find_cut(group.origin.node, target, time_ns, time_ns))
+        return id;
+    }
+    return finder.find_cut(group.origin.node, target, earliest_ns, drop_ns);
   }
 
   /// The source matters only to the packets that have not left it.
@@ -289,7 +306,7 @@ void DropTotals::merge(const DropTotals& other) {
 
 bool is_transmitter_drop(Outcome reason) {
   using enum Outcome;
-  return reason == kQueueFull || reason == kLinkLoss || reason == kLinkDown || reason == kLinkSetup;
+  return is_counted_by_link(reason) || reason == kLinkDown || reason == kLinkSetup;
 }
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,

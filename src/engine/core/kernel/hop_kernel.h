@@ -65,6 +65,7 @@ class HopKernel {
                                                              int bucket_bits, IndexCursor& cursor) {
     IndexCursor output = cursor;
     HopMask unrouted = 0;
+    HopMask calls = 0;
     for (std::size_t first = 0; first < chunk.size(); first += kLaneCount) {
       std::array<const Event*, kLaneCount> events;
 #pragma GCC unroll 8
@@ -87,9 +88,15 @@ class HopKernel {
       unrouted |= get_zero_bits(code ^ kEndCode) << first;
 
       const Words node = position & kNodeMask;
+      const Words kind = (position & kKindMask) >> kKindShift;
+      const Words delivery = (kind ^ static_cast<std::uint64_t>(EventKind::kTcpPacket)) |
+                             ((get_destinations(position, origin) ^ position) & kNodeMask);
+      calls |= (get_zero_bits(delivery) |
+                get_zero_bits(kind ^ static_cast<std::uint64_t>(EventKind::kTcpTimer)))
+               << first;
       const Words downlink_step = (get_destinations(position, origin) & kNodeMask) |
                                   std::uint64_t{Transmitter::kDownlinkOffset} << 32;
-      const Words port_step = code == kEndCode ? node : node | code << 32;
+      const Words port_step = code == kEndCode ? Words{} : node | code << 32;
       store_words(output.step + first, code == kDownlinkCode ? downlink_step : port_step);
       store_words(
           static_cast<void*>(output.event + first),
@@ -101,32 +108,71 @@ class HopKernel {
       for (std::size_t lane = 0; lane < kLaneCount; ++lane)
         prefetch(output.node_table + output.step[first + lane].node);
     }
-    for_each_hop(unrouted & ~HopMask{0} >> (HopBatch::kCapacity - chunk.size()),
+    const HopMask valid = ~HopMask{0} >> (HopBatch::kCapacity - chunk.size());
+    for_each_hop(calls & valid, [&](std::size_t index) {
+      const std::uint32_t id = get_tcp_endpoint_id(chunk[index]);
+      prefetch(output.endpoint_table + id);
+      *output.call++ = {static_cast<std::uint32_t>(output.index + index), id};
+    });
+    for_each_hop(unrouted & ~calls & valid,
                  [&](std::size_t index) { *output.unrouted_index++ = output.index + index; });
     const std::uint32_t count = chunk.size();
-    cursor = {output.event + count,  output.key + count,   output.step + count,
-              output.unrouted_index, output.index + count, output.node_table};
+    cursor = {output.event + count, output.key + count, output.step + count, output.unrouted_index,
+              output.index + count, output.node_table,  output.call,         output.endpoint_table};
+  }
+
+  ORBITWARP_KERNEL static Words broadcast_address(const void* address) {
+    return Words{} + reinterpret_cast<std::uintptr_t>(address);
+  }
+
+  /// make_queue_parameters in each lane of `is_cell`, from what store_cell_rate has stored.
+  ORBITWARP_KERNEL static void compute_cell_parameters(HopBatch& batch, std::size_t first,
+                                                       Words size_bytes, auto is_cell) {
+    const auto [negated_rate, wait_word] = load_columns(batch.transmitters + first, 2);
+    const Doubles time_ns = Lanes::convert_to_doubles(size_bytes) * (-8.0 * kSecond) /
+                            (is_cell ? Doubles(negated_rate) : Doubles{} - 1);
+    const Words floor_ns = Lanes::truncate_doubles(time_ns);
+    const Doubles fraction_ns = time_ns - Lanes::convert_to_doubles(floor_ns);
+    // A true comparison is -1.
+    const auto has_fraction = Words(fraction_ns > 0);
+    const Words fraction = Lanes::truncate_doubles(fraction_ns * (1LL << kTimeFractionBits));
+    const Words excess = (fraction == 0 ? has_fraction : -fraction) & UINT32_MAX;
+    const auto parameters = Lanes::zip_words(floor_ns - has_fraction, excess | wait_word << 32);
+    store_words(&batch.cell_parameters[first], parameters[0]);
+    store_words(&batch.cell_parameters[first + kLaneCount / 2], parameters[1]);
   }
 
   [[gnu::flatten]] ORBITWARP_KERNEL static void load_hops(HopBatch& batch, std::size_t count,
                                                           std::uint32_t stop_flags) {
     const Event* const* const packets = batch.packets;
     Transmitter* const* const transmitters = batch.transmitters;
-    const Transmitter* const queues = batch.queues;
+    const Words transmitter_array = broadcast_address(batch.transmitter_array);
+    const Words queue_table = broadcast_address(batch.queue_table);
+    const bool has_cell_rates = batch.has_cell_rates;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
-      const auto [max_queue_ns, link] = load_columns(transmitters + first, 3);
-      const Words link_class = link >> 24 & 255;
+      const Words link = load_columns(transmitters + first, 3)[1];
       store_words(&batch.enqueue_ns[first], enqueue_ns);
       store_words(&batch.positions[first], position);
       store_words(&batch.links[first], link);
-      store_words(&batch.queue_entries[first],
-                  link >> kQueueShift | (position & kSizeMask) | link_class << (32 + kSizeBits));
-      store_words(&batch.latest_start_ns[first],
-                  (link >> kFlagShift & stop_flags) == 0 ? enqueue_ns + max_queue_ns : ~Words{});
+      store_words(static_cast<void*>(&batch.queues[first]),
+                  transmitter_array + (link >> kQueueShift) * sizeof(Transmitter));
+      const Words size_bytes = (position & kSizeMask) >> kSizeShift;
+      Words parameters =
+          queue_table + ((link >> 24 & 255) << kSizeBits | size_bytes) * sizeof(QueueParameters);
+      if (has_cell_rates) {
+        const auto is_cell = (link & std::uint64_t{LinkEnd::kHasCellRate} << kFlagShift) != 0;
+        compute_cell_parameters(batch, first, size_bytes, is_cell);
+        parameters = is_cell ? broadcast_address(&batch.cell_parameters[first]) +
+                                   load_words(&kLaneIndices) * sizeof(QueueParameters)
+                             : parameters;
+      }
+      store_words(static_cast<void*>(&batch.parameters[first]),
+                  (link & std::uint64_t{stop_flags} << kFlagShift) == 0
+                      ? parameters
+                      : broadcast_address(&HopBatch::kStopParameters));
 #pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
-        prefetch(queues + batch.queue_entries[first + lane].queue_index);
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
     }
   }
 

@@ -6,7 +6,7 @@ namespace orbitwarp {
 
 /// BBR version 1 (draft-cardwell-iccrg-bbr-congestion-control-00), with Linux's additions. Rates
 /// are in segments per nanosecond.
-class Bbr final : public CongestionControl {
+class Bbr final : public CongestionControl, public PooledState {
  public:
   /// `seed` determines the phases at which gain cycling starts.
   explicit Bbr(std::uint64_t seed) : seed_(seed) {}
@@ -18,6 +18,7 @@ class Bbr final : public CongestionControl {
   void handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
                       bool is_new_congestion) override;
   void undo_reduction() override;
+  void prefetch_entries() const override { sampler_.prefetch_entries(); }
   void serialize_state(TcpStateArchive& archive) override;
 
  private:

@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "base/prefetch.h"
 #include "engine/host/tcp/ack_policy.h"
 #include "engine/host/tcp/flow_settings.h"
 #include "engine/host/tcp/reassembly_buffer.h"
@@ -11,7 +10,7 @@
 namespace orbitwarp {
 
 /// The destination of a flow. Its application reads in-order data at once. It owns heap memory only
-/// from the first gap of a transfer to the end of that transfer.
+/// while there is a gap.
 class TcpReceiver {
  public:
   explicit TcpReceiver(const Flow& flow) : segment_bytes_(get_segment_bytes(flow)) {}
@@ -19,31 +18,32 @@ class TcpReceiver {
   TcpReceiver() = default;
 
   TimeNs get_timer_ns() const { return ack_policy_.get_timer_ns(); }
-  void prefetch_heap_state() const {
-    if (buffer_) prefetch_object(*buffer_);
+  /// Null unless there is a gap.
+  const ReassemblyBuffer* get_buffer() const { return buffer_.get(); }
+  /// False from the last segment of a transfer to the next SYN.
+  bool has_transfer(FlowContext context) const {
+    return get_received_bytes(context) != context.get_transfer_bytes();
   }
-  void prefetch_window_entry() const {
-    if (buffer_) prefetch(buffer_->get_expected_entry());
-  }
+
   void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
-  void receive_packet(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+  void receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                       TcpOutput& output);
   void serialize_state(FlowContext context, TcpStateArchive& archive);
 
  private:
-  bool has_gap() const { return buffer_ && !buffer_->is_empty(); }
+  bool has_gap() const { return buffer_ != nullptr; }
   /// The payload of the segments below `segment`.
-  std::int64_t get_offset_bytes(const TcpSettings& settings, SegmentNumber segment) const {
-    return std::min(segment * segment_bytes_, settings.transfer_bytes.value_or(kUnlimitedBytes));
+  std::int64_t get_offset_bytes(FlowContext context, SegmentNumber segment) const {
+    return std::min(segment * segment_bytes_, context.get_transfer_bytes());
   }
-  std::int64_t get_received_bytes(const TcpSettings& settings) const {
-    return get_offset_bytes(settings, next_expected_);
+  std::int64_t get_received_bytes(FlowContext context) const {
+    return get_offset_bytes(context, next_expected_);
   }
 
-  void receive_segment(const TcpSettings& settings, TimeNs now_ns, const TcpHeader& header,
+  void receive_segment(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
                        TcpOutput& output);
   /// Takes a segment that is not the next expected one, or that arrives while there is a gap.
-  void receive_out_of_order(const TcpSettings& settings, TimeNs now_ns, SegmentNumber segment,
+  void receive_out_of_order(FlowContext context, TimeNs now_ns, SegmentNumber segment,
                             TcpOutput& output);
   void send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput& output,
                 SegmentNumber duplicate = kNoSegment);

@@ -19,6 +19,10 @@ void EpochGeometry::set_epoch(Epoch epoch) {
   const TimeNs start_ns = epoch * scenario_.epoch_ns;
   set_interval(start_ns, start_ns + scenario_.epoch_ns);
   update_availability();
+  if (scenario_.gateways.rate_steps.empty() && scenario_.terminals.rate_steps.empty()) return;
+  midpoint_positions_.clear();
+  for (const PositionSamples& samples : samples_)
+    midpoint_positions_.push_back(samples[kMidpointSample]);
 }
 
 void EpochGeometry::set_interval(TimeNs start_ns, TimeNs end_ns) {
@@ -55,17 +59,17 @@ void EpochGeometry::sample_satellites() {
 }
 
 void EpochGeometry::update_availability() {
-  is_available_.assign(scenario_.get_node_count(), 1);
+  is_available_.assign(scenario_.get_node_count(), true);
   const auto remove_nodes = [&](const Downtime& downtime) {
     if (get_start_ns() >= downtime.stop_ns || downtime.start_ns >= downtime.stop_ns) return;
-    for (const NodeId node : downtime.nodes) is_available_[node] = 0;
+    for (const NodeId node : downtime.nodes) is_available_[node] = false;
   };
   for (const Downtime& outage : scenario_.outages) {
     if (outage.start_ns < get_end_ns()) remove_nodes(outage);
   }
   sites_with_failed_links_.clear();
   for (const Downtime& failure : scenario_.failures) {
-    if (!failure.is_detected(get_start_ns())) continue;
+    if (!scenario_.is_failure_planned(failure, get_start_ns())) continue;
     remove_nodes(failure);
     for (const auto& [node_a, node_b] : failure.links) sites_with_failed_links_.insert(node_b);
   }

@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
-#include <numeric>
-#include <tuple>
 
 #include "base/prefetch.h"
-#include "base/random.h"
 #include "base/serialization.h"
 #include "model/plan/links/epoch_handover_context.h"
 #include "model/plan/links/handover_history.h"
+#include "model/plan/links/site_priority.h"
 
 namespace orbitwarp {
 
@@ -30,6 +28,47 @@ bool has_handover(const SiteSelection& selection) {
 }
 
 }  // namespace
+
+/// The candidates of any site in the current epoch, before a site has chosen. Thread-safe.
+class HandoverPlanner::EpochCandidates final : public CandidateSource {
+ public:
+  explicit EpochCandidates(HandoverPlanner& planner) : planner_(planner) {}
+
+  SiteCandidates get_site_candidates(NodeId site) {
+    return SiteCandidates(planner_.describe_site(site, get_track(site), {}, this));
+  }
+
+  bool is_candidate(NodeId site, NodeId satellite) override {
+    return orbitwarp::is_candidate(geometry_, planner_.conditions_, site, get_track(site),
+                                   satellite);
+  }
+
+  Candidates list_candidates(NodeId site) override {
+    CandidateLists& lists = planner_.all_candidate_lists_;
+    std::call_once(listing_flag_, [&] { planner_.list_candidates(*planner_.batches_, lists); });
+    const std::span<const NodeId> candidates = lists.get_candidates(site);
+    return {candidates, candidates};
+  }
+
+  void visit_candidates(std::span<const NodeId> sites, const CandidateVisitor& visit_site) {
+    GroupSatellites& groups = planner_.group_satellites_;
+    std::call_once(culling_flag_, [&] {
+      groups.cull_for_groups(geometry_, planner_.conditions_, planner_.available_satellites_,
+                             *planner_.batches_);
+    });
+    groups.visit_candidates(geometry_, planner_.conditions_, sites, visit_site);
+  }
+
+ private:
+  const SiteTrack& get_track(NodeId site) const {
+    return geometry_.get_ephemeris().get_site_track(site);
+  }
+
+  HandoverPlanner& planner_;
+  const EpochGeometry& geometry_ = planner_.geometry_;
+  std::once_flag listing_flag_;
+  std::once_flag culling_flag_;
+};
 
 HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegistry& registry,
                                  NodeKind kind, const std::optional<Located<std::string>>& scheme)
@@ -51,7 +90,7 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
   const NodeId batch_size =
       is_sequential() && !max_sites_per_satellite_ ? kOrderedBatchSize : sites_.get_size();
   for (NodeId site = sites_.first_site; site < sites_.end_site; site += batch_size) {
-    batches_.emplace_back(SiteRange{site, std::min(site + batch_size, sites_.end_site)});
+    batches_->emplace_back(SiteRange{site, std::min(site + batch_size, sites_.end_site)});
   }
 }
 
@@ -63,7 +102,7 @@ void HandoverPlanner::create_instance(const Located<std::string>& scheme) {
 
 void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
                                         std::span<const NodePair> gateway_links) {
-  if (batches_.empty()) return;
+  if (batches_->empty()) return;
   if (geometry_.get_start_ns() != 0 || !geometry_.get_scenario().handover.steady_start)
     return choose_for_all_sites(measured_links, gateway_links);
   // Without state or a limit, only the previous satellites carry the past into an epoch. Choices
@@ -73,7 +112,7 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
     if (!has_read_previous_) return;
     create_instance(table_.handover_scheme);
   }
-  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_);
+  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_, *this);
   assignment_ = std::move(history.assignment);
   if (history.scheme_state) instance_.restore_state(*history.scheme_state);
   choose_for_all_sites(measured_links, gateway_links);
@@ -90,15 +129,9 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
                        geometry_.get_scenario().handover.make_before_break;
   load_available_satellites(geometry_, available_satellites_);
   if (is_sequential()) site_counts_.assign(geometry_.get_scenario().get_satellite_count(), 0);
-  for (SiteClusterIndex& batch : batches_)
+  for (SiteClusterIndex& batch : *batches_)
     batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
-  std::once_flag listing_flag;
-  const auto get_site_candidates = [&](NodeId site) {
-    std::call_once(listing_flag, [&] { list_candidates(batches_, all_candidate_lists_); });
-    const std::span<const NodeId> candidates = all_candidate_lists_.get_candidates(site);
-    return SiteCandidates(describe_site(site, geometry_.get_ephemeris().get_site_track(site),
-                                        {candidates, candidates}));
-  };
+  EpochCandidates candidates(*this);
   const EpochHandoverContext context(
       geometry_, needs_counters() ? measured_links : MeasuredLinks(),
       {.conditions = conditions_,
@@ -107,10 +140,11 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
        .sites = sites_,
        .max_sites_per_satellite = max_sites_per_satellite_.value_or(sites_.get_size()),
        .gateway_links = gateway_links,
-       .get_site_candidates = get_site_candidates});
+       .get_site_candidates = std::bind_front(&EpochCandidates::get_site_candidates, &candidates),
+       .visit_candidates = std::bind_front(&EpochCandidates::visit_candidates, &candidates)});
   instance_.call_with_error_context(geometry_.get_epoch(), [&] {
     instance_.scheme->begin_epoch(context);
-    for (SiteClusterIndex& batch : batches_) {
+    for (SiteClusterIndex& batch : *batches_) {
       if (is_sequential()) {
         choose_sequentially(context, batch);
       } else {
@@ -172,40 +206,50 @@ void HandoverPlanner::list_candidates(std::span<const SiteClusterIndex> batches,
                     region_count);
   for (const SiteClusterIndex& batch : batches) {
     visit_regions(batch, [&](std::size_t region_index, const ClusterRegion& region) {
-      find_candidates(geometry_, conditions_, available_satellites_, region,
-                      [&](const IndexedSite& site, const Candidates& candidates) {
-                        lists.set_candidates(region_index, site.site, candidates.all);
-                      });
+      RegionSearch search(geometry_, conditions_, available_satellites_, region);
+      search.visit_sites([](NodeId) {},
+                         [&](const IndexedSite& site) {
+                           lists.set_candidates(region_index, site.site,
+                                                search.list_candidates(site.site).all);
+                         });
     });
   }
 }
 
 SiteCandidates::Inputs HandoverPlanner::describe_site(NodeId site, const SiteTrack& track,
-                                                      const Candidates& candidates) const {
-  const SitePose pose = track.get_pose(geometry_.get_start_ns());
-  return {.site = site,
-          .antenna_count = table_.antennas,
-          .position = pose.position,
-          .zenith = pose.zenith,
-          .satellite_positions = geometry_.get_start_positions(),
-          .candidates = candidates.all,
-          .highest_candidates = candidates.highest,
-          .previous_satellites = previous_assignment_.get_satellites(site),
-          .has_read_previous =
-              geometry_.get_start_ns() == 0 && !has_read_previous_ ? &has_read_previous_ : nullptr};
+                                                      const Candidates& candidates,
+                                                      CandidateSource* source) const {
+  const bool reports_read = geometry_.get_start_ns() == 0 && !has_read_previous_;
+  return track.apply_to_pose(geometry_.get_start_ns(), [&](const SitePose& pose) {
+    return SiteCandidates::Inputs{
+        .site = site,
+        .antenna_count = table_.antennas,
+        .position = pose.position,
+        .zenith = pose.zenith,
+        .satellite_positions = geometry_.get_start_positions(),
+        .candidates = candidates,
+        .candidate_source = source,
+        .previous_satellites = previous_assignment_.get_satellites(site),
+        .has_read_previous = reports_read ? &has_read_previous_ : nullptr};
+  });
+}
+
+inline void HandoverPlanner::prefetch_site(NodeId site) const {
+  previous_assignment_.prefetch_site(site);
+  assignment_.prefetch_site(site);
+  if (independent_scheme_ != nullptr) independent_scheme_->prefetch_site(site);
 }
 
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
-    for (const SiteCluster& group : region.groups) {
-      for (const IndexedSite& site : group.sites) previous_assignment_.prefetch_site(site.site);
-    }
     std::vector<NodeId> selected;
-    find_candidates(geometry_, conditions_, available_satellites_, region,
-                    [&](const IndexedSite& site, const Candidates& candidates) {
-                      choose_for_site(context, site.site, site.track, candidates, selected);
-                    });
+    RegionSearch search(geometry_, conditions_, available_satellites_, region);
+    search.visit_sites([&](NodeId site) { prefetch_site(site); },
+                       [&](const IndexedSite& site) {
+                         choose_for_site(context, describe_site(site.site, site.track, {}, &search),
+                                         selected);
+                       });
   });
 }
 
@@ -217,42 +261,31 @@ void HandoverPlanner::choose_sequentially(const HandoverContext& context,
   const std::vector<NodeId> order = order_sites(sites);
   for (std::size_t rank = 0; rank < order.size(); ++rank) {
     constexpr std::size_t kPrefetchDistance = 8;
-    if (rank + kPrefetchDistance < order.size()) {
-      prefetch_bytes(
-          view_range_bytes(candidate_lists_.get_candidates(order[rank + kPrefetchDistance])));
+    if (rank + 2 * kPrefetchDistance < order.size()) {
+      candidate_lists_.prefetch_location(order[rank + 2 * kPrefetchDistance]);
+      const NodeId upcoming_site = order[rank + kPrefetchDistance];
+      prefetch_bytes(view_range_bytes(candidate_lists_.get_candidates(upcoming_site)));
+      prefetch_object(geometry_.get_ephemeris().get_site_track(upcoming_site));
+      prefetch_site(upcoming_site);
     }
     const NodeId site = order[rank];
     const std::span<const NodeId> candidates =
         remove_full_satellites(candidate_lists_.get_candidates(site));
     if (candidates.empty()) continue;
-    choose_for_site(context, site, geometry_.get_ephemeris().get_site_track(site),
-                    {candidates, candidates}, selected);
+    const SiteTrack& track = geometry_.get_ephemeris().get_site_track(site);
+    choose_for_site(context, describe_site(site, track, {candidates, candidates}, nullptr),
+                    selected);
     for (const NodeId satellite : selected) ++site_counts_[satellite];
   }
 }
 
-std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) {
-  std::vector<NodeId> order(sites.get_size());
-  std::iota(order.begin(), order.end(), sites.first_site);
-  if (!max_sites_per_satellite_) return order;
-
-  enum class Priority : std::uint8_t { kCanKeepLink, kMustHandOver, kHasNoLink };
-  std::vector<std::tuple<Priority, std::uint64_t, NodeId>> keys;
-  keys.reserve(order.size());
-  for (const NodeId site : order) {
-    const std::span<const NodeId> previous = previous_assignment_.get_satellites(site);
-    Priority priority = previous.empty() ? Priority::kHasNoLink : Priority::kMustHandOver;
-    const std::span<const NodeId> candidates = candidate_lists_.get_candidates(site);
-    if (!previous.empty() && std::ranges::binary_search(candidates, previous.front()))
-      priority = Priority::kCanKeepLink;
-    const std::uint64_t bits =
-        draw_random_bits(geometry_.get_scenario().seed, RandomPurpose::kTerminalOrder, site,
-                         geometry_.get_epoch())[0];
-    keys.emplace_back(priority, bits, site);
+std::vector<NodeId> HandoverPlanner::order_sites(SiteRange sites) const {
+  std::vector<NodeId> order;
+  for (NodeId site = sites.first_site; site < sites.end_site; ++site) {
+    if (geometry_.is_available(site)) order.push_back(site);
   }
-  std::ranges::sort(keys);
-  std::ranges::transform(keys, order.begin(),
-                         [](const auto& key) { return std::get<NodeId>(key); });
+  if (max_sites_per_satellite_)
+    sort_by_priority(geometry_, conditions_, previous_assignment_, order);
   return order;
 }
 
@@ -268,11 +301,11 @@ std::span<const NodeId> HandoverPlanner::remove_full_satellites(
   return candidates.first(count);
 }
 
-void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId site,
-                                      const SiteTrack& track, const Candidates& candidates,
+void HandoverPlanner::choose_for_site(const HandoverContext& context,
+                                      const SiteCandidates::Inputs& site,
                                       std::vector<NodeId>& selected) {
   selected.clear();
-  SiteSelection selection(describe_site(site, track, candidates), selected);
+  SiteSelection selection(site, selected);
   if (independent_scheme_ != nullptr) {
     independent_scheme_->choose_satellites(context, selection);
   } else {
@@ -280,7 +313,7 @@ void HandoverPlanner::choose_for_site(const HandoverContext& context, NodeId sit
   }
   validate_selection(selection);
   if (retains_old_links_ && has_handover(selection)) retain_old_link(selection, selected);
-  assignment_.set_satellites(site, selected);
+  assignment_.set_satellites(site.site, selected);
 }
 
 void HandoverPlanner::validate_selection(const SiteSelection& selection) const {
