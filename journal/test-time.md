@@ -1,0 +1,72 @@
+# The time of `.ci/run`
+
+## Problem
+
+`.ci/run` took 2,217 s on 8 cores, and two tests failed now and then. The target is 15 minutes on 32 cores with empty caches, with every test.
+
+## The limit
+
+CPU time per stage, with empty caches. The machine, with 32 virtual cores, was busy with other work, so the whole was not timed.
+
+| stage | core-minutes | method |
+|---|---|---|
+| release build with tests | 48 | the sum of Ninja's times for 631 steps |
+| sanitizer build with tests | 53 | `time` |
+| Clang build of the program | about 32 | GCC's time for these files; Clang took as long on two samples |
+| clang-tidy, 536 sources | 37 | `time` |
+| system tests without the fault campaigns | 29 | on four cores, under a subreaper, so daemons count |
+| fault campaigns | about 18 | two of them used 249 s in 214 s; scaled to the duration of all |
+| system tests with sanitizers | about 80 | 159 tests used 4.5 times the CPU time of the release build; scaled |
+| unit tests of both builds | about 12 | estimated from samples |
+| comparison of GCC and Clang | 1 | with the release build on both sides |
+| total | about 310 | 9.7 minutes on 32 cores |
+
+Compilers and clang-tidy are 55% of it. The release system tests last 5,400 s in sum and mostly wait, so 32 workers need 170 s.
+
+## The schedule
+
+The chain of packages, release build, `scripts/test`, demo, sanitizer tests and comparison runs at normal priority. The other two builds and the linters run under
+`SCHED_IDLE`, from the first second on, in the order in which they are needed. Only the build packages are installed before the first build.
+
+| step of the chain | predicted seconds | basis |
+|---|---|---|
+| build packages | 60 | not measured |
+| release build | 100 | 48 core-minutes |
+| unit tests | 45 | the longest takes 42 s. With four shards, the step took 65 s |
+| system tests | 190 | the schedule of the recorded durations, plus one test that a worker holds in advance |
+| unit tests with sanitizers | 60 | four of the eight shards of `test_simulation` took 21 to 48 s |
+| system tests with sanitizers | 230 | 2.2 times the durations of the release build |
+| demo and comparison | 30 | |
+| total | 715 | |
+
+- **Longest first.** xdist's default sends batches of neighbouring tests. Now each worker takes one unit at a time, by `tests/durations.json`. An unknown test counts as 10 s, which puts it before
+  85% of the others.
+- **Fixtures.** One unit holds the tests of a module-scoped fixture, up to 40 s. Otherwise one unit per test would repeat the fixture on up to 32 workers.
+- **Dedicated cores.** With seven workers and further load on four cores, two fault campaigns failed without a wrong result: the clients were too slow to observe the states that the campaigns need.
+  With two cores each, both passed. On 32 cores, eight pairs are busy for about 150 s and are then shared. Two cores cannot be divided, so nothing changes there.
+- **Ports.** `cluster up` chooses ports that are free at that moment, which may be those of another test's stopped cluster. Each worker has a network namespace.
+- **clang-tidy's cache.** The key has the output of `-frewrite-includes`, since plain `-E` drops `NOLINT` comments and unused macros. A hit takes 0.25 s of CPU time, and a miss 4 s.
+  Twenty sources have no compile command of their own, and are always checked. The cache gains nothing on a fresh machine.
+
+## Not adopted
+
+| option | numbers | reason |
+|---|---|---|
+| precompiled standard, JSON and logging headers | 11.5 to 10.0 s on a large file; 0 to 2 s of 3.5 to 5.4 s on a small one | Instantiation and optimization dominate. The header has 130 MB, hides missing includes, and clang-tidy cannot read GCC's. It would save about a minute |
+| unity builds | not measured | Names in anonymous namespaces would collide, and each edit would compile more |
+| a compiler cache for the plugin projects of tests | they take 2 core-minutes in all | too little |
+| one phase for the wall-clock tests before the others | 150 s more on the chain | dedicated cores give the same isolation |
+| a session per worker, against Linux's autogroups | a busy loop got half a core with and without its own session | a wrong guess: daemons were not favoured |
+
+## The two tests that failed under load
+
+**`test_incomplete_handshakes_disturb_no_client_node_or_run`: a fault of the node.** It failed in two of seven runs on overloaded cores, with one restart. The node answered 1,100 ClientHellos in the
+order of arrival, each with a key exchange and a signature, and then evicted all but 128. The leader's new connections waited behind them until their timeouts, and the node was down for more than 3 s.
+
+Accepting the whole queue at once and answering the newest would also close a legitimate client in a short burst, which is served today. So the node closes a connection without an answer only if its table is full,
+most of it from that address, the connection has waited 0.25 s and more than 16 wait behind it. The test then passed in 24 of 24 runs. Side by side under one load, it took 3.6 to 7.2 s instead of 13 to 24 s.
+A new test pauses the node during the flood: it answered 1,100 handshakes before, and must now answer fewer than 256. The table must fill first, so with a `ulimit -n` of 8,192 or more the queue can still wait for 1,024 answers.
+
+**`test_results_do_not_depend_on_time_ranges`: a wrong assumption of the test.** With sanitizers on overloaded cores, a run gave `work_ratio` 1: range 1 had epochs 0 to 9, and range 3 the rest. Pausing the second range for 3 s at its
+start gives exactly these ranges. A range that is silent for 2 s is discarded, as documented, so the trial ends without an event of overlap, and 1 is the right ratio. The test now holds the front in epoch 1 until the second
+range has written two epochs, and has dedicated cores. Its assertions are unchanged. All four layouts passed with sanitizers beside twelve busy loops on four cores.
