@@ -26,3 +26,15 @@ the last 1,000 seeds with the mean of the first 200, which is itself uncertain b
 | 20 | 94% of 50 | 94% | 95% | 93% |
 
 The difference of this single flow is near either −1.1 or 0 ms, each about half of the time. Three seeds fall on one side in a quarter of the sweeps, and no interval from them alone can show that.
+
+**The tutorial's study**, with five seeds, before (0.4.0, one geometry) and after (model version 5, five start times):
+
+| finding | before | after | survives |
+|---|---|---|---|
+| `least_loaded`, loss in points | −1.07 ± 0.16 | −1.17 ± 0.16 | yes |
+| `least_loaded`, p99 delay in ms | −33.3 ± 1.0 | −34.0 ± 0.6 | yes |
+| `hysteresis`, handovers | −41,909 ± 119 | −42,841 ± 1,134 | yes, with an interval ten times as wide |
+| `hysteresis`, loss in points | −0.152 ± 0.029 | −0.089 ± 0.25 | no: "14% less loss" is withdrawn |
+| `hysteresis`, median delay in ms | −0.235 ± 0.12 | +0.057 ± 0.33 | no |
+| `queue_aware`, loss in points | −0.045 ± 0.025 | −0.023 ± 0.020 | yes |
+| spot beams, `least_loaded`, loss of `city` in points | −8.5 ± 6.1 | −12.6 ± 6.8 | yes |

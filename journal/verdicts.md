@@ -27,5 +27,7 @@ baseline that dropped more needed 5 points to qualify a `worse`, so the finding 
 **A wrong guess.** The check for postponed packets first skipped TCP, whose packet counts differ between variants anyway. One of 300 further random scenarios showed the gap: the slower variant's short-path
 transfers ended after the warm-up, which halved its median RTT. TCP's postponed bytes are now the evidence, and 500 of 500 scenarios pass.
 
+With no lower limit on the loss, a difference below 0.00001 points qualified a delay that was 7 ms longer in the tutorial's study without beams. So loss, too, must be able to explain the gain.
+
 **Limits.** The factors by which a share of the packets can move a delay (100) and a loss ratio (2) are assumptions: a quantile can jump by any amount. One table can really gain
 when another is slowed. A chance difference still gets a verdict about one time in twenty.

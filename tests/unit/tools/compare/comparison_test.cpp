@@ -124,6 +124,7 @@ TEST(VerdictTest, BiasMustBeAdverseAndConsistentOrLarge) {
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, 0}), by_loss);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {1, 20, -1}), by_loss);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {0.1, 0.9, -0.1}), plain);
+  EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {1e-5, 0, 0}), plain);
   EXPECT_EQ(compute_both_verdicts("delay_p50_ms", "loss_percent", {-2, -2.1, -1.9}), plain);
   EXPECT_EQ(compute_both_verdicts("loss_percent", "in_flight_percent", {0.02, 0.021, 0.019}),
             plain);
