@@ -23,5 +23,6 @@ def try_submission(directory):
 
 
 @pytest.mark.release_only
+@pytest.mark.wall_clock
 def test_submission_succeeds_while_the_leader_loses_large_packets(tmp_path):
     assert call_in_namespaces(try_submission, tmp_path), "submit did not succeed within 15 s"
