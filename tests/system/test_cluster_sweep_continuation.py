@@ -9,6 +9,9 @@ from inspection import read_json
 from loopback_cluster import LONG_RUN, LoopbackCluster
 from studies import interrupt_sweep, run_sweep, write_scenario
 
+# What a sweep adds to the options of its first run.
+FIRST_RUN_OPTIONS = ["--set=start_time_s=random", "--set=seed=1"]
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -58,7 +61,7 @@ def test_sweep_finds_an_unsaved_submission_of_an_earlier_release(cluster, tmp_pa
     run_sweep(tmp_path)
     shutil.rmtree(tmp_path / "sweep/01-seed1")
     key = read_json(tmp_path / "sweep/sweep.json")["id"] + "-01-seed1-0"
-    run_id = cluster.submit_run(write_scenario(tmp_path), "--set=seed=1", f"--key={key}")
+    run_id = cluster.submit_run(write_scenario(tmp_path), *FIRST_RUN_OPTIONS, f"--key={key}")
     run_sweep(tmp_path, "--cluster", cluster.file)
     assert list_run_ids(cluster) == {run_id}
 
@@ -68,7 +71,7 @@ def test_local_sweep_restarts_a_partly_fetched_run(cluster, tmp_path):
     arguments = ["--set=duration_s=1000000", "--processes=1", "--checkpoint-interval-s=0.1"]
     interrupt_sweep(tmp_path, arguments, manifest.exists, signal.SIGTERM)
     shutil.rmtree(manifest.parent)
-    run_id = cluster.submit_run(write_scenario(tmp_path), *arguments, "--set=seed=1")
+    run_id = cluster.submit_run(write_scenario(tmp_path), *arguments, *FIRST_RUN_OPTIONS)
     cluster.wait_for_commit(run_id)
     cluster.run_command("cancel", run_id)
     cluster.run_command("fetch", run_id, "--output", manifest.parent)
