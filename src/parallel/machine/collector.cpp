@@ -210,6 +210,7 @@ void Collector::finish_segments() {
     report.statistics =
         write_object(job_.object_directory, segment->name + ".statistics", segment->statistics);
     report.usage = usage_meter_.sample_usage();
+    report.planned_s = get_planned_s().value();
     report.written_s = read_clock_s();
     control_.send_report(report);
     end_epoch = report.end_epoch;

@@ -34,7 +34,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unres
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochTimes, epoch, planned_s, executed_s, handed_off_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, digest,
                                    transfer_balance, trace, statistics, checkpoint, state_digest,
-                                   packet_events, mode, executed_s, written_s, epoch_times, usage)
+                                   packet_events, mode, planned_s, executed_s, written_s,
+                                   epoch_times, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {

@@ -84,6 +84,8 @@ struct SegmentWritten {
   std::uint64_t state_digest = 0;
   std::uint64_t packet_events = 0;
   ExecutionMode mode = ExecutionMode::kPartitioned;
+  /// As in a Heartbeat, which a short job may not send in time.
+  double planned_s = 0;
   /// When its last epoch had been executed, and when its objects were durable.
   double executed_s = 0;
   double written_s = 0;

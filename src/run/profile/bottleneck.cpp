@@ -17,6 +17,8 @@ constexpr double kMinExcessShare = 0.1;
 constexpr double kMinBusyShare = 0.5;
 /// The busiest worker's work over the mean, from which the imbalance is the cause.
 constexpr double kMinImbalance = 1.5;
+/// The time per event over that of the typical machine, from which the evidence mentions it.
+constexpr double kMinSlowdown = 1.2;
 
 using UsageMetric = std::function<double(const MachineUsage&)>;
 
@@ -81,9 +83,16 @@ class CauseFinder {
                                            100 * get_median(others_, get_share));
       }
     }
+    if (bottleneck.cause != "slower" && get_ratio(get_ns_per_event) >= kMinSlowdown)
+      bottleneck.evidence += "; also, " + describe_event_cost();
   }
 
  private:
+  std::string describe_event_cost() const {
+    return fmt::format("an event took {:.0f} ns, against {:.0f} ns on the typical machine",
+                       get_ns_per_event(usage_), get_median(others_, get_ns_per_event));
+  }
+
   double get_excess(const UsageMetric& metric) const {
     return metric(usage_) - get_median(others_, metric);
   }
@@ -109,9 +118,7 @@ class CauseFinder {
           100 * usage_.busiest_worker.get_work_s() / usage_.wall_s, get_ns_per_event(usage_));
     } else if (cost_ratio > event_ratio) {
       bottleneck.cause = "slower";
-      bottleneck.evidence =
-          fmt::format("an event took {:.0f} ns, against {:.0f} ns on the typical machine",
-                      get_ns_per_event(usage_), get_median(others_, get_ns_per_event));
+      bottleneck.evidence = describe_event_cost();
     } else {
       bottleneck.cause = "more_work";
       bottleneck.evidence = fmt::format(

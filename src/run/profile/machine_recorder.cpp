@@ -20,6 +20,11 @@ void MachineRecorder::record_clock(double machine_clock_s) {
 
 void MachineRecorder::record_usage(const MachineUsage& usage) {
   if (usage.wall_s <= usage_.wall_s) return;
+  if (usage_.packet_events == 0 && usage.packet_events > 0) {
+    // The start-up says nothing about what limits the epochs.
+    earlier_usages_ = {usage_};
+    segment_usage_ = usage_;
+  }
   usage_ = usage;
   if (usage.wall_s >= earlier_usages_.back().wall_s + kUsageSpacingS)
     earlier_usages_.push_back(usage);
@@ -39,6 +44,7 @@ void MachineRecorder::record_segment(SegmentWritten& segment) {
   record_clock(segment.written_s);
   record_usage(segment.usage);
   segment.usage = segment.usage.subtract_usage(std::exchange(segment_usage_, segment.usage));
+  planned_s_ = segment.planned_s + *clock_offset_s_;
   segment.executed_s += *clock_offset_s_;
   segment.written_s += *clock_offset_s_;
   for (EpochTimes& times : segment.epoch_times) {

@@ -45,7 +45,7 @@ class MachineRecorder {
   std::optional<double> loaded_s_;
   std::optional<double> planned_s_;
   MachineUsage usage_;
-  /// At the end of the previous segment.
+  /// At the end of the previous segment, or of the start-up.
   MachineUsage segment_usage_;
   /// Values of `usage_`, at least a second apart. The first begins the recent window.
   std::deque<MachineUsage> earlier_usages_{1};

@@ -25,6 +25,12 @@ MachineUsages RunProfile::sum_machine_usages() const {
   return sums;
 }
 
+double RunProfile::get_executing_s() const {
+  double wall_s = 0;
+  for (const auto& [name, usage] : machines) wall_s = std::max(wall_s, usage.wall_s);
+  return earlier_wall_s + wall_s;
+}
+
 ORBITWARP_DEFINE_JSON_FIELDS(PhaseTimes, half_s, p90_s, all_s, last_machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPhases, epoch, generation, planning, execution, handoff,
                                    checkpoint, commit, workers, limiting_machine, limiting_cause)
@@ -33,7 +39,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GenerationProfile, name, first_epoch, machine
                                    failure, failed_machine, follows_gap, lost_s)
 ORBITWARP_DEFINE_JSON_FIELDS(RunProfile, elapsed_s, simulated_ns, has_time_ranges, generations,
                              omitted_generation_count, omitted_lost_s, earlier_packet_events,
-                             epochs, machines, earlier_machines)
+                             epochs, machines, earlier_machines, earlier_wall_s)
 
 std::optional<RunProfile> read_run_profile(const std::filesystem::path& run_directory) {
   const std::filesystem::path path = run_directory / kProfileFileName;

@@ -82,9 +82,13 @@ struct RunProfile {
   /// Of the last generation, and of all before it.
   MachineUsages machines;
   MachineUsages earlier_machines;
+  /// For which `earlier_machines` executed the run.
+  double earlier_wall_s = 0;
 
   /// Over all generations.
   MachineUsages sum_machine_usages() const;
+  /// The wall time in which machine processes existed.
+  double get_executing_s() const;
 };
 
 void to_json(nlohmann::json& json, const PhaseTimes& times);

@@ -59,6 +59,7 @@ void RunProfiler::start_generation(const MachineJob& job, const std::optional<Ru
 void RunProfiler::archive_generation() {
   update_lost_time(profile_, get_elapsed_s());
   profile_.earlier_packet_events += profile_.generations.back().committed_packet_events;
+  profile_.earlier_wall_s = profile_.get_executing_s();
   profile_.earlier_machines = profile_.sum_machine_usages();
   for (auto& [name, usage] : profile_.earlier_machines) usage.keep_top_peers(kMaxPeerCount);
   profile_.machines.clear();

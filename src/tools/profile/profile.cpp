@@ -45,10 +45,20 @@ Json describe_phase(const std::optional<PhaseTimes>& times) {
           {"last_machine", times->last_machine}};
 }
 
+const char* get_start_kind(const RunProfile& profile, std::size_t index) {
+  if (index == 0) return "start";
+  const bool follows_omitted = index == 1 && profile.omitted_generation_count > 0;
+  return profile.generations[index].follows_gap || follows_omitted ||
+                 !profile.generations[index - 1].failure.empty()
+             ? "restart"
+             : "resume";
+}
+
 Json describe_generations(const RunProfile& profile) {
   Json list = Json::array();
   for (const GenerationProfile& generation : profile.generations) {
     list.push_back({{"index", list.empty() ? 0 : list.size() + profile.omitted_generation_count},
+                    {"kind", get_start_kind(profile, list.size())},
                     {"first_epoch", generation.first_epoch},
                     {"machines", generation.machine_count},
                     {"start_s", generation.start_s},
@@ -143,26 +153,21 @@ std::uint64_t count_useful_events(const RunProfile& profile) {
 /// The wall time if the useful events were spread evenly over the cores, and nothing else took any.
 Json describe_limit(const RunProfile& profile, const MachineUsages& machines) {
   std::vector<double> costs_s;
+  double core_s = 0;
   for (const auto& [name, usage] : machines) {
+    core_s += usage.core_s;
     if (const std::optional<double> cost_s = get_work_per_event_s(usage))
       costs_s.push_back(*cost_s);
   }
-  const auto count_cores = [](const MachineUsages& usages) {
-    double count = 0;
-    for (const auto& [name, usage] : usages)
-      count += usage.wall_s > 0 ? usage.core_s / usage.wall_s : 0;
-    return std::round(count);
-  };
-  const double last_core_count = count_cores(profile.machines);
-  const double core_count = last_core_count > 0 ? last_core_count : count_cores(machines);
   const std::uint64_t event_count = count_useful_events(profile);
   if (costs_s.empty() || event_count == 0) return nullptr;
+  const double core_count = core_s / profile.get_executing_s();
   std::ranges::sort(costs_s);
   const double cost_s = costs_s[(costs_s.size() - 1) / 2];
   return {{"wall_s", static_cast<double>(event_count) * cost_s / core_count},
           {"packet_events", event_count},
           {"ns_per_event", 1e9 * cost_s},
-          {"cores", static_cast<std::uint64_t>(core_count)}};
+          {"cores", core_count}};
 }
 
 double sum_lost_time_s(const RunProfile& profile) {

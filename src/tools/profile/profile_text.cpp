@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/text_table.h"
@@ -52,13 +53,16 @@ std::string format_summary(const Json& description) {
   }
   if (const Json& limit = description["limit"]; !limit.is_null()) {
     const double limit_s = limit["wall_s"];
+    const double event_count = limit["packet_events"];
+    const bool is_large = event_count >= 1e9;
     rows.push_back(
         {"limit",
-         fmt::format("{:.2f} s = {:.4g} M packet events x {:.1f} ns on the typical machine "
-                     "/ {} cores; the run took {:.1f} times as long",
-                     limit_s, limit["packet_events"].get<double>() / 1e6,
-                     limit["ns_per_event"].get<double>(), limit["cores"].get<int>(),
-                     wall_s / limit_s)});
+         fmt::format(
+             "{:.2f} s = {:.2f} {} packet events x {:.1f} ns on the typical machine / {:.4g} cores "
+             "held on average; the run took {:.1f} times as long",
+             limit_s, event_count / (is_large ? 1e9 : 1e6), is_large ? 'G' : 'M',
+             limit["ns_per_event"].get<double>(),
+             std::round(10 * limit["cores"].get<double>()) / 10, wall_s / limit_s)});
   }
   if (const Json& bottleneck = description["limited_by"]; !bottleneck.is_null()) {
     rows.push_back({"limited by",
@@ -66,7 +70,11 @@ std::string format_summary(const Json& description) {
                                 get_text(bottleneck["cause"]), get_text(bottleneck["evidence"]))});
   }
   rows.push_back({"restarts", description["restarts"].dump()});
-  if (description["generations"].size() > 1) {
+  if (const Json& generations = description["generations"]; generations.size() > 1) {
+    const auto resume_count = std::ranges::count_if(
+        generations, [](const Json& generation) { return generation["kind"] == "resume"; });
+    if (resume_count > 0)
+      rows.back()[1] += fmt::format(", and {} after a preemption or resize", resume_count);
     rows.back()[1] += fmt::format("; {:.2f} s went into stopping, starting again and replaying",
                                   description["lost_s"].get<double>());
   }
@@ -132,7 +140,7 @@ std::string format_phases(const Json& description, bool lists_all) {
                                    generation["machines"].dump());
     if (index > 0) note += fmt::format("; lost {:.2f} s", generation["lost_s"].get<double>());
     if (generation["follows_gap"]) note += ", and an unmeasured time before it";
-    rows.push_back(format_event(index == 0 ? "start" : "restart", generation["start_s"], "", note));
+    rows.push_back(format_event(generation["kind"], generation["start_s"], "", note));
     rows.push_back(format_phase("  loading", generation["loading"]));
     rows.push_back(format_phase("  planning", generation["planning"]));
     for (std::size_t row = 0; row < epochs.size(); ++row) {
@@ -144,6 +152,7 @@ std::string format_phases(const Json& description, bool lists_all) {
     rows.push_back(format_event("  failure", generation["end_s"],
                                 get_text(generation["failed_machine"]), generation["failure"]));
   }
+  rows.push_back(format_event("end of the measurements", description["wall_s"], "", ""));
   return fmt::format("\nWhen the machines had finished each phase, in seconds from the start{}\n{}",
                      is_complete ? "" : " (a selection; see --all)",
                      align_columns(rows, rows.front().size()));

@@ -92,6 +92,19 @@ TEST(MachineRecorder, RecentUsageForgetsEarlierStalls) {
   EXPECT_EQ(measurement.recent_usage.workers[kComputing], kRecentUsageWindowS);
 }
 
+TEST(MachineRecorder, TheFirstSegmentOmitsTheStartup) {
+  MachineRecorder recorder;
+  Heartbeat startup{.usage = {.wall_s = 50}};
+  startup.usage.workers[kPlanning] = 50;
+  recorder.record_heartbeat(startup);
+  SegmentWritten segment{.usage = startup.usage};
+  segment.usage.add_usage(make_usage(20, 1000));
+  recorder.record_segment(segment);
+  EXPECT_EQ(segment.usage.wall_s, 100);
+  EXPECT_EQ(segment.usage.workers[kPlanning], 0);
+  EXPECT_TRUE(recorder.get_measurement("node").planned_s);
+}
+
 TEST(RunProfiler, KeepsTheFirstAndTheLatestGenerations) {
   RunProfiler profiler;
   for (int index = 0; index < 100; ++index) {
