@@ -1,4 +1,5 @@
-// The clock, threads and condition variables of the control plane.
+// The clock, threads and condition variables of code that waits. Loops that compute are in
+// parallel.h.
 //
 // concurrency.cpp maps them to the operating system's. The leader's simulated tests link
 // tests/simulation/virtual_time.cpp instead, where a thread runs until it waits. So the leader must
@@ -8,7 +9,6 @@
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
-#include <exception>
 #include <functional>
 #include <list>
 #include <memory>
@@ -16,6 +16,8 @@
 #include <stop_token>
 #include <utility>
 #include <vector>
+
+#include "base/task_loop.h"
 
 namespace orbitwarp {
 
@@ -127,22 +129,17 @@ class TaskGroup {
 /// For tasks that wait rather than compute: calls `task(index)` for all indices at once. Rethrows
 /// the exception of the lowest index that failed.
 inline void run_concurrently(std::size_t task_count, const std::function<void(std::size_t)>& task) {
-  std::vector<std::exception_ptr> failures(task_count);
-  const auto run_task = [&](std::size_t index) {
-    try {
-      task(index);
-    } catch (...) {
-      failures[index] = std::current_exception();
-    }
-  };
-  if (TaskGroup tasks; task_count > 0) {
-    for (std::size_t index = 1; index < task_count; ++index)
-      tasks.start_task([&, index] { run_task(index); });
-    run_task(0);
-  }
-  for (const std::exception_ptr& failure : failures) {
-    if (failure) std::rethrow_exception(failure);
-  }
+  run_task_loop<Thread>(task_count, task_count, AfterFailure::kContinue,
+                        [&](std::size_t index, unsigned) { task(index); });
+}
+
+/// The same, but calls `visit(item)` for all `items` on at most `thread_count` threads. A thread
+/// whose call throws takes no further item.
+template <typename Item, typename Visitor>
+void for_each_concurrently(const std::vector<Item>& items, std::size_t thread_count,
+                           const Visitor& visit) {
+  run_task_loop<Thread>(items.size(), thread_count, AfterFailure::kContinue,
+                        [&](std::size_t index, unsigned) { visit(items[index]); });
 }
 
 }  // namespace orbitwarp

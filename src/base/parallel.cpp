@@ -1,13 +1,11 @@
 #include "base/parallel.h"
 
 #include <algorithm>
-#include <atomic>
-#include <mutex>
 #include <thread>
-#include <vector>
 
 #include "base/affinity.h"
 #include "base/cgroup_limits.h"
+#include "base/task_loop.h"
 
 namespace orbitwarp {
 
@@ -22,31 +20,8 @@ unsigned count_available_cores() {
 
 void run_in_parallel(std::size_t task_count, unsigned thread_count,
                      const std::function<void(std::size_t, unsigned)>& task) {
-  std::atomic<std::size_t> next_index = 0;
-  std::mutex failure_mutex;
-  std::size_t failed_index = task_count;
-  std::exception_ptr failure;
-  const auto run_tasks = [&](unsigned thread_index) {
-    for (std::size_t index = next_index++; index < task_count; index = next_index++) {
-      try {
-        task(index, thread_index);
-      } catch (...) {
-        next_index = task_count;
-        const std::scoped_lock lock(failure_mutex);
-        if (index > failed_index) return;
-        failed_index = index;
-        failure = std::current_exception();
-      }
-    }
-  };
-  {
-    std::vector<std::jthread> threads;
-    for (unsigned index = 1; index < thread_count && index < task_count; ++index) {
-      threads.emplace_back(run_tasks, index);
-    }
-    run_tasks(0);
-  }
-  if (failure) std::rethrow_exception(failure);
+  // A task that computes never waits, so it needs no Thread that virtual time could schedule.
+  run_task_loop<std::jthread>(task_count, thread_count, AfterFailure::kStop, task);
 }
 
 }  // namespace orbitwarp

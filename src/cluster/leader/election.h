@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "base/periodic_thread.h"
 #include "cluster/leader/leader_host.h"
-#include "cluster/leader/periodic_thread.h"
 
 namespace orbitwarp {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "parallel/machine/task_thread.h"
+#include "base/task_thread.h"
 #include "parallel/worker/machine_context.h"
 
 namespace orbitwarp {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/plan/links/thread_budget.h"
+#include "base/parallel.h"
 #include "results/summary/link_utilization.h"
 
 namespace orbitwarp {

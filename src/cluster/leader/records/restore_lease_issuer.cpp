@@ -2,7 +2,6 @@
 
 #include "cluster/metadata/member/member_state.h"
 #include "cluster/protocol/restore_lease_requests.h"
-#include "run/work_queue.h"
 
 namespace orbitwarp {
 namespace {

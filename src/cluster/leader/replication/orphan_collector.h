@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/periodic_thread.h"
 #include "cluster/leader/leader_context.h"
-#include "cluster/leader/periodic_thread.h"
 
 namespace orbitwarp {
 

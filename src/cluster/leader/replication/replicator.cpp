@@ -4,7 +4,6 @@
 
 #include "base/hash.h"
 #include "cluster/leader/records/marker_adoption.h"
-#include "run/work_queue.h"
 
 namespace orbitwarp {
 namespace {

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
+#include "base/parallel.h"
 #include "model/orbit/cell_grid.h"
 #include "model/orbit/epoch_link_class.h"
-#include "model/plan/links/thread_budget.h"
 #include "model/scenario/link_failures.h"
 
 namespace orbitwarp {

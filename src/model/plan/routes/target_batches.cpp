@@ -7,7 +7,7 @@
 #include <memory>
 #include <utility>
 
-#include "model/plan/links/thread_budget.h"
+#include "base/parallel.h"
 
 namespace orbitwarp {
 namespace {

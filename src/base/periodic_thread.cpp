@@ -1,4 +1,4 @@
-#include "cluster/leader/periodic_thread.h"
+#include "base/periodic_thread.h"
 
 #include <spdlog/spdlog.h>
 

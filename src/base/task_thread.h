@@ -1,24 +1,19 @@
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <future>
-#include <memory>
+#include <optional>
 
-namespace asio {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
+#include "base/concurrency.h"
 
 namespace orbitwarp {
 
 /// Runs tasks in order on one thread. Unlike std::async, it does not start a thread for each task,
 /// which takes as long as planning an epoch of a small network. The thread starts with the first
-/// task, so the process may fork until then.
+/// task, so the process may fork until then. Destruction waits for the running task, and
+/// discards the others.
 class TaskThread {
  public:
-  TaskThread();
-  /// Waits for the running task, and discards the others.
-  ~TaskThread();
-
   template <typename Function>
   auto submit_task(Function function) {
     using Task = std::packaged_task<std::invoke_result_t<Function>()>;
@@ -30,8 +25,13 @@ class TaskThread {
 
  private:
   void post_task(std::function<void()> task);
+  /// Null if none is queued.
+  std::function<void()> take_task();
 
-  std::unique_ptr<asio::thread_pool> pool_;
+  std::mutex mutex_;
+  std::deque<std::function<void()>> tasks_;
+  WakeupEvent wakeup_;
+  std::optional<Thread> thread_;
 };
 
 }  // namespace orbitwarp

@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include <latch>
+#include <numeric>
+
+#include "base/parallel.h"
+#include "base/task_thread.h"
+
+namespace orbitwarp {
+namespace {
+
+TEST(ThreadsTest, RunConcurrentlyRunsAllTasksAtOnce) {
+  std::latch started(20);
+  run_concurrently(20, [&](std::size_t) { started.arrive_and_wait(); });
+  EXPECT_TRUE(started.try_wait());
+}
+
+TEST(ThreadsTest, RunConcurrentlyRunsEveryTaskAndRethrowsTheFirstFailure) {
+  std::atomic<int> call_count = 0;
+  const auto fail = [&](std::size_t index) {
+    ++call_count;
+    if (index >= 3) throw std::runtime_error(std::to_string(index));
+  };
+  EXPECT_THAT([&] { run_concurrently(20, fail); },
+              testing::ThrowsMessage<std::runtime_error>(testing::StrEq("3")));
+  EXPECT_EQ(call_count, 20);
+}
+
+TEST(ThreadsTest, ForEachConcurrentlyFailsOncePerThread) {
+  std::atomic<int> call_count = 0;
+  const auto fail = [&](int) {
+    ++call_count;
+    throw std::runtime_error("failed");
+  };
+  EXPECT_THROW(for_each_concurrently(std::vector<int>(100), 4, fail), std::runtime_error);
+  EXPECT_EQ(call_count, 4);
+}
+
+TEST(ThreadsTest, RunInChunksVisitsEachIndexOnce) {
+  std::vector<int> counts(100'001);
+  run_in_chunks(counts.size(), [&](std::size_t index) { ++counts[index]; });
+  EXPECT_THAT(counts, testing::Each(1));
+}
+
+TEST(ThreadsTest, TaskThreadKeepsTheOrderAndPassesExceptions) {
+  std::vector<int> order;
+  TaskThread thread;
+  for (int index = 0; index < 1000; ++index) {
+    auto result = thread.submit_task([&, index] { order.push_back(index); });
+    if (index % 7 == 0) result.get();
+  }
+  EXPECT_THROW(thread.submit_task([] { throw std::runtime_error("failed"); }).get(),
+               std::runtime_error);
+  std::vector<int> expected(1000);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(order, expected);
+}
+
+}  // namespace
+}  // namespace orbitwarp
