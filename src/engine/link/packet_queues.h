@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "engine/host/endpoint_driver.h"
 #include "engine/link/link_propagator.h"
+#include "engine/link/setup_backlogs.h"
 
 namespace orbitwarp {
 
@@ -12,8 +15,15 @@ class PacketQueues {
                EndpointDriver& driver)
       : state_(state), scheduler_(scheduler), propagator_(propagator), driver_(driver) {}
 
+  void begin_epoch() { setup_backlogs_.begin_epoch(); }
+
   /// Offers a packet at its time, which is that of the clock.
   void offer_packet(Event& packet, Transmitter& transmitter);
+
+  /// The packets of flows that `node` held until `time_ns`, in the order in which they came.
+  std::vector<Event> take_held_packets(NodeId node, TimeNs time_ns) {
+    return std::move(held_packets_.extract({time_ns, node}).mapped());
+  }
 
   /// `transmitters` is that of BucketRouter.
   void begin_bucket(Transmitter* const* transmitters, std::uint32_t stop_flags) {
@@ -25,7 +35,7 @@ class PacketQueues {
   /// Offers the sorted events before `limit_ns`, of which there must be one, to their transmitters,
   /// executes the calls among them, and advances the clock. It stops after a call with responses.
   /// Returns true if it stopped at an event that needs more than the queue rule: for one of the
-  /// `stop_flags`, or for a decision of the routing scheme.
+  /// `stop_flags`, for a decision of the routing scheme, or for a wait above `safe_wait_ns`.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
     if (sorted.is_call_next()) return fill_batches(limit_ns);
@@ -38,25 +48,25 @@ class PacketQueues {
 
  private:
   /// Accepts the hops of the sorted batch from `hop` on, and returns the first one that it does
-  /// not. It executes the calls between them, whose late events and responses lower `limit_ns`.
-  std::size_t accept_hops(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
-                          TimeNs& limit_ns);
-  template <bool kHasBypassLimits, bool kHasCellRates>
-  std::size_t accept_hops(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
-                          TimeNs& limit_ns);
-  std::size_t accept_cell_hops(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
-                               TimeNs& limit_ns);
-  std::size_t accept_plain_hops(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
-                                TimeNs& limit_ns);
+  /// not.
+  template <bool kHasBypassLimits>
+  std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
+  /// Also executes the calls between them, whose late events and responses lower `limit_ns`.
+  std::size_t execute_hops_and_calls(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
+                                     TimeNs& limit_ns);
   bool fill_batches(TimeNs limit_ns);
   /// Returns false, having dropped the packet, if the queue is full.
   bool admit_packet(const Event& packet, Transmitter& transmitter, TimeNs wait_ns);
-  void hold_packet(Event& packet, const LinkClass& link_class);
+  void hold_packet(Event& packet, const Transmitter& transmitter);
+  void drop_at_full_queue(const Event& packet, const Transmitter& transmitter);
 
   PartitionState& state_;
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
   EndpointDriver& driver_;
+  SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
+  /// By the end of the set-up and the node. Each entry has a kTransmitterTimer.
+  std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;
   Transmitter* const* transmitters_ = nullptr;
   std::uint32_t stop_flags_ = 0;
   /// The position after the last event in the sorted batch.
