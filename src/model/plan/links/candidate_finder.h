@@ -44,7 +44,7 @@ class RegionSearch final : public CandidateSource {
   /// to that site during the call. Calls `prefetch_site(id)` a few sites earlier.
   template <typename Prefetcher, typename Visitor>
   void visit_sites(const Prefetcher& prefetch_site, const Visitor& visit_site) {
-    constexpr std::ptrdiff_t kPrefetchDistance = 12;
+    constexpr std::ptrdiff_t kPrefetchDistance = 40;
     const IndexedSite* const end = region_.sites.data() + region_.sites.size();
     for (const SiteCluster& group : region_.groups) {
       group_ = &group;

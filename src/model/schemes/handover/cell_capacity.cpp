@@ -2,6 +2,7 @@
 // on the loads of the satellites are sequential. journal/million-terminals.md has the measurements.
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "cell_groups.h"
 
@@ -31,6 +32,8 @@ class CellCapacity : public HandoverScheme {
     max_group_count_ = beams.per_satellite;
     max_site_count_ = context.get_max_sites_per_satellite();
     loads_.assign(context.get_satellite_count(), {});
+    load_keys_.resize(loads_.size());
+    std::iota(load_keys_.begin(), load_keys_.end(), 0);
     satellites_.assign(context.get_site_count(), kNoNode);
     const std::span<CellGroup> groups = cells_.split_cells(
         context, std::min<std::size_t>(terminals_per_beam_, max_site_count_), beams.per_cell);
@@ -114,24 +117,38 @@ class CellCapacity : public HandoverScheme {
       if (group.satellite != kNoNode) loads_[group.satellite].last_cell = group.cell;
     }
     for (const CellGroup& group : groups) {
-      if (group.options.empty()) continue;
-      NodeId best_satellite = kNoNode;
-      std::uint64_t best_score = 0;
-      for (std::size_t index = 0; index < group.options.size(); ++index) {
-        const NodeId satellite = group.options[index];
-        const double rate_bps = group.rates_bps == nullptr ? 1 : group.rates_bps[index];
-        const std::uint64_t score = compute_score(group, satellite, rate_bps);
-        best_satellite = score > best_score ? satellite : best_satellite;
-        best_score = std::max(best_score, score);
-      }
-      assign_group(group, best_satellite);
+      if (!group.options.empty()) assign_group(group, find_best_option(group));
     }
+  }
+
+  NodeId find_best_option(const CellGroup& group) const {
+    // With equal rates, the last two criteria do not depend on the group, and usually decide.
+    if (group.rates_bps == nullptr) {
+      std::uint64_t least_key = UINT64_MAX;
+      for (const NodeId satellite : group.options)
+        least_key = std::min(least_key, load_keys_[satellite]);
+      const auto satellite = static_cast<NodeId>(least_key);
+      if (is_within_limit(group, satellite) && loads_[satellite].last_cell != group.cell)
+        return satellite;
+    }
+    NodeId best_satellite = kNoNode;
+    std::uint64_t best_score = 0;
+    for (std::size_t index = 0; index < group.options.size(); ++index) {
+      const NodeId satellite = group.options[index];
+      const double rate_bps = group.rates_bps == nullptr ? 1 : group.rates_bps[index];
+      const std::uint64_t score = compute_score(group, satellite, rate_bps);
+      best_satellite = score > best_score ? satellite : best_satellite;
+      best_score = std::max(best_score, score);
+    }
+    return best_satellite;
   }
 
   void assign_group(const CellGroup& group, NodeId satellite) {
     SatelliteLoad& load = loads_[satellite];
     load.group_count += std::exchange(load.last_cell, group.cell) == group.cell ? 0 : 1;
     load.site_count += group.sites.size();
+    load_keys_[satellite] = std::uint64_t{!has_free_beam(satellite)} << 63 |
+                            std::uint64_t{load.site_count} << 32 | satellite;
     for (const NodeId site : group.sites) satellites_[site - first_site_] = satellite;
   }
 
@@ -143,6 +160,8 @@ class CellCapacity : public HandoverScheme {
   std::size_t max_site_count_ = 0;
   CellGroups cells_;
   std::vector<SatelliteLoad> loads_;
+  /// By satellite: orders like the tuple (has no free beam, site count, id).
+  std::vector<std::uint64_t> load_keys_;
   /// By site index: the satellite of its group, or kNoNode.
   std::vector<NodeId> satellites_;
 };
