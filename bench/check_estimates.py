@@ -3,7 +3,9 @@
 
     bench/check_estimates.py scenarios/reference.toml --processes 8 --set duration_s=60
 
-Memory is the peak of the summed proportional set sizes of the run's processes.
+Memory is the peak of the summed proportional set sizes of the run's processes, and disk the peak
+size of its directory. With --machines, the run is submitted to a cluster on this machine, and the
+peak memory of each node is printed instead.
 """
 
 import argparse
@@ -31,23 +33,54 @@ def measure_tree_memory_bytes(pid: int) -> int:
     return total_bytes
 
 
+def measure_directory_bytes(directory: Path) -> int:
+    total_bytes = 0
+    for path in directory.rglob("*"):
+        # A checkpoint may be removed at any moment.
+        with contextlib.suppress(OSError):
+            total_bytes += path.stat().st_size if path.is_file() else 0
+    return total_bytes
+
+
+def measure_node_memories(program: Path, machine_count: int, arguments: list[str]) -> list[int]:
+    with tempfile.TemporaryDirectory() as name:
+        data = ["--data", name]
+        cluster = ["--cluster", f"{name}/cluster.toml"]
+        subprocess.check_output([program, "cluster", "up", f"--local={machine_count}", *data])
+        try:
+            status = subprocess.check_output([program, "cluster", "status", "--json", *cluster])
+            peak_bytes = {node["pid"]: 0 for node in json.loads(status)["nodes"]}
+            command = [str(program), "submit", "--wait", f"--machines={machine_count}", *cluster]
+            with subprocess.Popen(command + arguments, stdout=subprocess.DEVNULL) as process:
+                while process.poll() is None:
+                    for pid in peak_bytes:
+                        peak_bytes[pid] = max(peak_bytes[pid], measure_tree_memory_bytes(pid))
+                    time.sleep(SAMPLE_INTERVAL_S)
+            if process.returncode != 0:
+                raise subprocess.CalledProcessError(process.returncode, command)
+            return sorted(peak_bytes.values())
+        finally:
+            subprocess.check_output([program, "cluster", "down", *data])
+
+
 def measure_run(program: Path, arguments: list[str]) -> dict[str, int]:
     with tempfile.TemporaryDirectory(dir=".") as name:
         directory = Path(name)
-        peak_bytes = 0
+        peak_bytes = peak_disk_bytes = 0
         command = [str(program), "run", *arguments, "--output", name]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
             while process.poll() is None:
                 peak_bytes = max(peak_bytes, measure_tree_memory_bytes(process.pid))
+                peak_disk_bytes = max(peak_disk_bytes, measure_directory_bytes(directory))
                 time.sleep(SAMPLE_INTERVAL_S)
         if process.returncode != 0:
             raise subprocess.CalledProcessError(process.returncode, command)
         summary = json.loads((directory / "stats/summary.json").read_bytes())
-        sizes = [path.stat().st_size for path in directory.rglob("*") if path.is_file()]
+        peak_disk_bytes = max(peak_disk_bytes, measure_directory_bytes(directory))
     return {
         "packets": summary["packets_created"],
         "packet_events": summary["packet_events"],
-        "disk_bytes": sum(sizes),
+        "disk_bytes": peak_disk_bytes,
         "memory_bytes": peak_bytes,
     }
 
@@ -57,7 +90,12 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM)
+    parser.add_argument("--machines", type=int)
     options, arguments = parser.parse_known_args()
+    if options.machines:
+        sizes = measure_node_memories(options.program, options.machines, arguments)
+        print("memory by node, MB:", *(round(size_bytes / 1e6) for size_bytes in sizes))
+        return
 
     start_s = time.monotonic()
     estimate = json.loads(subprocess.check_output([options.program, "check", "--json", *arguments]))

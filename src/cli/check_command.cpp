@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/available_memory.h"
+#include "base/magnitude.h"
 #include "base/parallel.h"
 #include "base/standard_streams.h"
 #include "cli/commands.h"
@@ -14,15 +15,6 @@
 
 namespace orbitwarp {
 namespace {
-
-/// Three significant digits and a decimal prefix, such as "3.2 G".
-std::string format_magnitude(double value) {
-  for (const std::string_view prefix : {"", "k", "M", "G", "T"}) {
-    if (value < 999.5) return fmt::format("{:.3g} {}", value, prefix);
-    value /= 1000;
-  }
-  return fmt::format("{:.3g} P", value);
-}
 
 /// Empty if this machine has enough memory.
 std::string describe_memory_shortage(std::uint64_t memory_bytes) {
@@ -57,7 +49,8 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
     sizes.update({{"packets", std::round(estimate.packets)},
                   {"packet_events", std::round(estimate.packet_events)},
                   {"disk_bytes", estimate.disk_bytes},
-                  {"memory_bytes", memory_bytes}});
+                  {"memory_bytes", memory_bytes},
+                  {"divisible_memory_bytes", estimate.divisible_memory_bytes}});
     sizes.update(convert_to_json(connectivity));
     print_result("{}\n", sizes.dump(2));
     return;

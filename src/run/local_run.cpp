@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/storage/object_file.h"
 #include "model/scenario/model_changes.h"
+#include "run/disk_check.h"
 #include "run/local_generation.h"
 #include "run/profile/run_profiler.h"
 #include "run/run_directory.h"
@@ -113,6 +114,8 @@ class LocalRun {
       if (!manifest_.is_finished()) ++manifest_.execution.restarts;
     } else {
       directory_.check_unused();
+      // The links of an episode depend on actions that are not yet known.
+      if (action_file_.empty()) check_output_fits(scenario_, directory_.get_path());
       manifest_.execution = {.processes = layout_.machine.process_count, .machines = 1};
       directory_.commit_manifest(manifest_);
       crash_at_failpoint("run_after_first_manifest");

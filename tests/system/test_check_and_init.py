@@ -66,7 +66,8 @@ def test_init_overwrites_nothing_and_suggests_a_preset(tmp_path):
     run_orbitwarp("init", "small", "--output", path, expected_status=2)
     assert path.read_text() == SCENARIO
     message = run_orbitwarp("init", "starlnk", expected_status=2).stderr
-    assert 'did you mean "starlink"' in message and ", ".join(SATELLITE_COUNTS) in message
+    presets = sorted([*SATELLITE_COUNTS, "backbone", "subscribers"])
+    assert 'did you mean "starlink"' in message and ", ".join(presets) in message
     assert tomllib.loads(run_orbitwarp("init", "kuiper", "--output=-").stdout)["name"] == "kuiper"
 
 

@@ -133,3 +133,37 @@ def test_memory_estimate_covers_many_tables_on_a_few_processes():
     arguments = format_arguments(format_tables("flows=16, rate_pps=1, protocol='ping'", 1000))
     # Such a run takes about 1.5 GiB.
     assert 1200 << 20 < read_estimate([*arguments, "--processes=16"])["memory_bytes"] < 1800 << 20
+
+
+GATEWAY_PAIR_SCENARIO = """
+output = { packet_sample = 0, hop_sample = 0 }
+lasers.rate_mbps = 400000
+gateways = { file = "gateways.csv", antennas = 1, uplink_mbps = 400000, downlink_mbps = 400000 }
+traffic = [{ name = "bulk", protocol = "tcp", pattern = "gateway_pairs", flows = 200 }]
+shells = [{ planes = 1, satellites_per_plane = 24, altitude_km = 550, inclination_deg = 0 }]
+"""
+LARGEST_WINDOW = [
+    "duration_s=20",
+    "shells=[{planes=1, satellites_per_plane=1, altitude_km=35786.036, inclination_deg=0}]",
+    "gateways.min_elevation_deg=10",
+    "gateways.queue_bytes=4000000000",
+    "traffic.bulk.flows=1",
+    "traffic.bulk.transfer_bytes=20000000000",
+]
+
+
+# The measurements are from bench/check_estimates.py.
+@pytest.mark.parametrize(
+    "settings, memory_bytes, packet_events",
+    [(["duration_s=0.5"], 53e6, 4.3e6), (LARGEST_WINDOW, 365e6, 52e6)],
+    ids=["slow_start", "largest_window"],
+)
+def test_estimate_follows_the_tcp_window(tmp_path, settings, memory_bytes, packet_events):
+    (tmp_path / "gateways.csv").write_text("name,latitude_deg,longitude_deg\nW,0,0\nE,0,60\n")
+    (tmp_path / "pair.toml").write_text(GATEWAY_PAIR_SCENARIO)
+    options = [f"--set={setting}" for setting in settings]
+    estimate = read_estimate([tmp_path / "pair.toml", *options, "--processes=1"])
+    assert 0.5 < estimate["memory_bytes"] / memory_bytes < 2
+    assert 0.5 < estimate["packet_events"] / packet_events < 2
+    # Every packet passes one of two gateways, so further machines would hold none.
+    assert estimate["divisible_memory_bytes"] < 0.01 * memory_bytes

@@ -6,6 +6,7 @@
 #include "cluster/client/leader_connection.h"
 #include "cluster/client/run_fetch.h"
 #include "cluster/protocol/input_bundle_codec.h"
+#include "model/estimate/output_advice.h"
 #include "model/estimate/route_profile.h"
 #include "run/run_directory.h"
 
@@ -16,8 +17,19 @@ constexpr std::uint32_t kRunsPerPage = 1000;
 /// The tags are in the run's record, which every commit rewrites.
 constexpr std::size_t kMaxSettingBytes = 200;
 
-RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
-  const RunEstimate estimate = estimate_run_without_plugins(scenario);
+/// The machines do not choose the replicated mode if they could divide more memory than this. Such
+/// a run has far too many events to gain from executing all of them on every machine.
+constexpr std::uint64_t kMaxReplicatedMemoryBytes = 2'000'000'000;
+
+/// A run as the leader sees it.
+struct SizedRun {
+  RouteProfile routes;
+  RunDemand demand;
+  ExecutionOptions execution;
+};
+
+RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
+                        const RunOptions& options) {
   const std::uint32_t useful_count = count_useful_processes(scenario, estimate);
   const std::uint32_t process_count =
       options.process_count.value_or(useful_count) / options.machine_count.value_or(1);
@@ -32,7 +44,39 @@ RunDemand create_demand(const Scenario& scenario, const RunOptions& options) {
           estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
           options.execution.get_forced_replication(),
           resolve_time_ranges(scenario, options),
-          estimate.checkpoint_bytes};
+          estimate.checkpoint_bytes,
+          estimate.divisible_memory_bytes};
+}
+
+SizedRun size_run(const Scenario& scenario, RunOptions options) {
+  RouteProfile routes = measure_profile_without_plugins(scenario);
+  const RunEstimate estimate = estimate_run(scenario, routes);
+  if (estimate.divisible_memory_bytes > kMaxReplicatedMemoryBytes &&
+      !options.execution.get_forced_replication().has_value())
+    options.execution.halo_ms = 0;
+  return {std::move(routes), create_demand(scenario, estimate, options), options.execution};
+}
+
+/// Returns `call()`. If the leader refuses `run` only for its output, adds settings that would fit.
+auto call_with_output_advice(LeaderConnection& leader, const Scenario& scenario,
+                             const SizedRun& run, const auto& call) {
+  const auto has_room = [&](std::uint64_t disk_bytes) {
+    RunDemand demand = run.demand;
+    demand.disk_bytes = disk_bytes;
+    try {
+      leader.call_leader(CheckLayoutRequest{demand, /*requires_fit=*/true});
+      return true;
+    } catch (const InputError&) {
+      return false;
+    }
+  };
+  try {
+    return call();
+  } catch (const InputError& error) {
+    if (has_room(run.demand.disk_bytes) || !has_room(0)) throw;
+    throw InputError("{}. {}", error.what(),
+                     suggest_smaller_output(scenario, run.routes, has_room));
+  }
 }
 
 }  // namespace
@@ -55,7 +99,7 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
     throw InputError("the scenario's files have {} bytes; the upload limit is {}", bundle.size(),
                      kMaxMessageBytes);
   }
-  const RunDemand demand = create_demand(scenario, options);
+  const SizedRun run = size_run(scenario, options);
   tags.seed = scenario.seed;
   tags.settings.erase("seed");
   for (auto& [key, value] : tags.settings) {
@@ -64,12 +108,18 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
   std::optional<std::uint64_t> deleted_run_count;
   if (!idempotency_key.empty())
     deleted_run_count = leader_->call_leader(CountDeletedRunsRequest{idempotency_key});
-  std::string id = leader_->call_leader(
-      SubmitRunRequest{idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
-                       scenario.name, demand, options.execution, scenario.get_epoch_count(),
-                       create_initial_manifest(loaded), std::move(tags), deleted_run_count},
-      bundle);
-  return {std::move(id), demand};
+  const SubmitRunRequest request{
+      idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
+      scenario.name,
+      run.demand,
+      run.execution,
+      scenario.get_epoch_count(),
+      create_initial_manifest(loaded),
+      std::move(tags),
+      deleted_run_count};
+  return {call_with_output_advice(*leader_, scenario, run,
+                                  [&] { return leader_->call_leader(request, bundle); }),
+          run.demand};
 }
 
 std::optional<std::string> ClusterClient::check_layout(const RunDemand& demand) {
@@ -77,7 +127,10 @@ std::optional<std::string> ClusterClient::check_layout(const RunDemand& demand) 
 }
 
 void ClusterClient::check_run_fits(const Scenario& scenario, const RunOptions& options) {
-  leader_->call_leader(CheckLayoutRequest{create_demand(scenario, options), /*requires_fit=*/true});
+  const SizedRun run = size_run(scenario, options);
+  call_with_output_advice(*leader_, scenario, run, [&] {
+    leader_->call_leader(CheckLayoutRequest{run.demand, /*requires_fit=*/true});
+  });
 }
 
 RunStatus ClusterClient::get_run_status(const std::string& run_id) {

@@ -18,6 +18,7 @@ RunRecord decode_run_record(std::string_view text) {
   }
   // These members are optional in version 4.
   stored["demand"].emplace("checkpoint_bytes", 0);
+  stored["demand"].emplace("divisible_memory_bytes", 0);
   stored.emplace("rejected_nonces", nlohmann::json::array());
   return stored;
 }

@@ -169,6 +169,18 @@ std::int64_t estimate_provisional_bytes(const RunDemand& demand, std::int64_t ma
                       overlap_count * (state_bytes + demand.disk_bytes / segment_count));
 }
 
+/// The memory of one machine, without that of its processes.
+std::uint64_t get_machine_memory_bytes(const RunDemand& demand, std::int64_t machine_count) {
+  // The placement balances events, not memory, and the hand-off of a node holds it twice.
+  constexpr double kImbalanceFactor = 1.5;
+  // A replica or a time range holds the state of the whole network.
+  if (demand.time_ranges || demand.is_replicated.value_or(true)) return demand.machine_memory_bytes;
+  const double remote_share = std::max(1 - kImbalanceFactor / machine_count, 0.0);
+  return demand.machine_memory_bytes -
+         static_cast<std::uint64_t>(
+             remote_share * std::min(demand.divisible_memory_bytes, demand.machine_memory_bytes));
+}
+
 }  // namespace
 
 std::int64_t count_processes(const NodeResources& layout) {
@@ -244,13 +256,14 @@ Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_co
       machine_count > 1
           ? 0
           : std::min(kExcessCheckpointCount * demand.checkpoint_bytes, demand.disk_bytes);
-  return {.slots = process_count,
-          .cores = core_count,
-          .memory_bytes = static_cast<std::int64_t>(demand.machine_memory_bytes +
-                                                    process_count * demand.process_memory_bytes),
-          .disk_bytes = share_bytes + excess_bytes,
-          .requested_cores = core_count,
-          .copy_bytes = share_bytes};
+  return {
+      .slots = process_count,
+      .cores = core_count,
+      .memory_bytes = static_cast<std::int64_t>(get_machine_memory_bytes(demand, machine_count) +
+                                                process_count * demand.process_memory_bytes),
+      .disk_bytes = share_bytes + excess_bytes,
+      .requested_cores = core_count,
+      .copy_bytes = share_bytes};
 }
 
 Admission choose_layout(const RunDemand& demand, const NodeResources& capacities,

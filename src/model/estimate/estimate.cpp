@@ -65,6 +65,14 @@ double estimate_row_bytes(const Scenario& scenario, const Flow& flow, double pac
          3 * std::min(1.0, packet_count / std::max(estimate_packet_count(scenario, flow), 1.0));
 }
 
+/// The rows of the table `transfers` for a flow with `packet_count` packets in both directions.
+double count_transfers(const Scenario& scenario, FlowId flow, double packet_count) {
+  const TrafficTable& table = scenario.traffic[scenario.flows[flow].table];
+  const std::optional transfer_bytes = table.get_transfer_bytes(flow);
+  if (table.protocol != Protocol::kTcp || !transfer_bytes) return 0;
+  return packet_count / (2 * (2.0 + 1.0 * *transfer_bytes / scenario.flows[flow].packet_bytes));
+}
+
 double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
                            double packet_count) {
   const double packet_events = routes.packet_events;
@@ -75,8 +83,9 @@ double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
                  2.5 * count_sampled(packet_events, scenario.output.hop_sample);
   for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
     const double count = routes.packet_counts[flow];
-    bytes += 115 + estimate_row_bytes(scenario, scenario.flows[flow], count) *
-                       count_sampled(ended_share * count, scenario.output.packet_sample);
+    bytes += 115 + 9 * count_transfers(scenario, flow, count) +
+             estimate_row_bytes(scenario, scenario.flows[flow], count) *
+                 count_sampled(ended_share * count, scenario.output.packet_sample);
   }
   const double stable_link_count =
       2.0 * scenario.get_satellite_count() + scenario.terrestrial_links.size();
@@ -107,8 +116,41 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
          0.01 * estimate_agent_bytes(scenario, routes);
 }
 
-double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
-                                     const RunEstimate& run) {
+/// The packets in propagation and in queues, and the state of the flows' endpoints. Only the worker
+/// that owns a node has these.
+double estimate_state_bytes(const Scenario& scenario, const RouteProfile& routes,
+                            const RunEstimate& run) {
+  double flow_bytes = 0;
+  for (const TrafficTable& table : scenario.traffic)
+    flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 2500.0 : 700.0);
+  // The first term covers the packets that sources create ahead of time, which TCP does not, and
+  // the packets in propagation if hops take a few milliseconds.
+  const double tcp_share =
+      routes.propagating_packet_count == 0
+          ? 0
+          : count_protocol_packets(scenario, routes, Protocol::kTcp) / std::max(run.packets, 1.0);
+  const bool has_boundary = scenario.get_epoch_count() > 1;
+  const double event_bytes =
+      std::max(4 * (1 - tcp_share) * run.packet_events * kSecond / scenario.duration_ns,
+               (has_boundary ? 450 : 160) * routes.propagating_packet_count);
+  // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
+  return flow_bytes + event_bytes + (has_boundary ? 340 : 80) * routes.queued_packet_count;
+}
+
+/// The share of the packets whose flows have an end at the site with the most.
+double find_busiest_site_share(const Scenario& scenario, const RouteProfile& routes,
+                               const RunEstimate& run) {
+  std::vector<float> packet_counts(scenario.get_node_count());
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
+    for (const NodeId site : {scenario.flows[flow].source, scenario.flows[flow].destination})
+      packet_counts[site] += static_cast<float>(routes.packet_counts[flow]);
+  }
+  return std::min(std::ranges::max(packet_counts) / std::max(run.packets, 1.0), 1.0);
+}
+
+/// What every machine of a run needs, whichever nodes it owns.
+double estimate_common_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
+                                    const RunEstimate& run) {
   // With `[beams]`, a terminal may have a cell's queue and its rate to itself.
   const double terminal_bytes = scenario.beams ? 1050 : 850;
   const double node_bytes =
@@ -125,19 +167,10 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double search_bytes = revision_count > table_limit ? 5 * epoch_count * entry_count : 0;
   const double route_bytes = routes.has_distances ? 5 * table_count * entry_count + cache_bytes
                                                   : table_count * entry_count;
-  double flow_bytes = 0;
+  const double flow_bytes = 400.0 * scenario.flows.size();
   double statistics_bytes = 600.0 * scenario.get_epoch_count();
-  for (const TrafficTable& table : scenario.traffic) {
-    flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 3000.0 : 1100.0);
+  for (const TrafficTable& table : scenario.traffic)
     statistics_bytes += estimate_histogram_bytes(table);
-  }
-  // The first term includes the packets in propagation if hops take a few milliseconds.
-  const double event_bytes =
-      std::max(4 * run.packet_events * kSecond / scenario.duration_ns,
-               (scenario.get_epoch_count() > 1 ? 450 : 160) * routes.propagating_packet_count);
-  // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
-  const double queue_bytes =
-      (scenario.get_epoch_count() > 1 ? 340 : 80) * routes.queued_packet_count;
   // The end of a packet is buffered even if it gets no row.
   const double unsampled_count =
       run.packets - count_sampled(run.packets, scenario.output.packet_sample);
@@ -147,7 +180,7 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
   const double terrestrial_bytes =
       (scenario.get_epoch_count() > 1 ? 1150.0 : 600.0) * scenario.terrestrial_links.size();
   return 10e6 + node_bytes + terrestrial_bytes + agent_bytes + route_bytes + search_bytes +
-         flow_bytes + statistics_bytes + event_bytes + end_bytes + queue_bytes;
+         flow_bytes + statistics_bytes + end_bytes;
 }
 
 }  // namespace
@@ -155,7 +188,7 @@ double estimate_machine_memory_bytes(const Scenario& scenario, const RouteProfil
 std::uint64_t RunEstimate::get_process_memory_bytes(std::uint32_t process_count) const {
   // The probability that a given flow ends at another worker.
   const double miss_probability = 1 - 1.0 / std::max(process_count, 1U);
-  double size_bytes = 4e6;
+  double size_bytes = process_memory_bytes;
   for (const TableMemory& table : tables)
     size_bytes += table.size_bytes * (1 - math::pow(miss_probability, table.flow_count));
   return convert_to_bytes(size_bytes);
@@ -187,8 +220,10 @@ double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bott
   if (!transfer_bytes) return peak_pps;
   const double segment_count =
       std::ceil(1.0 * *transfer_bytes / (flow.packet_bytes - kMinPacketBytes)) + 1;
-  const TimeNs pause_ns = table.tcp.think_ns.value_or(scenario.duration_ns);
-  return segment_count / (pause_ns / 1e9 + segment_count / peak_pps);
+  if (table.tcp.think_ns)
+    return segment_count / (*table.tcp.think_ns / 1e9 + segment_count / peak_pps);
+  const TimeNs active_ns = std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns;
+  return std::min(peak_pps, segment_count * kSecond / std::max<TimeNs>(active_ns, 1));
 }
 
 double estimate_packet_count(const Scenario& scenario, const Flow& flow) {
@@ -212,8 +247,13 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
                                          5 * series_and_rtt_row_count + 3 * traced_row_count +
                                          checkpoint_count * estimate.checkpoint_bytes);
+  const double state_bytes = estimate_state_bytes(scenario, routes, estimate);
   estimate.machine_memory_bytes =
-      convert_to_bytes(estimate_machine_memory_bytes(scenario, routes, estimate));
+      convert_to_bytes(state_bytes + estimate_common_memory_bytes(scenario, routes, estimate));
+  estimate.divisible_memory_bytes =
+      convert_to_bytes(state_bytes * (1 - find_busiest_site_share(scenario, routes, estimate)));
+  // A worker has tables by node and by flow.
+  estimate.process_memory_bytes = 4e6 + 12.0 * (scenario.get_node_count() + scenario.flows.size());
   for (const TrafficTable& table : scenario.traffic)
     estimate.tables.push_back({1.25 * estimate_histogram_bytes(table), table.flow_count});
   // A TCP packet has a second row for its header, in a buffer that is flushed sooner.

@@ -26,6 +26,10 @@ struct RunEstimate {
   /// What the packets in flight, TCP flows and the agents take in one checkpoint.
   std::uint64_t checkpoint_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;
+  /// The part of it that the machines of a partitioned run divide among them.
+  std::uint64_t divisible_memory_bytes = 0;
+  /// What each worker needs, apart from `tables`.
+  double process_memory_bytes = 0;
   std::vector<TableMemory> tables;
   /// The rows of one epoch, if the workers could buffer them all.
   std::uint64_t row_memory_bytes = 0;

@@ -85,6 +85,8 @@ class IntervalSolver {
     float demand_pps = 0;
     float sent_pps = 0;
     float reply_pps = 0;
+    /// FluidFlow::burst_factor, as far as the bottleneck has room for it.
+    float burst_factor = 1;
   };
 
   void adapt_tcp_rate(const FluidFlow& flow, std::span<const std::uint32_t> path,
@@ -92,11 +94,10 @@ class IntervalSolver {
     Transmitter& bottleneck = transmitters_[std::ranges::min(
         path, {}, [&](std::uint32_t index) { return transmitters_[index].headroom; })];
     rates.sent_pps = std::min(rates.demand_pps, rates.sent_pps * bottleneck.headroom);
+    rates.burst_factor = std::clamp(bottleneck.headroom, 1.0F, std::max(flow.burst_factor, 1.0F));
     // NewReno's slow start sends two segments per ACK until a loss. The others react to delay,
     // and CUBIC then accelerates until it sends three segments per two ACKs.
-    const Scenario& scenario = network_.get_scenario();
-    const CongestionAlgorithm algorithm =
-        scenario.traffic[scenario.flows[flow.id].table].tcp.congestion_control;
+    const CongestionAlgorithm algorithm = flow.algorithm;
     const double time_s = interval_.end_ns / 1e9;
     const double max_share = algorithm == CongestionAlgorithm::kCubic ? 0.5 : 0.2;
     const double growth_pps = rates.sent_pps * (algorithm == CongestionAlgorithm::kNewReno
@@ -131,11 +132,8 @@ class IntervalSolver {
     }
     rates.reply_pps = flow.is_routed ? static_cast<float>(rate_pps) * flow.reply_share : 0;
     packet_count += rates.reply_pps * delay_s;
-    if (flow.is_tcp && delay_s > 0) {
-      // The window starts with 10 segments, and at most doubles in each round trip.
-      const double round_count = (interval_.end_ns - flow.start_ns) / (2e9 * delay_s);
-      packet_count =
-          std::min(packet_count, std::ldexp(10.0, static_cast<int>(std::min(round_count, 60.0))));
+    if (flow.is_tcp) {
+      packet_count = std::min<double>(packet_count * rates.burst_factor, flow.max_window_packets);
     }
     propagating_packet_count_ += packet_count;
     return event_rate + rates.reply_pps * static_cast<double>(path.size());

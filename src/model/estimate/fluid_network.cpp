@@ -13,24 +13,48 @@
 namespace orbitwarp {
 namespace {
 
+constexpr double kInitialWindowPackets = 10;
+/// As kMaxWindowSegments of the engine.
+constexpr double kMaxWindowPackets = 1 << 20;
+
 /// Sets the rate and the backlog of a TCP flow that has its path for itself.
 void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double loss_probability,
                          double bottleneck_bps, FluidFlow& fluid) {
   const Flow& flow = scenario.flows[fluid.id];
   const TrafficTable& table = scenario.traffic[flow.table];
   const TcpSettings& tcp = table.tcp;
-  double window_packets = 1.0 * tcp.receive_window_bytes.value_or(INT64_MAX) / flow.packet_bytes;
+  const std::optional transfer_bytes = table.get_transfer_bytes(fluid.id);
+  double window_packets = std::min(
+      1.0 * tcp.receive_window_bytes.value_or(INT64_MAX) / flow.packet_bytes, kMaxWindowPackets);
   // The square-root law of loss-based congestion control.
   if (loss_probability > 0 && tcp.congestion_control != CongestionAlgorithm::kBbr)
     window_packets = std::min(window_packets, std::sqrt(1.5 / loss_probability));
-  if (tcp.congestion_control != CongestionAlgorithm::kBbr) {
-    fluid.max_backlog_packets =
-        std::min(window_packets,
-                 1.0 * table.get_transfer_bytes(fluid.id).value_or(INT64_MAX) / flow.packet_bytes);
+  const double transfer_packets = 1.0 * transfer_bytes.value_or(INT64_MAX) / flow.packet_bytes;
+  // After the handshake, the window at most doubles in each round trip. That limits a short flow
+  // and a small transfer.
+  const double active_s =
+      convert_to_seconds(std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns);
+  const double round_count = std::clamp(active_s / round_trip_s - 1, 0.0, 60.0);
+  const double slow_start_packets =
+      std::ldexp(kInitialWindowPackets * (1 + round_count - std::floor(round_count)),
+                 static_cast<int>(round_count));
+  fluid.max_window_packets = static_cast<float>(
+      std::min({window_packets, std::max(transfer_packets, 1.0), slow_start_packets}));
+  if (tcp.congestion_control != CongestionAlgorithm::kBbr)
+    fluid.max_backlog_packets = fluid.max_window_packets;
+
+  const double packet_bits = 8.0 * flow.packet_bytes;
+  double peak_pps = std::min(bottleneck_bps / packet_bits, window_packets / round_trip_s);
+  if (transfer_bytes && tcp.think_ns) {
+    const double transfer_round_count =
+        1 + std::ilogb(1 + transfer_packets / kInitialWindowPackets);
+    peak_pps = std::min(peak_pps, (transfer_packets + 1) / (transfer_round_count * round_trip_s));
   }
-  fluid.demand_pps = estimate_tcp_rate(
-      scenario, flow,
-      std::min(bottleneck_bps, 8.0 * flow.packet_bytes * window_packets / round_trip_s));
+  fluid.demand_pps = estimate_tcp_rate(scenario, flow, packet_bits * peak_pps);
+  if (!tcp.think_ns) {
+    fluid.burst_factor = static_cast<float>(peak_pps / fluid.demand_pps);
+    if (active_s > 0) fluid.demand_pps = std::min(fluid.demand_pps, slow_start_packets / active_s);
+  }
 }
 
 }  // namespace
@@ -87,6 +111,7 @@ FluidFlow FluidNetwork::trace_flow(FlowId id, std::vector<std::uint32_t>& paths)
   FluidFlow fluid{.id = id,
                   .packet_bytes = flow.packet_bytes,
                   .is_tcp = table.protocol == Protocol::kTcp,
+                  .algorithm = table.tcp.congestion_control,
                   .demand_pps = flow.rate_pps,
                   .start_ns = flow.start_ns,
                   .stop_ns = flow.stop_ns};

@@ -13,11 +13,16 @@ struct FluidFlow {
   std::uint16_t packet_bytes = 0;
   bool is_routed = false;
   bool is_tcp = false;
+  CongestionAlgorithm algorithm{};
   /// The ACKs or echoes per delivered packet.
   float reply_share = 0;
   double demand_pps = 0;
   /// What a TCP flow keeps in a queue that never drops a packet.
   double max_backlog_packets = 0;
+  /// The greatest window of a TCP flow, and its rate during a transfer over its mean demand. The
+  /// factor is 1 if the flow repeats transfers, since those of many flows do not coincide.
+  float max_window_packets = 0;
+  float burst_factor = 1;
   TimeNs start_ns = 0;
   TimeNs stop_ns = 0;
 };

@@ -60,9 +60,14 @@ RouteProfile FirstEpoch::measure_route_profile() const {
   return profile;
 }
 
+RouteProfile measure_profile_without_plugins(const Scenario& scenario) {
+  Scenario substitute = scenario.plugins.empty() ? scenario : remove_plugins(scenario);
+  substitute.handover.steady_start = false;
+  return FirstEpoch(substitute).measure_route_profile();
+}
+
 RunEstimate estimate_run_without_plugins(const Scenario& scenario) {
-  if (!scenario.plugins.empty()) return estimate_run_without_plugins(remove_plugins(scenario));
-  return estimate_run(scenario, FirstEpoch(scenario).measure_route_profile());
+  return estimate_run(scenario, measure_profile_without_plugins(scenario));
 }
 
 }  // namespace orbitwarp

@@ -23,7 +23,9 @@ class FirstEpoch {
   EpochPlan plan_;
 };
 
-/// For callers that must survive a faulty plugin: built-in schemes stand in for those of plugins.
+/// For callers that must be quick and survive a faulty plugin: built-in schemes stand in for those
+/// of plugins, and the handover schemes have no steady start.
+RouteProfile measure_profile_without_plugins(const Scenario& scenario);
 RunEstimate estimate_run_without_plugins(const Scenario& scenario);
 
 }  // namespace orbitwarp

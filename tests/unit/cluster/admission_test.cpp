@@ -61,6 +61,25 @@ TEST(AdmissionTest, ReasonNamesTheMissingResource) {
               HasSubstr("MiB of disk"));
 }
 
+TEST(AdmissionTest, MachineOfPartitionedRunNeedsOnlyItsShareOfTheMemory) {
+  const NodeResources nodes = create_nodes(16, 8);
+  RunDemand demand{.machine_count = 16,
+                   .useful_process_count = 100,
+                   .machine_memory_bytes = 3500U << 20,
+                   .is_replicated = false,
+                   .divisible_memory_bytes = 3200U << 20};
+  const NodeResources layout = choose_layout(demand, nodes, nodes).layout;
+  ASSERT_EQ(layout.size(), 16);
+  EXPECT_EQ(layout.begin()->second.memory_bytes, 600 << 20);
+  // Without a machine count, the run takes the fewest machines that hold it.
+  demand.machine_count.reset();
+  EXPECT_EQ(choose_layout(demand, nodes, nodes).layout.size(), 7);
+  for (const std::optional<bool> is_replicated : {std::optional<bool>(), std::optional(true)}) {
+    demand.is_replicated = is_replicated;
+    EXPECT_THAT(choose_layout(demand, nodes, nodes).reason, HasSubstr("3500 MiB of memory"));
+  }
+}
+
 TEST(AdmissionTest, OtherNodesNeedRoomForTheSecondCopiesOfAllRunsOnANode) {
   NodeResources nodes = create_nodes(3, 8);
   nodes["1"].disk_bytes = nodes["2"].disk_bytes = 80 << 20;
