@@ -17,13 +17,20 @@ enum class EventKind : std::uint8_t {
   kTcpPacket,
   /// A message between the agents of two neighbors. Its sender is in the key.
   kControlPacket,
+  /// The earliest timer of a TCP endpoint.
   kTcpTimer,
-  /// The node fails, which empties its transmitters, or else a set-up of its links ends.
-  kTransmitterTimer,
-  /// See RouterAgents.
-  kAgentWakeup,
+  /// See NodeTimer.
+  kNodeTimer,
   /// `size_bytes` bytes of an attachment, on their way to another partition.
   kFragment,
+};
+
+/// What an event of kind kNodeTimer is for. With equal times and keys, they run in this order.
+enum class NodeTimer : std::uint16_t {
+  /// See RouterAgents.
+  kAgentWakeup,
+  /// The node fails, which empties its transmitters, or else a set-up of its links ends.
+  kTransmitterChange,
 };
 
 constexpr EventKind get_packet_kind(Protocol protocol) { return static_cast<EventKind>(protocol); }
@@ -56,9 +63,12 @@ struct alignas(kCacheLineBytes) Event {
 
   NodeId node : 24;
   std::uint32_t hop_count : 8;
+  /// Or a NodeTimer.
   std::uint32_t size_bytes : kSizeBits;
-  /// The leading `words` that hold the source route.
-  std::uint32_t route_word_count : 2;
+  /// See get_route_word_count.
+  bool has_source_route : 1;
+  /// It travels with the packet, but no checkpoint stores it.
+  bool unused_bit : 1;
   EventKind kind : 3;
   bool is_hop_sampled : 1;
   bool is_forwarded : 1;
@@ -78,6 +88,7 @@ struct alignas(kCacheLineBytes) Event {
   FlowId get_flow() const { return key >> kPacketIdBits; }
   PacketId get_packet() const { return key & kTimerPacketId; }
   NodeId get_control_sender() const { return get_flow() - kFirstControlFlow; }
+  NodeTimer get_node_timer() const { return static_cast<NodeTimer>(size_bytes); }
   bool is_flow_packet() const { return kind <= EventKind::kTcpPacket; }
   bool has_attachment() const {
     return kind == EventKind::kControlPacket ||
@@ -104,16 +115,21 @@ struct alignas(kCacheLineBytes) Event {
     return kind == EventKind::kTcpTimer || (kind == EventKind::kTcpPacket && is_at_destination());
   }
 
+  /// The leading `words` that hold the source route. A TCP header leaves only one.
+  std::uint32_t get_route_word_count() const {
+    static_assert(static_cast<int>(EventKind::kTcpPacket) == kMaxRouteWordCount - 1);
+    return (kMaxRouteWordCount ^ (static_cast<std::uint32_t>(kind) & 2)) * has_source_route;
+  }
   /// Free of branches.
   std::uint32_t get_route_code(std::uint32_t hop) const {
     const std::uint32_t word = hop / kRouteCodesPerWord;
-    const std::uint32_t end_mask = (word < route_word_count ? 1U : 0U) - 1;
+    const std::uint32_t end_mask = (word < get_route_word_count() ? 1U : 0U) - 1;
     return (words[word % words.size()] >> (4 * hop % 64) | end_mask) & kEndCode;
   }
   /// Starts a source route whose codes are all kEndCode.
-  void reset_route(std::uint32_t word_count) {
-    route_word_count = word_count;
-    std::fill_n(words.begin(), word_count, UINT64_MAX);
+  void reset_route() {
+    has_source_route = true;
+    std::fill_n(words.begin(), get_route_word_count(), UINT64_MAX);
   }
   /// The code of `hop` must be kEndCode.
   void set_route_code(std::uint32_t hop, std::uint64_t code) {
@@ -134,6 +150,14 @@ struct alignas(kCacheLineBytes) Event {
 };
 static_assert(sizeof(Event) == kCacheLineBytes);
 
+inline Event make_node_timer(TimeNs time_ns, NodeId node, NodeTimer timer, std::uint64_t key = 0) {
+  return {.time_ns = time_ns,
+          .node = node,
+          .size_bytes = static_cast<std::uint32_t>(timer),
+          .kind = EventKind::kNodeTimer,
+          .key = key};
+}
+
 /// The bit fields in words 1 and 2 of an Event.
 inline namespace event_bits {
 inline constexpr std::uint64_t kNodeMask = (1 << 24) - 1;
@@ -141,7 +165,7 @@ inline constexpr std::uint64_t kOneHop = 1 << 24;
 inline constexpr std::uint64_t kHopMask = kMaxHopCount * kOneHop;
 inline constexpr int kSizeShift = 32;
 inline constexpr std::uint64_t kSizeMask = ((1ULL << kSizeBits) - 1) << kSizeShift;
-inline constexpr int kRouteLengthShift = kSizeShift + kSizeBits;
+inline constexpr int kHasRouteShift = kSizeShift + kSizeBits;
 inline constexpr int kKindShift = 48;
 inline constexpr std::uint64_t kKindMask = 7ULL << kKindShift;
 inline constexpr std::uint64_t kSampledBit = 1ULL << 51;
@@ -162,10 +186,13 @@ constexpr std::uint32_t hash_node(NodeId node) { return node * kNodeHashFactor; 
 
 /// The execution order. It depends only on the content of the events. Simultaneous events of
 /// different nodes are independent, so they take the order that is cheapest to sort. With key 0, a
-/// kAgentWakeup precedes a kTransmitterTimer, and both precede all packets.
+/// node timer precedes all packets.
 inline bool is_before(const Event& left, const Event& right) {
-  return std::tuple(left.time_ns, hash_node(left.node), left.key, EventKind{right.kind}) <
-         std::tuple(right.time_ns, hash_node(right.node), right.key, EventKind{left.kind});
+  const auto get_rank = [](const Event& event) {
+    return event.kind == EventKind::kNodeTimer ? event.size_bytes : UINT32_MAX;
+  };
+  return std::tuple(left.time_ns, hash_node(left.node), left.key, get_rank(left)) <
+         std::tuple(right.time_ns, hash_node(right.node), right.key, get_rank(right));
 }
 
 }  // namespace orbitwarp

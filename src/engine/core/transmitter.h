@@ -21,11 +21,14 @@ struct LinkEnd {
   /// The rate and the queue limit are those of a cell, not those of `link_class`.
   static constexpr std::uint32_t kHasCellRate = 8;
 
+  static constexpr int kFlagBits = 6;
+  static constexpr int kIndexBits = 32 - kFlagBits;
+
   NodeId receiver : 24 = 0;
   std::uint32_t link_class : 8 = 0;
-  std::uint32_t flags : 4 = 0;
+  std::uint32_t flags : kFlagBits = 0;
   /// The index of the transmitter whose `busy_until_ns` applies: this one, or a shared downlink.
-  std::uint32_t queue_index : 28 = 0;
+  std::uint32_t queue_index : kIndexBits = 0;
 };
 
 /// What the queue rule needs to know of one packet size at one rate.

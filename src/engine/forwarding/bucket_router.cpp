@@ -133,9 +133,9 @@ void BucketRouter::open_bucket() {
   }
   follow_steps(steps);
   const TimeNs end_ns = state_.queue.get_bucket_end_ns();
-  if (!state_.next_hops.is_converged(end_ns - state_.queue.get_bucket_ns()) ||
-      !state_.next_hops.is_converged(end_ns - 1)) {
-    for (Event* event : events) event->route_word_count = 0;
+  if (!state_.next_hops.follows_source_routes(end_ns - state_.queue.get_bucket_ns()) ||
+      !state_.next_hops.follows_source_routes(end_ns - 1)) {
+    for (Event* event : events) event->has_source_route = false;
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
   if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
@@ -146,7 +146,7 @@ void BucketRouter::open_bucket() {
 }
 
 Transmitter& BucketRouter::find_transmitter(Event& event) {
-  if (!state_.next_hops.is_converged(event.time_ns)) event.route_word_count = 0;
+  if (!state_.next_hops.follows_source_routes(event.time_ns)) event.has_source_route = false;
   const std::uint32_t code = event.get_route_code(event.hop_count);
   if (code < kDownlinkCode) return state_.transmitters.get_first(event.node)[code];
   if (code == kDownlinkCode) return *state_.transmitters.get_downlink(event.get_destination());

@@ -56,9 +56,9 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   for (Event* packet : packets) {
     const NodeId router = get_access_router(plan, packet->node);
     const NodeId target = get_access_router(plan, packet->get_destination());
-    packet->route_word_count = 0;
+    packet->has_source_route = false;
     if (router == kNoNode || target == kNoNode) continue;
-    packet->reset_route(packet->kind == EventKind::kTcpPacket ? 1 : kMaxRouteWordCount);
+    packet->reset_route();
     // A terminal's uplink is its port 0.
     const std::uint16_t hop = router == packet->node ? 0 : 1;
     if (hop == 1) packet->set_route_code(0, 0);
@@ -75,7 +75,7 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
     if (is_first_hop) {
       // A terminal sends nothing to a satellite that has no route.
       for (const Trace& trace : traces) {
-        if (trace.port == kNoPort && !trace.is_at_target()) trace.packet->route_word_count = 0;
+        if (trace.port == kNoPort && !trace.is_at_target()) trace.packet->has_source_route = false;
       }
     }
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);

@@ -12,7 +12,7 @@ constexpr std::uint64_t kStatusKey = 0;
 constexpr std::uint64_t kTimerKey = UINT64_MAX;
 
 Event make_wakeup(NodeId router, TimeNs time_ns, std::uint64_t key) {
-  return Event{.time_ns = time_ns, .node = router, .kind = EventKind::kAgentWakeup, .key = key};
+  return make_node_timer(time_ns, router, NodeTimer::kAgentWakeup, key);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class RouterAgents {
   void resume_agents();
   void save_snapshots(SnapshotWriter& writer);
 
-  /// Takes an event of kind kControlPacket or kAgentWakeup.
+  /// Takes a control packet or a NodeTimer::kAgentWakeup.
   void execute_event(Event& event);
 
   /// Asks the agent of a packet in transit, whose next hop in the plan is `planned` or null.

@@ -13,7 +13,6 @@ void EndpointDriver::begin_epoch(const EpochPlan& plan) {
   Event prototype{};
   responder.packets.set_fields(prototype);
   trace_routes(*plan_, state_.model.unconditional_forwarder, std::array{&prototype});
-  prototype.route_word_count = std::min<std::uint32_t>(prototype.route_word_count, 1);
   responder.packets = PacketTemplate(prototype);
 }
 
@@ -187,8 +186,10 @@ void EndpointDriver::deliver_ping_packet(const Event& packet) {
     Responder& responder = state_.endpoints.find_ping_responder(packet);
     prepare_packets(responder, 1);
     responder.packets.key = packet.key + 1;
-    create_packet(responder.packets, packet.time_ns)
-        .set_payload(static_cast<TimeNs>(packet.created_ns));
+    Event& echo = create_packet(responder.packets, packet.time_ns);
+    // A PacketTemplate holds only the first word of the route. The route table takes over there.
+    echo.words[1] = echo.words[2] = UINT64_MAX;
+    echo.set_payload(static_cast<TimeNs>(packet.created_ns));
   } else if (state_.options.records_output) {
     const auto sent_ns = packet.get_payload<TimeNs>();
     state_.recorder.record_rtt(

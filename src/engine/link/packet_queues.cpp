@@ -36,7 +36,7 @@ void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter) {
   std::vector<Event>& packets = held_packets_[{setup_end_ns, NodeId{packet.node}}];
   if (packets.empty()) {
     state_.queue.schedule(
-        Event{.time_ns = setup_end_ns, .node = packet.node, .kind = EventKind::kTransmitterTimer});
+        make_node_timer(setup_end_ns, packet.node, NodeTimer::kTransmitterChange));
   }
   packets.push_back(packet);
 }

@@ -65,7 +65,7 @@ class PacketQueues {
   LinkPropagator& propagator_;
   EndpointDriver& driver_;
   SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
-  /// By the end of the set-up and the node. Each entry has a kTransmitterTimer.
+  /// By the end of the set-up and the node. Each entry has a NodeTimer::kTransmitterChange.
   std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;
   Transmitter* const* transmitters_ = nullptr;
   std::uint32_t stop_flags_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
@@ -42,6 +43,10 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
       prefetch(&view_bytes(plan.links[link]).back());
     }
     add_terminal(terminals[index], list_receivers);
+  }
+  if (transmitters_.size() > std::size_t{1} << LinkEnd::kIndexBits) {
+    throw InputError("a process has {} transmitters, but the limit is {}; use more processes",
+                     transmitters_.size(), 1 << LinkEnd::kIndexBits);
   }
 
   if (!model_.has_packet_decisions) return;

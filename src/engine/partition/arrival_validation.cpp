@@ -31,7 +31,7 @@ void validate_source_route(const EpochPlan& plan, const Event& packet) {
 void validate_control_arrival(const Scenario& scenario, const Event& packet) {
   check_index("receiving router", packet.node, scenario.get_router_count());
   check_index("sending router", packet.get_control_sender(), scenario.get_router_count());
-  if (packet.route_word_count > 0 || !packet.is_at_destination())
+  if (packet.has_source_route || !packet.is_at_destination())
     throw Error("a control packet from another machine has a source route, or is no arrival");
 }
 

@@ -41,7 +41,7 @@ class AttachmentTable {
     release(packet);
     packet.has_routing_header = has_header;
     if (!has_header) return;
-    packet.route_word_count = 0;
+    packet.has_source_route = false;
     if (packet.has_attachment()) return attach(packet, view_bytes(header));
     std::memcpy(&packet.words, &header, sizeof header);
   }

@@ -15,7 +15,7 @@ void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
     for (const Downtime* failure : model_.failures.get_failures(node)) {
       if (failure->start_ns < state_.start_ns || failure->start_ns >= state_.end_ns) continue;
       state_.queue.schedule(
-          Event{.time_ns = failure->start_ns, .node = node, .kind = EventKind::kTransmitterTimer});
+          make_node_timer(failure->start_ns, node, NodeTimer::kTransmitterChange));
     }
   }
 }
@@ -83,7 +83,9 @@ void EventLoop::dispatch_event(Event& event) {
     return route_responses();
   }
   if (event.is_flow_packet()) return process_packet(event);
-  if (event.kind == EventKind::kTransmitterTimer) return expire_transmitter_timer(event);
+  if (event.kind == EventKind::kNodeTimer &&
+      event.get_node_timer() == NodeTimer::kTransmitterChange)
+    return expire_transmitter_timer(event);
   if (agents_ == nullptr)
     throw Error("node {} has a control packet but no agent", NodeId{event.node});
   agents_->execute_event(event);
@@ -108,7 +110,7 @@ void EventLoop::forward_packet(Event& packet, Transmitter& planned) {
                                   ? agents_->choose_transmitter(packet, &planned, target)
                                   : state_.next_hops.call_forwarder(packet, target);
   if (chosen == nullptr) return packet_ends_.end_packet(packet, Outcome::kNoRoute);
-  if (packet.route_word_count > 0 && chosen != &planned) packet.route_word_count = 0;
+  if (packet.has_source_route && chosen != &planned) packet.has_source_route = false;
   queues_.offer_packet(packet, *chosen);
 }
 

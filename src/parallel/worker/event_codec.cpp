@@ -134,7 +134,7 @@ bool apply_difference(ByteReader& reader, Event& event) {
   }
   event = std::bit_cast<Event>(lanes);
   event.created_ns = time_ns - age_ns;
-  const unsigned validated_lane_count = kHeaderLaneCount + 2 * event.route_word_count;
+  const unsigned validated_lane_count = kHeaderLaneCount + 2 * event.get_route_word_count();
   return codes % (1U << 2 * validated_lane_count) >> 2 != 0;
 }
 

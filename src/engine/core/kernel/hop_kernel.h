@@ -27,7 +27,7 @@ class HopKernel {
       std::uint64_t{static_cast<std::uint8_t>(EventKind::kControlPacket)} << kKindShift;
   // The bit fields of a LinkEnd.
   static constexpr int kFlagShift = 32;
-  static constexpr int kQueueShift = 36;
+  static constexpr int kQueueShift = kFlagShift + LinkEnd::kFlagBits;
 
   static constexpr std::array<std::uint64_t, 8> kLaneIndices = {0, 1, 2, 3, 4, 5, 6, 7};
 
@@ -82,9 +82,10 @@ class HopKernel {
       const Words word = (position & kHopMask) / (kOneHop * kRouteCodesPerWord);
       const Words later_route = word == 1 ? second_route : third_route;
       const Words route = word == 0 ? first_route : later_route;
-      const Words code = word < (position >> kRouteLengthShift & kMaxRouteWordCount)
-                             ? route >> (position / (kOneHop / 4) & 60) & kEndCode
-                             : Words{} + kEndCode;
+      const Words word_count =
+          (kMaxRouteWordCount ^ (position >> kKindShift & 2)) & -(position >> kHasRouteShift & 1);
+      const Words code = word < word_count ? route >> (position / (kOneHop / 4) & 60) & kEndCode
+                                           : Words{} + kEndCode;
       unrouted |= get_zero_bits(code ^ kEndCode) << first;
 
       const Words node = position & kNodeMask;

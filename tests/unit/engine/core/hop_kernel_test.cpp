@@ -28,7 +28,8 @@ Event draw_packet(std::mt19937_64& random, TimeNs time_ns) {
   packet.node = draw_value(random, kMaxNode);
   packet.hop_count = random() % 2 == 0 ? random() % 50 : draw_value(random, kMaxHopCount - 1);
   packet.size_bytes = draw_value(random, kMaxPacketBytes);
-  packet.route_word_count = random();
+  packet.has_source_route = random() % 4 != 0;
+  packet.unused_bit = random() % 2 == 0;
   packet.kind = static_cast<EventKind>(random() % 4);
   packet.is_hop_sampled = random() % 2 == 0;
   packet.is_forwarded = random() % 2 == 0;
@@ -52,7 +53,7 @@ Transmitter draw_transmitter(std::mt19937_64& random) {
   transmitter.link.receiver = draw_value(random, kMaxNode);
   transmitter.link.link_class = draw_value(random, 255);
   transmitter.link.flags = random() % 8;
-  transmitter.link.queue_index = draw_value(random, (1 << 28) - 1);
+  transmitter.link.queue_index = draw_value(random, (1 << LinkEnd::kIndexBits) - 1);
   return transmitter;
 }
 

@@ -20,7 +20,7 @@ Event draw_arrival(std::mt19937_64& random, unsigned variable_bits) {
   event.node = draw_bits();
   event.hop_count = draw_bits();
   event.set_destination(draw_bits());
-  event.route_word_count = draw_bits();
+  event.has_source_route = draw_bits() % 2 == 0;
   event.has_routing_header = draw_bits() % 2 == 0;
   event.is_hop_sampled = draw_bits() % 2 == 0;
   event.is_forwarded = draw_bits() % 2 == 0;
@@ -95,7 +95,7 @@ TEST(EventCodec, ValidatesAFlowOnceAndSendsItsLaterPacketsInEightBytes) {
 
 TEST(EventCodec, ValidatesAChangedRouteButNotAChangedPayload) {
   for (std::size_t word = 0; word < 4; ++word) {
-    std::vector events(2, Event{.route_word_count = 1});
+    std::vector events(2, Event{.has_source_route = true, .kind = EventKind::kTcpPacket});
     events.back().words.at(word) = 1ULL << 63;
     int validation_count = 0;
     EventDecoder().decode_events(
