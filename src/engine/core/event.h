@@ -151,11 +151,11 @@ struct alignas(kCacheLineBytes) Event {
 static_assert(sizeof(Event) == kCacheLineBytes);
 
 inline Event make_node_timer(TimeNs time_ns, NodeId node, NodeTimer timer, std::uint64_t key = 0) {
-  return {.time_ns = time_ns,
-          .node = node,
-          .size_bytes = static_cast<std::uint32_t>(timer),
-          .kind = EventKind::kNodeTimer,
-          .key = key};
+  return Event{.time_ns = time_ns,
+               .node = node,
+               .size_bytes = static_cast<std::uint32_t>(timer),
+               .kind = EventKind::kNodeTimer,
+               .key = key};
 }
 
 /// The bit fields in words 1 and 2 of an Event.

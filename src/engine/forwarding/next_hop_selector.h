@@ -37,6 +37,14 @@ class NextHopSelector {
     return convergence_ns_ <= time_ns && time_ns < first_revision_ns_;
   }
 
+  /// True while the routes of trace_routes are those of select_next_hop, unless a forwarder
+  /// decides. A revision keeps each planned path that has no failed link, but a scheme may not.
+  bool follows_source_routes(TimeNs time_ns) const {
+    const bool has_scheme_hops =
+        model_.forwarder != nullptr || model_.distributed_scheme != nullptr;
+    return has_scheme_hops ? is_converged(time_ns) : time_ns >= convergence_ns_;
+  }
+
   /// The revision of this epoch's routes that `router` has received by `time_ns`.
   std::uint32_t get_router_revision(NodeId router, TimeNs time_ns) const {
     if (time_ns < first_revision_ns_) return 0;

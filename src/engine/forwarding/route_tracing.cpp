@@ -12,22 +12,31 @@ struct Trace : RouteCursor {
   std::uint16_t hop;
   PortIndex port;
   Event* packet;
+  /// The source route can take no more codes.
+  bool is_full = false;
+
+  void append_code(std::uint32_t code) {
+    if (!is_full) packet->set_route_code(hop, code);
+    is_full |= ++hop == packet->get_route_word_count() * kRouteCodesPerWord;
+  }
 };
 
-/// Adds the hop from `trace.router`, and returns true if another may follow.
-bool extend_route(const EpochPlan& plan, Trace& trace) {
-  Event& packet = *trace.packet;
-  // Returns false if the route is full.
-  const auto append_code = [&](std::uint32_t code) {
-    packet.set_route_code(trace.hop++, code);
-    return trace.hop < packet.route_word_count * kRouteCodesPerWord;
-  };
-  if (trace.port < kDownlinkCode) {
-    if (!append_code(trace.port)) return false;
+/// Adds the hop from `trace.router`, and returns true if another may follow. With `has_revisions`,
+/// it follows the whole path, and removes the route unless every revision keeps it.
+bool extend_route(const EpochPlan& plan, bool has_revisions, Trace& trace) {
+  if (!trace.is_at_target()) {
+    if (trace.port == kNoPort || trace.hop >= kMaxHopCount ||
+        (has_revisions &&
+         plan.revisions.is_port_revised(plan.first_port[trace.router] + trace.port))) {
+      if (has_revisions) trace.packet->has_source_route = false;
+      return false;
+    }
+    trace.is_full |= trace.port >= kDownlinkCode;
+    trace.append_code(trace.port);
     trace.follow_port(plan, trace.port);
-    if (!trace.is_at_target()) return true;
+    if (!trace.is_at_target()) return !trace.is_full || has_revisions;
   }
-  if (trace.is_at_target() && packet.get_destination() != trace.target) append_code(kDownlinkCode);
+  if (trace.packet->get_destination() != trace.target) trace.append_code(kDownlinkCode);
   return false;
 }
 
@@ -49,6 +58,7 @@ void apply_forwarder(const EpochPlan& plan, const Forwarder& forwarder, std::spa
 void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
                   std::span<Event* const> packets) {
   if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
+  const bool has_revisions = forwarder == nullptr && !plan.revisions.is_empty();
   std::vector<Trace> traces;
   traces.reserve(packets.size());
   for (const Event* packet : packets)
@@ -81,7 +91,7 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;
     for (Trace trace : traces) {
-      if (extend_route(plan, trace)) traces[open_count++] = trace;
+      if (extend_route(plan, has_revisions, trace)) traces[open_count++] = trace;
     }
     traces.resize(open_count);
   }

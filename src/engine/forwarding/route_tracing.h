@@ -8,7 +8,8 @@
 namespace orbitwarp {
 
 /// Gives source routes to prototypes. A route ends early at a hop that the prototype cannot hold.
-/// Does nothing if `forwarder` decides for each packet.
+/// Does nothing if `forwarder` decides for each packet. Without a forwarder, a path that a route
+/// revision of the epoch may change gets no source route.
 void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
                   std::span<Event* const> packets);
 

@@ -48,20 +48,20 @@ inline void EndpointDriver::create_segments(Responder& responder) {
   responder.packets.key = fields.key;
 }
 
-[[gnu::noinline]] void EndpointDriver::consume_rare_output(const Responder& responder) {
+[[gnu::noinline]] void EndpointDriver::consume_rare_output(Responder& responder) {
   TcpOutput& output = tcp_output_;
   if (state_.options.records_output) {
     EpochRecorder& recorder = state_.recorder;
-    const FlowId flow = responder.packets.get_flow();
     for (const TcpSampleRecord& sample : output.samples) recorder.record_tcp_sample(sample);
     for (const TransferRecord& transfer : output.transfers) recorder.record_transfer(transfer);
     if (output.has_started_transfer) recorder.record_transfer_start(responder.traffic_table);
-    if (output.retransmission_count > 0)
-      recorder.record_retransmissions(flow, output.retransmission_count);
-    if (output.buffered_bytes + output.released_bytes > 0)
-      recorder.record_reassembly(flow, output.buffered_bytes, output.released_bytes);
+    const std::uint32_t count = responder.retransmission_count + output.retransmission_count;
+    responder.retransmission_count = count;
+    if (count > responder.retransmission_count)
+      recorder.record_retransmissions(responder.packets.get_flow(),
+                                      count - responder.retransmission_count);
   }
-  output.buffered_bytes = output.released_bytes = output.retransmission_count = 0;
+  output.retransmission_count = 0;
   output.has_started_transfer = false;
   output.samples.clear();
   output.transfers.clear();
@@ -72,25 +72,25 @@ void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment)
   TcpOutput& output = tcp_output_;
   if (!output.packets.empty()) create_segments(responder);
   output.packets.clear();
-  bool has_rare_output = false;
+  // A receiver's has_transfer may miss the cache, so it is skipped where the answer is known.
+  bool may_move = true;
   if constexpr (std::is_same_v<Role, TcpSender>) {
     if (const TimeNs rtt_ns = std::exchange(output.rtt_ns, 0);
         rtt_ns > 0 && state_.options.records_output) {
       state_.recorder.record_rtt_sample(responder.traffic_table, rtt_ns);
     }
-    has_rare_output = output.has_started_transfer || output.retransmission_count > 0 ||
-                      !output.samples.empty() || !output.transfers.empty();
+    if (output.has_started_transfer || output.retransmission_count > 0 || !output.samples.empty() ||
+        !output.transfers.empty()) [[unlikely]] {
+      consume_rare_output(responder);
+    }
   } else {
-    responder.goodput_bytes += std::exchange(output.goodput_bytes, 0);
-    has_rare_output = output.buffered_bytes + output.released_bytes > 0;
-  }
-  if (has_rare_output) [[unlikely]] {
-    consume_rare_output(responder);
+    may_move =
+        !is_inner_segment || !responder.is_active || output.goodput_bytes > output.arrived_bytes;
+    responder.goodput_bytes += output.goodput_bytes;
+    output.goodput_bytes = output.arrived_bytes = 0;
   }
   const TcpEndpoint& endpoint = responder.endpoint;
-  // A receiver's has_transfer may miss the cache.
-  const bool stays_active = is_inner_segment && responder.is_active && !has_rare_output;
-  if (!stays_active && endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
+  if (may_move && endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
     state_.endpoints.request_move(responder);
   }
   state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
@@ -132,9 +132,8 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
   }
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
   if (std::is_same_v<Role, TcpReceiver> && records_output) {
-    state_.recorder.record_tcp_arrival(
-        responder.traffic_table, call.now_ns,
-        tcp_output_.goodput_bytes + tcp_output_.buffered_bytes - tcp_output_.released_bytes);
+    state_.recorder.record_tcp_arrival(responder.traffic_table, call.now_ns,
+                                       tcp_output_.arrived_bytes);
   }
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }

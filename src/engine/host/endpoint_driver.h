@@ -48,7 +48,7 @@ class EndpointDriver {
   /// call delivered data other than the last of a transfer.
   template <typename Role>
   void consume_output(Responder& responder, bool is_inner_segment);
-  void consume_rare_output(const Responder& responder);
+  void consume_rare_output(Responder& responder);
   void create_segments(Responder& responder);
   /// Counts the packets that `responder` is about to create, and gives it its route.
   void prepare_packets(Responder& responder, std::size_t count) const;

@@ -12,10 +12,11 @@ std::size_t count_tcp_ids(const Scenario& scenario) {
 }  // namespace
 
 FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
-                             EpochRecorder& recorder)
+                             EpochRecorder& recorder, bool records_output)
     : model_(model),
       queue_(queue),
       recorder_(recorder),
+      records_output_(records_output),
       first_indices_(
           std::make_unique_for_overwrite<std::uint32_t[]>(model.scenario.get_node_count())),
       index_arena_(count_tcp_ids(model.scenario) * sizeof(std::uint32_t) + kCacheLineBytes),
@@ -33,6 +34,9 @@ void FlowEndpoints::begin_responder(Responder& responder) {
   if (!responder.is_tcp) return;
   tcp_indices_[responder.get_endpoint_id()] = &responder - responders_.data();
   schedule_timer(responder, responder.endpoint.get_timer_ns());
+  if (const std::uint64_t bytes = responder.endpoint.count_buffered_bytes();
+      bytes > 0 && records_output_)
+    recorder_.record_reassembly(responder.packets.get_flow(), bytes, 0);
 }
 
 void FlowEndpoints::start_site(NodeId site) {
@@ -214,10 +218,14 @@ void FlowEndpoints::record_activity() {
   deactivate_responders();
   for (Responder& responder : responders_) {
     if (responder.deliveries.packets_delivered > 0) record_deliveries(responder);
+    const FlowId flow = responder.packets.get_flow();
+    if (responder.retransmission_count > 0)
+      recorder_.record_retransmissions(flow, std::exchange(responder.retransmission_count, 0));
+    if (const std::uint64_t bytes = responder.endpoint.count_buffered_bytes(); bytes > 0)
+      recorder_.record_reassembly(flow, 0, bytes);
     if (responder.packets_created == 0 && responder.goodput_bytes == 0) continue;
-    recorder_.record_creations(responder.packets.get_flow(), responder.traffic_table,
-                               responder.get_direction(), responder.packets_created,
-                               responder.goodput_bytes);
+    recorder_.record_creations(flow, responder.traffic_table, responder.get_direction(),
+                               responder.packets_created, responder.goodput_bytes);
   }
 }
 

@@ -16,7 +16,8 @@ namespace orbitwarp {
 /// flow, and both ends of a TCP flow.
 class FlowEndpoints {
  public:
-  FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder);
+  FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder,
+                bool records_output);
 
   void begin_epoch(const EpochPlan& plan);
   /// Adds the endpoints of `site` as if they had received nothing.
@@ -100,6 +101,7 @@ class FlowEndpoints {
   const NetworkModel& model_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
+  bool records_output_;
   const EpochPlan* plan_ = nullptr;
 
   /// With the number of their endpoints.

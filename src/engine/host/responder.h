@@ -19,6 +19,8 @@ struct alignas(kCacheLineBytes) Responder {
   /// The earliest timer event in the queue. A postponed timer leaves its event there.
   TimeNs scheduled_timer_ns = kInfiniteTime;
   std::uint16_t traffic_table = 0;
+  /// In this epoch, modulo 2^16. EpochRecorder has the rest.
+  std::uint16_t retransmission_count = 0;
   bool is_tcp = false;
   /// Scenario::has_series of the flow.
   bool has_series = false;

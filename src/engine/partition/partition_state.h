@@ -19,7 +19,7 @@ struct PartitionState {
         transmitters(model),
         next_hops(model, transmitters),
         sources(model, this->options, queue, recorder),
-        endpoints(model, queue, recorder),
+        endpoints(model, queue, recorder, options.records_output),
         load(model.scenario.get_router_count(), options.load_sample_period) {}
 
   const NetworkModel& model;

@@ -202,11 +202,11 @@ void EpochRecorder::record_retransmissions(FlowId flow, std::uint32_t count) {
   losses_by_flow_[flow].retransmissions += count;
 }
 
-void EpochRecorder::record_reassembly(FlowId flow, std::uint64_t buffered_bytes,
-                                      std::uint64_t released_bytes) {
+void EpochRecorder::record_reassembly(FlowId flow, std::uint64_t initial_bytes,
+                                      std::uint64_t final_bytes) {
   FlowLosses& losses = losses_by_flow_[flow];
-  losses.buffered_bytes += buffered_bytes;
-  losses.released_bytes += released_bytes;
+  losses.buffered_bytes += final_bytes;
+  losses.released_bytes += initial_bytes;
 }
 
 void EpochRecorder::record_tcp_sample(const TcpSampleRecord& sample) {

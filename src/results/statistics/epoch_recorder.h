@@ -97,8 +97,9 @@ class EpochRecorder {
       table.statistics.counts.add_late_bytes(bytes, time_ns >= last_stop_ns_);
     }
   }
-  /// Takes the payload that enters and leaves a TCP receiver's reassembly buffer.
-  void record_reassembly(FlowId flow, std::uint64_t buffered_bytes, std::uint64_t released_bytes);
+  /// Takes the payload that a TCP receiver's reassembly buffer holds at the start and at the end of
+  /// the epoch.
+  void record_reassembly(FlowId flow, std::uint64_t initial_bytes, std::uint64_t final_bytes);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
   // In these two, `direction` is 0 for packets from the flow's source.

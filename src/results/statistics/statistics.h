@@ -37,7 +37,7 @@ struct FlowStatistics {
   std::uint64_t unmeasured_drops = 0;
   /// For TCP, this includes what the reassembly buffer holds at the end of the warm-up.
   std::uint64_t unmeasured_goodput_bytes = 0;
-  /// The payload that entered the reassembly buffer, and that left it.
+  /// Their difference is the payload in the reassembly buffer.
   std::uint64_t tcp_buffered_bytes = 0;
   std::uint64_t tcp_released_bytes = 0;
 

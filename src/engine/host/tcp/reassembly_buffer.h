@@ -20,6 +20,13 @@ class ReassemblyBuffer : public PooledState {
   /// For prefetching: the entry of the segment that will probably arrive next.
   const void* get_expected_entry() const { return &run_lengths_[run_lengths_.get_end()]; }
 
+  /// Calls `visit(segment)` for each segment that the buffer holds.
+  void for_each_segment(auto visit) const {
+    for (auto segment = run_lengths_.get_begin(); segment < run_lengths_.get_end(); ++segment) {
+      if (run_lengths_[segment] != 0) visit(segment);
+    }
+  }
+
   /// Requires `segment >= get_next_expected()`. Returns false for a duplicate, which changes
   /// nothing.
   bool insert_segment(SegmentNumber segment);

@@ -31,6 +31,12 @@ class TcpEndpoint {
     return std::visit([](const auto& role) { return role.get_timer_ns(); }, role_);
   }
 
+  /// The payload that a receiver holds behind gaps, or 0 for a sender.
+  std::uint64_t count_buffered_bytes() const {
+    const auto* const receiver = std::get_if<TcpReceiver>(&role_);
+    return receiver != nullptr ? receiver->count_buffered_bytes(get_context()) : 0;
+  }
+
   /// Requires `now_ns == get_timer_ns()`.
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// `packet` must come from the other end of the flow.

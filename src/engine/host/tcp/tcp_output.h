@@ -42,9 +42,8 @@ struct TcpOutput {
   std::vector<TransferRecord> transfers;
   /// Payload newly handed to the receiving application, in order.
   std::uint64_t goodput_bytes = 0;
-  /// Payload that entered the reassembly buffer, and the part of `goodput_bytes` that left it.
-  std::uint64_t buffered_bytes = 0;
-  std::uint64_t released_bytes = 0;
+  /// Payload that arrived for the first time, even if it has to wait behind a gap.
+  std::uint64_t arrived_bytes = 0;
   /// The round-trip time that the sender measured with the received ACK, or 0.
   TimeNs rtt_ns = 0;
   /// The elements of `packets` that were sent before.

@@ -40,6 +40,15 @@ void TcpReceiver::receive_packet(FlowContext context, const TcpCall& call, const
   }
 }
 
+std::uint64_t TcpReceiver::count_buffered_bytes(FlowContext context) const {
+  std::uint64_t size_bytes = 0;
+  if (has_gap()) {
+    buffer_->for_each_segment(
+        [&](SegmentNumber segment) { size_bytes += get_payload_bytes(context, segment); });
+  }
+  return size_bytes;
+}
+
 void TcpReceiver::serialize_state(FlowContext /*context*/, TcpStateArchive& archive) {
   bool has_buffer = has_gap();
   archive(next_expected_, recent_timestamp_ms_, transfer_, segment_bytes_, has_buffer);
@@ -69,6 +78,7 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
   }
   ++next_expected_;
   output.goodput_bytes += packet.size_bytes - kTcpHeaderBytes;
+  output.arrived_bytes += packet.size_bytes - kTcpHeaderBytes;
   ack_policy_.update_timeout(now_ns);
   if (!settings.delayed_ack || header.kind == TcpPacketKind::kLastData ||
       ack_policy_.record_in_order_segment(now_ns)) {
@@ -94,16 +104,13 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
     send_ack(settings, now_ns, output);
   if (!buffer_->insert_segment(segment)) return send_ack(settings, now_ns, output, segment);
 
-  const std::int64_t end_bytes = get_offset_bytes(context, segment + 1);
+  output.arrived_bytes += get_payload_bytes(context, segment);
   if (segment == next_expected_) {
     next_expected_ = buffer_->get_next_expected();
     if (buffer_->is_empty()) buffer_.reset();
     output.goodput_bytes += get_received_bytes(context) - get_offset_bytes(context, segment);
-    output.released_bytes += get_received_bytes(context) - end_bytes;
     ack_policy_.update_timeout(now_ns);
     ack_policy_.reset_duplicate_count();
-  } else {
-    output.buffered_bytes += end_bytes - get_offset_bytes(context, segment);
   }
   if (!settings.delayed_ack || !settings.sack || !has_gap() ||
       ack_policy_.record_segment_with_gap(now_ns)) {

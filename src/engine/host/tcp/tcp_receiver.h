@@ -24,6 +24,8 @@ class TcpReceiver {
   bool has_transfer(FlowContext context) const {
     return get_received_bytes(context) != context.get_transfer_bytes();
   }
+  /// The payload behind the gaps.
+  std::uint64_t count_buffered_bytes(FlowContext context) const;
 
   void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
   void receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
@@ -35,6 +37,9 @@ class TcpReceiver {
   /// The payload of the segments below `segment`.
   std::int64_t get_offset_bytes(FlowContext context, SegmentNumber segment) const {
     return std::min(segment * segment_bytes_, context.get_transfer_bytes());
+  }
+  std::int64_t get_payload_bytes(FlowContext context, SegmentNumber segment) const {
+    return get_offset_bytes(context, segment + 1) - get_offset_bytes(context, segment);
   }
   std::int64_t get_received_bytes(FlowContext context) const {
     return get_offset_bytes(context, next_expected_);

@@ -19,15 +19,16 @@ struct RevisionList {
   /// By revision less 1, in time order.
   std::span<const Revision> revisions;
 
+  /// The elements of `port_changes` from `first_change[p]` to `first_change[p + 1]` are the
+  /// ascending revisions at which port `p` of LinkPlan::ports goes down, up, down, and so on.
+  std::span<const std::uint32_t> first_change;
+  std::span<const std::uint16_t> port_changes;
+
   // The other members are empty if every revision has a table.
   /// The shortest paths while all ports are up, with their distances.
   RouteTable shortest_paths;
   /// True if the routes of revision 0 may differ from those.
   bool has_custom_hops = false;
-  /// The elements of `port_changes` from `first_change[p]` to `first_change[p + 1]` are the
-  /// ascending revisions at which port `p` of LinkPlan::ports goes down, up, down, and so on.
-  std::span<const std::uint32_t> first_change;
-  std::span<const std::uint16_t> port_changes;
 
   bool is_empty() const { return revisions.empty(); }
 
@@ -37,6 +38,10 @@ struct RevisionList {
            revisions.begin();
   }
 
+  /// True if the port is down in some revision. Requires that there is a revision.
+  bool is_port_revised(std::uint32_t port) const {
+    return first_change[port] != first_change[port + 1];
+  }
   bool is_port_up(std::uint32_t revision, std::uint32_t port) const {
     const auto first = port_changes.begin() + first_change[port];
     const auto end = port_changes.begin() + first_change[port + 1];

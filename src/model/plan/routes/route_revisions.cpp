@@ -177,15 +177,15 @@ RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena) {
   if (std::ranges::count(revisions, nullptr, &RevisionList::Revision::table) > 0) {
     for (ForwardingPort& port : ports) port.is_up = true;
     list.shortest_paths = search_table(inputs, copy_graph(), /*keep_distances=*/true, arena).table;
-    static_assert(2 * kMaxTables <= UINT16_MAX);
-    const auto port_changes = group_values<std::uint16_t>(ports.size(), [&](auto emit) {
-      for (std::size_t index = 0; index < changes.size(); ++index) {
-        for (const std::uint32_t port : changes[index].ports) emit(port, index + 1);
-      }
-    });
-    list.first_change = arena.copy(port_changes.offsets);
-    list.port_changes = arena.copy(port_changes.values);
   }
+  static_assert(2 * kMaxTables <= UINT16_MAX);
+  const auto port_changes = group_values<std::uint16_t>(ports.size(), [&](auto emit) {
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      for (const std::uint32_t port : changes[index].ports) emit(port, index + 1);
+    }
+  });
+  list.first_change = arena.copy(port_changes.offsets);
+  list.port_changes = arena.copy(port_changes.values);
   return list;
 }
 

@@ -91,6 +91,7 @@ RC_GTEST_PROP(TcpProperty, EveryTransferFinishesAndDeliversEachByteOnce, ()) {
     total_bytes += record.bytes;
   }
   RC_ASSERT(network.get_output().goodput_bytes == total_bytes);
+  RC_ASSERT(network.get_output().arrived_bytes == total_bytes);
 }
 
 RC_GTEST_PROP(TcpProperty, AcksReportExactlyTheSegmentsThatWereAccepted, (std::uint64_t seed)) {
@@ -119,6 +120,7 @@ RC_GTEST_PROP(TcpProperty, AcksReportExactlyTheSegmentsThatWereAccepted, (std::u
 
     const TcpHeader ack = exchange_packet(TcpPacketKind::kData, segment, timestamp_ms);
     RC_ASSERT(ack.get_segment() == next_expected);
+    RC_ASSERT(receiver.count_buffered_bytes() == (accepted.size() - next_expected) * kSegmentBytes);
     RC_ASSERT(ack.get_echoed_timestamp_ms(kSecond) == recent_ms);
     RC_ASSERT(ack.get_duplicate_segment() == (is_new || fails_paws ? kNoSegment : segment));
     if (is_new && segment > next_expected) {
