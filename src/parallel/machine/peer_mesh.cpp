@@ -19,7 +19,8 @@ using Clock = std::chrono::steady_clock;
 
 /// Longer than any pause of a peer that a run survives.
 constexpr auto kHandshakeTimeout = 60s;
-constexpr auto kPingInterval = 400ms;
+/// A connection on which this machine has written nothing for up to this long gets a ping.
+constexpr Clock::duration kMaxPingInterval = 400ms;
 /// This many pings follow each other without a pause when a connection opens.
 constexpr unsigned kInitialPingCount = 4;
 constexpr std::size_t kReadBytes = 64 << 10;
@@ -40,6 +41,7 @@ struct Peer {
   Bytes writing;
   /// Complete frames for `receive`.
   Bytes received;
+  Clock::time_point next_ping_time;
   std::atomic<Clock::time_point> last_receive_time = Clock::now();
   std::atomic<Clock::duration> least_round_trip = Clock::duration::max();
   std::atomic<unsigned> pong_count = 0;
@@ -72,13 +74,15 @@ class PeerMesh::Implementation {
   }
 
   void start_writes() {
-    const bool is_ping_due = Clock::now() >= next_ping_time;
-    if (is_ping_due) next_ping_time = Clock::now() + kPingInterval;
+    const Clock::time_point now = Clock::now();
     for (std::size_t machine = 0; machine < peers.size(); ++machine) {
       Peer& peer = peers[machine];
       if (!peer.stream || !peer.writing.empty()) continue;
-      if (is_ping_due) send_ping(machine);
+      if (now >= peer.next_ping_time) send_ping(machine);
       if (!std::exchange(peer.is_write_due, false)) continue;
+      // Equal intervals would keep the pings to all idle peers together, and delay the others.
+      const std::size_t rank = (machine + settings.machine) % peers.size();
+      peer.next_ping_time = now + kMaxPingInterval - kMaxPingInterval / 8 * rank / peers.size();
       peer.writing.swap(peer.queued);
       spawn(machine, write_frames(peer));
     }
@@ -92,7 +96,6 @@ class PeerMesh::Implementation {
   FileDescriptor listener;
   asio::steady_timer poll_timer{context};
   std::vector<Peer> peers;
-  Clock::time_point next_ping_time;
   /// Handshakes have their own thread, so that unauthenticated clients cannot delay the frames.
   std::jthread accepting_thread;
 

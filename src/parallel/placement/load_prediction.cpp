@@ -19,10 +19,15 @@ constexpr std::size_t kMaxSampleCount = 200'000;
 constexpr std::size_t kSamplesPerTask = 1024;
 /// Each pass corrects the loads for the drops that the previous one found.
 constexpr int kCongestionPasses = 3;
-/// Creating or delivering a packet costs as much as this many hops. A reply adds an endpoint's
-/// work.
-constexpr double kOneWayEndCost = 1;
-constexpr double kTwoWayEndCost = 5;
+
+/// The work at each end of a flow per packet from its source, in hops.
+struct EndCosts {
+  double source;
+  double destination;
+};
+constexpr EndCosts kOneWayEndCosts{1, 1};
+/// Fitted to the times of workers with TCP traffic: journal/compact-regions.md.
+constexpr EndCosts kTwoWayEndCosts{4, 3};
 
 /// A copy of what the passes need, since the samples are scattered over Scenario::flows.
 struct SampledFlow {
@@ -174,9 +179,9 @@ void add_flow(const SampledFlow& flow, std::span<const Step> path,
   for (const Step& step : path) delivered_pps *= accepted_shares[step.queue];
   const float reply_pps = flow.reply_share * delivered_pps;
   float rate_pps = flow.is_tcp ? delivered_pps : flow.rate_pps;
-  const double end_cost = flow.reply_share == 0 ? kOneWayEndCost : kTwoWayEndCost;
-  load.router_events[path.front().sender] += end_cost * rate_pps;
-  load.router_events[path.back().receiver] += end_cost * delivered_pps;
+  const EndCosts& end_costs = flow.reply_share == 0 ? kOneWayEndCosts : kTwoWayEndCosts;
+  load.router_events[path.front().sender] += end_costs.source * rate_pps;
+  load.router_events[path.back().receiver] += end_costs.destination * delivered_pps;
   for (const Step& step : path) {
     load.router_events[step.sender] += rate_pps;
     load.router_events[step.receiver] += reply_pps;
