@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bit>
-
 #include "base/arena.h"
 #include "model/plan/links/delay_curve.h"
 #include "model/scenario/serialization_time.h"
@@ -71,10 +69,14 @@ struct alignas(kCacheLineBytes) Transmitter {
   std::uint64_t max_queue_ns : 62 = 0;
   LinkEnd link;
 
-  /// Keeps what load_hops needs of a cell in this cache line. The sign keeps the transmitter idle.
+  /// Keeps the constants of a cell in this cache line. The sign keeps the transmitter idle.
   void store_cell_rate(std::int64_t rate_bps, TimeNs max_wait_ns) {
-    busy_until_ns = std::bit_cast<TimeNs>(-static_cast<double>(rate_bps));
+    busy_until_ns = -rate_bps;
     busy_excess = QueueParameters::limit_wait_ns(max_wait_ns);
+  }
+  /// Requires store_cell_rate.
+  QueueParameters compute_cell_parameters(std::int32_t size_bytes) const {
+    return make_queue_parameters(size_bytes, -busy_until_ns, busy_excess);
   }
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }

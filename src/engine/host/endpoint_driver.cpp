@@ -126,10 +126,7 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
   // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
   const bool records_output = state_.options.records_output;
   if (records_output) count_delivery(responder, packet, std::is_same_v<Role, TcpSender> ? 1 : 0);
-  if (packet.has_routing_header || responder.has_series ||
-      state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet())) {
-    packet_ends_.end_packet(packet, Outcome::kDelivered);
-  }
+  packet_ends_.deliver_tcp_packet(packet, responder);
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
   if (std::is_same_v<Role, TcpReceiver> && records_output) {
     state_.recorder.record_tcp_arrival(responder.traffic_table, call.now_ns,

@@ -149,15 +149,6 @@ void FlowEndpoints::add_timer_event(Responder& responder, TimeNs timer_ns) {
   timer.set_payload(std::uint64_t{responder.get_direction()});
 }
 
-void FlowEndpoints::record_tcp_header(const Event& packet) const {
-  const FlowId flow = packet.get_flow();
-  if (!recorder_.is_packet_sampled(flow, packet.get_packet())) return;
-  const auto fields = wire_encoder_.encode_header(model_.find_traffic_table(flow), flow,
-                                                  packet.get_payload<TcpHeader>());
-  recorder_.record_tcp_header({packet.get_packet(), flow, fields.sequence_number,
-                               fields.acknowledgment_number, fields.flags});
-}
-
 void FlowEndpoints::request_move(const Responder& responder) {
   moving_ids_.push_back(responder.get_endpoint_id());
 }

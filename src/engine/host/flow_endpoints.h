@@ -7,7 +7,6 @@
 #include "engine/core/calendar_queue.h"
 #include "engine/core/snapshot.h"
 #include "engine/host/responder.h"
-#include "engine/host/tcp/wire_fields.h"
 #include "results/statistics/epoch_recorder.h"
 
 namespace orbitwarp {
@@ -52,9 +51,6 @@ class FlowEndpoints {
   }
   /// Moves the totals of `responder.deliveries` into the statistics.
   void record_deliveries(Responder& responder);
-
-  /// Takes a TCP packet that ends, at any node.
-  void record_tcp_header(const Event& packet) const;
 
   /// That of the receiver of a delivered packet, unless that is a TCP packet.
   FlowReceiver::History& get_history(const PacketEnd& packet) {
@@ -122,8 +118,6 @@ class FlowEndpoints {
   /// By `2 * flow + direction`: the index of the responder. Only the entries of this worker's TCP
   /// endpoints are written.
   std::span<std::uint32_t> tcp_indices_;
-
-  TcpWireEncoder wire_encoder_{model_.scenario};
 };
 
 }  // namespace orbitwarp

@@ -20,7 +20,17 @@ void PacketEndBuffer::end_packet(const Event& packet, Outcome outcome) {
   state_.attachments.release(packet);
   if (!state_.options.records_output || !packet.is_flow_packet()) return;
   append_end(packet, packet.time_ns, packet.node, packet.hop_count, outcome);
-  if (packet.kind == EventKind::kTcpPacket) state_.endpoints.record_tcp_header(packet);
+  if (packet.kind == EventKind::kTcpPacket &&
+      state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet())) {
+    record_tcp_header(packet, state_.model.find_traffic_table(packet.get_flow()));
+  }
+}
+
+void PacketEndBuffer::record_tcp_header(const Event& packet, std::uint16_t table) const {
+  const FlowId flow = packet.get_flow();
+  const auto fields = wire_encoder_.encode_header(table, flow, packet.get_payload<TcpHeader>());
+  state_.recorder.record_tcp_header({packet.get_packet(), flow, fields.sequence_number,
+                                     fields.acknowledgment_number, fields.flags});
 }
 
 void PacketEndBuffer::record_packets(TimeNs clock_ns) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "engine/host/packet_end_recorder.h"
+#include "engine/host/tcp/wire_fields.h"
 #include "engine/partition/partition_state.h"
 
 namespace orbitwarp {
@@ -23,9 +24,20 @@ class PacketEndBuffer {
  public:
   explicit PacketEndBuffer(PartitionState& state);
 
-  /// Ends any packet at its time and node. A control packet leaves no record. A TCP delivery
-  /// leaves only its rows, because EndpointDriver counts it.
+  /// Ends a packet at its time and node. A control packet leaves no record.
   void end_packet(const Event& packet, Outcome outcome);
+
+  /// Replaces end_packet for a delivered TCP packet. It leaves only its rows, if it has any,
+  /// because EndpointDriver counts it.
+  void deliver_tcp_packet(const Event& packet, const Responder& receiver) {
+    state_.attachments.release(packet);
+    if (!state_.options.records_output) return;
+    const bool is_sampled =
+        state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet());
+    if (is_sampled || receiver.has_series)
+      append_end(packet, packet.time_ns, packet.node, packet.hop_count, Outcome::kDelivered);
+    if (is_sampled) record_tcp_header(packet, receiver.traffic_table);
+  }
 
   /// `packet` may still be at the sender of its last hop.
   void deliver_udp_packet(const Event& packet, TimeNs arrive_ns, std::uint8_t hop_count) {
@@ -57,7 +69,10 @@ class PacketEndBuffer {
     end = make_packet_end(packet, ended_ns, last_node, hop_count, outcome);
   }
 
+  void record_tcp_header(const Event& packet, std::uint16_t table) const;
+
   PartitionState& state_;
+  TcpWireEncoder wire_encoder_{state_.model.scenario};
   /// Turns a packet's key into its list.
   int key_shift_;
   PacketEndLists lists_;

@@ -41,7 +41,6 @@ void LinkPropagator::begin_epoch() {
   sorted_batch_.transmitter_array = state_.transmitters.get_array();
   copied_batch_.transmitter_array = sorted_batch_.transmitter_array;
   sorted_batch_.queue_table = state_.model.queue_table.data();
-  sorted_batch_.has_cell_rates = state_.transmitters.has_cell_rates();
   copied_batch_.packets = copy_addresses_.data();
   copied_batch_.transmitters = copy_transmitters_.data();
   earliest_export_ns_ = kInfiniteTime;

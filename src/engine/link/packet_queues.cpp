@@ -71,12 +71,11 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   }
   Transmitter& queue = state_.transmitters.get_queue(transmitter);
   if (!admit_packet(packet, transmitter, queue.get_wait_ns(packet.time_ns))) return;
-  const SerializationTime time =
+  const QueueParameters parameters =
       transmitter.has_flag(LinkEnd::kHasCellRate)
-          ? get_serialization_time(packet.size_bytes,
-                                   state_.transmitters.get_cell_rate(transmitter).rate_bps)
-          : state_.model.queue_table[get_queue_table_index(transmitter, packet)].get_time();
-  const TimeNs send_ns = queue.append_packet(packet.time_ns, time);
+          ? transmitter.compute_cell_parameters(packet.size_bytes)
+          : state_.model.queue_table[get_queue_table_index(transmitter, packet)];
+  const TimeNs send_ns = queue.append_packet(packet.time_ns, parameters.get_time());
   if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns)) {
     return;
   }

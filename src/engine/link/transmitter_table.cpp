@@ -18,7 +18,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   bucket_ns_ = bucket_ns;
   transmitters_.clear();
   details_.clear();
-  cell_rates_.clear();
+  cell_max_waits_ns_.clear();
   secondary_indices_.clear();
   receivers_.clear();
   // `nodes` is sorted, so each satellite precedes its terminals.
@@ -129,10 +129,9 @@ void TransmitterTable::attach_downlink(LinkIndex link) {
   link_end.queue_index = find_cell_queue(satellite, cell) - transmitters_.data();
   link_end.flags |= LinkEnd::kHasCellRate;
   const LinkParameters parameters = plan_->get_parameters(link, satellite);
-  cell_rates_.resize(transmitters_.size());
-  cell_rates_.back() = {parameters.rate_bps,
-                        get_serialization_ns(parameters.queue_bytes, parameters.rate_bps)};
-  transmitters_.back().store_cell_rate(parameters.rate_bps, cell_rates_.back().max_wait_ns);
+  cell_max_waits_ns_.resize(transmitters_.size());
+  cell_max_waits_ns_.back() = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
+  transmitters_.back().store_cell_rate(parameters.rate_bps, cell_max_waits_ns_.back());
 }
 
 void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_receivers) {

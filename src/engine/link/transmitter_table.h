@@ -85,21 +85,10 @@ class TransmitterTable {
     return transmitters_[transmitter.link.queue_index];
   }
 
-  struct CellRate {
-    std::int64_t rate_bps = 0;
-    /// The serialization time of a full queue.
-    TimeNs max_wait_ns = 0;
-  };
-  /// `transmitter` has LinkEnd::kHasCellRate.
-  const CellRate& get_cell_rate(const Transmitter& transmitter) const {
-    return cell_rates_[&transmitter - transmitters_.data()];
-  }
-  bool has_cell_rates() const { return !cell_rates_.empty(); }
-
   /// The serialization time of a full queue.
   TimeNs get_max_wait_ns(const Transmitter& transmitter) const {
     return transmitter.has_flag(LinkEnd::kHasCellRate)
-               ? get_cell_rate(transmitter).max_wait_ns
+               ? cell_max_waits_ns_[&transmitter - transmitters_.data()]
                : model_.link_classes[transmitter.link.link_class].max_wait_ns;
   }
   std::int64_t get_queue_bytes(const Transmitter& transmitter) const;
@@ -178,7 +167,7 @@ class TransmitterTable {
   /// By BypassKind, which spares most hops a cache miss, and from kOwnLimit on by transmitter.
   LargeVector<TimeNs> bypass_limits_ns_ = {kInfiniteTime, 0, kNoBypass};
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
-  std::vector<CellRate> cell_rates_;
+  std::vector<TimeNs> cell_max_waits_ns_;
   /// By the index of an exporting transmitter.
   std::vector<LinkReceivers> receivers_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.

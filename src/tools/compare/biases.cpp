@@ -31,7 +31,8 @@ class FavoredVariant {
       case Bias::kLoss:
         return is_worse("loss_percent", 0, 1);
       case Bias::kInFlight:
-        return is_worse("in_flight_percent", std::min(0.1, is_loss ? gain / kMaxLossSensitivity : 100 * min_share), 1);
+        return is_worse("in_flight_percent",
+                        std::min(0.1, is_loss ? gain / kMaxLossSensitivity : 100 * min_share), 1);
       case Bias::kUnfinishedTransfers:
         return is_worse("transfers_unfinished_percent", 0, 5) || is_worse("transfers") ||
                is_worse(kCumulativeTransfersKey);
@@ -40,16 +41,20 @@ class FavoredVariant {
       case Bias::kNoService:
         return is_worse("time_without_service_s");
       case Bias::kWarmupPackets:
-        if (!result_.has_tcp) return compute_disadvantage(kMeasuredShareKey) > find_scale(kMeasuredShareKey) * min_share;
+        if (!result_.has_tcp)
+          return compute_disadvantage(kMeasuredShareKey) >
+                 find_scale(kMeasuredShareKey) * min_share;
         // TCP's packets differ between variants, so its postponed bytes are the evidence.
-        return has_bias(Bias::kWarmupBytes) && -compute_disadvantage("goodput_mbps") > find_scale("goodput_mbps") * min_share;
+        return has_bias(Bias::kWarmupBytes) &&
+               -compute_disadvantage("goodput_mbps") > find_scale("goodput_mbps") * min_share;
       case Bias::kWarmupBytes:
         return compute_disadvantage(kCumulativeGoodputKey) >= 0;
       case Bias::kWarmupTransfers:
         return compute_disadvantage(kCumulativeTransfersKey) >= 0;
       case Bias::kSlowerTcp:
         return result_.has_tcp &&
-               ((is_worse("goodput_mbps", find_scale("goodput_mbps") * min_share) && is_worse(kCumulativeGoodputKey)) ||
+               ((is_worse("goodput_mbps", find_scale("goodput_mbps") * min_share) &&
+                 is_worse(kCumulativeGoodputKey)) ||
                 (is_loss && is_worse("rtt_mean_ms")));
       case Bias::kStartTime:
         break;

@@ -126,30 +126,13 @@ class HopKernel {
     return Words{} + reinterpret_cast<std::uintptr_t>(address);
   }
 
-  /// make_queue_parameters in each lane of `is_cell`, from what store_cell_rate has stored.
-  ORBITWARP_KERNEL static void compute_cell_parameters(HopBatch& batch, std::size_t first,
-                                                       Words size_bytes, auto is_cell) {
-    const auto [negated_rate, wait_word] = load_columns(batch.transmitters + first, 2);
-    const Doubles time_ns = Lanes::convert_to_doubles(size_bytes) * (-8.0 * kSecond) /
-                            (is_cell ? Doubles(negated_rate) : Doubles{} - 1);
-    const Words floor_ns = Lanes::truncate_doubles(time_ns);
-    const Doubles fraction_ns = time_ns - Lanes::convert_to_doubles(floor_ns);
-    // A true comparison is -1.
-    const auto has_fraction = Words(fraction_ns > 0);
-    const Words fraction = Lanes::truncate_doubles(fraction_ns * (1LL << kTimeFractionBits));
-    const Words excess = (fraction == 0 ? has_fraction : -fraction) & UINT32_MAX;
-    const auto parameters = Lanes::zip_words(floor_ns - has_fraction, excess | wait_word << 32);
-    store_words(&batch.cell_parameters[first], parameters[0]);
-    store_words(&batch.cell_parameters[first + kLaneCount / 2], parameters[1]);
-  }
-
   [[gnu::flatten]] ORBITWARP_KERNEL static void load_hops(HopBatch& batch, std::size_t count,
                                                           std::uint32_t stop_flags) {
     const Event* const* const packets = batch.packets;
     Transmitter* const* const transmitters = batch.transmitters;
     const Words transmitter_array = broadcast_address(batch.transmitter_array);
     const Words queue_table = broadcast_address(batch.queue_table);
-    const bool has_cell_rates = batch.has_cell_rates;
+    HopMask cell_hops = 0;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
       const Words link = load_columns(transmitters + first, 3)[1];
@@ -159,15 +142,12 @@ class HopKernel {
       store_words(static_cast<void*>(&batch.queues[first]),
                   transmitter_array + (link >> kQueueShift) * sizeof(Transmitter));
       const Words size_bytes = (position & kSizeMask) >> kSizeShift;
-      Words parameters =
+      const Words parameters =
           queue_table + ((link >> 24 & 255) << kSizeBits | size_bytes) * sizeof(QueueParameters);
-      if (has_cell_rates) {
-        const auto is_cell = (link & std::uint64_t{LinkEnd::kHasCellRate} << kFlagShift) != 0;
-        compute_cell_parameters(batch, first, size_bytes, is_cell);
-        parameters = is_cell ? broadcast_address(&batch.cell_parameters[first]) +
-                                   load_words(&kLaneIndices) * sizeof(QueueParameters)
-                             : parameters;
-      }
+      cell_hops |=
+          get_zero_bits((link & (stop_flags | std::uint64_t{LinkEnd::kHasCellRate}) << kFlagShift) ^
+                        std::uint64_t{LinkEnd::kHasCellRate} << kFlagShift)
+          << first;
       store_words(static_cast<void*>(&batch.parameters[first]),
                   (link & std::uint64_t{stop_flags} << kFlagShift) == 0
                       ? parameters
@@ -175,6 +155,11 @@ class HopKernel {
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
     }
+    for_each_hop(cell_hops, [&](std::size_t hop) {
+      batch.parameters[hop] =
+          &(batch.cell_parameters[hop] = transmitters[hop]->compute_cell_parameters(
+                (batch.positions[hop] & kSizeMask) >> kSizeShift));
+    });
   }
 
   [[gnu::flatten]] ORBITWARP_KERNEL static HopResults complete_hops(HopBatch& batch,

@@ -88,8 +88,6 @@ struct alignas(kCacheLineBytes) HopBatch {
   Transmitter* transmitter_array = nullptr;
   /// By get_queue_table_index.
   const QueueParameters* queue_table = nullptr;
-  /// False if no transmitter has LinkEnd::kHasCellRate.
-  bool has_cell_rates = false;
   /// kCapacity events to prefetch.
   const Event* later_events = nullptr;
   /// The hops that have their `send_ns`, and await complete_hops.

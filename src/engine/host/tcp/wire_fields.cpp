@@ -1,6 +1,7 @@
 #include "engine/host/tcp/wire_fields.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <span>
 
@@ -31,20 +32,17 @@ TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
   const std::uint32_t sender_initial =
       receiver_initial * (static_cast<std::uint32_t>(transfer_bytes.value_or(0)) + 2);
   const auto data_number = static_cast<std::uint32_t>(sender_initial + 1 + offset_bytes);
-  switch (header.kind) {
-    case TcpPacketKind::kSyn:
-      return {sender_initial, 0, TcpWireFields::kSyn};
-    case TcpPacketKind::kSynAck:
-      return {receiver_initial, data_number, TcpWireFields::kSyn | TcpWireFields::kAck};
-    case TcpPacketKind::kData:
-      return {data_number, receiver_initial + 1, TcpWireFields::kAck};
-    case TcpPacketKind::kLastData:
-      return {data_number, receiver_initial + 1, TcpWireFields::kFin | TcpWireFields::kAck};
-    case TcpPacketKind::kAck:
-    case TcpPacketKind::kDsack:
-      break;
-  }
-  return {receiver_initial + 1, data_number, TcpWireFields::kAck};
+  const std::uint32_t receiver_number =
+      receiver_initial + (header.kind == TcpPacketKind::kSynAck ? 0 : 1);
+  if (header.kind == TcpPacketKind::kSyn) return {sender_initial, 0, TcpWireFields::kSyn};
+  const int flags = TcpWireFields::kAck |
+                    (header.kind == TcpPacketKind::kSynAck ? TcpWireFields::kSyn : 0) |
+                    (header.kind == TcpPacketKind::kLastData ? TcpWireFields::kFin : 0);
+  // Data and ACKs alternate unpredictably, so an index replaces the branch.
+  const std::array numbers = {data_number, receiver_number};
+  const std::size_t is_data =
+      header.kind == TcpPacketKind::kData || header.kind == TcpPacketKind::kLastData;
+  return {numbers[1 - is_data], numbers[is_data], static_cast<std::uint8_t>(flags)};
 }
 
 }  // namespace orbitwarp

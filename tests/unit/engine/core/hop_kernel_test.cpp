@@ -151,9 +151,8 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
     std::mt19937_64 random(seed);
     RandomHops hops(random);
     HopBatch& batch = hops.batch;
-    batch.has_cell_rates = seed % 2 == 0;
     HopBatch::Column<QueueParameters> expected_cell_parameters;
-    for (std::size_t hop = 0; batch.has_cell_rates && hop < HopBatch::kCapacity; hop += 2) {
+    for (std::size_t hop = 0; hop < HopBatch::kCapacity; hop += 2) {
       // Round rates give times without a fraction.
       const std::int64_t rate_bps =
           random() % 4 == 0 ? 100'000'000 : 1 + draw_value(random, 1ULL << random() % 63);
