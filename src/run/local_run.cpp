@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/storage/object_file.h"
 #include "model/scenario/model_changes.h"
+#include "run/disk_check.h"
 #include "run/local_generation.h"
 #include "run/profile/run_profiler.h"
 #include "run/run_directory.h"
@@ -68,7 +69,9 @@ void check_resumable(const RunDirectory& directory, const Manifest& saved,
         "cannot resume {}: it was started with another scenario, --set or input file ({} differs)",
         path, is_new ? requested_input->name : saved_input->name);
   }
-  if (!saved.is_finished()) check_model_unchanged(scenario, saved.model_version, path);
+  // The machine process does the same, but only after the directory has changed.
+  if (!saved.is_finished() && saved.model_version != requested.model_version)
+    prepare_continuation(scenario, saved.model_version, path);
   if (saved.committed_ns > 0 && !saved.is_finished() && saved.checkpoints.empty()) {
     throw InputError("cannot resume {}: it was fetched from a cluster and has no checkpoint", path);
   }
@@ -111,6 +114,8 @@ class LocalRun {
       if (!manifest_.is_finished()) ++manifest_.execution.restarts;
     } else {
       directory_.check_unused();
+      // The links of an episode depend on actions that are not yet known.
+      if (action_file_.empty()) check_output_fits(scenario_, directory_.get_path());
       manifest_.execution = {.processes = layout_.machine.process_count, .machines = 1};
       directory_.commit_manifest(manifest_);
       crash_at_failpoint("run_after_first_manifest");

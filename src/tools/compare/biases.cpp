@@ -29,7 +29,7 @@ class FavoredVariant {
     const double min_share = relative_gain / (is_loss ? kMaxLossSensitivity : kMaxDelaySensitivity);
     switch (bias) {
       case Bias::kLoss:
-        return is_worse("loss_percent", 0, 1);
+        return is_worse("loss_percent", std::min(0.01, 100 * min_share), 1);
       case Bias::kInFlight:
         return is_worse("in_flight_percent",
                         std::min(0.1, is_loss ? gain / kMaxLossSensitivity : 100 * min_share), 1);
