@@ -172,13 +172,13 @@ def test_stopped_node_is_named_within_an_epoch(cluster):
 def test_unbalanced_partition_is_named(cluster, tmp_path):
     scenario = tmp_path / "unbalanced.toml"
     scenario.write_text(SMALL_SCENARIO.read_text() + IDLE_SHELL)
-    options = ["--partition=by-id", "--set=traffic.peer.rate_pps=1000", "--set=duration_s=30"]
+    options = ["--partition=by-id", "--set=traffic.peer.rate_pps=40000", "--set=duration_s=3"]
     run_id = submit_partitioned_run(cluster, 2, *options, "--wait", scenario=scenario)
     profile = request_profile(cluster, run_id)
     idle, busy = sorted(profile["machines"], key=lambda machine: machine["packet_events"])
     assert busy["packet_events"] > 5 * idle["packet_events"]
     assert profile["limited_by"]["machine"] == busy["name"]
-    assert profile["limited_by"]["cause"] == "more_work"
+    assert profile["limited_by"]["cause"] == "more_work", profile["machines"]
     cluster.run_command("fetch", run_id, "--output", tmp_path / "fetched")
     assert read_profile(tmp_path / "fetched") == profile
 
