@@ -167,7 +167,7 @@ void encode_difference(const Event& context, const Event& event, char*& cursor) 
   }
   event = std::bit_cast<Event>(lanes);
   event.created_ns = created_ns;
-  const unsigned validated_lane_count = kHeaderLaneCount + 2 * event.route_word_count;
+  const unsigned validated_lane_count = kHeaderLaneCount + 2 * event.get_route_word_count();
   return codes % (1U << 2 * validated_lane_count) >> 2 != 0;
 }
 
@@ -190,7 +190,7 @@ bool apply_difference(const char*& cursor, Event& event) {
   const TcpFields fields = apply_tcp_step(event, read_integer(cursor, step_bytes));
   event.words[kFirstTcpWord] = fields;
   event.words[kFirstTcpWord + 1] = fields >> 64;
-  return step_bytes * event.route_word_count > kFirstTcpWord;
+  return step_bytes * event.get_route_word_count() > kFirstTcpWord;
 }
 
 /// Never 0. Two flows with the same hash share a context, which costs only bytes.
