@@ -34,7 +34,8 @@ using Exchange = bool (*)(Relay&, const MachineBus&);
 
 bool exchange_broadcasts(Relay& relay, const MachineBus& bus) {
   const MachineIndex machine = bus.get_layout().machine;
-  return relay.exchange_values<std::uint64_t>(FrameKind::kLinkCounters, 0, generate_values(machine))
+  return MachineExchange(bus.get_layout(), relay)
+             .share_values(FrameKind::kLinkCounters, 0, generate_values(machine))
              .at(1 - machine) == generate_values(1 - machine);
 }
 
