@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/leader/leader_host.h"
-#include "cluster/leader/records/node_table.h"
+#include "cluster/leader/membership_manager.h"
 #include "cluster/leader/records/restore_lease_issuer.h"
 #include "cluster/leader/replication/orphan_collector.h"
 #include "cluster/leader/replication/replicator.h"
@@ -26,9 +26,7 @@ class Leader {
     return store_.get_oldest_write_time();
   }
   void refresh_nodes() { node_table_.refresh_nodes(); }
-  /// Gives etcd three members once three nodes are up, records the new address of a member, and
-  /// replaces a new member that is down or fails to join.
-  void add_metadata_members();
+  void add_metadata_members() { membership_.add_metadata_members(); }
 
   /// Answers a request of leader_requests.h.
   nlohmann::json handle_request(const RequestEnvelope& request);
@@ -57,17 +55,6 @@ class Leader {
   std::optional<RunProfile> find_profile(const RunProfileRequest& request);
   CollectLogsRequest::Response collect_logs(const CollectLogsRequest& request);
   nlohmann::json describe_cluster() const;
-  std::optional<Endpoint> find_node(const FindNodeRequest& request);
-  /// Whether the status of every run shows what the removal of a node has cost it.
-  bool are_losses_recorded() const;
-  bool set_membership(const SetMembershipRequest& request);
-  /// Returns false until the node is no longer a member of etcd.
-  bool remove_metadata_member(const std::string& name);
-  /// The caller holds `members_mutex_`.
-  void update_join_times(const MetadataStatus& metadata);
-  /// One or three of the nodes that are up and not leaving: the current members first, then those
-  /// that accept work, and last those that failed to join. The caller holds `members_mutex_`.
-  std::vector<MemberAddress> select_metadata_members(const MetadataStatus& metadata) const;
 
   const LeaderHost& host_;
   NodeDirectory nodes_;
@@ -84,13 +71,10 @@ class Leader {
   std::mutex submission_mutex_;
   /// The results of reserve_queue_slot.
   std::vector<std::weak_ptr<const std::string>> pending_run_ids_;
-  std::mutex members_mutex_;
-  /// The draining nodes whose removal has been requested.
-  NodeNames leaving_names_;
-  /// When each node was selected that has not become a voter since.
-  std::map<std::string, SteadyClock::time_point> join_start_times_;
   Scheduler scheduler_;
   Replicator replicator_;
+  MembershipManager membership_{context_,       store_,     node_table_,
+                                host_.metadata, scheduler_, replicator_};
   OrphanCollector orphan_collector_{context_,
                                     std::bind_front(&Leader::is_submission_pending, this)};
   RestoreLeaseIssuer lease_issuer_{context_, store_, host_.metadata};

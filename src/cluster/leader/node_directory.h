@@ -9,13 +9,6 @@ namespace orbitwarp {
 
 /// Saved data is on this many nodes.
 inline constexpr std::size_t kCopyCount = 2;
-/// A node that has not confirmed a small write after this long is assisted by the next one.
-inline constexpr Milliseconds kWriteHedgeDelay = 300ms;
-
-/// A copy of `size_bytes` is late after this long, at 20 MB/s.
-inline Milliseconds get_max_copy_duration(std::uint64_t size_bytes) {
-  return Milliseconds(size_bytes / 20'000);
-}
 
 using NodeNames = std::set<std::string>;
 
@@ -35,14 +28,6 @@ struct NodeState : NodeRecord {
 
   bool is_up() const { return error.empty(); }
   bool accepts_work() const { return is_up() && membership == Membership::kActive; }
-};
-
-/// The node from which the targets of a copy download.
-struct CopySource {
-  NodeRecord node;
-  std::uint64_t size_bytes = 0;
-  /// The targets cannot use another node instead.
-  bool is_only_holder = false;
 };
 
 /// The leader's view of the nodes, each polled by a thread of its own. Thread-safe.
@@ -71,6 +56,8 @@ class NodeDirectory {
 
   bool is_node_up(const std::string& name) const { return get_node(name).is_up(); }
   bool is_node_slow(const std::string& name) const;
+  /// Makes the node the last choice for a copy for a minute.
+  void mark_node_slow(const std::string& name);
 
   /// Also finds a removed node. Throws InputError for an unknown one.
   NodeState get_node(const std::string& name) const;
@@ -89,16 +76,6 @@ class NodeDirectory {
 
   /// Returns at once. The node then counts as slow if its disk is, or if it is silent.
   void start_disk_probe(const NodeRecord& node);
-
-  /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
-  /// have succeeded. The next target is called after each failure, when the last one becomes slow,
-  /// and after `hedge_delay`, which then doubles. With a `source`, that delay only starts a
-  /// bandwidth probe of an unused target, which is called if it would be faster. A call may outlast
-  /// this function, so `store` must own what it uses. Throws DiskFullError or UnavailableError if
-  /// the targets run out, or once the only holder is down.
-  void store_copies(std::vector<NodeRecord> targets, std::size_t count, Milliseconds hedge_delay,
-                    const std::function<void(const NodeRecord&)>& store,
-                    const std::optional<CopySource>& source = {});
 
   template <typename Request>
   typename Request::Response call_node(const Endpoint& node, const Request& request,
@@ -135,7 +112,6 @@ class NodeDirectory {
 
  private:
   void poll_node(const std::string& name);
-  void mark_node_slow(const std::string& name);
 
   const std::unique_ptr<NodeTransport> transport_;
   const std::uint64_t term_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/storage/disk_reserve.h"
+#include "cluster/leader/copy_writer.h"
 #include "cluster/leader/execution/generation_adoption.h"
 #include "cluster/scheduler/layout_choice.h"
 

@@ -1,6 +1,7 @@
 #include "cluster/leader/execution/segment_committer.h"
 
 #include "base/failpoint.h"
+#include "cluster/leader/copy_writer.h"
 #include "cluster/leader/replication/object_locations.h"
 #include "run/generation_monitor.h"
 
@@ -62,8 +63,8 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
   });
   const Milliseconds hedge_delay = 2 * kWriteHedgeDelay + get_max_copy_duration(sum_sizes(objects));
   const auto first_target = std::make_shared<std::pair<std::once_flag, std::string>>();
-  nodes.store_copies(
-      targets, copy_count, hedge_delay,
+  store_copies(
+      nodes, targets, copy_count, hedge_delay,
       [&nodes, request, preferred, first_target](const NodeRecord& target) {
         // The duration alone cannot tell a slow disk from a full network, which a hedge would load
         // further.

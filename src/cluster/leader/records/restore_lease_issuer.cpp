@@ -1,5 +1,6 @@
 #include "cluster/leader/records/restore_lease_issuer.h"
 
+#include "cluster/leader/copy_writer.h"
 #include "cluster/metadata/member/member_state.h"
 #include "cluster/protocol/restore_lease_requests.h"
 
@@ -24,7 +25,7 @@ std::uint64_t call_any_node(NodeDirectory& nodes, const std::vector<NodeState>& 
     *store_version = std::ranges::find(targets, node.name, &NodeState::name)->report->store_version;
   };
   try {
-    nodes.store_copies({targets.begin(), targets.end()}, 1, kWriteHedgeDelay, call_target);
+    store_copies(nodes, {targets.begin(), targets.end()}, 1, kWriteHedgeDelay, call_target);
     return *store_version;
   } catch (const Error& error) {
     throw UnavailableError("only etcd members have the latest changes: {}", error.what());

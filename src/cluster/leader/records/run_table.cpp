@@ -1,6 +1,7 @@
 #include "cluster/leader/records/run_table.h"
 
 #include "base/failpoint.h"
+#include "cluster/leader/copy_writer.h"
 #include "cluster/leader/records/node_table.h"
 #include "cluster/leader/records/placeholder_record.h"
 
@@ -17,11 +18,11 @@ constexpr Milliseconds kOptionalMarkerTimeout = 1s;
 
 void store_markers_on(NodeDirectory& nodes, const std::vector<NodeRecord>& targets,
                       const RunRecord& record) {
-  nodes.store_copies(targets, kCopyCount, kWriteHedgeDelay,
-                     [&nodes, request = StoreMarkerRequest{record}](const NodeRecord& node) {
-                       nodes.call_node(node.endpoint, request);
-                       crash_at_failpoint("commit_after_first_marker");
-                     });
+  store_copies(nodes, targets, kCopyCount, kWriteHedgeDelay,
+               [&nodes, request = StoreMarkerRequest{record}](const NodeRecord& node) {
+                 nodes.call_node(node.endpoint, request);
+                 crash_at_failpoint("commit_after_first_marker");
+               });
 }
 
 /// Whether no client may learn of the run's end before two nodes have its marker.

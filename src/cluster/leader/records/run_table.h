@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "cluster/leader/copy_writer.h"
 #include "cluster/leader/records/run_history.h"
 
 namespace orbitwarp {

@@ -2,6 +2,7 @@
 
 #include "base/compression.h"
 #include "base/storage/object_file.h"
+#include "cluster/leader/copy_writer.h"
 
 namespace orbitwarp {
 
@@ -76,12 +77,12 @@ Bytes encode_manifest_object(const Manifest& manifest, const std::optional<RunPr
 ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
                          const std::string& run_id, const std::string& name, ByteView content) {
   ObjectInfo object{name, content.size(), compute_checksum(content)};
-  nodes.store_copies(nodes.rank_copy_targets(first_node), kCopyCount,
-                     kWriteHedgeDelay + get_max_copy_duration(content.size()),
-                     [&nodes, request = StoreObjectRequest{run_id, object},
-                      bytes = std::make_shared<const Bytes>(content)](const NodeRecord& node) {
-                       nodes.call_node(node.endpoint, request, kTransferTimeout, *bytes);
-                     });
+  store_copies(nodes, nodes.rank_copy_targets(first_node), kCopyCount,
+               kWriteHedgeDelay + get_max_copy_duration(content.size()),
+               [&nodes, request = StoreObjectRequest{run_id, object},
+                bytes = std::make_shared<const Bytes>(content)](const NodeRecord& node) {
+                 nodes.call_node(node.endpoint, request, kTransferTimeout, *bytes);
+               });
   return object;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/leader/copy_writer.h"
 #include "cluster/leader/node_directory.h"
 #include "run/profile/run_profile.h"
 

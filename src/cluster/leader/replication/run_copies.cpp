@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/storage/disk_reserve.h"
+#include "cluster/leader/copy_writer.h"
 #include "cluster/protocol/describe_object_request.h"
 #include "run/generation_monitor.h"
 
@@ -154,8 +155,9 @@ void RunCopies::repair_objects(ObjectKind kind) {
       return std::ranges::count(holders, target.name, &NodeState::name) > 0;
     });
     try {
-      nodes_.store_copies(
-          targets, missing_count, kHeartbeatTimeout + get_max_copy_duration(object.size_bytes),
+      store_copies(
+          nodes_, targets, missing_count,
+          kHeartbeatTimeout + get_max_copy_duration(object.size_bytes),
           [&nodes = nodes_, request = CopyObjectsRequest{record_.id, {locate_source(object)}}](
               const NodeRecord& target) {
             nodes.call_node(target.endpoint, request, kTransferTimeout);
