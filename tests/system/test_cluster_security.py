@@ -37,8 +37,8 @@ def exchange_bytes(cluster, request):
         return json.loads(stream.read(*struct.unpack("<I", stream.read(4))))
 
 
-def read_log(cluster, run_id, model_version=4):
-    versions = {"protocol_version": 4, "model_version": model_version}
+def read_log(cluster, run_id, model_version=5):
+    versions = {"protocol_version": 5, "model_version": model_version}
     request = {"method": "read_log", "body": {"run_id": run_id}, "has_attachment": False}
     message = json.dumps(versions | request).encode()
     return exchange_bytes(cluster, struct.pack("<I", len(message)) + message)

@@ -1,6 +1,7 @@
 #include "cluster/leader/membership_manager.h"
 
 #include "cluster/metadata/member/member_state.h"
+#include "cluster/protocol/cluster_file.h"
 
 namespace orbitwarp {
 namespace {
