@@ -109,6 +109,7 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
   ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
     kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
   });
+  has_calls_ = cursor.call != call_ids_.data();
   later_chunks_.clear();
   ring_.for_each_chunk(next_bucket_ & ring_mask_, [&](std::span<Event> chunk, const Event*) {
     if (chunk.size() > Lists::kChunkLength / 4) later_chunks_.push_back(chunk.data());
@@ -128,6 +129,15 @@ void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
   if (kernel_.sort_keys(keys, count, index_mask, transmitters)) order_ties(index_mask);
   Event* const* const events = events_.data();
   Event** const sorted_events = sorted_events_.data();
+  if (!has_calls_) {
+#pragma GCC unroll 4
+    for (std::size_t position = 0; position < count; ++position) {
+      const std::uint32_t index = keys[position] & index_mask;
+      sorted_events[position] = events[index];
+      sorted_transmitters[position] = transmitters[index];
+    }
+    return;
+  }
   SortedCall* const calls = sorted_calls_.data();
   std::uint32_t* const call_positions = positions_.data();
   std::size_t call_count = 0;

@@ -194,6 +194,7 @@ class CalendarQueue {
   LargeVector<RouteStep> steps_;
   std::vector<std::uint32_t> unrouted_indices_;
   std::vector<CallId> call_ids_;
+  bool has_calls_ = false;
   /// Scratch space of order_ties and sort_bucket.
   std::vector<std::uint32_t> positions_;
   std::vector<Event*> sorted_events_;

@@ -2,12 +2,13 @@
 // ORBITWARP_KERNEL as the target attribute of its instruction set.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <utility>
 
 #include "base/prefetch.h"
-#include "engine/core/transmitter.h"
+#include "engine/core/kernel/vector_kernel.h"
 
 namespace orbitwarp {
 
@@ -22,25 +23,35 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
   [[gnu::flatten]] ORBITWARP_KERNEL static bool sort_keys(std::uint32_t* keys, std::size_t count,
                                                           std::uint32_t index_mask,
                                                           const Transmitter* const* transmitters) {
-    store_keys(keys + count, ~Keys{});
-    for (std::uint32_t first = 0; first < count; first += kLaneCount) {
-      const Keys indexed = (load_keys(keys + first) & ~index_mask) | (Keys{kLane...} + first);
-      store_keys(keys + first, sort_groups<kLaneCount>(indexed));
-      prefetch_quarter(transmitters + first);
+    static_assert(kBlockLength <= VectorKernel::kPadding);
+#pragma GCC unroll 4
+    for (std::size_t offset = 0; offset < kBlockLength; offset += kLaneCount)
+      store_keys(keys + count + offset, ~Keys{});
+    // Prefetches in a row would wait for one another, so each block starts only a few.
+    std::size_t prefetched_count = 0;
+    for (std::uint32_t first = 0; first < count; first += kBlockLength) {
+      Block block = load_block(keys + first);
+#pragma GCC unroll 4
+      for (std::uint32_t index = 0; index < block.size(); ++index) {
+        block[index] = sort_groups<kLaneCount>((block[index] & ~index_mask) |
+                                               (Keys{kLane...} + first + index * kLaneCount));
+      }
+      merge_sorted_vectors(block);
+      store_block(keys + first, block);
+      prefetch_vector(transmitters, prefetched_count);
     }
-    std::size_t half = kLaneCount;
-    for (std::size_t quarter = 1; quarter < 4; ++quarter, half *= 2) {
-      const bool is_merged = half >= count;
-      if (!is_merged) order_vectors(keys, count, half);
-      for (std::size_t first = 0; first < count; first += kLaneCount) {
-        if (!is_merged) merge_vector(keys + first);
-        prefetch_quarter(transmitters + first + quarter * kLaneCount / 4);
+    for (std::size_t half = kBlockLength; half < count; half *= 2) {
+      order_blocks(keys, count, half);
+      for (std::size_t first = 0; first < count; first += kBlockLength) {
+        Block block = load_block(keys + first);
+        order_vectors(block[0], block[2]);
+        order_vectors(block[1], block[3]);
+        merge_halves(block);
+        store_block(keys + first, block);
+        if (prefetched_count < count) prefetch_vector(transmitters, prefetched_count);
       }
     }
-    for (; half < count; half *= 2) {
-      order_vectors(keys, count, half);
-      for (std::size_t first = 0; first < count; first += kLaneCount) merge_vector(keys + first);
-    }
+    while (prefetched_count < count) prefetch_vector(transmitters, prefetched_count);
 
     // Padding without ties.
     store_keys(keys + count, Keys{kLane...} << 31);
@@ -57,6 +68,9 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
  private:
   using Keys = typename Lanes::Keys;
   static constexpr std::uint32_t kLaneCount = sizeof...(kLane);
+  /// The steps within a block run in registers.
+  using Block = std::array<Keys, 4>;
+  static constexpr std::size_t kBlockLength = sizeof(Block) / sizeof(std::uint32_t);
 
   ORBITWARP_KERNEL static Keys load_keys(const std::uint32_t* first) {
     Keys keys;
@@ -97,33 +111,73 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
     return keys;
   }
 
-  ORBITWARP_KERNEL static void merge_vector(std::uint32_t* first) {
-    store_keys(first, merge_groups<kLaneCount>(load_keys(first)));
+  ORBITWARP_KERNEL static Block load_block(const std::uint32_t* first) {
+    return {load_keys(first), load_keys(first + kLaneCount), load_keys(first + 2 * kLaneCount),
+            load_keys(first + 3 * kLaneCount)};
   }
-
-  /// Prefetches in a row would wait for one another, so four passes each take a quarter.
-  ORBITWARP_KERNEL static void prefetch_quarter(const Transmitter* const* first) {
+  ORBITWARP_KERNEL static void store_block(std::uint32_t* first, const Block& block) {
 #pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < kLaneCount / 4; ++lane) prefetch(first[lane]);
+    for (std::size_t index = 0; index < block.size(); ++index)
+      store_keys(first + index * kLaneCount, block[index]);
   }
 
-  /// Merges neighboring sorted runs of `half` keys, up to merge_vector. Every comparison moves the
-  /// greater key up, so those with a key beyond `count` can be left out.
-  ORBITWARP_KERNEL static void order_vectors(std::uint32_t* keys, std::size_t count,
-                                             std::size_t half) {
-    for (std::size_t high = half; high < count; high = (high + kLaneCount) | half) {
-      const std::size_t low = high ^ (2 * half - kLaneCount);
-      const Keys a = load_keys(keys + low);
-      const Keys b = swap_lanes<kLaneCount - 1>(load_keys(keys + high));
-      store_keys(keys + low, get_minima(a, b));
-      store_keys(keys + high, swap_lanes<kLaneCount - 1>(get_maxima(a, b)));
-    }
-    for (std::size_t distance = half / 2; distance >= kLaneCount; distance /= 2) {
-      for (std::size_t high = distance; high < count; high = (high + kLaneCount) | distance) {
-        const Keys a = load_keys(keys + high - distance);
-        const Keys b = load_keys(keys + high);
-        store_keys(keys + high - distance, get_minima(a, b));
-        store_keys(keys + high, get_maxima(a, b));
+  ORBITWARP_KERNEL static void order_vectors(Keys& low, Keys& high) {
+    const Keys minima = get_minima(low, high);
+    high = get_maxima(low, high);
+    low = minima;
+  }
+  /// Orders each lane of `low` with the opposite lane of `high`.
+  ORBITWARP_KERNEL static void order_opposite_lanes(Keys& low, Keys& high) {
+    high = swap_lanes<kLaneCount - 1>(high);
+    order_vectors(low, high);
+    high = swap_lanes<kLaneCount - 1>(high);
+  }
+  ORBITWARP_KERNEL static void merge_vectors(Block& block) {
+#pragma GCC unroll 4
+    for (Keys& keys : block) keys = merge_groups<kLaneCount>(keys);
+  }
+  /// Sorts each half of a block, which must be bitonic.
+  ORBITWARP_KERNEL static void merge_halves(Block& block) {
+    order_vectors(block[0], block[1]);
+    order_vectors(block[2], block[3]);
+    merge_vectors(block);
+  }
+  ORBITWARP_KERNEL static void merge_sorted_vectors(Block& block) {
+    order_opposite_lanes(block[0], block[1]);
+    order_opposite_lanes(block[2], block[3]);
+    merge_vectors(block);
+    order_opposite_lanes(block[0], block[3]);
+    order_opposite_lanes(block[1], block[2]);
+    merge_halves(block);
+  }
+
+  ORBITWARP_KERNEL static void prefetch_vector(const Transmitter* const* transmitters,
+                                               std::size_t& position) {
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(transmitters[position + lane]);
+    position += kLaneCount;
+  }
+
+  /// Merges neighboring sorted runs of `half` keys, until each block is bitonic. Every comparison
+  /// moves the greater key up, so those with a block beyond `count` can be left out.
+  ORBITWARP_KERNEL static void order_blocks(std::uint32_t* keys, std::size_t count,
+                                            std::size_t half) {
+    for (std::size_t distance = half; distance >= kBlockLength; distance /= 2) {
+      for (std::size_t high = distance; high < count; high = (high + kBlockLength) | distance) {
+        const std::size_t low =
+            distance == half ? high ^ (2 * half - kBlockLength) : high - distance;
+        Block a = load_block(keys + low);
+        Block b = load_block(keys + high);
+        if (distance == half) {
+#pragma GCC unroll 4
+          for (std::size_t index = 0; index < a.size(); ++index)
+            order_opposite_lanes(a[index], b[a.size() - 1 - index]);
+        } else {
+#pragma GCC unroll 4
+          for (std::size_t index = 0; index < a.size(); ++index) order_vectors(a[index], b[index]);
+        }
+        store_block(keys + low, a);
+        store_block(keys + high, b);
       }
     }
   }

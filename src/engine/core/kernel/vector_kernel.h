@@ -118,7 +118,7 @@ struct HopResults {
 
 struct VectorKernel {
   /// index_events and sort_keys overwrite up to this many elements after the last one.
-  static constexpr std::size_t kPadding = 16;
+  static constexpr std::size_t kPadding = 64;
 
   /// Takes a chunk of a calendar bucket, and prefetches the next one.
   void (*index_events)(std::span<Event> chunk, const Event* next_chunk, int bucket_bits,
