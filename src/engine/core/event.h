@@ -52,7 +52,7 @@ inline constexpr std::uint32_t kRouteCodesPerWord = 16;
 inline constexpr std::uint32_t kMaxRouteWordCount = 3;
 /// The downlink to the destination terminal. A smaller code is a port.
 inline constexpr std::uint32_t kDownlinkCode = 14;
-/// The packet is at its destination, or the route table takes over.
+/// The packet is at its destination, or the route table gives this hop.
 inline constexpr std::uint32_t kEndCode = 15;
 
 /// A packet or a timer. It refers to nothing in its worker except an attachment, so it moves by

@@ -63,6 +63,26 @@ void BucketRouter::find_tcp_endpoints(std::span<const CallId> calls) {
     transmitters[index] = tag_endpoint(&endpoints.find_tcp_responder(id));
 }
 
+void BucketRouter::list_likely_late_calls() {
+  constexpr std::uint32_t kFlags = LinkEnd::kIsLocal | LinkEnd::kNeedsChecks;
+  const std::span events = state_.queue.get_sorted_events().events;
+  std::uint32_t* const positions = selected_indices_.data();
+  std::size_t count = 0;
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    positions[count] = position;
+    count += (sorted_transmitters_[position]->link.flags & kFlags) == kFlags ? 1 : 0;
+  }
+  for (const std::uint32_t position : std::span(positions, count)) {
+    const Event& packet = *events[position];
+    if (packet.kind != EventKind::kTcpPacket ||
+        packet.get_destination() != sorted_transmitters_[position]->link.receiver) {
+      continue;
+    }
+    likely_late_calls_.push_back(get_tcp_endpoint_id(packet));
+    prefetch(state_.endpoints.get_tcp_indices() + likely_late_calls_.back());
+  }
+}
+
 void BucketRouter::list_likely_decisions() {
   const std::span events = state_.queue.get_sorted_events().events;
   const TransmitterTable& table = state_.transmitters;
@@ -124,6 +144,7 @@ void BucketRouter::open_bucket() {
   auto [events, steps, unrouted_indices, calls] = state_.queue.open_bucket(
       state_.transmitters.get_first_indices(), state_.endpoints.get_tcp_indices());
   likely_decisions_ = {};
+  likely_late_calls_.clear();
   if (events.empty()) return;
   if (events.size() > all_indices_.size()) {
     transmitters_.resize(events.size() + VectorKernel::kPadding, &unplanned_);
@@ -142,6 +163,7 @@ void BucketRouter::open_bucket() {
   find_tcp_endpoints(calls);
   state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
   sorted_transmitters_[state_.queue.get_sorted_events().events.size()] = &unplanned_;
+  if (has_tcp_ && state_.transmitters.has_short_links()) list_likely_late_calls();
   if (state_.model.has_packet_decisions) list_likely_decisions();
 }
 

@@ -25,6 +25,9 @@ class BucketRouter {
   /// The same for an event that is not among them.
   Transmitter& find_transmitter(Event& event);
 
+  /// The ids of the TCP endpoints that a packet may reach over a short link within this bucket.
+  std::span<const std::uint32_t> get_likely_late_calls() const { return likely_late_calls_; }
+
   /// False for the result of an event that needs all the rules: one that is no packet, ends at its
   /// node, or has a next hop that the plan does not give.
   bool is_planned(const Transmitter& transmitter) const {
@@ -39,6 +42,7 @@ class BucketRouter {
   void look_up_routes(std::span<Event* const> events, std::span<const std::uint32_t> indices);
   Transmitter& look_up_route(const Event& event);
   void find_tcp_endpoints(std::span<const CallId> calls);
+  void list_likely_late_calls();
   void list_likely_decisions();
 
   Transmitter unplanned_{.link = {.flags = LinkEnd::kNeedsChecks}};
@@ -46,12 +50,14 @@ class BucketRouter {
   Transmitter undecided_{.bypass_kind = BypassKind::kNone, .link = unplanned_.link};
   PartitionState& state_;
   const RouterAgents* agents_;
+  bool has_tcp_ = state_.model.scenario.has_tcp();
   /// By the index of an event.
   std::vector<Transmitter*> transmitters_;
   std::vector<Transmitter*> sorted_transmitters_;
   /// Each element is its index.
   std::vector<std::uint32_t> all_indices_;
   std::vector<std::uint32_t> selected_indices_;
+  std::vector<std::uint32_t> likely_late_calls_;
   /// Positions among the sorted events.
   std::span<const std::uint32_t> likely_decisions_;
   std::size_t prefetched_count_ = 0;

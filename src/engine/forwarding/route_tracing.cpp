@@ -12,18 +12,18 @@ struct Trace : RouteCursor {
   std::uint16_t hop;
   PortIndex port;
   Event* packet;
-  /// The source route can take no more codes.
-  bool is_full = false;
 
+  bool is_full() const { return hop >= packet->get_route_word_count() * kRouteCodesPerWord; }
   void append_code(std::uint32_t code) {
-    if (!is_full) packet->set_route_code(hop, code);
-    is_full |= ++hop == packet->get_route_word_count() * kRouteCodesPerWord;
+    if (!is_full()) packet->set_route_code(hop, code);
+    ++hop;
   }
 };
 
-/// Adds the hop from `trace.router`, and returns true if another may follow. With `has_revisions`,
+/// Adds the hop from `trace.router`, and returns true if another may follow. With revisions,
 /// it follows the whole path, and removes the route unless every revision keeps it.
-bool extend_route(const EpochPlan& plan, bool has_revisions, Trace& trace) {
+bool extend_route(const EpochPlan& plan, bool has_forwarder, Trace& trace) {
+  const bool has_revisions = !has_forwarder && !plan.revisions.is_empty();
   if (!trace.is_at_target()) {
     if (trace.port == kNoPort || trace.hop >= kMaxHopCount ||
         (has_revisions &&
@@ -31,10 +31,12 @@ bool extend_route(const EpochPlan& plan, bool has_revisions, Trace& trace) {
       if (has_revisions) trace.packet->has_source_route = false;
       return false;
     }
-    trace.is_full |= trace.port >= kDownlinkCode;
-    trace.append_code(trace.port);
+    // A server can have hundreds of ports. The route table gives such a hop, but only without a
+    // forwarder can validate_arrival check the codes after it.
+    if (trace.port >= kDownlinkCode && has_forwarder) return false;
+    trace.append_code(trace.port < kDownlinkCode ? trace.port : kEndCode);
     trace.follow_port(plan, trace.port);
-    if (!trace.is_at_target()) return !trace.is_full || has_revisions;
+    if (!trace.is_at_target()) return !trace.is_full() || has_revisions;
   }
   if (trace.packet->get_destination() != trace.target) trace.append_code(kDownlinkCode);
   return false;
@@ -58,7 +60,6 @@ void apply_forwarder(const EpochPlan& plan, const Forwarder& forwarder, std::spa
 void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
                   std::span<Event* const> packets) {
   if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
-  const bool has_revisions = forwarder == nullptr && !plan.revisions.is_empty();
   std::vector<Trace> traces;
   traces.reserve(packets.size());
   for (const Event* packet : packets)
@@ -91,7 +92,7 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;
     for (Trace trace : traces) {
-      if (extend_route(plan, has_revisions, trace)) traces[open_count++] = trace;
+      if (extend_route(plan, forwarder != nullptr, trace)) traces[open_count++] = trace;
     }
     traces.resize(open_count);
   }

@@ -63,9 +63,10 @@ ORBITWARP_HOT_LOOP void CallPrefetcher::prefetch_heap_state() {
   for (const TcpTransfer* transfer : separate_transfers) transfer->prefetch_algorithm_entries();
 }
 
-void CallPrefetcher::prepare_calls(std::span<SortedCall> calls) {
-  if (calls.empty()) return;
-  if (const std::size_t capacity = calls.size() + 1; capacity > senders_.size()) {
+void CallPrefetcher::prepare_calls(std::span<SortedCall> calls,
+                                   std::span<const std::uint32_t> late_ids) {
+  if (calls.empty() && late_ids.empty()) return;
+  if (const std::size_t capacity = calls.size() + late_ids.size() + 1; capacity > senders_.size()) {
     senders_.resize(capacity);
     receivers_.resize(capacity);
     buffers_.resize(capacity);
@@ -73,6 +74,11 @@ void CallPrefetcher::prepare_calls(std::span<SortedCall> calls) {
     separate_transfers_.resize(capacity);
   }
   draw_jitter(calls);
+  for (const std::uint32_t id : late_ids) {
+    const Responder* const responder = &endpoints_.find_tcp_responder(id);
+    prefetch_lines<0, sizeof(Responder) / kCacheLineBytes>(responder);
+    (id % 2 == 0 ? senders_[sender_count_++].responder : receivers_[receiver_count_++]) = responder;
+  }
   prefetch_heap_state();
   current_sender_ = senders_.data();
 }

@@ -5,7 +5,7 @@
 
 #include "base/random_batch.h"
 #include "engine/core/calendar_queue.h"
-#include "engine/host/responder.h"
+#include "engine/host/flow_endpoints.h"
 
 namespace orbitwarp {
 
@@ -18,10 +18,12 @@ inline Responder& get_responder(const SortedCall& call) {
 /// misses overlap, and leaves the state in the second cache level.
 class CallPrefetcher {
  public:
-  explicit CallPrefetcher(std::uint64_t seed) : seed_(seed) {}
+  CallPrefetcher(std::uint64_t seed, FlowEndpoints& endpoints)
+      : seed_(seed), endpoints_(endpoints) {}
 
-  /// Also sets `jitter_bits` and `is_at_receiver` of each call.
-  void prepare_calls(std::span<SortedCall> calls);
+  /// Also sets `jitter_bits` and `is_at_receiver` of each call. `late_ids` are the endpoints that
+  /// will probably get other calls in this bucket.
+  void prepare_calls(std::span<SortedCall> calls, std::span<const std::uint32_t> late_ids);
 
   // These two move state to the first cache level.
   /// `call` is one of prepare_calls.
@@ -54,6 +56,7 @@ class CallPrefetcher {
   void prefetch_heap_state();
 
   std::uint64_t seed_;
+  FlowEndpoints& endpoints_;
   RandomBatch jitter_draws_;
   // Each of these vectors has more elements than there are calls.
   std::vector<SenderState> senders_;

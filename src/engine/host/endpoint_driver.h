@@ -19,8 +19,10 @@ class EndpointDriver {
       : state_(state), packet_ends_(packet_ends) {}
 
   void begin_epoch(const EpochPlan& plan);
-  /// Draws the send jitter of the open bucket's calls, and starts loading their state.
-  void prepare_calls(std::span<SortedCall> calls) { prefetcher_.prepare_calls(calls); }
+  /// See CallPrefetcher.
+  void prepare_calls(std::span<SortedCall> calls, std::span<const std::uint32_t> late_ids) {
+    prefetcher_.prepare_calls(calls, late_ids);
+  }
 
   // The clock must be at the time of the event.
   /// Takes the calls of prepare_calls in their order.
@@ -59,7 +61,7 @@ class EndpointDriver {
   PacketEndBuffer& packet_ends_;
   const EpochPlan* plan_ = nullptr;
   TimeNs nominal_epoch_end_ns_ = 0;
-  CallPrefetcher prefetcher_{state_.model.scenario.seed};
+  CallPrefetcher prefetcher_{state_.model.scenario.seed, state_.endpoints};
   TcpOutput tcp_output_;
   std::vector<Event> responses_;
 };

@@ -16,6 +16,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
                                    const ListLinkReceivers& list_receivers, TimeNs bucket_ns) {
   plan_ = &plan;
   bucket_ns_ = bucket_ns;
+  has_short_links_ = false;
   transmitters_.clear();
   details_.clear();
   cell_max_waits_ns_.clear();
@@ -68,13 +69,16 @@ void TransmitterTable::set_bypass_limit(Transmitter& port, TimeNs limit_ns) {
   bypass_limits_ns_[index] = limit_ns;
 }
 
-bool TransmitterTable::needs_checks(NodeId sender, const Link& link, bool returns_packets) const {
+bool TransmitterTable::is_long_link(const Link& link, bool returns_packets) const {
   const TimeNs length_ns = plan_->end_ns - plan_->start_ns;
-  const bool is_long = (!returns_packets && link.curve.is_fitted()) ||
-                       link.curve.is_certainly_above(bucket_ns_, length_ns) ||
-                       (link.curve.is_fitted() && link.midpoint_delay_ns > bucket_ns_ &&
-                        link.curve.get_min_delay_ns(0, length_ns) > bucket_ns_);
-  return !is_long || model_.failures.is_failed_after(sender, plan_->start_ns) ||
+  return (!returns_packets && link.curve.is_fitted()) ||
+         link.curve.is_certainly_above(bucket_ns_, length_ns) ||
+         (link.curve.is_fitted() && link.midpoint_delay_ns > bucket_ns_ &&
+          link.curve.get_min_delay_ns(0, length_ns) > bucket_ns_);
+}
+
+bool TransmitterTable::may_fail(NodeId sender, const Link& link) const {
+  return model_.failures.is_failed_after(sender, plan_->start_ns) ||
          model_.failures.get_links().is_failed_during(link.node_a, link.node_b, plan_->start_ns,
                                                       plan_->end_ns);
 }
@@ -87,12 +91,14 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
   details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
   const bool has_setup = link.previous_index == kNoLink && plan_->epoch > 0 &&
                          model_.link_classes[link_class].setup_ns > 0;
+  const bool is_long = is_long_link(link, returns_packets);
+  has_short_links_ |= !is_long;
   return transmitters_.emplace_back(Transmitter{
       .curve = link.curve,
       .link = {.receiver = is_from_node_b ? link.node_a : link.node_b,
                .link_class = link_class,
                .flags = LinkEnd::kIsLocal | (has_setup ? LinkEnd::kHasSetup : 0) |
-                        (needs_checks(sender, link, returns_packets) ? LinkEnd::kNeedsChecks : 0),
+                        (!is_long || may_fail(sender, link) ? LinkEnd::kNeedsChecks : 0),
                .queue_index = static_cast<std::uint32_t>(transmitters_.size())}});
 }
 

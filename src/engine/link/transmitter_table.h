@@ -73,6 +73,9 @@ class TransmitterTable {
     return planned.get_wait_ns(now_ns) > get_bypass_limit_ns(planned);
   }
 
+  /// True if a packet may arrive within the calendar bucket in which it is sent.
+  bool has_short_links() const { return has_short_links_; }
+
   /// Null if there is no such link.
   Transmitter* find_transmitter(NodeId sender, NodeId receiver);
 
@@ -136,8 +139,9 @@ class TransmitterTable {
   }
 
   // `returns_packets` is false if no arrival over the link is scheduled in this worker.
-  bool needs_checks(NodeId sender, const Link& link, bool returns_packets) const;
+  bool is_long_link(const Link& link, bool returns_packets) const;
   Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, bool returns_packets = true);
+  bool may_fail(NodeId sender, const Link& link) const;
   /// Adds one whose packets other partitions may need.
   Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
                                          const ListLinkReceivers& list_receivers);
@@ -158,6 +162,7 @@ class TransmitterTable {
   const NetworkModel& model_;
   const EpochPlan* plan_ = nullptr;
   TimeNs bucket_ns_ = 0;
+  bool has_short_links_ = false;
   Arena index_arena_;
   /// By node, initially 0. Only the entries of this worker's nodes are written, so most pages stay
   /// untouched.

@@ -14,12 +14,18 @@ void check_index(std::string_view name, std::size_t index, std::size_t count) {
 
 void validate_source_route(const EpochPlan& plan, const Event& packet) {
   NodeId node = packet.node;
-  for (std::uint32_t hop = packet.hop_count;; ++hop) {
+  std::uint32_t end_hop = packet.get_route_word_count() * kRouteCodesPerWord;
+  while (end_hop > packet.hop_count && packet.get_route_code(end_hop - 1) == kEndCode) --end_hop;
+  const NodeId target = get_access_router(plan, packet.get_destination());
+  for (std::uint32_t hop = packet.hop_count; hop < end_hop; ++hop) {
     const std::uint32_t code = packet.get_route_code(hop);
-    if (code == kEndCode) return;
     check_index("relaying node", node, plan.routes.router_count);
-    if (code == kDownlinkCode && node != packet.get_destination() &&
-        node == get_access_router(plan, packet.get_destination())) {
+    if (code == kEndCode) {
+      check_index("target", target, plan.routes.router_count);
+      const PortIndex port = plan.routes.get_next_port(node, plan.routes.columns[target]);
+      check_index("planned port", port, plan.get_ports(node).size());
+      node = plan.get_ports(node)[port].neighbor;
+    } else if (code == kDownlinkCode && node != packet.get_destination() && node == target) {
       node = packet.get_destination();
     } else {
       check_index("port", code, std::min<std::size_t>(plan.get_ports(node).size(), kDownlinkCode));

@@ -27,7 +27,7 @@ void EventLoop::execute_until(TimeNs bound_ns) {
     state_.sources.schedule_packets(
         queue.select_next_bucket(std::min(bound_ns - 1, state_.sources.get_next_time_ns())));
     router_.open_bucket();
-    driver_.prepare_calls(queue.get_sorted_events().calls);
+    driver_.prepare_calls(queue.get_sorted_events().calls, router_.get_likely_late_calls());
     queues_.begin_bucket(
         router_.get_transmitters(),
         LinkEnd::kNeedsChecks | (queue.get_clock_ns() < setup_end_ns_ ? LinkEnd::kHasSetup : 0));
