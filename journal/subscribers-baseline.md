@@ -3,3 +3,113 @@
 **Questions for real machines.** Where does the time of `subscribers.toml` go on 32 machines with 8 cores, before any speed work, and does the run survive the loss of
 a machine with the digest of a one-machine run? What do compact regions gain by themselves, on 16 and on 32 machines? Stalls of shared machines decide both, and one
 machine cannot show them.
+
+## Method
+
+32 virtual machines with 8 cores (AMD EPYC, AVX-512) and 32 GiB, about 2 ms apart, whose traffic passes a tunnel on their own cores. In 3 s of spinning on all cores,
+some core was stalled for 1 to 4% of the time on 17 machines, for 8 to 25% on eight, and for 36 to 79% on seven.
+
+The program is d9a0270: the engine, planner and partitioner of 0.4.0, with `profile`. The run has default options and `duration_s = 45`. One executing machine lost
+power at 17 simulated seconds.
+
+## Where the time went
+
+```text
+run         finished, with 45 of 45 s simulated and 45 s committed
+wall time   1358.13 s, or 30.2 s per simulated second
+limit       59.41 s = 5.41e+04 M packet events x 149.4 ns on the typical machine / 136 cores; the run took 22.9 times as long
+restarts    1; 421.43 s went into stopping, starting again and replaying
+
+Time of all workers
+  category               seconds     %
+  loading                 738.28   0.5
+  planning              38289.55  26.0
+  computing              7984.28   5.4
+  handoff                  51.17   0.0
+  output                  359.43   0.2
+  sending                1810.73   1.2
+  waiting_for_workers    4875.10   3.3
+  waiting_for_machines  85512.49  58.1
+  preempted              1658.78   1.1
+  stalled                5875.10   4.0
+
+When the machines had finished each phase, in seconds from the start
+  phase                      half        90%        all       tail  last machine
+  start                                            0.04                           at epoch 0, machines: 12
+    loading                  1.88       2.64       2.68       0.04  host19
+    planning               177.74     177.77     177.78       0.01  host17
+    epoch 0 execution      429.67     429.69     429.71       0.01  host16        limited by host16 (planning)
+    epoch 0 handoff        429.85     429.95     430.23       0.28  host16
+    epoch 0 checkpoint     430.39     431.06     431.19       0.12  host16
+    epoch 0 commit         431.56     431.86     432.36       0.50  host17
+  restart                                        432.52                           at epoch 1, machines: 18; lost 197.95 s
+    loading                439.35     439.92     439.96       0.03  host22
+    planning               627.57     627.65     627.66       0.00  host22
+    failure                                      677.55             host19        host26: the connection to host19 failed: Connection reset by peer
+  restart                                        677.59                           at epoch 1, machines: 17; lost 223.48 s
+    loading                679.26     679.72     680.04       0.32  host26
+    planning               851.02     851.09     851.13       0.04  host26
+    epoch 1 execution     1112.44    1112.48    1112.60       0.12  host16        limited by host26 (stalled)
+    epoch 1 handoff       1112.55    1112.72    1112.74       0.02  host26
+    epoch 1 checkpoint    1113.14    1113.53    1113.64       0.11  host11
+    epoch 1 commit        1114.04    1114.88    1115.44       0.56  host25
+    epoch 2 planning       856.95     857.03     857.03       0.00  host20
+    epoch 2 execution     1356.99    1357.03    1357.06       0.03  host11        limited by host26 (stalled)
+    epoch 2 handoff       1357.05    1357.12    1357.22       0.10  host26
+    epoch 2 checkpoint    1357.31    1357.39    1357.43       0.04  host11
+    epoch 2 commit        1357.54    1357.72    1358.13       0.42  host10
+
+Tails from 90% to all machines, in 3 epochs
+  phase       most often last   median s  longest s
+  planning    host17 (1 times)     0.014      0.035
+  execution   host16 (2 times)     0.029      0.116
+  handoff     host26 (2 times)     0.103      0.279
+  checkpoint  host11 (2 times)     0.109      0.123
+  commit      host10 (1 times)     0.499      0.559
+
+Machines, in % of their workers' time
+           loading,                            waiting  waiting                      busiest            ns per
+  machine  planning  computing  sending  disk    local   remote  preempted  stalled   worker  M events   event           waited most for
+  host19       40.3        6.7      0.8   0.0      2.8     37.2        2.3     10.0     66.0    1553.6     201    host16 8.5, host20 5.9
+  host26       29.8        2.3      1.2   0.0      4.5     41.6        3.4     17.2     62.6     835.8     180    host11 7.7, host25 5.2
+  host16       37.5        7.4      1.6   0.0      6.1     38.2        2.1      7.1     61.0    3596.6     193    host26 8.2, host19 4.3
+  host11       26.1        5.5      1.3   0.0      4.7     52.2        2.0      8.1     48.4    3276.1     160    host26 6.2, host20 5.6
+  host13       27.6        6.5      1.2   0.0      3.9     53.0        1.6      6.3     47.8    4090.8     149   host26 13.4, host16 8.0
+  host20       27.9        5.5      1.6   0.0      1.5     57.3        1.4      4.8     45.2    3309.5     157    host16 9.1, host26 6.0
+  host15       28.9        6.9      1.6   0.0      2.0     57.2        1.0      2.5     43.8    4266.7     152   host16 10.0, host26 6.6
+  host22       27.4        5.4      0.7   0.0      5.3     57.1        1.0      3.2     40.6    2231.9     154    host16 8.8, host20 6.2
+  host21       26.8        6.0      1.1   0.0      2.9     59.4        0.9      2.9     40.5    3542.7     159    host16 7.9, host11 6.7
+  host12       24.2        6.7      1.6   0.0      2.5     61.6        1.0      2.4     39.2    3872.2     164    host16 9.8, host26 7.9
+  host14       24.9        5.8      1.2   0.0      4.6     60.3        0.8      2.5     37.8    3865.4     141    host26 9.5, host16 9.4
+  host17       24.4        5.7      1.3   0.0      1.7     64.2        0.7      1.9     36.4    3994.9     136   host16 14.9, host26 8.5
+  host27       24.5        5.4      1.2   0.0      2.7     64.0        0.5      1.7     35.8    2479.9     141   host26 22.3, host11 8.4
+  host23       24.8        5.2      1.1   0.0      3.8     63.5        0.4      1.1     34.7    2407.5     139  host26 14.9, host11 13.5
+  host10       21.4        5.7      1.3   0.0      1.1     68.2        0.6      1.6     33.2    4208.2     128   host26 15.0, host11 8.2
+  host25       23.0        5.0      1.1   0.0      4.1     65.2        0.5      1.2     32.8    2569.2     124   host26 24.7, host11 7.8
+  host24       22.5        4.7      0.7   0.0      1.0     70.6        0.3      0.2     29.5    2524.1     121   host11 14.0, host16 9.4
+  host18       20.1        4.9      0.9   0.0      4.5     69.0        0.3      0.4     28.2    3894.4     118   host16 11.6, host26 9.5
+```
+
+The result has 54,096,710,598 packet events and the digest `c2a0ea4dd994fa44`. ONE_MACHINE
+
+- **The rate while executing** was 16.8, 17.4 and 16.3 s per simulated second in the three epochs, or 0.07 billion events per second. That scales to 5.6 hours.
+- **The limit** is the measured computing time, spread evenly over the 136 cores of the last layout: 1.3 s per simulated second.
+- **The machines mostly waited.** Without start-up, workers computed for 7% of their time and waited for other machines for 79%. No phase has a tail, since machines in
+  lockstep end together. The three that others waited for most were stalled most. The scheduler had taken machines in the order of their names.
+- **Start-up took 175 to 195 s, and was paid four times:** by `submit` for its estimate (177 s, on a client that was also running a simulation), by the first generation, after
+  a resize from 12 to 18 machines that gained nothing, and after the power loss. The steady start of `cell_capacity` was repeated even when a checkpoint held its result.
+- **Disks** cost nothing measurable. A hand-off, checkpoint and commit together took 1 to 3 s.
+
+## Compact regions and the TCP engine, each by itself
+
+The same machines, 2 simulated seconds, `handover.steady_start = false`, `--halo-ms 0`, and the first machines by name. Three alternated rounds, in wall seconds of the
+epoch's execution per simulated second. The first two rows have equal digests in all runs. The third has model version 5, and one digest on all layouts.
+
+| program | 8 machines | 16 machines | 32 machines |
+|---|---|---|---|
+| d9a0270 | | 12.6, 15.0, 10.7 | 18.3, 15.3, 16.0 |
+| with compact regions (f489ece) | | 6.1, 10.7, 13.6 | 9.9, 7.0, 10.3 |
+| ea8889f: also the TCP engine, sparse exchanges and the new codec | 4.8, 3.8, 9.5 | 4.6, 9.7, 9.1 | 13.0, 11.1, 16.1 |
+
+Regions gained 1.6 to 2.2 times on 32 machines. On 16, the noise is as large as the gain. Halving the computing time gained nothing on 32 machines, where it is 5% of the
+time, and that program was slower in all three rounds. Eight machines beat 32, so the choice of machines matters more than their number.
