@@ -373,7 +373,7 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
     const NodeId satellite = get_serving_target(node, now_ns);
     if (satellite == kNoNode || target == kNoNode) return Outcome::kNoRoute;
     if (satellite != target &&
-        epochs_[epoch].routes.get_next_hop(satellite, target, 0) == kNoNode) {
+        epochs_[epoch].routes.get_next_hop(satellite, target, /*time_ns=*/-1) == kNoNode) {
       return Outcome::kNoRoute;
     }
     return satellite;

@@ -141,6 +141,10 @@ def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     assert has_revised_paths(tmp_path)
 
 
+def test_terminals_ignore_a_revision_at_time_0(tmp_path):
+    compare_random_scenario(tmp_path, 7358, varies_ground_links=True, revises_routes=True)
+
+
 def test_time_ranges_agree_with_reference_simulator(tmp_path):
     features = {"revises_routes": True, "avoids_gso": True}
     assert compare_time_ranges(tmp_path, 4000, forces_join=True, **features)

@@ -47,6 +47,15 @@ def test_engine_agrees_with_reference_simulator(tmp_path_factory, library, schem
     assert sends_messages == any(summary["control_packets_received"] > 0 for summary in summaries)
 
 
+def test_control_packets_that_leave_in_one_nanosecond_keep_their_order(tmp_path, library):
+    def select_fastest_links(settings):
+        select_agent_scheme(library, "arbitrary_agents", 4, settings)
+        settings["lasers"] |= {"rate_mbps": 10**7, "loss_probability": 0.1, "queue_bytes": None}
+
+    compare_random_scenario(tmp_path, 4, edit_settings=select_fastest_links)
+    assert read_json(tmp_path / "run/stats/summary.json")["control_packets_received"] > 0
+
+
 @pytest.mark.parametrize(
     "fault, expected_message",
     [
