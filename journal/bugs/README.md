@@ -107,6 +107,7 @@ The README lists those that are still open.
 - [`delete`, `cancel` and `fetch` mishandled a recomputation](commands-during-recomputation.md)
 - [Commits stalled without a fault on a saturated network](commit-stalls.md)
 - [`compare` failed on an earlier run without `objects/`](compare-without-objects.md)
+- [A link that control packets saturated looked idle](control-bytes-missing.md)
 - [A corrupt `node.json` stopped a node without a remedy](corrupt-identity-files.md)
 - [The last copy of the history lost the record with a flipped bit](corrupt-last-record.md)
 - [A preempted run that crashed shared the cores of its preemptor](crashed-victim-shares-cores.md)
@@ -127,6 +128,7 @@ The README lists those that are still open.
 - [New terms of the memory estimate refused runs that fit](estimate-refuses-fitting-runs.md)
 - [`explain` gave an ended failure the drops of an overlapping one](explain-overlapping-failures.md)
 - [A restore lease was renewed although the node with a run's external marker was gone](external-marker-outlives-node.md)
+- [A failure cost no service time, and at a boundary no packet](failure-service-time.md)
 - [A fenced writer still wrote `stats/`, and a fenced sweep continued](fenced-writer-continues.md)
 - [One cut link made a healthy run seem halted](follower-reports-false-halt.md)
 - [The follower of two nodes reported an old disk's marker](follower-reports-old-marker.md)
@@ -150,6 +152,7 @@ The README lists those that are still open.
 - [A run's own output kept it from continuing](own-output-blocks-replay.md)
 - [`plugin test` named a packet instead of the link that differed](plugin-test-queued-hop.md)
 - [`plugin test` refused a scenario with a long warm-up](plugin-test-refuses-warmup.md)
+- [A Python policy saw newer load than a C++ scheme](policy-load-age.md)
 - [Python returned the statistics of an earlier stop](python-stale-statistics.md)
 - [`status` failed once a disk quota refused a commit marker](quota-blocks-status.md)
 - [A recomputation changed the goodput of an earlier release's run](recomputation-changes-goodput.md)
@@ -189,6 +192,7 @@ The README lists those that are still open.
 - [One unreadable file kept a cluster from restarting](unreadable-files-stop-restart.md)
 - [`cluster remove` of a lost etcd member never ended if its host no longer resolved](unresolvable-member-blocks-removal.md)
 - [A run without its inputs made `compare` fail](unsaved-inputs.md)
+- [The update delay also delayed predictable routes](update-delay-at-boundaries.md)
 - [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)
 - [Another program took the space that `delete` freed](writer-takes-freed-space.md)

@@ -82,6 +82,9 @@ class ArbitraryAgent : public RouterAgent {
     std::iota(content.begin(), content.end(), history_);
     const PortIndex port = random.draw_index(context.get_ports().size());
     context.send_message(port, content);
+    // At such a rate, several of these leave within one nanosecond.
+    for (char byte = 0; byte < 10 && context.get_ports()[port].rate_bps > 1'000'000'000'000; ++byte)
+      context.send_message(port, std::string(1, byte));
     add_to_history(context.get_queue_delay_ns(port));
     return random;
   }

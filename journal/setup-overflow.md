@@ -1,0 +1,20 @@
+# The reason of a drop after a handover
+
+**Problem.** A set-up of 50 ms holds more packets than a queue of 12 ms takes. A downlink at 50% therefore reported `queue_full`, which reads as congestion.
+
+| option | result |
+|---|---|
+| only a held packet that finds the queue full | misses the packets just behind the burst, and a burst that overflows a later link, as when many terminals upload to one gateway |
+| a mark in the packet | the 64-byte event has no free bit |
+| every drop shortly after a boundary | blames handovers on links that had none |
+| a second queue without the held packets, as a counterfactual | exact, but every hop would have to update it |
+| a backlog for each transmitter, opened by held packets and used up by drops | chosen. Only holding and dropping touch it |
+
+A later link recognizes a held packet from its creation time and the plan. The backlog bounds the attribution by the bytes that the set-up displaced, and its
+window stands for the queue becoming idle, which only the hot loop could see. A window without that bound would have called all of TCP's few losses in it a handover's.
+
+**Result.** Random scenarios at half load, with the set-up and the bottleneck at either end, have no `queue_full`. At twice the rate, `queue_full` stays within 6% of the excess load.
+
+**Limits.** A packet that a relaying gateway holds is not recognized at later links. Every packet that a gateway creates while one of its links is in set-up counts as held.
+
+**Storage.** The stored counts by reason had an unused element, that of `delivered`. The new reason takes it, so the statistics keep their layout.
