@@ -28,7 +28,8 @@ Event draw_packet(std::mt19937_64& random, TimeNs time_ns) {
   packet.node = draw_value(random, kMaxNode);
   packet.hop_count = random() % 2 == 0 ? random() % 50 : draw_value(random, kMaxHopCount - 1);
   packet.size_bytes = draw_value(random, kMaxPacketBytes);
-  packet.route_word_count = random();
+  packet.has_source_route = random() % 4 != 0;
+  packet.unused_bit = random() % 2 == 0;
   packet.kind = static_cast<EventKind>(random() % 4);
   packet.is_hop_sampled = random() % 2 == 0;
   packet.is_forwarded = random() % 2 == 0;
@@ -52,7 +53,7 @@ Transmitter draw_transmitter(std::mt19937_64& random) {
   transmitter.link.receiver = draw_value(random, kMaxNode);
   transmitter.link.link_class = draw_value(random, 255);
   transmitter.link.flags = random() % 8;
-  transmitter.link.queue_index = draw_value(random, (1 << 28) - 1);
+  transmitter.link.queue_index = draw_value(random, (1 << LinkEnd::kIndexBits) - 1);
   return transmitter;
 }
 
@@ -150,9 +151,8 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
     std::mt19937_64 random(seed);
     RandomHops hops(random);
     HopBatch& batch = hops.batch;
-    batch.has_cell_rates = seed % 2 == 0;
     HopBatch::Column<QueueParameters> expected_cell_parameters;
-    for (std::size_t hop = 0; batch.has_cell_rates && hop < HopBatch::kCapacity; hop += 2) {
+    for (std::size_t hop = 0; hop < HopBatch::kCapacity; hop += 2) {
       // Round rates give times without a fraction.
       const std::int64_t rate_bps =
           random() % 4 == 0 ? 100'000'000 : 1 + draw_value(random, 1ULL << random() % 63);
