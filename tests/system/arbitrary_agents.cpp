@@ -29,6 +29,9 @@ class ArbitraryAgent : public RouterAgent {
     for (const RouterPort& port : context.get_ports()) {
       add_to_history(port.is_up + port.delay_ns + port.rate_bps + port.max_queue_delay_ns);
       add_to_history(std::llround(context.get_midpoint_position(port.neighbor).x));
+      // At such a rate, these messages leave within one nanosecond.
+      for (char byte = 0; byte < 10 && port.rate_bps > 1'000'000'000'000; ++byte)
+        context.send_message(context.find_port(port.neighbor), std::string(1, byte));
     }
     take_actions(context);
   }
@@ -82,9 +85,6 @@ class ArbitraryAgent : public RouterAgent {
     std::iota(content.begin(), content.end(), history_);
     const PortIndex port = random.draw_index(context.get_ports().size());
     context.send_message(port, content);
-    // At such a rate, several of these leave within one nanosecond.
-    for (char byte = 0; byte < 10 && context.get_ports()[port].rate_bps > 1'000'000'000'000; ++byte)
-      context.send_message(port, std::string(1, byte));
     add_to_history(context.get_queue_delay_ns(port));
     return random;
   }

@@ -156,7 +156,11 @@ def test_warmup_changes_no_step_and_applies_to_the_saved_run(tmp_path):
     "control, settings, policy",
     [
         ("handover", {"handover.scheme": "highest_elevation"}, choose_highest),
-        ("handover", {"handover.scheme": "nearest", "routing.boundary_delay_ms": 90}, choose_nearest),
+        (
+            "handover",
+            {"handover.scheme": "nearest", "routing.boundary_delay_ms": 90},
+            choose_nearest,
+        ),
         ("handover", LONGEST_VISIBILITY, choose_longest_visible),
         ("handover", SOFT_HANDOVER, choose_two_highest),
         ("routing", {}, lambda observation: observation["delay_ms"]),
@@ -196,8 +200,8 @@ def test_policy_has_the_load_that_least_loaded_has(tmp_path, seed):
 def test_compare_names_a_policy_with_newer_load(tmp_path):
     for load_age in (1, 2):
         options = {"name": "mine", "load_age": load_age}
-        environment = Environment(SCENARIO, "handover", tmp_path / str(load_age), SETTINGS, **options)
-        run_episode(environment, choose_highest)
+        output = tmp_path / str(load_age)
+        run_episode(Environment(SCENARIO, "handover", output, SETTINGS, **options), choose_highest)
     assert ["(load_age=1)" in label for label in orbitwarp.compare(tmp_path).label.unique()] == [
         True,
         False,

@@ -80,7 +80,7 @@ def count_unserved_terminals(scenario, kinds, flows, links, time_ns):
         if failure["start_s"] <= time_ns / SECOND < failure["stop_s"]:
             failed_links = {tuple(sorted(link)) for link in failure.get("links", [])}
             failed_nodes = set(failure.get("nodes", []))
-            links = [ends for ends in links if ends not in failed_links and not failed_nodes & {*ends}]
+            links = [ends for ends in set(links) - failed_links if failed_nodes.isdisjoint(ends)]
     rows, columns = ([link[end] for link in links] for end in (0, 1))
     graph = coo_array((len(links) * [1], (rows, columns)), shape=(len(kinds), len(kinds)))
     components = connected_components(graph, directed=False)[1]
@@ -113,7 +113,8 @@ def test_time_without_service_equals_a_search_of_the_working_links(tmp_path, see
         for time_s in (scenario["epoch_s"], scenario["output"]["warmup_s"], scenario["duration_s"])
     )
     times_ns = {*range(warmup_ns, duration_ns, epoch_ns), duration_ns}
-    times_ns |= {round(f[key] * SECOND) for f in scenario["failures"] for key in ("start_s", "stop_s")}
+    for failure in scenario["failures"]:
+        times_ns |= {round(failure[key] * SECOND) for key in ("start_s", "stop_s")}
     expected_ns = 0
     for start_ns, end_ns in itertools.pairwise(sorted(t for t in times_ns if t >= warmup_ns)):
         epoch_links = links[links.epoch == start_ns // epoch_ns]

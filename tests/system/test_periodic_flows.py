@@ -58,7 +58,8 @@ def test_order_of_tables_does_not_change_the_loss_at_a_handover(tmp_path):
 
 @pytest.mark.parametrize("has_noise", [False, True])
 def test_each_packet_stays_near_its_own_period(tmp_path, has_noise):
-    traffic = PAIR + f'arrivals = "periodic"\nrate_pps = 1000\ntiming_noise = {json.dumps(has_noise)}'
+    traffic = PAIR + 'arrivals = "periodic"\nrate_pps = 1000\n'
+    traffic += "" if has_noise else "timing_noise = false"
     packets = RingRun(tmp_path, traffic=traffic).export_table("packets").sort_values("packet")
     offsets = packets.created_ns * 1000 / SECOND - packets.packet // 2
     assert packets.created_ns.is_monotonic_increasing

@@ -51,6 +51,11 @@ def test_control_packets_that_leave_in_one_nanosecond_keep_their_order(tmp_path,
     def select_fastest_links(settings):
         select_agent_scheme(library, "arbitrary_agents", 4, settings)
         settings["lasers"] |= {"rate_mbps": 10**7, "loss_probability": 0.1, "queue_bytes": None}
+        settings["lasers"] |= {"topology": "grid", "max_range_km": 30000}
+        settings["shells"] = [
+            {"planes": 6, "satellites_per_plane": 12, "altitude_km": 2500, "inclination_deg": 50}
+        ]
+        settings["failures"] = settings["outages"] = []
 
     compare_random_scenario(tmp_path, 4, edit_settings=select_fastest_links)
     assert read_json(tmp_path / "run/stats/summary.json")["control_packets_received"] > 0

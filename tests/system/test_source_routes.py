@@ -67,7 +67,7 @@ def test_responses_around_the_length_of_a_route_word(tmp_path, traffic):
 
 
 def test_simultaneous_packets_for_one_transmitter(tmp_path):
-    """Evenly spaced flows of `pairs` have phase 0, so the 70 flows of a site send at the same times."""
+    """Evenly spaced flows of `pairs` have phase 0, so the 70 flows of a site send together."""
     traffic = {"rate_pps": 2, "arrivals": "periodic", "packet_bytes": 3000}
     traffic["timing_noise"] = False
     packets = compare_flows(tmp_path, [*range(1, 36), *range(205, 240)], "packets", traffic=traffic)

@@ -100,7 +100,7 @@ def copy_sweep_with_even_probes(first_run, output_directory):
     shutil.copytree(first_run.parent, output_directory)
     scenario = output_directory.with_name("scenario.toml")
     text = (first_run / "input/scenario.toml").read_text()
-    scenario.write_text(text.replace('protocol = "ping"', 'protocol = "ping"\ntiming_noise = false'))
+    scenario.write_text(text.replace('"ping"', '"ping"\ntiming_noise = false'))
     plan = read_json(output_directory / "sweep.json")
     for run in plan["runs"]:
         inputs = replace_scenario(output_directory / run["name"], scenario.read_bytes())

@@ -14,7 +14,7 @@ SAMPLES = REPOSITORY / "tests/samples"
 AFFECTED_RUN = SAMPLES / "affected-run-v4"
 AFFECTED_CHECKPOINT = SAMPLES / "affected-checkpoint-v4"
 DELAYED_RUN = SAMPLES / "delayed-routes-v4"
-CHANGES = ["serialization times", "a set-up holds", "control packets", "update_delay_ms", "detection"]
+CHANGES = ["serialization", "a set-up holds", "control packets", "update_delay_ms", "detection"]
 
 
 @pytest.mark.parametrize("run_directory", [AFFECTED_RUN, AFFECTED_CHECKPOINT, DELAYED_RUN])
@@ -57,4 +57,5 @@ def test_run_is_compared_as_one_with_the_keys_that_restore_it(tmp_path):
 
     assert read_summary(DELAYED_RUN)["time_without_service_s"] < 0.25
     rows = [row for row in comparison["results"] if row["metric"] == "time_without_service_s"]
-    assert rows[0]["seed_values"]["1"] == read_summary(tmp_path / "restored")[rows[0]["metric"]] > 0.25
+    expected_s = read_summary(tmp_path / "restored")["time_without_service_s"]
+    assert rows[0]["seed_values"]["1"] == expected_s > 0.25
