@@ -56,7 +56,7 @@ def test_stated_default_is_the_same_variant(scenario, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("revised, expected_count", [("false", 2), ("true", 0)])
 def test_routing_keys_without_effect_are_reported(scenario, revised, expected_count):
-    settings = ["replan=false", "update_delay_ms=5", f"custom.revised={revised}"]
+    settings = ["replan=false", "boundary_delay_ms=5", f"custom.revised={revised}"]
     result = run_orbitwarp("check", scenario, *(f"--set=routing.{setting}" for setting in settings))
     assert result.stderr.count("has no effect with this routing.scheme") == expected_count
 

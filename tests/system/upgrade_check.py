@@ -18,6 +18,7 @@ from program import PROGRAM, SCENARIOS, run_orbitwarp, wait_until
 UNAFFECTED_RUN = [
     SCENARIOS / "small.toml",
     "--set=traffic=[{name='udp', pattern='terminal_pairs', flows=400, rate_pps=10}]",
+    "--set=terminals.setup_ms=0",
     "--set=duration_s=1500",
     "--set=output.packet_sample=100",
     "--set=output.hop_sample=1000",
