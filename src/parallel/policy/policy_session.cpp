@@ -109,7 +109,7 @@ void PolicySession::report_epoch(const LinkPlan& plan, std::span<const LinkCount
                            {counters[2 * index], counters[2 * index + 1]},
                            {link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm}});
   }
-  add_cell_downlinks(scenario_, plan.epoch, loads.links);
+  if (scenario_.beams) add_cell_downlinks(TerminalCells(scenario_), plan.epoch, loads.links);
   loads.utilizations = compute_link_utilizations(scenario_, plan.epoch, loads.links);
 }
 

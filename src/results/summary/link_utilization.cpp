@@ -2,8 +2,9 @@
 
 #include <tsl/robin_map.h>
 
+#include <algorithm>
+
 #include "model/orbit/beam_allocation.h"
-#include "results/trace/record_hash.h"
 
 namespace orbitwarp {
 namespace {
@@ -16,13 +17,9 @@ std::int64_t get_link_rate_bps(const Scenario& scenario, NodeId from_node, NodeI
   return get_link_parameters(scenario, find_link_class(scenario, from_node, to_node)).rate_bps;
 }
 
-/// A satellite, and a cell or kNoCell.
-using DownlinkKey = std::pair<NodeId, CellId>;
-
-struct DownlinkHash {
-  std::size_t operator()(DownlinkKey key) const {
-    return hash_words(key.first, key.second, 0, 0, 0, 0);
-  }
+/// Cell ids are close to each other, and tsl::robin_map uses only the low bits of a hash.
+struct CellHash {
+  std::size_t operator()(CellId cell) const { return cell * 0x9e3779b97f4a7c15 >> 32; }
 };
 
 }  // namespace
@@ -39,10 +36,11 @@ const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId nod
   return link != links.end() && *link == ends ? &*link : nullptr;
 }
 
-void add_cell_downlinks(const Scenario& catalog, Epoch epoch, std::span<LinkRecord> links) {
-  const auto [downlinks, downlink_indices] = allocate_beams(catalog, epoch, links);
+void add_cell_downlinks(const TerminalCells& cells, Epoch epoch, std::span<LinkRecord> links) {
+  const NodeId first_terminal = cells.get_scenario().get_router_count();
+  const auto [downlinks, downlink_indices] = allocate_beams(cells, epoch, links);
   for (std::size_t index = 0; index < downlink_indices.size(); ++index) {
-    if (links[index].node_b < catalog.get_router_count()) continue;
+    if (links[index].node_b < first_terminal) continue;
     links[index].cell = downlinks[downlink_indices[index]].cell;
     links[index].cell_bps = downlinks[downlink_indices[index]].rate_bps;
   }
@@ -51,15 +49,6 @@ void add_cell_downlinks(const Scenario& catalog, Epoch epoch, std::span<LinkReco
 std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epoch,
                                               std::span<const LinkRecord> links) {
   const NodeId first_terminal = catalog.get_router_count();
-  std::vector<double> satellite_bytes(catalog.get_satellite_count());
-  tsl::robin_map<DownlinkKey, double, DownlinkHash> cell_bytes;
-  const auto get_downlink_bytes = [&](const LinkRecord& link) -> double& {
-    return link.cell == kNoCell ? satellite_bytes[link.node_a]
-                                : cell_bytes[{link.node_a, link.cell}];
-  };
-  for (const LinkRecord& link : links) {
-    if (link.node_b >= first_terminal) get_downlink_bytes(link) += compute_nominal_bytes(link, 0);
-  }
   const TimeNs end_ns = catalog.get_boundary_ns(epoch + 1);
   const TimeNs window_ns = std::max(end_ns - catalog.get_boundary_ns(epoch),
                                     std::min({kMinUtilizationWindowNs, catalog.epoch_ns, end_ns}));
@@ -73,11 +62,23 @@ std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epo
             ? 0
             : std::min(8 * bytes / (window_s * get_nominal_rate_bps(catalog, link, sender)), 1.0));
   };
-  for (const LinkRecord& link : links) {
-    add_direction(
-        link, link.node_a,
-        link.node_b >= first_terminal ? get_downlink_bytes(link) : compute_nominal_bytes(link, 0));
-    add_direction(link, link.node_b, compute_nominal_bytes(link, 1));
+  // One satellite at a time, so that the sums stay in the cache. Without beams, the key is kNoCell.
+  tsl::robin_map<CellId, double, CellHash> downlink_bytes;
+  for (auto begin = links.begin(); begin != links.end();) {
+    const auto end = std::find_if(
+        begin, links.end(), [&](const LinkRecord& link) { return link.node_a != begin->node_a; });
+    const std::span node_links(std::exchange(begin, end), end);
+    downlink_bytes.clear();
+    for (const LinkRecord& link : node_links) {
+      if (link.node_b >= first_terminal)
+        downlink_bytes[link.cell] += compute_nominal_bytes(link, 0);
+    }
+    for (const LinkRecord& link : node_links) {
+      add_direction(link, link.node_a,
+                    link.node_b >= first_terminal ? downlink_bytes[link.cell]
+                                                  : compute_nominal_bytes(link, 0));
+      add_direction(link, link.node_b, compute_nominal_bytes(link, 1));
+    }
   }
   return utilizations;
 }

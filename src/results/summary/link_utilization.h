@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "model/orbit/cell_grid.h"
 #include "model/scenario/link_classes.h"
 #include "results/trace/topology_blocks.h"
 
@@ -22,11 +23,11 @@ const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId nod
                                    NodeId other_node);
 
 /// Sets the cells and their rates. `links` are all those of `epoch`.
-void add_cell_downlinks(const Scenario& catalog, Epoch epoch, std::span<LinkRecord> links);
+void add_cell_downlinks(const TerminalCells& cells, Epoch epoch, std::span<LinkRecord> links);
 
 /// Two values per link, from node_a and then from node_b: the share of `epoch` for which the
 /// direction's transmitter was sending. A satellite's links to terminals share one transmitter,
-/// or one for each cell.
+/// or one for each cell. `links` are sorted, and have all such links of a satellite or none.
 std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epoch,
                                               std::span<const LinkRecord> links);
 

@@ -107,13 +107,27 @@ BlockLocation RunReader::find_only_block(BlockKind kind, Epoch epoch) const {
   return blocks.front();
 }
 
-std::vector<LinkRecord> RunReader::read_links_without_counters(Epoch epoch) const {
+std::vector<LinkRecord> RunReader::read_links_without_cells(Epoch epoch) const {
   std::vector links = decode_link_block(find_only_block(BlockKind::kLinks, epoch), catalog_);
   for (const BlockLocation& block : list_blocks(BlockKind::kLinkAttributes, {epoch, epoch + 1})) {
     add_link_attribute_block(block, links);
   }
-  add_cell_downlinks(catalog_, epoch, links);
   return links;
+}
+
+std::vector<LinkRecord> RunReader::read_links_without_counters(Epoch epoch) const {
+  std::vector<LinkRecord> links = read_links_without_cells(epoch);
+  if (!catalog_.beams) return links;
+  std::call_once(cells_flag_, [this] { cells_.emplace(catalog_); });
+  add_cell_downlinks(*cells_, epoch, links);
+  return links;
+}
+
+unsigned RunReader::choose_link_thread_count() const {
+  // A thread takes about 300 bytes per node.
+  constexpr unsigned kMaxTotalNodeCount = 1 << 23;
+  return std::clamp(kMaxTotalNodeCount / std::max(catalog_.get_node_count(), 1U), 1U,
+                    count_available_cores());
 }
 
 std::vector<LinkRecord> RunReader::read_links(Epoch epoch) const {

@@ -4,9 +4,11 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/storage/manifest.h"
+#include "model/orbit/cell_grid.h"
 #include "results/statistics/statistics.h"
 #include "results/trace/row_codecs.h"
 #include "results/trace/row_cursor.h"
@@ -49,6 +51,11 @@ class RunReader {
   std::vector<LinkRecord> read_links(Epoch epoch) const;
   /// The same, but faster, with all counters 0.
   std::vector<LinkRecord> read_links_without_counters(Epoch epoch) const;
+  /// The same, but faster again, with only the ends and the attributes.
+  std::vector<LinkRecord> read_links_without_cells(Epoch epoch) const;
+  /// How many threads should process the links of different epochs at once. For a large network,
+  /// that is fewer than the cores, so that their memory does not grow with the machine.
+  unsigned choose_link_thread_count() const;
 
   Statistics read_statistics() const;
 
@@ -63,6 +70,9 @@ class RunReader {
   std::filesystem::path directory_;
   Manifest manifest_;
   Scenario catalog_;
+
+  mutable std::once_flag cells_flag_;
+  mutable std::optional<TerminalCells> cells_;
 
   mutable std::mutex mutex_;
   /// A cache, in which the most recently used index is the last.

@@ -27,7 +27,7 @@ void summarize_link_epochs(const RunReader& reader, const Scenario& catalog, Epo
                            std::span<EpochLinkSummary> summaries) {
   // The links of epoch 0 have no set-up, so it is compared with itself.
   std::vector previous_links =
-      reader.read_links_without_counters(std::max<Epoch>(epochs.first, 1) - 1);
+      reader.read_links_without_cells(std::max<Epoch>(epochs.first, 1) - 1);
   for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) {
     EpochLinkSummary& summary = summaries[epoch];
     std::vector<LinkRecord> links = reader.read_links(epoch);
@@ -45,7 +45,7 @@ std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
   const std::optional<Scenario> scenario = load_scenario_with_failures(reader);
   const Scenario& catalog = scenario ? *scenario : reader.get_catalog();
   // Consecutive epochs share a task, since each needs the links of the one before.
-  const std::size_t task_count = std::min(epoch_count, count_available_cores());
+  const std::size_t task_count = std::min(epoch_count, reader.choose_link_thread_count());
   run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
     const Epoch first = task * epoch_count / task_count;
     const Epoch end = (task + 1) * epoch_count / task_count;

@@ -1,5 +1,9 @@
-#include <algorithm>
+#include <sys/mman.h>
 
+#include <algorithm>
+#include <memory>
+
+#include "base/arena.h"
 #include "base/errors.h"
 #include "results/trace/column_codec.h"
 #include "results/trace/topology_blocks.h"
@@ -18,6 +22,18 @@ void code_link(auto& coder, auto& link, const LinkEnds& previous) {
                     link.node_a == previous.node_a ? previous.node_b : link.node_a);
 }
 
+/// On small pages, the page faults of a million links would take longer than their decoding.
+std::vector<LinkRecord> allocate_links(std::size_t count) {
+  std::vector<LinkRecord> links;
+  links.reserve(count);
+  void* start = links.data();
+  std::size_t size_bytes = count * sizeof(LinkRecord);
+  if (std::align(kHugePageBytes, kHugePageBytes, start, size_bytes) != nullptr)
+    madvise(start, size_bytes / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
+  links.resize(count);
+  return links;
+}
+
 }  // namespace
 
 Bytes encode_link_block(Epoch epoch, std::span<const LinkEnds> links) {
@@ -29,7 +45,7 @@ Bytes encode_link_block(Epoch epoch, std::span<const LinkEnds> links) {
 
 std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scenario& catalog) {
   ColumnDecoder columns(read_single_page(block), kLinkColumnCount);
-  std::vector<LinkRecord> links(columns.count_remaining_values(kNodeA));
+  std::vector<LinkRecord> links = allocate_links(columns.count_remaining_values(kNodeA));
   const NodeId satellite_count = catalog.get_satellite_count();
   const NodeId node_count = catalog.get_node_count();
   LinkEnds previous;

@@ -1,6 +1,7 @@
 #include "tools/explain/drop_locations.h"
 
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <mutex>
 #include <set>
@@ -36,7 +37,7 @@ struct LinkDirection {
 };
 
 /// The links of one epoch, by sender and then by receiver.
-using LinkDrops = std::map<NodeId, std::map<NodeId, LinkDirection>>;
+using LinkDrops = std::map<NodeId, boost::container::flat_map<NodeId, LinkDirection>>;
 
 class EpochDropLocator {
  public:
@@ -46,7 +47,8 @@ class EpochDropLocator {
   std::vector<LocatedDrops> locate_groups() {
     if (groups_.empty()) return {};
     links_ = read_link_drops(epoch_);
-    if (epoch_ > 0) previous_links_ = read_link_drops(epoch_ - 1);
+    if (epoch_ > 0 && std::ranges::count(groups_, Outcome::kLinkSetup, &DropGroup::reason) > 0)
+      previous_links_ = read_link_drops(epoch_ - 1);
     for (DropGroup& group : groups_) update_candidates(group);
     read_next_nodes();
     find_cuts();
@@ -74,11 +76,14 @@ class EpochDropLocator {
       drops.try_emplace(group.origin.node);
       for (const NodeId site : get_sites(group)) drops.try_emplace(site);
     }
+    std::vector<bool> has_entry(catalog_.get_node_count());
+    for (const auto& [node, directions] : drops) has_entry[node] = true;
+    // The links are sorted, so each insertion appends to its flat_map.
     for (const LinkRecord& link : reader_.read_links(epoch)) {
       const std::array ends = {link.node_a, link.node_b};
       for (const std::size_t direction : {0, 1}) {
         const NodeId sender = ends[direction];
-        if (!drops.contains(sender)) continue;
+        if (!has_entry[sender]) continue;
         drops[sender][ends[1 - direction]] = {get_transmitter_id(catalog_, link, sender),
                                               link.counters[direction].drops};
       }
@@ -266,8 +271,9 @@ class EpochDropLocator {
   void discard_refuted_inferences(std::span<LocatedDrops> drops) const {
     std::map<std::optional<TransmitterId>, std::int64_t> excess_counts;
     for (const auto& [node, directions] : links_) {
-      for (const auto& [neighbor, direction] : directions)
-        excess_counts[direction.transmitter] -= direction.drop_count;
+      for (const auto& [neighbor, direction] : directions) {
+        if (direction.drop_count > 0) excess_counts[direction.transmitter] -= direction.drop_count;
+      }
     }
     for (const auto& [location, totals] : drops) {
       if (is_counted_by_link(location.reason))
@@ -318,7 +324,7 @@ std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& r
   const DropGroupReader group_reader(reader, downtimes, context.route_periods);
   DropsByLocation drops;
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), count_available_cores(),
+  run_in_parallel(reader.get_epoch_count(), reader.choose_link_thread_count(),
                   [&](std::size_t epoch, unsigned /*thread_index*/) {
                     const auto epoch_drops =
                         EpochDropLocator(context, epoch, group_reader.read_groups(epoch, flows))

@@ -74,7 +74,11 @@ class Explainer {
 
   /// The load of all traffic on a transmitter in `epoch`. Null if there was none.
   Json encode_load(TransmitterId id, Epoch epoch) const {
-    const std::vector<LinkRecord> links = reader_.read_links(epoch);
+    std::vector<LinkRecord> links = reader_.read_links(epoch);
+    std::erase_if(links, [&](const LinkRecord& link) {
+      return link.node_a != id.from_node &&
+             (link.node_b != id.from_node || link.node_a != id.to_node);
+    });
     const std::vector records = list_transmitters(catalog_, epoch, links);
     const auto record = std::ranges::find(records, id, &TransmitterRecord::id);
     if (record == records.end()) return {};
@@ -255,7 +259,8 @@ class Explainer {
   }
 
   void add_transmitters() {
-    std::vector<TransmitterTotals> queues = rank_transmitters(reader_);
+    std::vector<TransmitterTotals> queues =
+        rank_transmitters(reader_, reader_.choose_link_thread_count());
     const std::span dropping(queues.begin(),
                              std::ranges::find(queues, 0U, &TransmitterTotals::drops));
     json_["dropping_transmitters"] = encode_top(dropping, [&](const TransmitterTotals& totals) {

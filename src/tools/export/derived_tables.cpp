@@ -52,9 +52,8 @@ std::vector<HandoverRecord> list_handovers(const RunReader& reader, Epoch epoch)
   std::vector<HandoverRecord> handovers;
   if (epoch == 0) return handovers;
   const Scenario& catalog = reader.get_catalog();
-  const auto before =
-      list_serving_satellites(catalog, reader.read_links_without_counters(epoch - 1));
-  const auto after = list_serving_satellites(catalog, reader.read_links_without_counters(epoch));
+  const auto before = list_serving_satellites(catalog, reader.read_links_without_cells(epoch - 1));
+  const auto after = list_serving_satellites(catalog, reader.read_links_without_cells(epoch));
   const auto to_optional = [](NodeId node) {
     return node == kNoNode ? std::nullopt : std::optional(node);
   };

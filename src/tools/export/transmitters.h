@@ -55,7 +55,9 @@ struct TransmitterTotals {
   std::int64_t rate_bps = 0;
 };
 
-/// Every transmitter with traffic, sorted by decreasing drops and then by decreasing queue.
-std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader);
+/// The transmitters with traffic, sorted by decreasing drops and then by decreasing queue. Of a
+/// large run, only the `max_count` with the most drops and as many with the longest queues.
+std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsigned thread_count,
+                                                 std::size_t max_count = 1 << 15);
 
 }  // namespace orbitwarp

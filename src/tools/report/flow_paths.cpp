@@ -29,14 +29,18 @@ std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, Flow
 }
 
 LinkGraph::LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch epoch,
-                     NodeId relay_count)
+                     NodeId relay_count, std::span<const FlowId> flows)
     : catalog_(reader.get_catalog()),
       ephemeris_(ephemeris),
       midpoint_ns_(epoch * catalog_.epoch_ns + catalog_.epoch_ns / 2),
-      relay_count_(relay_count),
-      neighbors_(catalog_.get_node_count()) {
-  for (const LinkRecord& link : reader.read_links_without_counters(epoch)) {
-    if (link.attributes.is_secondary) continue;
+      relay_count_(relay_count) {
+  std::vector<bool> is_included(relay_count, true);
+  is_included.resize(catalog_.get_node_count());
+  for (const FlowId flow : flows)
+    is_included[catalog_.flows[flow].source] = is_included[catalog_.flows[flow].destination] = true;
+  for (const LinkRecord& link : reader.read_links_without_cells(epoch)) {
+    if (link.attributes.is_secondary || !is_included[link.node_a] || !is_included[link.node_b])
+      continue;
     neighbors_[link.node_a].push_back(link.node_b);
     neighbors_[link.node_b].push_back(link.node_a);
   }
@@ -68,7 +72,8 @@ std::vector<NodeId> LinkGraph::find_shortest_path(NodeId source, NodeId destinat
     const auto [bound_ns, delay_ns, node, predecessor] = candidates.top();
     candidates.pop();
     if (!predecessors.emplace(node, predecessor).second) continue;
-    for (const NodeId next : neighbors_[node]) {
+    if (!neighbors_.contains(node)) continue;
+    for (const NodeId next : neighbors_.at(node)) {
       if ((next != destination && next >= relay_count_) || predecessors.contains(next)) continue;
       const double next_ns = delay_ns + compute_delay_ns(node, next);
       candidates.emplace(next_ns + min_stretch_ * compute_light_time_ns(next, destination), next_ns,

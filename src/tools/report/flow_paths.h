@@ -1,6 +1,8 @@
 // The nodes between the two sites of a flow in one epoch.
 #pragma once
 
+#include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "model/orbit/ephemeris.h"
@@ -16,8 +18,9 @@ std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, Flow
 class LinkGraph {
  public:
   /// `reader` and `ephemeris` must outlive the graph. The nodes below `relay_count` forward
-  /// packets.
-  LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch epoch, NodeId relay_count);
+  /// packets. Of the other sites, the graph has only those of `flows`.
+  LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch epoch, NodeId relay_count,
+            std::span<const FlowId> flows);
 
   /// Empty if there is no path.
   std::vector<NodeId> find_shortest_path(NodeId source, NodeId destination) const;
@@ -32,7 +35,7 @@ class LinkGraph {
   NodeId relay_count_;
   /// The least ratio of a link's delay to the light time between its ends.
   double min_stretch_ = 1;
-  std::vector<std::vector<NodeId>> neighbors_;
+  std::unordered_map<NodeId, std::vector<NodeId>> neighbors_;
 };
 
 }  // namespace orbitwarp

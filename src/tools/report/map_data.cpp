@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/base64.h"
+#include "base/parallel.h"
 #include "model/orbit/ephemeris.h"
 #include "results/summary/link_utilization.h"
 #include "tools/export/transmitters.h"
@@ -90,49 +91,52 @@ std::size_t estimate_satellite_bytes(const Scenario& catalog) {
 
 std::size_t estimate_traffic_bytes() { return 5 * kBytesPerNumber * kMaxLinkCount; }
 
-std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_frame_count) {
+std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_frame_count,
+                                      unsigned thread_count) {
   const Scenario& catalog = reader.get_catalog();
   const Ephemeris ephemeris(catalog);
   const Epoch stride = compute_epoch_stride(reader, max_frame_count);
   std::vector<MapFrame> frames;
-  for (Epoch epoch = 0; epoch < reader.get_epoch_count(); epoch += stride) {
-    MapFrame& frame = frames.emplace_back(MapFrame{epoch, catalog.get_boundary_ns(epoch)});
-    add_satellites(catalog, ephemeris, frame);
-    add_links(reader, ephemeris, frame);
-  }
+  for (Epoch epoch = 0; epoch < reader.get_epoch_count(); epoch += stride)
+    frames.push_back({epoch, catalog.get_boundary_ns(epoch)});
+  run_in_parallel(frames.size(), thread_count, [&](std::size_t index, unsigned) {
+    add_satellites(catalog, ephemeris, frames[index]);
+    add_links(reader, ephemeris, frames[index]);
+  });
   return frames;
 }
 
 std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const FlowId> flows,
-                                     NodeId relay_count) {
+                                     NodeId relay_count, unsigned thread_count) {
   const Scenario& catalog = reader.get_catalog();
   const Ephemeris ephemeris(catalog);
   const Epoch stride = compute_epoch_stride(reader, kMaxPathCount);
-  std::vector<ReportJson> paths(flows.size());
-  for (Epoch epoch = 0; epoch < reader.get_epoch_count(); epoch += stride) {
+  const std::size_t path_count = (reader.get_epoch_count() + stride - 1) / stride;
+  std::vector<ReportJson> paths(flows.size(), ReportJson::array_t(path_count));
+  run_in_parallel(path_count, thread_count, [&](std::size_t index, unsigned) {
+    const Epoch epoch = index * stride;
     std::optional<LinkGraph> graph;
     for (std::size_t i = 0; i < flows.size(); ++i) {
       std::vector<NodeId> nodes = find_sampled_path(reader, epoch, flows[i]);
       const bool is_sampled = !nodes.empty();
       if (!is_sampled) {
-        if (!graph) graph.emplace(reader, ephemeris, epoch, relay_count);
+        if (!graph) graph.emplace(reader, ephemeris, epoch, relay_count, flows);
         const Flow& flow = catalog.flows[flows[i]];
         nodes = graph->find_shortest_path(flow.source, flow.destination);
       }
       LayerEncoder layer(ephemeris, catalog.get_boundary_ns(epoch));
       for (const NodeId node : nodes) layer.add_node(node);
-      paths[i].push_back(
-          {{"epoch", epoch}, {"points", layer.encode()}, {"is_sampled", is_sampled}});
+      paths[i][index] = {{"epoch", epoch}, {"points", layer.encode()}, {"is_sampled", is_sampled}};
     }
-  }
+  });
   return paths;
 }
 
-ReportJson encode_worst_transmitters(const RunReader& reader) {
+ReportJson encode_worst_transmitters(const RunReader& reader, unsigned thread_count) {
   const Scenario& catalog = reader.get_catalog();
   const Ephemeris ephemeris(catalog);
   ReportJson json = ReportJson::array();
-  for (const TransmitterTotals& totals : rank_transmitters(reader)) {
+  for (const TransmitterTotals& totals : rank_transmitters(reader, thread_count)) {
     const TimeNs peak_ns = catalog.get_boundary_ns(totals.peak_epoch);
     const GeodeticPosition position = ephemeris.get_geodetic_position(totals.id.from_node, peak_ns);
     json.push_back({{"label", format_transmitter(catalog, totals.id)},

@@ -27,14 +27,15 @@ std::size_t estimate_satellite_bytes(const Scenario& catalog);
 std::size_t estimate_traffic_bytes();
 
 /// At most `max_frame_count` frames, at evenly spaced epochs.
-std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_frame_count);
+std::vector<MapFrame> read_map_frames(const RunReader& reader, std::size_t max_frame_count,
+                                      unsigned thread_count);
 
 /// For each of `flows`, its path in every epoch, or in evenly spaced epochs of a very long run. The
 /// path is that of a sampled packet if there is one, and otherwise the shortest.
 std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const FlowId> flows,
-                                     NodeId relay_count);
+                                     NodeId relay_count, unsigned thread_count);
 
 /// The first transmitters of rank_transmitters.
-ReportJson encode_worst_transmitters(const RunReader& reader);
+ReportJson encode_worst_transmitters(const RunReader& reader, unsigned thread_count);
 
 }  // namespace orbitwarp

@@ -150,7 +150,8 @@ ReportJson encode_traffic(const Variant& variant, const RunMetrics& run, const R
 
 /// Leaves out those of `flows` that the variant lacks.
 ReportJson encode_details(const Variant& variant, const DetailedVariant& detailed,
-                          std::vector<FlowId> flows, std::size_t max_table_count) {
+                          std::vector<FlowId> flows, std::size_t max_table_count,
+                          unsigned thread_count) {
   const RunMetrics& run = *detailed.runs.front();
   const RunReader& reader = detailed.snapshot->reader;
   const Statistics& statistics = detailed.snapshot->statistics;
@@ -163,12 +164,12 @@ ReportJson encode_details(const Variant& variant, const DetailedVariant& detaile
       {"epoch_count", reader.get_epoch_count()},
       {"traffic", encode_traffic(variant, run, reader, max_table_count)},
       {"flows", encode_flows(reader, statistics, flows)},
-      {"transmitters", encode_worst_transmitters(reader)},
+      {"transmitters", encode_worst_transmitters(reader, thread_count)},
       {"execution", encode_execution(run, reader.get_catalog())}};
   // A seed can exceed the integers of JavaScript.
   for (const RunMetrics* summed : detailed.runs)
     json["seeds"].push_back(std::to_string(summed->seed));
-  std::vector<ReportJson> paths = encode_paths(reader, flows, run.relay_count);
+  std::vector<ReportJson> paths = encode_paths(reader, flows, run.relay_count, thread_count);
   for (std::size_t i = 0; i < flows.size(); ++i) json["flows"][i]["paths"] = std::move(paths[i]);
   return json;
 }
@@ -181,6 +182,17 @@ void add_regions(DetailedVariant& detailed) {
   detailed.region_names = std::move(regions.names);
 }
 
+/// Calls `task(variant, thread_count)` for the variants in parallel, which share the threads.
+void visit_variants(std::span<DetailedVariant> variants,
+                    const std::function<void(DetailedVariant&, unsigned)>& task) {
+  unsigned thread_count = count_available_cores();
+  for (const DetailedVariant& variant : variants)
+    thread_count = std::min(thread_count, variant.snapshot->reader.choose_link_thread_count());
+  run_in_parallel(variants.size(), thread_count, [&](std::size_t index, unsigned) {
+    task(variants[index], std::max<unsigned>(thread_count / variants.size(), 1));
+  });
+}
+
 void read_details(const Comparison& comparison, std::span<const FlowId> requested_flows,
                   std::span<DetailedVariant> variants) {
   std::vector<FlowId> flows(requested_flows.begin(), requested_flows.end());
@@ -189,20 +201,19 @@ void read_details(const Comparison& comparison, std::span<const FlowId> requeste
         select_default_flows(variants[std::min(comparison.baseline_index, variants.size() - 1)]);
   }
   const std::size_t max_table_count = compute_max_table_count(variants.size());
-  run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
-    DetailedVariant& variant = variants[index];
+  visit_variants(variants, [&](DetailedVariant& variant, unsigned thread_count) {
     for (const FlowId flow : requested_flows)
       check_flow_option(variant.snapshot->reader.get_catalog(), flow);
-    variant.details =
-        encode_details(comparison.variants[variant.variant_index], variant, flows, max_table_count);
+    variant.details = encode_details(comparison.variants[variant.variant_index], variant, flows,
+                                     max_table_count, thread_count);
     add_regions(variant);
   });
 }
 
 void read_frames(std::span<DetailedVariant> variants, std::size_t map_bytes) {
   const std::size_t max_frame_count = compute_max_frame_count(variants, map_bytes);
-  run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
-    variants[index].frames = read_map_frames(variants[index].snapshot->reader, max_frame_count);
+  visit_variants(variants, [&](DetailedVariant& variant, unsigned thread_count) {
+    variant.frames = read_map_frames(variant.snapshot->reader, max_frame_count, thread_count);
   });
 }
 

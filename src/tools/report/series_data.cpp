@@ -85,7 +85,7 @@ std::vector<std::vector<double>> list_handover_times_s(const RunReader& reader,
   std::vector<NodeId> previous_satellites(catalog.terminals.sites.size(), kNoNode);
   for (Epoch epoch = 0; epoch < reader.get_epoch_count(); ++epoch) {
     std::vector satellites =
-        list_serving_satellites(catalog, reader.read_links_without_counters(epoch));
+        list_serving_satellites(catalog, reader.read_links_without_cells(epoch));
     const auto has_handover = [&](NodeId site) {
       if (catalog.get_node_kind(site) != NodeKind::kTerminal) return false;
       const NodeId from = previous_satellites[site - catalog.get_router_count()];

@@ -71,11 +71,9 @@ PathChecker::PathChecker(const VerificationContext& context)
              compute_max_propagation_ns(context) / scenario_.epoch_ns + 2),
       link_cache_(kLinkCacheSize) {}
 
-void PathChecker::begin_epoch(Epoch epoch) {
-  std::vector<LinkRecord> links = context_.reader.read_links_without_counters(epoch);
-  links_.add_epoch(links);
+void PathChecker::begin_epoch(Epoch epoch, bool checks_hops) {
+  if (checks_hops) links_.add_epoch(context_.reader.read_links_without_cells(epoch));
   std::erase_if(enqueue_links_, [&](const auto& entry) { return entry.first + 1 < epoch; });
-  if (scenario_.beams) enqueue_links_[epoch] = std::move(links);
   epoch_start_ns_ = scenario_.get_boundary_ns(epoch);
   epoch_end_ns_ = scenario_.get_boundary_ns(epoch + 1);
 }

@@ -23,7 +23,8 @@ class PathChecker {
   explicit PathChecker(const VerificationContext& context);
 
   /// Precedes the records of each epoch, counting from 0.
-  void begin_epoch(Epoch epoch);
+  /// `checks_hops` has one value in all calls. Without it, no links are read.
+  void begin_epoch(Epoch epoch, bool checks_hops);
 
   /// Checks `hop` by itself and as the continuation of `path`, and appends it to `path`.
   void check_hop(const HopRecord& hop, PacketPath& path);

@@ -198,7 +198,7 @@ void verify_failed_links(const VerificationContext& context, Epoch epoch,
 void verify_topology_counts(const VerificationContext& context, Epoch epoch,
                             std::span<const LinkRecord> links) {
   std::vector<LinkRecord> previous_links;
-  if (epoch > 0) previous_links = context.reader.read_links_without_counters(epoch - 1);
+  if (epoch > 0) previous_links = context.reader.read_links_without_cells(epoch - 1);
   std::vector<bool> is_changed(context.scenario.get_node_count());
   const auto mark_difference = [&](std::span<const LinkRecord> all,
                                    std::span<const LinkRecord> kept) {
@@ -225,9 +225,10 @@ void verify_topology_counts(const VerificationContext& context, Epoch epoch,
 }  // namespace
 
 void verify_links(const VerificationContext& context) {
-  run_in_parallel(context.reader.get_epoch_count(), context.thread_count,
+  run_in_parallel(context.reader.get_epoch_count(),
+                  std::min(context.thread_count, context.reader.choose_link_thread_count()),
                   [&](std::size_t epoch, unsigned /*thread_index*/) {
-                    const auto links = context.reader.read_links_without_counters(epoch);
+                    const auto links = context.reader.read_links_without_cells(epoch);
                     verify_geometry(context, epoch, links);
                     verify_degrees(context, epoch, links);
                     verify_failed_links(context, epoch, links);

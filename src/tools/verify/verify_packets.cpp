@@ -87,7 +87,7 @@ class FlowRangeVerifier {
   }
 
   void verify_epoch() {
-    checker_.begin_epoch(epoch_);
+    checker_.begin_epoch(epoch_, has_hops_);
     auto hops = context_.reader.read_rows<HopRecord>({epoch_, epoch_ + 1}, flows_);
     auto packets = context_.reader.read_rows<PacketRecord>({epoch_, epoch_ + 1}, flows_);
     for (PacketKey key = std::min(get_key(hops), get_key(packets)); key != kEndKey;) {
@@ -169,6 +169,10 @@ class FlowRangeVerifier {
                              context_.scenario.output.trace_flows};
   PacketSampler packet_sampler_{context_.scenario.output.packet_sample,
                                 context_.scenario.output.trace_flows};
+  bool has_hops_ = context_.scenario.output.hop_sample > 0 ||
+                   std::ranges::any_of(context_.scenario.output.trace_flows, [&](FlowId flow) {
+                     return flow >= flows_.first && flow < flows_.end;
+                   });
   /// Only a complete sample of the hops is compared with the links.
   NodeId control_node_limit_ =
       context_.scenario.output.hop_sample == 1 ? get_control_node_limit(context_) : 0;
@@ -179,6 +183,13 @@ class FlowRangeVerifier {
   std::map<PacketKey, PacketPath> open_paths_;
 };
 
+/// A task with hops reads the links of every epoch.
+unsigned choose_thread_count(const VerificationContext& context) {
+  return context.scenario.output.hop_sample == 0
+             ? context.thread_count
+             : std::min(context.thread_count, context.reader.choose_link_thread_count());
+}
+
 /// Ranges that cover all flows, with similar numbers of packets.
 std::vector<FlowRange> partition_flows(const VerificationContext& context) {
   const EpochStatistics totals = context.statistics.sum_epochs(0, context.reader.get_epoch_count());
@@ -188,8 +199,9 @@ std::vector<FlowRange> partition_flows(const VerificationContext& context) {
   const OutputSettings& output = context.scenario.output;
   const std::uint64_t row_count = count_saved(totals.packets_created, output.packet_sample) +
                                   count_saved(totals.packet_events, output.hop_sample);
-  const std::uint64_t task_count = std::clamp<std::uint64_t>(
-      row_count / kRowsPerTask, context.thread_count, kMaxTasksPerThread * context.thread_count);
+  const unsigned thread_count = choose_thread_count(context);
+  const std::uint64_t task_count = std::clamp<std::uint64_t>(row_count / kRowsPerTask, thread_count,
+                                                             kMaxTasksPerThread * thread_count);
 
   std::vector<FlowRange> ranges = {{0, 0}};
   std::uint64_t packet_count = 0;
@@ -248,7 +260,7 @@ void verify_epoch_sums(const VerificationContext& context, Epoch epoch, const Ep
 SavedRowCounts verify_packets_and_hops(const VerificationContext& context) {
   SharedSums sums{.epochs = std::vector<EpochSums>(context.reader.get_epoch_count())};
   const std::vector<FlowRange> ranges = partition_flows(context);
-  run_in_parallel(ranges.size(), context.thread_count,
+  run_in_parallel(ranges.size(), choose_thread_count(context),
                   [&](std::size_t task, unsigned /*thread_index*/) {
                     FlowRangeVerifier(context, ranges[task], sums).verify_epochs();
                   });

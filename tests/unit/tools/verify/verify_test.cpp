@@ -125,7 +125,7 @@ TEST_F(VerifyTest, ChecksDelayAndSizeOnALinkWithEarlierHops) {
   const Statistics statistics = reader.read_statistics();
   const VerificationContext context{reader, loaded_.scenario, ephemeris, statistics, 1};
   PathChecker checker(context);
-  checker.begin_epoch(0);
+  checker.begin_epoch(0, /*checks_hops=*/true);
   const auto check_hop = [&](TimeNs delay_error_ns, std::uint16_t size_bytes) {
     HopRecord hop = hops_[0];
     hop.arrive_ns += delay_error_ns;
