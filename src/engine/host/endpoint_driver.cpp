@@ -13,7 +13,6 @@ void EndpointDriver::begin_epoch(const EpochPlan& plan) {
   Event prototype{};
   responder.packets.set_fields(prototype);
   trace_routes(*plan_, state_.model.unconditional_forwarder, std::array{&prototype});
-  prototype.route_word_count = std::min<std::uint32_t>(prototype.route_word_count, 1);
   responder.packets = PacketTemplate(prototype);
 }
 
@@ -49,20 +48,20 @@ inline void EndpointDriver::create_segments(Responder& responder) {
   responder.packets.key = fields.key;
 }
 
-[[gnu::noinline]] void EndpointDriver::consume_rare_output(const Responder& responder) {
+[[gnu::noinline]] void EndpointDriver::consume_rare_output(Responder& responder) {
   TcpOutput& output = tcp_output_;
   if (state_.options.records_output) {
     EpochRecorder& recorder = state_.recorder;
-    const FlowId flow = responder.packets.get_flow();
     for (const TcpSampleRecord& sample : output.samples) recorder.record_tcp_sample(sample);
     for (const TransferRecord& transfer : output.transfers) recorder.record_transfer(transfer);
     if (output.has_started_transfer) recorder.record_transfer_start(responder.traffic_table);
-    if (output.retransmission_count > 0)
-      recorder.record_retransmissions(flow, output.retransmission_count);
-    if (output.buffered_bytes + output.released_bytes > 0)
-      recorder.record_reassembly(flow, output.buffered_bytes, output.released_bytes);
+    const std::uint32_t count = responder.retransmission_count + output.retransmission_count;
+    responder.retransmission_count = count;
+    if (count > responder.retransmission_count)
+      recorder.record_retransmissions(responder.packets.get_flow(),
+                                      count - responder.retransmission_count);
   }
-  output.buffered_bytes = output.released_bytes = output.retransmission_count = 0;
+  output.retransmission_count = 0;
   output.has_started_transfer = false;
   output.samples.clear();
   output.transfers.clear();
@@ -73,25 +72,25 @@ void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment)
   TcpOutput& output = tcp_output_;
   if (!output.packets.empty()) create_segments(responder);
   output.packets.clear();
-  bool has_rare_output = false;
+  // A receiver's has_transfer may miss the cache, so it is skipped where the answer is known.
+  bool may_move = true;
   if constexpr (std::is_same_v<Role, TcpSender>) {
     if (const TimeNs rtt_ns = std::exchange(output.rtt_ns, 0);
         rtt_ns > 0 && state_.options.records_output) {
       state_.recorder.record_rtt_sample(responder.traffic_table, rtt_ns);
     }
-    has_rare_output = output.has_started_transfer || output.retransmission_count > 0 ||
-                      !output.samples.empty() || !output.transfers.empty();
+    if (output.has_started_transfer || output.retransmission_count > 0 || !output.samples.empty() ||
+        !output.transfers.empty()) [[unlikely]] {
+      consume_rare_output(responder);
+    }
   } else {
-    responder.goodput_bytes += std::exchange(output.goodput_bytes, 0);
-    has_rare_output = output.buffered_bytes + output.released_bytes > 0;
-  }
-  if (has_rare_output) [[unlikely]] {
-    consume_rare_output(responder);
+    may_move =
+        !is_inner_segment || !responder.is_active || output.goodput_bytes > output.arrived_bytes;
+    responder.goodput_bytes += output.goodput_bytes;
+    output.goodput_bytes = output.arrived_bytes = 0;
   }
   const TcpEndpoint& endpoint = responder.endpoint;
-  // A receiver's has_transfer may miss the cache.
-  const bool stays_active = is_inner_segment && responder.is_active && !has_rare_output;
-  if (!stays_active && endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
+  if (may_move && endpoint.has_transfer<Role>() != responder.is_active) [[unlikely]] {
     state_.endpoints.request_move(responder);
   }
   state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
@@ -127,15 +126,11 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
   // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
   const bool records_output = state_.options.records_output;
   if (records_output) count_delivery(responder, packet, std::is_same_v<Role, TcpSender> ? 1 : 0);
-  if (packet.has_routing_header || responder.has_series ||
-      state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet())) {
-    packet_ends_.end_packet(packet, Outcome::kDelivered);
-  }
+  packet_ends_.deliver_tcp_packet(packet, responder);
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
   if (std::is_same_v<Role, TcpReceiver> && records_output) {
-    state_.recorder.record_tcp_arrival(
-        responder.traffic_table, call.now_ns,
-        tcp_output_.goodput_bytes + tcp_output_.buffered_bytes - tcp_output_.released_bytes);
+    state_.recorder.record_tcp_arrival(responder.traffic_table, call.now_ns,
+                                       tcp_output_.arrived_bytes);
   }
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }
@@ -187,8 +182,10 @@ void EndpointDriver::deliver_ping_packet(const Event& packet) {
     Responder& responder = state_.endpoints.find_ping_responder(packet);
     prepare_packets(responder, 1);
     responder.packets.key = packet.key + 1;
-    create_packet(responder.packets, packet.time_ns)
-        .set_payload(static_cast<TimeNs>(packet.created_ns));
+    Event& echo = create_packet(responder.packets, packet.time_ns);
+    // A PacketTemplate holds only the first word of the route. The route table takes over there.
+    echo.words[1] = echo.words[2] = UINT64_MAX;
+    echo.set_payload(static_cast<TimeNs>(packet.created_ns));
   } else if (state_.options.records_output) {
     const auto sent_ns = packet.get_payload<TimeNs>();
     state_.recorder.record_rtt(
