@@ -22,6 +22,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 |---|---|
 | [partitioning](partitioning.md) | Placement follows the predicted load, contracts short links, and refines the previous partition |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
+| [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
 | [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
@@ -96,6 +97,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [goodput-interval](goodput-interval.md) | Goodput is the first arrivals in one interval that the scenario decides, and stored runs keep their value |
 | [verdicts](verdicts.md) | A difference is better or worse only if being slower or dropping cannot explain it |
 | [start-times](start-times.md) | Each seed of a sweep has its own start time, which is applied to the orbital elements at load |
+| [tools-at-scale](tools-at-scale.md) | Tools read the links of several epochs at once, and rank transmitters in two passes to bound their memory |
 | [explain](explain.md) | The transmitter that dropped a packet is deduced from link counters and hops, instead of being stored |
 | [paired-comparison](paired-comparison.md) | Confidence intervals are paired by seed, and a delay is shown with its loss |
 | [sweep-scheduling](sweep-scheduling.md) | A sweep runs one run per core, and has no state but its runs |
