@@ -22,7 +22,18 @@ FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
       index_arena_(count_tcp_ids(model.scenario) * sizeof(std::uint32_t) + kCacheLineBytes),
       tcp_indices_(index_arena_.allocate<std::uint32_t>(count_tcp_ids(model.scenario))) {}
 
-void FlowEndpoints::begin_epoch(const EpochPlan& plan) {
+void FlowEndpoints::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes) {
+  if (plan_ == nullptr) {
+    // Growing by steps would touch twice the memory.
+    std::size_t count = 0;
+    for (const NodeId node : nodes) {
+      count += std::ranges::count_if(model_.receivers[node], [](const EndpointInfo& info) {
+        return info.protocol != Protocol::kUdp;
+      });
+    }
+    responders_.reserve(2 * count);
+    active_responders_.reserve(count);
+  }
   plan_ = &plan;
   for (Responder& responder : responders_) begin_responder(responder);
 }

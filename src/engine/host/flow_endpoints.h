@@ -18,7 +18,7 @@ class FlowEndpoints {
   FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder,
                 bool records_output);
 
-  void begin_epoch(const EpochPlan& plan);
+  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes);
   /// Adds the endpoints of `site` as if they had received nothing.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);

@@ -22,7 +22,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
                                   state_.queue.get_bucket_ns());
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
   state_.sources.begin_epoch(*epoch.plan, epoch.nodes);
-  state_.endpoints.begin_epoch(*epoch.plan);
+  state_.endpoints.begin_epoch(*epoch.plan, epoch.nodes);
   driver_.begin_epoch(*epoch.plan);
   propagator_.begin_epoch();
   event_loop_.begin_epoch(epoch.nodes);
