@@ -90,7 +90,8 @@ Machines, in % of their workers' time
   host18       20.1        4.9      0.9   0.0      4.5     69.0        0.3      0.4     28.2    3894.4     118   host16 11.6, host26 9.5
 ```
 
-The result has 54,096,710,598 packet events and the digest `c2a0ea4dd994fa44`. ONE_MACHINE
+The result has 54,096,710,598 packet events and the digest `c2a0ea4dd994fa44`. Release 0.4.0 gave the same digest and the same bytes in `stats/`
+on one machine with 32 cores, in 453 s.
 
 - **The rate while executing** was 16.8, 17.4 and 16.3 s per simulated second in the three epochs, or 0.07 billion events per second. That scales to 5.6 hours.
 - **The limit** is the measured computing time, spread evenly over the 136 cores of the last layout: 1.3 s per simulated second.

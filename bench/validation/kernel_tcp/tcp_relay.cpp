@@ -86,9 +86,11 @@ class KernelRun {
   void send_packets(TimeNs cause_ns, std::uint32_t index) {
     KernelEndpoint::Packet packet = endpoints_[index].read_packet();
     if (packet.content.empty()) return;
+    const TimeNs now_ns = std::max(cause_ns, read_clock_ns() - kMaxBackdatingNs);
     const TimeNs send_ns =
-        jitters_[index].draw_send_ns(scenario_, get_traffic_table(scenario_, index / 2).tcp, index,
-                                     std::max(cause_ns, read_clock_ns() - kMaxBackdatingNs));
+        jitters_[index].draw_send_ns({now_ns, get_nominal_epoch_end_ns(scenario_, now_ns),
+                                      SendJitter::draw_bits(scenario_.seed, index, now_ns)},
+                                     get_traffic_table(scenario_, index / 2).tcp.send_jitter_ns);
     for (; !packet.content.empty(); packet = endpoints_[index].read_packet()) {
       network_.send_packet(cause_ns, send_ns, index / 2, index % 2, packet.size_bytes,
                            packet.content);
