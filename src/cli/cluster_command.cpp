@@ -50,6 +50,8 @@ void print_cluster_status(const nlohmann::json& status) {
   for (const nlohmann::json& node : status.at("nodes")) {
     if (const std::string fault = node.at("fault"); !fault.empty())
       fmt::print("runs avoid {}: {}\n", node.at("name").get<std::string>(), fault);
+    if (const std::string reason = node.at("slow_reason"); !reason.empty())
+      fmt::print("{} is slow: {}\n", node.at("name").get<std::string>(), reason);
   }
   fmt::print("leader: {}, under-replicated objects: {}{}\n", status.at("leader").get<std::string>(),
              status.at("under_replicated_objects").dump(),

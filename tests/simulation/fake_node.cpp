@@ -30,6 +30,7 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::describe_node);
   add_handler(&FakeNode::probe_node);
   add_handler(&FakeNode::probe_bandwidth);
+  add_handler(&FakeNode::probe_cores);
   add_handler(&FakeNode::list_objects);
   add_handler(&FakeNode::copy_objects);
   add_handler(&FakeNode::remove_objects);
@@ -150,6 +151,17 @@ bool FakeNode::probe_bandwidth(const ProbeBandwidthRequest& request) {
       source == nullptr ? Milliseconds::max() : get_transfer_duration(*source, request.size_bytes);
   sleep_for(std::min(duration, timeout));
   return duration <= timeout;
+}
+
+ProbeCoresRequest::Response FakeNode::probe_cores(const ProbeCoresRequest& request) {
+  constexpr Milliseconds kCheckInterval = 10ms;
+  for (Milliseconds elapsed = 0ms; elapsed.count() < request.duration_ms;
+       elapsed += kCheckInterval) {
+    if (!processes_.empty()) return std::nullopt;
+    sleep_for(kCheckInterval);
+    machine_.probed_duration += kCheckInterval;
+  }
+  return machine_.cores;
 }
 
 RunInventory FakeNode::list_objects(const ListObjectsRequest& request) {
@@ -360,6 +372,10 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
       heartbeat.unresponsive_machines = silent_peers;
     step_count += silent_peers.empty();
     heartbeat.is_connected = step_count > 0;
+    if (machine_.network_share)
+      heartbeat.usage =
+          get_usage(step_count * std::chrono::duration<double>(kStepDuration).count());
+    heartbeat.packet_events = heartbeat.usage.packet_events;
     process.reports.add_report(heartbeat);
     const Epoch committed_epoch = std::max(job.first_epoch, process.reports.get_committed_epoch());
     if (silent_peers.empty() && step_count % kStepsPerEpoch == 0 &&
@@ -378,6 +394,17 @@ std::vector<std::uint32_t> FakeNode::find_silent_peers(const MachineJob& job) co
       indices.push_back(index);
   }
   return indices;
+}
+
+MachineUsage FakeNode::get_usage(double wall_s) const {
+  MachineUsage usage{.wall_s = wall_s, .core_s = wall_s};
+  const double running_s = wall_s * (1 - machine_.cores.stall_share);
+  usage.workers[TimeCategory::kStalled] = wall_s - running_s;
+  usage.workers[TimeCategory::kWaitingForMachines] = running_s * machine_.network_share.value();
+  usage.workers[TimeCategory::kComputing] = running_s * (1 - machine_.network_share.value());
+  usage.busiest_worker = usage.workers;
+  usage.packet_events = usage.workers.get_work_s() / machine_.cores.step_s;
+  return usage;
 }
 
 void FakeNode::write_segment(Process& process) {

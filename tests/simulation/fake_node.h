@@ -5,6 +5,7 @@
 #include "cluster/node/records/history_store.h"
 #include "cluster/node/report_log.h"
 #include "cluster/protocol/bandwidth_probe.h"
+#include "cluster/protocol/core_probe_request.h"
 #include "cluster/protocol/orphan_requests.h"
 #include "cluster/protocol/range_requests.h"
 #include "simulation/storage_checker.h"
@@ -65,6 +66,15 @@ struct FakeMachine {
   std::map<std::string, std::string> lease_values;
   /// Of the checkpoints of two time ranges.
   std::size_t equal_comparison_count = 0;
+  /// What a probe of its cores measures.
+  CoreMeasurement cores{.stall_share = 0.02, .step_s = 1e-6};
+  /// For which probes have occupied its cores.
+  Milliseconds probed_duration = 0ms;
+  /// If set, its machine processes report their usage: the stalls and speed of `cores`, and this
+  /// share of waiting for other machines.
+  std::optional<double> network_share;
+  /// Added to each message of the calls that it serves.
+  Milliseconds extra_latency = 0ms;
 };
 
 class FakeNode;
@@ -111,6 +121,7 @@ class FakeNode {
   NodeReport describe_node(const DescribeNodeRequest& request);
   bool probe_node(const ProbeNodeRequest& request);
   bool probe_bandwidth(const ProbeBandwidthRequest& request);
+  ProbeCoresRequest::Response probe_cores(const ProbeCoresRequest& request);
   RunInventory list_objects(const ListObjectsRequest& request);
   EmptyMessage copy_objects(const CopyObjectsRequest& request);
   EmptyMessage remove_objects(const RemoveObjectsRequest& request);
@@ -131,6 +142,7 @@ class FakeNode {
   ObjectInfo merge_statistics(const MergeStatisticsRequest& request);
   void run_process(const std::string& generation, Process& process);
   std::vector<std::uint32_t> find_silent_peers(const MachineJob& job) const;
+  MachineUsage get_usage(double wall_s) const;
   void write_segment(Process& process);
 
   FakeMachine& machine_;

@@ -99,7 +99,7 @@ class SimulatedCluster::Transport final : public NodeTransport {
     const std::shared_ptr<Daemon> server = cluster.daemons_[call.server_index];
     enter_thread_group(&cluster.machines_[call.server_index].threads);
     const auto transmit_message = [&] {
-      sleep_for(draw_duration(kMaxLatency));
+      sleep_for(draw_duration(kMaxLatency) + cluster.machines_[call.server_index].extra_latency);
       while (!server->node.has_crashed() && !cluster.is_connected(client_index, call.server_index))
         sleep_for(kRetransmissionInterval);
       return !server->node.has_crashed();

@@ -351,15 +351,25 @@ CollectLogsRequest::Response Leader::collect_logs(const CollectLogsRequest& requ
 
 nlohmann::json Leader::describe_cluster() const {
   nlohmann::json nodes = nlohmann::json::array();
+  std::map<std::string, NodeCondition> conditions = scheduler_.get_node_conditions();
   for (const NodeState& node : nodes_.list_nodes()) {
+    const NodeCondition& condition = conditions[node.name];
+    const auto get_measured = [&](double value) {
+      return condition.is_measured ? nlohmann::json(value) : nlohmann::json();
+    };
     nodes.emplace_back(node.report.value_or(NodeReport()))
-        .update({{"name", node.name},
-                 {"host", node.endpoint.host},
-                 {"state", node.is_up() ? "up" : "down"},
-                 {"error", node.error},
-                 {"fault", scheduler_.describe_node_fault(node)},
-                 {"draining", node.membership == Membership::kDraining},
-                 {"used_slots", scheduler_.count_used_slots(node.name)}});
+        .update(
+            {{"name", node.name},
+             {"host", node.endpoint.host},
+             {"state", node.is_up() ? "up" : "down"},
+             {"error", node.error},
+             {"fault", scheduler_.describe_node_fault(node)},
+             {"slow_reason", node.is_up() ? condition.describe_slowness() : ""},
+             {"stall_share", get_measured(condition.stall_share)},
+             {"slowdown", get_measured(condition.slowdown)},
+             {"round_trip_s", node.is_up() ? nlohmann::json(node.round_trip_s) : nlohmann::json()},
+             {"draining", node.membership == Membership::kDraining},
+             {"used_slots", scheduler_.count_used_slots(node.name)}});
   }
   const ReplicationStatus replication = replicator_.get_status();
   return {{"leader", host_.self.name},

@@ -98,7 +98,12 @@ void NodeDirectory::poll_node(const std::string& name) {
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
     if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
-    node.round_trip_s = std::min(node.round_trip_s, get_elapsed_s(start_time));
+    node.newest_round_trip_s = std::min(node.newest_round_trip_s, get_elapsed_s(start_time));
+    node.round_trip_s = std::min(node.round_trip_s, node.newest_round_trip_s);
+    if (++node.poll_count % kRoundTripPollCount == 0) {
+      node.round_trip_s =
+          std::exchange(node.newest_round_trip_s, std::numeric_limits<double>::infinity());
+    }
     node.report = std::move(report);
     node.error.clear();
   } catch (const Error& error) {

@@ -17,6 +17,9 @@ inline Milliseconds get_max_copy_duration(std::uint64_t size_bytes) {
   return Milliseconds(size_bytes / 20'000);
 }
 
+/// NodeState::round_trip_s covers between this many polls and twice as many.
+inline constexpr std::uint64_t kRoundTripPollCount = 64;
+
 using NodeNames = std::set<std::string>;
 
 struct NodeState : NodeRecord {
@@ -28,11 +31,17 @@ struct NodeState : NodeRecord {
   /// When it last changed from up to down. Unset only if it has never been down after being up.
   /// A leader starts and adopts processes only on nodes that it has found up.
   SteadyClock::time_point down_time;
-  /// Of the fastest poll.
+  /// Of the fastest among the last polls. See kRoundTripPollCount.
   double round_trip_s = std::numeric_limits<double>::infinity();
+  /// The same over the polls since `poll_count` was a multiple of kRoundTripPollCount.
+  double newest_round_trip_s = std::numeric_limits<double>::infinity();
+  /// The polls that it has answered.
+  std::uint64_t poll_count = 0;
   /// Until then the node is the last choice for a copy, because another node overtook its write.
   SteadyClock::time_point slow_until_time;
 
+  /// A few polls may all have been delayed.
+  bool has_settled_round_trip() const { return poll_count >= 5; }
   bool is_up() const { return error.empty(); }
   bool accepts_work() const { return is_up() && membership == Membership::kActive; }
 };

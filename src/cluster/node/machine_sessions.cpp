@@ -135,6 +135,11 @@ std::shared_ptr<MachineSessions::Session> MachineSessions::find_session(
   return entry == sessions_.end() ? nullptr : entry->second;
 }
 
+bool MachineSessions::has_sessions() {
+  const std::scoped_lock lock(mutex_);
+  return !sessions_.empty();
+}
+
 void MachineSessions::start_machine(MachineJob job) {
   const std::shared_ptr<Session> session = find_session(job.generation);
   if (!session) return;  // The first poll reports it.

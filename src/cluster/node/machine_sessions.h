@@ -20,6 +20,8 @@ class MachineSessions {
   void acknowledge_commit(const AcknowledgeCommitRequest& request);
   void stop_machine(const StopMachineRequest& request);
   std::vector<ClaimedMachine> claim_machines(const ClaimMachinesRequest& request);
+  /// From the preparation of a machine process until it has ended.
+  bool has_sessions();
 
  private:
   struct Session;

@@ -13,6 +13,7 @@
 #include "base/tls/credentials.h"
 #include "cluster/leader/election.h"
 #include "cluster/metadata/member/member_state.h"
+#include "cluster/node/core_probe.h"
 #include "cluster/node/directory_confirmation.h"
 #include "cluster/node/machine_sessions.h"
 #include "cluster/node/node_identity.h"
@@ -34,16 +35,16 @@ constexpr unsigned kParallelDownloads = 4;
 constexpr std::chrono::seconds kDiskTimeout = 30s;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
-constexpr std::array<std::string_view, 17> kVolatileMethods = {
-    DescribeNodeRequest::kMethod,      ProbeNodeRequest::kMethod,
-    ProbeDiskRequest::kMethod,         ListObjectsRequest::kMethod,
-    ListMarkersRequest::kMethod,       ReadLogRequest::kMethod,
-    GetHistoryStatusRequest::kMethod,  ReadHistoryRequest::kMethod,
-    QueryHistoryRequest::kMethod,      PollMachineRequest::kMethod,
-    StopMachineRequest::kMethod,       ClaimMachinesRequest::kMethod,
-    AcknowledgeCommitRequest::kMethod, SalvageHistoryRequest::kMethod,
-    RevokeLeaseRequest::kMethod,       BeginLeaseRenewalRequest::kMethod,
-    FinishLeaseRenewalRequest::kMethod};
+constexpr std::array<std::string_view, 18> kVolatileMethods = {
+    DescribeNodeRequest::kMethod,       ProbeNodeRequest::kMethod,
+    ProbeDiskRequest::kMethod,          ListObjectsRequest::kMethod,
+    ListMarkersRequest::kMethod,        ReadLogRequest::kMethod,
+    GetHistoryStatusRequest::kMethod,   ReadHistoryRequest::kMethod,
+    QueryHistoryRequest::kMethod,       PollMachineRequest::kMethod,
+    StopMachineRequest::kMethod,        ClaimMachinesRequest::kMethod,
+    AcknowledgeCommitRequest::kMethod,  SalvageHistoryRequest::kMethod,
+    RevokeLeaseRequest::kMethod,        BeginLeaseRenewalRequest::kMethod,
+    FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -121,6 +122,9 @@ class NodeDaemon {
         [this](const auto&) { return disk_probe_.is_disk_slow(); });
     server_.add_handler<ProbeBandwidthRequest>(
         [this](const auto& request) { return probe_bandwidth(clients_, request); });
+    server_.add_handler<ProbeCoresRequest>([this](const auto& request) {
+      return probe_cores(request, [this] { return machines_.has_sessions(); });
+    });
     server_.add_raw_handler(ReadPaddingRequest::kMethod, send_padding);
     server_.add_handler<ProbeNodeRequest>([this](const auto& request) {
       return transport_.is_node_reachable(request.name, request.endpoint);

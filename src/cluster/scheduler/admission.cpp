@@ -43,13 +43,6 @@ std::string describe_shortage(const Resources& needed, const Resources& free) {
   return "";
 }
 
-/// Empty if a machine of the run may use the node, given room.
-std::string describe_exclusion(const RunDemand& demand, std::size_t machine_count,
-                               const std::string& name, const Resources& capacity) {
-  if (demand.avoided_nodes.contains(name)) return "is avoided after a failure";
-  return machine_count > 1 && capacity.has_cut_link ? "cannot reach another node" : "";
-}
-
 /// The bytes that the runs which leave `free` will be unable to write. As with
 /// NodeDirectory::rank_copy_targets, the copies of a node fill its partner and then the following
 /// nodes, even if the runs there need that space.
@@ -138,14 +131,7 @@ Admission take_first_nodes(const RunDemand& demand, std::size_t machine_count,
 
 Admission choose_nodes(const RunDemand& demand, std::size_t machine_count,
                        const NodeResources& capacities, const NodeResources& free) {
-  std::vector<std::pair<std::string, Resources>> candidates(free.begin(), free.end());
-  std::ranges::stable_sort(candidates, std::greater(), [&](const auto& node) {
-    const double load =
-        static_cast<double>(node.second.requested_cores) / capacities.at(node.first).cores;
-    return std::tuple(-load, !capacities.at(node.first).is_suspect, node.second.cores,
-                      node.second.slots, !capacities.at(node.first).runs_etcd,
-                      node.second.disk_bytes >> 30);
-  });
+  std::vector<std::pair<std::string, Resources>> candidates = rank_nodes(capacities, free);
   Admission preferred = take_first_nodes(demand, machine_count, candidates, capacities, free);
   if (!preferred.layout.empty() || machine_count == 1) return preferred;
   // A node that has room for its own output alone rules out each node that would send it copies.
@@ -264,6 +250,25 @@ Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_co
       .disk_bytes = share_bytes + excess_bytes,
       .requested_cores = core_count,
       .copy_bytes = share_bytes};
+}
+
+std::vector<std::pair<std::string, Resources>> rank_nodes(const NodeResources& capacities,
+                                                          const NodeResources& free) {
+  std::vector<std::pair<std::string, Resources>> nodes(free.begin(), free.end());
+  std::ranges::stable_sort(nodes, std::greater(), [&](const auto& node) {
+    const Resources& capacity = capacities.at(node.first);
+    const double load = static_cast<double>(node.second.requested_cores) / capacity.cores;
+    return std::tuple(-load, !capacity.is_suspect, node.second.cores, node.second.slots,
+                      -capacity.condition.get_delay_class(), !capacity.runs_etcd,
+                      node.second.disk_bytes >> 30);
+  });
+  return nodes;
+}
+
+std::string describe_exclusion(const RunDemand& demand, std::size_t machine_count,
+                               const std::string& name, const Resources& capacity) {
+  if (demand.avoided_nodes.contains(name)) return "is avoided after a failure";
+  return machine_count > 1 && capacity.has_cut_link ? "cannot reach another node" : "";
 }
 
 Admission choose_layout(const RunDemand& demand, const NodeResources& capacities,

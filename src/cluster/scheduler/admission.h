@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/protocol/run_record.h"
+#include "cluster/scheduler/node_condition.h"
 
 namespace orbitwarp {
 
@@ -26,6 +27,8 @@ struct Resources {
   std::int64_t copy_bytes = 0;
   /// Of a node: its index in NodeDirectory::list_nodes, which decides where its copies go.
   std::size_t node_index = 0;
+  /// Of a node.
+  NodeCondition condition{};
 };
 
 inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::cores,
@@ -64,8 +67,16 @@ std::uint32_t count_time_ranges(const RunDemand& demand, std::uint32_t machine_c
 Resources get_machine_demand(const RunDemand& demand, std::int64_t machine_count,
                              std::int64_t index, const Resources& capacity);
 
+/// The elements of `free`, in the order in which choose_layout prefers them.
+std::vector<std::pair<std::string, Resources>> rank_nodes(const NodeResources& capacities,
+                                                          const NodeResources& free);
+
+/// Empty if a machine of the run may use the node, given room.
+std::string describe_exclusion(const RunDemand& demand, std::size_t machine_count,
+                               const std::string& name, const Resources& capacity);
+
 /// Chooses nodes for `demand` among `capacities`, of which `free` is unused. It prefers the nodes
-/// with the fewest requested cores per core.
+/// with the fewest requested cores per core, and among those the fastest.
 ///
 /// A run needs cores of its own, which its processes may oversubscribe. It takes one machine unless
 /// it asks for more or needs more, since light traffic finishes soonest there.

@@ -16,6 +16,14 @@ struct FastestLayout {
   double speedup = 1;
 };
 
+/// Measured on the machines of a running run.
+struct GenerationTimes {
+  /// The share of the recent wall time in which they waited for each other.
+  double network_share = 0;
+  /// The wall time that the slowest took until its first events.
+  double startup_s = 0;
+};
+
 /// What the scheduling policy knows about a run that needs execution.
 struct QueueEntry {
   std::string id;
@@ -44,6 +52,13 @@ struct QueueEntry {
   /// The wall time since its generation started, and the predicted wall time until it ends.
   double elapsed_s = 0;
   double remaining_s = std::numeric_limits<double>::infinity();
+  /// The simulated time that it has yet to commit.
+  double remaining_simulated_s = 0;
+  std::optional<GenerationTimes> generation_times;
+  /// Its last generation failed without progress, and so may the next.
+  bool is_retrying = false;
+  /// `demand.machine_count` is not the user's, but that of choose_machine_counts.
+  bool has_chosen_machine_count = false;
   /// Set only while it is the cluster's only run.
   FastestLayout fastest_layout;
 

@@ -5,6 +5,7 @@
 #include "base/storage/disk_reserve.h"
 #include "cluster/leader/execution/generation_adoption.h"
 #include "cluster/scheduler/layout_choice.h"
+#include "cluster/scheduler/probe_plan.h"
 
 namespace orbitwarp {
 namespace {
@@ -37,6 +38,18 @@ double get_remaining_share(const RunRecord& record) {
                         static_cast<double>(record.committed_ns) / record.duration_ns, 1.0);
 }
 
+/// The nodes that share their host with another. The runs on each stall the others, and so would a
+/// probe, so their measurements decide nothing.
+NodeNames list_colocated_nodes(const std::vector<NodeState>& nodes) {
+  std::map<std::string_view, std::size_t> node_counts;
+  for (const NodeState& node : nodes) ++node_counts[node.endpoint.host];
+  NodeNames names;
+  for (const NodeState& node : nodes) {
+    if (node_counts[node.endpoint.host] > 1) names.insert(node.name);
+  }
+  return names;
+}
+
 Milliseconds get_restart_delay(const Coordinator& failed, const NodeDirectory& nodes) {
   if (failed.is_blocked()) return kBlockedRestartDelay;
   const auto is_up = [&](const auto& node) { return nodes.is_node_up(node.first); };
@@ -52,6 +65,7 @@ Scheduler::Scheduler(const LeaderContext& leader)
         do {
           try {
             handle_ended_generations();
+            record_node_usage();
             apply_queue_policy();
             fence_blocked_run();
           } catch (const std::exception& error) {
@@ -183,6 +197,8 @@ std::optional<std::string> Scheduler::check_layout(const RunDemand& demand) cons
 NodeResources Scheduler::get_capacities() const {
   NodeResources capacities;
   const std::vector<NodeState> nodes = leader_.nodes.list_nodes();
+  std::map<std::string, NodeCondition> conditions = node_speeds_.get_conditions();
+  const NodeNames colocated_names = list_colocated_nodes(nodes);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const NodeState& node = nodes[index];
     if (!node.accepts_work()) continue;
@@ -190,6 +206,7 @@ NodeResources Scheduler::get_capacities() const {
     Resources& capacity = capacities[node.name] =
         get_capacity(report, report.disk_error.empty() ? report.disk_free_bytes : 0, index);
     capacity.is_suspect = !describe_node_fault(node).empty();
+    if (!colocated_names.contains(node.name)) capacity.condition = conditions[node.name];
   }
   for (const std::string& name : leader_.links.select_excluded_nodes()) {
     if (capacities.contains(name)) capacities[name].has_cut_link = true;
@@ -214,6 +231,10 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
                    .is_suspendable = !record.end_state && !record.needs_recomputation,
                    .is_recomputation = is_recomputation,
                    .is_displaced = !record.is_queued() && !record.end_state};
+  entry.remaining_simulated_s =
+      static_cast<double>(record.needs_recomputation ? record.committed_ns
+                                                     : record.duration_ns - record.committed_ns) /
+      kSecond;
   // What a run has already written is no longer in the free space of its nodes.
   const std::uint64_t checkpoint_bytes =
       std::min(entry.demand.disk_bytes, kCheckpointsPerCopy * entry.demand.checkpoint_bytes);
@@ -231,6 +252,7 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   entry.demand = fault_avoidance_.restrict_demand(entry.demand, run.failures, record.generation > 0,
                                                   capacities);
   entry.is_displaced &= !run.is_preempted;
+  entry.is_retrying = run.last_failure && !run.is_progress_recorded;
   entry.next_layout = run.next_layout;
   entry.start_index = run.start_index;
   entry.pass_count = run.pass_count;
@@ -249,11 +271,35 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
     }
   }
   entry.is_suspending = run.coordinator->is_suspending();
+  entry.generation_times = summarize_generation(run.coordinator->list_measurements());
   entry.elapsed_s = get_elapsed_s(run.start_time);
   RunStatus status = record.get_status();
   run.coordinator->update_status(status);
   entry.remaining_s = status.remaining_wall_s.value_or(entry.remaining_s);
   return entry;
+}
+
+void Scheduler::record_node_usage() {
+  std::vector<std::vector<MachineMeasurement>> measurements;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [id, run] : runs_) {
+    if (run.coordinator) measurements.push_back(run.coordinator->list_measurements());
+  }
+  node_speeds_.record_usage(measurements);
+}
+
+std::set<std::string> Scheduler::probe_idle_nodes(std::span<const QueueEntry> queue,
+                                                  std::span<const QueueDecision> decisions,
+                                                  const NodeResources& capacities) {
+  NodeResources candidates = capacities;
+  for (const std::string& name : list_colocated_nodes(leader_.nodes.list_nodes()))
+    candidates.erase(name);
+  const ProbePlan plan = plan_probe(queue, decisions, candidates, leader_.nodes.get_round_trip_s());
+  std::set<std::string> delayed_ids;
+  for (const auto& [max_duration, id] : plan.runs) {
+    if (node_speeds_.request_probe(plan.nodes, max_duration)) delayed_ids.insert(id);
+  }
+  return delayed_ids;
 }
 
 void Scheduler::apply_queue_policy() {
@@ -269,9 +315,11 @@ void Scheduler::apply_queue_policy() {
 
   choose_machine_counts(queue, capacities, leader_.nodes.get_round_trip_s(), active_count);
   std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
+  const std::set<std::string> delayed_ids = probe_idle_nodes(queue, decisions, capacities);
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const std::string& id = queue[index].id;
     QueueDecision& decision = decisions[index];
+    if (delayed_ids.contains(id)) decision = {.pass_count = decision.pass_count};
     if (capacities.size() < kCopyCount) decision = {.reason = kTooFewNodesReason};
     if (decision.suspends) leader_.append_log(id, "suspending: " + decision.reason);
     const std::scoped_lock lock(mutex_);
@@ -285,6 +333,7 @@ void Scheduler::apply_queue_policy() {
     run.pass_count = decision.pass_count;
     if (run.coordinator) continue;
     run.is_preempted |= decision.is_preempted;
+    run.awaits_probe = delayed_ids.contains(id);
     run.waiting_reason = decision.reason;
     run.queue_position = decision.queue_position;
     if (decision.layout.empty() || SteadyClock::now() < run.next_start_time) continue;
@@ -346,6 +395,7 @@ RunStatus Scheduler::get_generation_status(const RunRecord& record) const {
   if (!runs_.contains(record.id)) return status;
   const ActiveRun& run = runs_.at(record.id);
   if (run.queued_committed_ns == record.committed_ns) status.state = RunState::kQueued;
+  if (run.awaits_probe) status.reason = "measuring the idle nodes";
   if (run.last_failure) {
     status.state = run.is_blocked ? RunState::kHalted : RunState::kRecovering;
     status.reason = run.last_failure->message;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/leader/execution/coordinator.h"
+#include "cluster/scheduler/node_speeds.h"
 #include "cluster/scheduler/queue_policy.h"
 
 namespace orbitwarp {
@@ -26,6 +27,9 @@ class Scheduler {
   std::optional<RunProfile> find_profile(const std::string& run_id) const;
   /// Why runs avoid the node. Empty if they do not.
   std::string describe_node_fault(const NodeState& node) const;
+  std::map<std::string, NodeCondition> get_node_conditions() const {
+    return node_speeds_.get_conditions();
+  }
 
  private:
   struct ActiveRun {
@@ -48,6 +52,8 @@ class Scheduler {
     /// The committed time, if the record was queued before the coordinator started.
     std::optional<TimeNs> queued_committed_ns;
     SteadyClock::time_point next_start_time;
+    /// It could start, but waits for the measurements of the idle nodes.
+    bool awaits_probe = false;
     /// Why the run has no layout.
     std::string waiting_reason;
     std::optional<std::uint32_t> queue_position;
@@ -69,7 +75,13 @@ class Scheduler {
                                             const Coordinator& failed);
   /// Forgets the runs that moved to the history before their coordinators had ended.
   void remove_archived_runs(const std::vector<RunRecord>& resident_records);
+  void record_node_usage();
   void apply_queue_policy();
+  /// Probes the idle nodes for the runs that are about to choose among them. Returns the ids of the
+  /// runs whose decisions must wait for the result.
+  std::set<std::string> probe_idle_nodes(std::span<const QueueEntry> queue,
+                                         std::span<const QueueDecision> decisions,
+                                         const NodeResources& capacities);
   /// The uncommitted objects of a run's last generation may take the disk space that it waits for,
   /// and only a fence makes them garbage. Fences at most one run, so that starts are not delayed.
   void fence_blocked_run();
@@ -80,6 +92,7 @@ class Scheduler {
 
   const LeaderContext& leader_;
   WakeupEvent wakeup_;
+  NodeSpeeds node_speeds_{leader_.nodes, [this] { notify_change(); }};
   mutable std::mutex mutex_;
   FaultAvoidance fault_avoidance_;
   std::map<std::string, ActiveRun> runs_;

@@ -11,6 +11,13 @@ namespace orbitwarp {
 /// What the partitioner usually achieves between machines in a low-orbit network.
 inline constexpr TimeNs kTypicalLookaheadNs = 2 * kMillisecond;
 
+/// The share of its time that a core of a shared host loses to other tenants.
+inline constexpr double kTypicalStallShare = 0.03;
+
+/// The wall time that a machine adds to each second of its run, if each of its cores stalls for
+/// `stall_share` of the time.
+double compute_stall_delay(double stall_share);
+
 struct ExecutionModel {
   /// Packet events per simulated second.
   double event_rate = 0;
@@ -20,6 +27,10 @@ struct ExecutionModel {
   /// The least round trip between two idle machines.
   double round_trip_s = 0;
   TimeNs lookahead_ns = kTypicalLookaheadNs;
+  /// The root mean square of compute_stall_delay over the machines.
+  double stall_delay = compute_stall_delay(kTypicalStallShare);
+  /// The mean speed of the machines, relative to the median node.
+  double speed = 1;
 
   double predict_one_machine_s() const;
   double predict_replicated_s() const;

@@ -6,6 +6,8 @@
 #include <functional>
 #include <vector>
 
+#include "base/median.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -42,12 +44,9 @@ double get_imbalance(const MachineUsage& usage) {
 
 /// The lower median, or 0 without machines.
 double get_median(const std::vector<const MachineUsage*>& machines, const UsageMetric& metric) {
-  if (machines.empty()) return 0;
   std::vector<double> values(machines.size());
   std::ranges::transform(machines, values.begin(), [&](auto* usage) { return metric(*usage); });
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
+  return compute_median(std::move(values));
 }
 
 /// Compares one machine with `others`. Without others, it names what takes the most time.

@@ -24,6 +24,7 @@ void MachineRecorder::record_usage(const MachineUsage& usage) {
     // The start-up says nothing about what limits the epochs.
     earlier_usages_ = {usage_};
     segment_usage_ = usage_;
+    startup_s_ = usage_.wall_s;
   }
   usage_ = usage;
   if (usage.wall_s >= earlier_usages_.back().wall_s + kUsageSpacingS)
@@ -59,6 +60,7 @@ MachineMeasurement MachineRecorder::get_measurement(const std::string& name) con
           .recent_usage = usage_.subtract_usage(earlier_usages_.front()),
           .loaded_s = loaded_s_,
           .planned_s = planned_s_,
+          .startup_s = startup_s_,
           .silence_s = get_elapsed_s(report_time_)};
 }
 

@@ -17,6 +17,9 @@ struct MachineMeasurement {
   MachineUsage recent_usage;
   std::optional<double> loaded_s;
   std::optional<double> planned_s;
+  /// From the start of its process until its first events. 0 until then, or if it was adopted
+  /// later.
+  double startup_s = 0;
   /// Since its last report.
   double silence_s = 0;
 };
@@ -44,6 +47,7 @@ class MachineRecorder {
   SteadyClock::time_point report_time_ = SteadyClock::now();
   std::optional<double> loaded_s_;
   std::optional<double> planned_s_;
+  double startup_s_ = 0;
   MachineUsage usage_;
   /// At the end of the previous segment, or of the start-up.
   MachineUsage segment_usage_;

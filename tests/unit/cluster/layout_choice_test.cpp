@@ -69,6 +69,44 @@ TEST(LayoutChoice, GivesEachProcessACoreOnAtMostOneMachinePerSegment) {
   EXPECT_EQ(count_machines({.process_count = 99, .machine_count = 8, .time_ranges = plan}, 1), 6);
 }
 
+/// The machine count for which a heavy run on `machine_count` machines would restart.
+std::uint32_t find_resized_count(std::uint32_t machine_count, std::optional<GenerationTimes> times,
+                                 double remaining_s = 1000) {
+  const NodeResources capacities = make_capacities();
+  QueueEntry run{.demand = {.useful_process_count = 1000, .event_rate = kHeavyEventRate},
+                 .layout = {capacities.begin(), std::next(capacities.begin(), machine_count)},
+                 .remaining_s = remaining_s,
+                 .generation_times = times};
+  choose_machine_counts({&run, 1}, capacities, kRoundTripS, 1);
+  return std::max(run.fastest_layout.machine_count, machine_count);
+}
+
+TEST(LayoutChoice, ResizesOnlyIfMeasurementsPredictAClearGain) {
+  const GenerationTimes computing{.network_share = 0.1, .startup_s = 5};
+  EXPECT_GE(find_resized_count(2, computing), 7);
+  EXPECT_EQ(find_resized_count(6, computing), 6);
+  EXPECT_EQ(find_resized_count(2, std::nullopt), 2);
+  EXPECT_EQ(find_resized_count(2, computing, std::numeric_limits<double>::infinity()), 2);
+  EXPECT_EQ(find_resized_count(2, computing, 15), 2);
+  EXPECT_EQ(find_resized_count(2, GenerationTimes{.network_share = 0.8, .startup_s = 5}), 2);
+  EXPECT_EQ(find_resized_count(2, GenerationTimes{.network_share = 0.1, .startup_s = 400}), 2);
+}
+
+TEST(LayoutChoice, CountNeverGrowsWithTheRoundTrip) {
+  NodeResources capacities;
+  for (int node = 0; node < 32; ++node)
+    capacities[std::to_string(node)] = make_capacities().begin()->second;
+  const RunDemand demand{.useful_process_count = 1000, .event_rate = kHeavyEventRate};
+  std::uint32_t previous_count = capacities.size();
+  for (int step = 1; step <= 40; ++step) {
+    const std::uint32_t count =
+        choose_machine_count(demand, capacities, step * 1e-4, 1).machine_count.value_or(1);
+    EXPECT_LE(count, previous_count) << step;
+    previous_count = count;
+  }
+  EXPECT_LT(previous_count, 16);
+}
+
 TEST(LayoutChoice, NamesALayoutThatLosesToOneMachine) {
   const auto is_slow = [](const RunDemand& demand) {
     return describe_slow_layout(demand, make_capacities(), kRoundTripS).has_value();

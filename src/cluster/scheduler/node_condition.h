@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "parallel/placement/execution_model.h"
+
+namespace orbitwarp {
+
+/// How well a node executes a run. The defaults describe a node that has not been measured.
+struct NodeCondition {
+  /// The share of the time in which a core cannot run its worker.
+  double stall_share = kTypicalStallShare;
+  /// The time for the same work over that of the median node, without stalls.
+  double slowdown = 1;
+  /// By how much its round trip exceeds that of the median node. 0 unless that is significant.
+  double excess_round_trip_s = 0;
+  /// Of `stall_share` and `slowdown`.
+  bool is_measured = false;
+
+  /// Runs prefer the nodes with a lesser class. Nodes that differ little have the same.
+  int get_delay_class() const;
+  /// Why the node is slow. Empty if it is not.
+  std::string describe_slowness() const;
+};
+
+}  // namespace orbitwarp

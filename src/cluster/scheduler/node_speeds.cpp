@@ -1,0 +1,153 @@
+#include "cluster/scheduler/node_speeds.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/median.h"
+#include "cluster/protocol/core_probe_request.h"
+#include "run/profile/bottleneck.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Which nodes of a shared host stall changes within minutes.
+constexpr Milliseconds kMeasurementLifetime = 5min;
+/// Runs that start within this time of a probe use its results.
+constexpr Milliseconds kMinProbeInterval = 10s;
+constexpr Milliseconds kProbeResponseTimeout = 500ms;
+/// Of a node that does not answer a probe in time, and the upper limit of all others.
+constexpr double kMaxStallShare = 0.95;
+/// A shorter sample of a run is dominated by its start-up.
+constexpr double kMinUsageS = 2;
+/// A node is *distant* if its round trip exceeds this many times the median one, plus the margin.
+constexpr double kMinDistantRatio = 2;
+constexpr double kDistantMarginS = 1e-3;
+
+/// The sums over the runs on one node.
+struct NodeUsage {
+  double worker_s = 0;
+  double lost_s = 0;
+  /// `worker_s` times the slowdown.
+  double weighted_slowdown_s = 0;
+};
+
+double get_lost_s(const MachineUsage& usage) {
+  // More workers than cores preempt each other, which says nothing about the node.
+  const bool is_oversubscribed = usage.workers.get_total_s() > 1.05 * usage.core_s;
+  return usage.workers[TimeCategory::kStalled] +
+         (is_oversubscribed ? 0 : usage.workers[TimeCategory::kPreempted]);
+}
+
+bool has_enough_usage(const MachineMeasurement& machine) {
+  const MachineUsage& usage = machine.recent_usage;
+  return usage.wall_s >= kMinUsageS && usage.packet_events > 0 && usage.workers.get_total_s() > 0;
+}
+
+}  // namespace
+
+std::optional<GenerationTimes> summarize_generation(
+    const std::vector<MachineMeasurement>& machines) {
+  if (machines.empty() || !std::ranges::all_of(machines, has_enough_usage)) return std::nullopt;
+  GenerationTimes times;
+  for (const MachineMeasurement& machine : machines) {
+    const MachineUsage& recent = machine.recent_usage;
+    times.network_share += recent.busiest_worker[TimeCategory::kWaitingForMachines] /
+                           recent.wall_s / static_cast<double>(machines.size());
+    times.startup_s = std::max(times.startup_s, machine.startup_s);
+  }
+  return times;
+}
+
+void NodeSpeeds::record_usage(const std::vector<std::vector<MachineMeasurement>>& runs) {
+  std::map<std::string, NodeUsage> usages;
+  for (std::vector<MachineMeasurement> machines : runs) {
+    std::erase_if(machines, std::not_fn(has_enough_usage));
+    std::vector<double> event_costs_s(machines.size());
+    std::ranges::transform(machines, event_costs_s.begin(), [](const MachineMeasurement& machine) {
+      return get_work_per_event_s(machine.recent_usage).value_or(0);
+    });
+    const double median_cost_s = compute_median(event_costs_s);
+    for (std::size_t index = 0; index < machines.size(); ++index) {
+      const MachineUsage& usage = machines[index].recent_usage;
+      const double worker_s = usage.workers.get_total_s();
+      NodeUsage& node = usages[machines[index].name];
+      node.worker_s += worker_s;
+      node.lost_s += get_lost_s(usage);
+      node.weighted_slowdown_s +=
+          worker_s * (median_cost_s > 0 ? event_costs_s[index] / median_cost_s : 1);
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, usage] : usages)
+    measurements_[name] = {usage.lost_s / usage.worker_s,
+                           usage.weighted_slowdown_s / usage.worker_s};
+}
+
+bool NodeSpeeds::request_probe(const NodeResources& idle_nodes, Milliseconds duration) {
+  const std::scoped_lock lock(mutex_);
+  if (is_probing_) return probe_end_time_ <= SteadyClock::now() + duration;
+  if (probe_end_time_ && !has_elapsed(*probe_end_time_, kMinProbeInterval)) return false;
+  probe_tasks_.start_task([this, idle_nodes, duration] { probe_nodes(idle_nodes, duration); });
+  probe_end_time_ = SteadyClock::now() + duration;
+  is_probing_ = true;
+  return true;
+}
+
+void NodeSpeeds::probe_nodes(const NodeResources& idle_nodes, Milliseconds duration) {
+  const std::vector<std::pair<std::string, Resources>> nodes(idle_nodes.begin(), idle_nodes.end());
+  std::vector<ProbeCoresRequest::Response> responses(nodes.size());
+  try {
+    run_concurrently(nodes.size(), [&](std::size_t index) {
+      const auto& [name, capacity] = nodes[index];
+      const auto core_count =
+          static_cast<std::uint32_t>(capacity.cores - count_spare_cores(capacity));
+      try {
+        responses[index] = nodes_.call_node(nodes_.get_node(name).endpoint,
+                                            ProbeCoresRequest{core_count, duration.count()},
+                                            duration + kProbeResponseTimeout);
+      } catch (const UnavailableError&) {
+        responses[index] = CoreMeasurement{.stall_share = kMaxStallShare};
+      }
+    });
+  } catch (const std::exception& error) {
+    spdlog::warn("probe of the cores: {}", error.what());
+  }
+
+  std::vector<double> step_times_s;
+  for (const auto& response : responses) {
+    if (response && response->step_s > 0) step_times_s.push_back(response->step_s);
+  }
+  const double median_step_s = compute_median(step_times_s);
+  std::unique_lock lock(mutex_);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (const auto& response = responses[index]) {
+      measurements_[nodes[index].first] = {
+          response->stall_share, response->step_s > 0 ? response->step_s / median_step_s : 1};
+    }
+  }
+  is_probing_ = false;
+  probe_end_time_ = SteadyClock::now();
+  lock.unlock();
+  on_probe_end_();
+}
+
+std::map<std::string, NodeCondition> NodeSpeeds::get_conditions() const {
+  const std::vector<NodeState> nodes = nodes_.list_nodes();
+  const double median_round_trip_s = nodes_.get_round_trip_s();
+  std::map<std::string, NodeCondition> conditions;
+  const std::scoped_lock lock(mutex_);
+  for (const NodeState& node : nodes) {
+    NodeCondition& condition = conditions[node.name];
+    if (node.has_settled_round_trip() &&
+        node.round_trip_s > kMinDistantRatio * median_round_trip_s + kDistantMarginS)
+      condition.excess_round_trip_s = node.round_trip_s - median_round_trip_s;
+    const auto entry = measurements_.find(node.name);
+    if (entry == measurements_.end() || has_elapsed(entry->second.time, kMeasurementLifetime))
+      continue;
+    condition.is_measured = true;
+    condition.stall_share = std::min(entry->second.stall_share, kMaxStallShare);
+    condition.slowdown = entry->second.slowdown;
+  }
+  return conditions;
+}
+
+}  // namespace orbitwarp

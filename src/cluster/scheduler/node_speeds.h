@@ -1,0 +1,51 @@
+// Measures how well each node would execute a run. See journal/machine-choice.md.
+#pragma once
+
+#include "cluster/leader/node_directory.h"
+#include "cluster/scheduler/queue_entry.h"
+#include "run/profile/machine_recorder.h"
+
+namespace orbitwarp {
+
+/// Absent until all `machines` have executed events for a few seconds.
+std::optional<GenerationTimes> summarize_generation(
+    const std::vector<MachineMeasurement>& machines);
+
+/// Keeps the latest measurement of each node: that of the runs on it, or of a probe while it was
+/// idle. Thread-safe.
+class NodeSpeeds {
+ public:
+  /// `on_probe_end` is called from another thread, but not after the destructor.
+  NodeSpeeds(NodeDirectory& nodes, std::function<void()> on_probe_end)
+      : nodes_(nodes), on_probe_end_(std::move(on_probe_end)) {}
+
+  /// `runs` has Coordinator::list_measurements of each running run.
+  void record_usage(const std::vector<std::vector<MachineMeasurement>>& runs);
+
+  /// Starts to probe `idle_nodes` for `duration`, unless a probe is in progress or has just ended.
+  /// Returns whether a probe is in progress that is due to end within `duration`.
+  bool request_probe(const NodeResources& idle_nodes, Milliseconds duration);
+
+  /// Of all nodes.
+  std::map<std::string, NodeCondition> get_conditions() const;
+
+ private:
+  struct Measurement {
+    double stall_share = 0;
+    double slowdown = 1;
+    SteadyClock::time_point time = SteadyClock::now();
+  };
+
+  void probe_nodes(const NodeResources& idle_nodes, Milliseconds duration);
+
+  NodeDirectory& nodes_;
+  const std::function<void()> on_probe_end_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Measurement> measurements_;
+  bool is_probing_ = false;
+  /// Of the latest probe. Planned while it is in progress.
+  std::optional<SteadyClock::time_point> probe_end_time_;
+  TaskGroup probe_tasks_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,212 @@
+// The choice of a run's machines by their stalls, speed and round trips. All times are virtual.
+#include "base/version.h"
+#include "cluster/protocol/input_bundle_codec.h"
+#include "simulation/simulation_checks.h"
+
+namespace orbitwarp {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr std::size_t kNodeCount = 8;
+constexpr Epoch kLongRunEpochs = 1000;
+constexpr double kLightEventRate = 1e5;
+constexpr double kHeavyEventRate = 3e9;
+constexpr double kNoisyStallShare = 0.3;
+
+class ChoiceCluster : public SimulatedCluster {
+ public:
+  explicit ChoiceCluster(std::uint64_t seed = 1) : SimulatedCluster(seed, kNodeCount) {
+    find_leader();
+    sleep_for(10s);
+  }
+
+  std::string submit_demand(double event_rate, std::optional<std::uint32_t> machine_count = {},
+                            Epoch epoch_count = kLongRunEpochs) {
+    const SubmitRunRequest request{
+        .idempotency_key = std::to_string(run_count_++),
+        .demand = {.machine_count = machine_count,
+                   .useful_process_count = 100,
+                   .event_rate = event_rate},
+        .epoch_count = epoch_count,
+        .manifest = {.model_version = kModelVersion, .duration_ns = epoch_count * kSecond}};
+    return call_leader(request, encode_input_bundle({}));
+  }
+
+  /// The node indices of the run, once it has workers.
+  std::set<std::size_t> wait_for_nodes(const std::string& id) {
+    std::set<std::size_t> indices;
+    wait_until("the run has workers", [&] {
+      for (const ProcessLocation& worker : get_status(id).workers)
+        indices.insert(get_node_index(worker.node));
+      return !indices.empty();
+    });
+    return indices;
+  }
+
+  void set_stall_shares(std::initializer_list<std::size_t> indices, double stall_share) {
+    for (const std::size_t index : indices) get_machine(index).cores.stall_share = stall_share;
+  }
+
+  void report_usage(double network_share) {
+    for (std::size_t index = 0; index < kNodeCount; ++index)
+      get_machine(index).network_share = network_share;
+  }
+
+  std::vector<Milliseconds> list_probed_durations() {
+    std::vector<Milliseconds> durations(kNodeCount);
+    for (std::size_t index = 0; index < kNodeCount; ++index)
+      durations[index] = get_machine(index).probed_duration;
+    return durations;
+  }
+
+  std::string get_slow_reason(std::size_t index) {
+    return call_leader(ClusterStatusRequest()).at("nodes").at(index).at("slow_reason");
+  }
+
+ private:
+  int run_count_ = 0;
+};
+
+TEST(MachineChoice, RequestedCountTakesTheBestNodesAndStatusNamesTheOthers) {
+  ChoiceCluster cluster;
+  cluster.set_stall_shares({3, 6}, kNoisyStallShare);
+  cluster.get_machine(4).cores.step_s *= 2;
+  cluster.get_machine(5).extra_latency = 10ms;
+  sleep_for(60s);
+  const std::string id = cluster.submit_demand(kHeavyEventRate, 4);
+  sleep_for(1s);
+  EXPECT_EQ(cluster.get_status(id).state, RunState::kQueued);
+  EXPECT_EQ(cluster.get_status(id).reason, "measuring the idle nodes");
+  EXPECT_THAT(cluster.wait_for_nodes(id), UnorderedElementsAre(0, 1, 2, 7));
+  EXPECT_EQ(cluster.get_slow_reason(3), "its cores stall 30% of the time");
+  EXPECT_EQ(cluster.get_slow_reason(4), "it computes 2.0 times as long as the median node");
+  EXPECT_THAT(cluster.get_slow_reason(5), HasSubstr("its round trip is"));
+  EXPECT_THAT(cluster.get_slow_reason(7), IsEmpty());
+}
+
+TEST(MachineChoice, OpenCountLeavesOutTheNoisyNodes) {
+  {
+    ChoiceCluster cluster;
+    EXPECT_EQ(cluster.wait_for_nodes(cluster.submit_demand(kHeavyEventRate)).size(), kNodeCount);
+  }
+  ChoiceCluster cluster;
+  cluster.set_stall_shares({3, 6}, kNoisyStallShare);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.submit_demand(kHeavyEventRate)),
+              UnorderedElementsAre(0, 1, 2, 4, 5, 7));
+}
+
+TEST(MachineChoice, IdleClusterAndLightRunsCauseNoProbe) {
+  ChoiceCluster cluster;
+  sleep_for(60s);
+  EXPECT_EQ(wait_for_end(cluster, cluster.submit_demand(kLightEventRate, {}, 20)).state,
+            RunState::kFinished);
+  EXPECT_THAT(cluster.list_probed_durations(), Each(0ms));
+}
+
+TEST(MachineChoice, LightRunStartsDuringAProbe) {
+  ChoiceCluster cluster;
+  const std::string heavy_id = cluster.submit_demand(kHeavyEventRate, 4);
+  const std::string light_id = cluster.submit_demand(kLightEventRate);
+  sleep_for(200ms);
+  EXPECT_GT(cluster.get_status(light_id).cores, 0);
+  EXPECT_EQ(cluster.get_status(heavy_id).cores, 0);
+  EXPECT_EQ(cluster.wait_for_nodes(heavy_id).size(), 4);
+}
+
+TEST(MachineChoice, StreamOfRunsDoesNotProlongTheWait) {
+  ChoiceCluster cluster;
+  const std::string id = cluster.submit_demand(kHeavyEventRate, 2);
+  for (int count = 0; count < 4; ++count, sleep_for(900ms))
+    cluster.submit_demand(kHeavyEventRate, 1);
+  EXPECT_GT(cluster.get_status(id).cores, 0);
+  EXPECT_THAT(cluster.list_probed_durations(), Each(testing::Le(kMaxCoreProbeDuration)));
+}
+
+TEST(MachineChoice, RunThatKeepsFailingDoesNotKeepTheNodesProbing) {
+  ChoiceCluster cluster;
+  for (std::size_t index = 0; index < kNodeCount; ++index)
+    cluster.get_machine(index).process_failure = {MachineFailed::Kind::kDiskFull, "disk full"};
+  const std::string id = cluster.submit_demand(kHeavyEventRate, 2);
+  sleep_for(120s);
+  EXPECT_GT(cluster.get_status(id).restarts, 3U);
+  EXPECT_THAT(cluster.list_probed_durations(), Each(kMaxCoreProbeDuration));
+}
+
+TEST(MachineChoice, WorkingNodesAreMeasuredWithoutAProbe) {
+  ChoiceCluster cluster;
+  cluster.report_usage(0.5);
+  cluster.set_stall_shares({3}, kNoisyStallShare);
+  cluster.get_machine(4).cores.step_s *= 3;
+  const std::string id = cluster.submit_demand(kLightEventRate, kNodeCount, 10);
+  wait_for_end(cluster, id);
+  EXPECT_EQ(cluster.get_slow_reason(3), "its cores stall 30% of the time");
+  EXPECT_EQ(cluster.get_slow_reason(4), "it computes 3.0 times as long as the median node");
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.submit_demand(kLightEventRate, 6, 10)),
+              UnorderedElementsAre(0, 1, 2, 5, 6, 7));
+  EXPECT_THAT(cluster.list_probed_durations(), Each(0ms));
+  sleep_for(400s);
+  EXPECT_THAT(cluster.get_slow_reason(3), IsEmpty());
+}
+
+TEST(MachineChoice, RunSpreadsOnceToTheNodesThatAreQuietByThen) {
+  ChoiceCluster cluster;
+  cluster.report_usage(0);
+  cluster.submit_demand(kLightEventRate, 1, 30);
+  const std::string id = cluster.submit_demand(kHeavyEventRate);
+  ASSERT_THAT(cluster.wait_for_nodes(id), UnorderedElementsAre(4));
+  cluster.set_stall_shares({0, 6}, kNoisyStallShare);
+  sleep_for(100s);
+  EXPECT_EQ(cluster.get_status(id).suspensions, 1U);
+  EXPECT_THAT(cluster.wait_for_nodes(id), UnorderedElementsAre(1, 2, 3, 4, 5, 7));
+}
+
+TEST(MachineChoice, RunThatWaitsForItsMachinesTakesNoMore) {
+  for (const auto& [network_share, expected_suspension_count] : {std::pair(0.1, 1U), {0.8, 0U}}) {
+    ChoiceCluster cluster;
+    cluster.report_usage(network_share);
+    cluster.set_stall_shares({3, 4, 5, 6}, 0.6);
+    const std::string id = cluster.submit_demand(kHeavyEventRate);
+    ASSERT_EQ(cluster.wait_for_nodes(id).size(), 4);
+    cluster.set_stall_shares({3, 4, 5, 6}, 0.02);
+    sleep_for(330s);
+    EXPECT_EQ(cluster.get_status(id).suspensions, expected_suspension_count) << network_share;
+  }
+}
+
+TEST(MachineChoice, MovingNoiseCausesNoThrashing) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    ChoiceCluster cluster(seed);
+    cluster.report_usage(0.4);
+    const std::string id = cluster.submit_demand(kHeavyEventRate);
+    constexpr Milliseconds kDuration = 330s;
+    for (Milliseconds elapsed = 0s; elapsed < kDuration; elapsed += 5s, sleep_for(5s)) {
+      for (std::size_t index = 0; index < kNodeCount; ++index)
+        cluster.get_machine(index).cores.stall_share = draw_index(3) == 0 ? kNoisyStallShare : 0.02;
+    }
+    EXPECT_LE(cluster.get_status(id).suspensions, 1U) << seed;
+    EXPECT_THAT(cluster.list_probed_durations(), Each(testing::Le(kDuration / 40))) << seed;
+  }
+}
+
+TEST(MachineChoice, RunFinishesAlthoughANodeOrTheLeaderCrashesDuringTheProbe) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ChoiceCluster cluster(seed);
+    cluster.set_stall_shares({6}, kNoisyStallShare);
+    const std::size_t crashed_index = seed % 2 == 0 ? cluster.find_leader() : 3;
+    const std::string id = cluster.submit_demand(kHeavyEventRate, 4, 20);
+    sleep_for(draw_duration(2s));
+    cluster.crash_node(crashed_index);
+    EXPECT_THAT(cluster.wait_for_nodes(id), Each(testing::Not(testing::AnyOf(crashed_index, 6))))
+        << seed;
+    const RunStatus status = wait_for_end(cluster, id);
+    EXPECT_EQ(status.state, RunState::kFinished) << seed;
+    EXPECT_EQ(status.restarts, 0U) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace orbitwarp
