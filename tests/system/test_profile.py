@@ -159,6 +159,10 @@ def test_stopped_node_is_named_within_an_epoch(cluster):
         wait_until(lambda: request_profile(cluster, run_id)["wall_s"] > 3 * start_s + 6)
         status = wait_until(lambda: (now := cluster.get_run_status(run_id))["events_per_s"] and now)
         profile = request_profile(cluster, run_id)
+        nodes = cluster.get_cluster_status()["nodes"]
+        cluster_text = cluster.run_command("cluster", "status").stdout
+    assert max(nodes, key=lambda entry: entry["stall_share"] or 0)["name"] == node["name"]
+    assert f"{node['name']} is slow: its cores stall " in cluster_text
     assert profile["committed_ns"] == 0 < profile["simulated_ns"]
     assert (status["limiting_machine"], status["limiting_cause"]) == (node["name"], "stalled")
     assert profile["limited_by"]["machine"] == node["name"]

@@ -287,7 +287,8 @@ TEST(QueuePolicyTest, RunNearItsEndIsNotWidened) {
 TEST(QueuePolicyTest, ManyProcessesSpreadOnlyWhileNoOtherRunNeedsTheMachines) {
   SimulatedQueue queue(8);
   queue.chooses_machine_counts = true;
-  queue.submit_runs(1, {.demand = kManyProcessDemand, .user = "ada"});
+  // A run spreads only once it has a forecast, which an endless one lacks.
+  queue.submit_runs(1, {.demand = kManyProcessDemand, .user = "ada"}, 1e6);
   queue.advance_time();
   EXPECT_THAT(queue.list_core_counts("ada"), ElementsAre(64));
 
