@@ -35,17 +35,17 @@ void print_cluster_status(const nlohmann::json& status) {
   constexpr std::string_view kRow = "{:<16} {:<9} {:>11} {:>6} {:>18}  {}\n";
   fmt::print(kRow, "node", "state", "slots used", "cores", "disk used GB", "etcd");
   for (const nlohmann::json& node : status.at("nodes")) {
-    const NodeReport report = node;
+    const double total_bytes = node.at("disk_total_bytes");
+    const double free_bytes = node.at("disk_free_bytes");
     const bool is_up = node.at("state") == "up";
-    fmt::print(
-        kRow, node.at("name").get<std::string>(),
-        !is_up                ? "down"
-        : node.at("draining") ? "draining"
-                              : "up",
-        fmt::format("{}/{}", node.at("used_slots").dump(), report.slots), report.cores,
-        fmt::format("{:.1f}/{:.1f}", (report.disk_total_bytes - report.disk_free_bytes) / 1e9,
-                    report.disk_total_bytes / 1e9),
-        is_up ? report.metadata_status : node.at("error").get<std::string>());
+    fmt::print(kRow, node.at("name").get<std::string>(),
+               !is_up                ? "down"
+               : node.at("draining") ? "draining"
+                                     : "up",
+               fmt::format("{}/{}", node.at("used_slots").dump(), node.at("slots").dump()),
+               node.at("cores").dump(),
+               fmt::format("{:.1f}/{:.1f}", (total_bytes - free_bytes) / 1e9, total_bytes / 1e9),
+               node.at(is_up ? "metadata_status" : "error").get<std::string>());
   }
   for (const nlohmann::json& node : status.at("nodes")) {
     if (const std::string fault = node.at("fault"); !fault.empty())
