@@ -22,12 +22,14 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 |---|---|
 | [partitioning](partitioning.md) | Placement follows the predicted load, contracts short links, and refines the previous partition |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
+| [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
 | [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
+| [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
 | [time-ranges](time-ranges.md) | Machines run different epochs from an empty network, and their output counts once the states are proved equal |
 
 ## Planning
@@ -51,6 +53,9 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [second-link](second-link.md) | A scheme picks a primary and a secondary satellite, and a rate by elevation is a link class per epoch |
 | [steady-start](steady-start.md) | Schemes that keep a satellite first run through the time before 0. The geostationary arc is a term of a link's margin |
 | [route-revisions](route-revisions.md) | A detected failure gives a whole new route table with the epoch's weights, and a hold-down bounds their number |
+| [serialization-fraction](serialization-fraction.md) | A transmitter keeps its rounded time, and 32 bits for the fraction of a nanosecond |
+| [timing-noise](timing-noise.md) | A periodic packet is uniform in a slot that shifts every 16 packets, and held packets keep their order |
+| [setup-overflow](setup-overflow.md) | A backlog for each transmitter attributes drops to handovers, at no cost for other hops |
 | [model-versions](model-versions.md) | Each model change lists the scenarios that it affects, so that all other stored runs continue |
 
 ## TCP
@@ -96,6 +101,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [goodput-interval](goodput-interval.md) | Goodput is the first arrivals in one interval that the scenario decides, and stored runs keep their value |
 | [verdicts](verdicts.md) | A difference is better or worse only if being slower or dropping cannot explain it |
 | [start-times](start-times.md) | Each seed of a sweep has its own start time, which is applied to the orbital elements at load |
+| [tools-at-scale](tools-at-scale.md) | Tools read the links of several epochs at once, and rank transmitters in two passes to bound their memory |
 | [explain](explain.md) | The transmitter that dropped a packet is deduced from link counters and hops, instead of being stored |
 | [paired-comparison](paired-comparison.md) | Confidence intervals are paired by seed, and a delay is shown with its loss |
 | [sweep-scheduling](sweep-scheduling.md) | A sweep runs one run per core, and has no state but its runs |
