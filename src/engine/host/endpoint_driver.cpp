@@ -27,7 +27,7 @@ inline void EndpointDriver::prepare_packets(Responder& responder, std::size_t co
 inline Event& EndpointDriver::create_packet(const PacketTemplate& fields, TimeNs time_ns) {
   Event& packet = time_ns > state_.queue.get_clock_ns() ? state_.queue.allocate(time_ns)
                                                         : responses_.emplace_back();
-  fields.create_packet(time_ns, state_.recorder.get_hop_sampler(), packet);
+  fields.create_packet(time_ns, recorder_.get_hop_sampler(), packet);
   return packet;
 }
 
@@ -50,16 +50,15 @@ inline void EndpointDriver::create_segments(Responder& responder) {
 
 [[gnu::noinline]] void EndpointDriver::consume_rare_output(Responder& responder) {
   TcpOutput& output = tcp_output_;
-  if (state_.options.records_output) {
-    EpochRecorder& recorder = state_.recorder;
-    for (const TcpSampleRecord& sample : output.samples) recorder.record_tcp_sample(sample);
-    for (const TransferRecord& transfer : output.transfers) recorder.record_transfer(transfer);
-    if (output.has_started_transfer) recorder.record_transfer_start(responder.traffic_table);
+  if (records_output_) {
+    for (const TcpSampleRecord& sample : output.samples) recorder_.record_tcp_sample(sample);
+    for (const TransferRecord& transfer : output.transfers) recorder_.record_transfer(transfer);
+    if (output.has_started_transfer) recorder_.record_transfer_start(responder.traffic_table);
     const std::uint32_t count = responder.retransmission_count + output.retransmission_count;
     responder.retransmission_count = count;
     if (count > responder.retransmission_count)
-      recorder.record_retransmissions(responder.packets.get_flow(),
-                                      count - responder.retransmission_count);
+      recorder_.record_retransmissions(responder.packets.get_flow(),
+                                       count - responder.retransmission_count);
   }
   output.retransmission_count = 0;
   output.has_started_transfer = false;
@@ -75,9 +74,8 @@ void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment)
   // A receiver's has_transfer may miss the cache, so it is skipped where the answer is known.
   bool may_move = true;
   if constexpr (std::is_same_v<Role, TcpSender>) {
-    if (const TimeNs rtt_ns = std::exchange(output.rtt_ns, 0);
-        rtt_ns > 0 && state_.options.records_output) {
-      state_.recorder.record_rtt_sample(responder.traffic_table, rtt_ns);
+    if (const TimeNs rtt_ns = std::exchange(output.rtt_ns, 0); rtt_ns > 0 && records_output_) {
+      recorder_.record_rtt_sample(responder.traffic_table, rtt_ns);
     }
     if (output.has_started_transfer || output.retransmission_count > 0 || !output.samples.empty() ||
         !output.transfers.empty()) [[unlikely]] {
@@ -101,11 +99,11 @@ inline void EndpointDriver::count_delivery(Responder& responder, const Event& pa
   const TimeNs delay_ns = packet.time_ns - static_cast<TimeNs>(packet.created_ns);
   const PacketEnd end =
       make_packet_end(packet, packet.time_ns, packet.node, packet.hop_count, Outcome::kDelivered);
-  state_.recorder.record_tcp_delivery(responder.traffic_table, direction, delay_ns,
-                                      hash_record(end.make_record()));
+  recorder_.record_tcp_delivery(responder.traffic_table, direction, delay_ns,
+                                hash_record(end.make_record()));
   auto& deliveries = responder.deliveries;
   if (deliveries.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
-    state_.recorder.record_first_delay(packet.get_flow(), direction, delay_ns);
+    recorder_.record_first_delay(packet.get_flow(), direction, delay_ns);
   }
   deliveries.add_delivery(packet.get_packet(), delay_ns, packet.size_bytes);
   if (deliveries.is_nearly_full()) [[unlikely]] {
@@ -124,13 +122,11 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
                           static_cast<std::uint16_t>(packet.size_bytes),
                           call.now_ns - static_cast<TimeNs>(packet.created_ns)};
   // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
-  const bool records_output = state_.options.records_output;
-  if (records_output) count_delivery(responder, packet, std::is_same_v<Role, TcpSender> ? 1 : 0);
+  if (records_output_) count_delivery(responder, packet, std::is_same_v<Role, TcpSender> ? 1 : 0);
   packet_ends_.deliver_tcp_packet(packet, responder);
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
-  if (std::is_same_v<Role, TcpReceiver> && records_output) {
-    state_.recorder.record_tcp_arrival(responder.traffic_table, call.now_ns,
-                                       tcp_output_.arrived_bytes);
+  if (std::is_same_v<Role, TcpReceiver> && records_output_) {
+    recorder_.record_tcp_arrival(responder.traffic_table, call.now_ns, tcp_output_.arrived_bytes);
   }
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }
@@ -145,6 +141,7 @@ template <typename Role>
 }
 
 ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {
+  if (is_prefetched) CallPrefetcher::prefetch_later_call(call);
   const Event& event = *call.event;
   Responder& responder = get_responder(call);
   const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
@@ -162,10 +159,7 @@ ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bo
   expire_timer<TcpSender>(responder, tcp_call);
 }
 
-void EndpointDriver::execute_call(const SortedCall& call) {
-  CallPrefetcher::prefetch_later_call(call);
-  dispatch_call(call, true);
-}
+void EndpointDriver::execute_call(const SortedCall& call) { dispatch_call(call, true); }
 
 void EndpointDriver::execute_late_call(Event& event) {
   const std::uint32_t id = get_tcp_endpoint_id(event);
@@ -186,9 +180,9 @@ void EndpointDriver::deliver_ping_packet(const Event& packet) {
     // A PacketTemplate holds only the first word of the route. The route table takes over there.
     echo.words[1] = echo.words[2] = UINT64_MAX;
     echo.set_payload(static_cast<TimeNs>(packet.created_ns));
-  } else if (state_.options.records_output) {
+  } else if (records_output_) {
     const auto sent_ns = packet.get_payload<TimeNs>();
-    state_.recorder.record_rtt(
+    recorder_.record_rtt(
         {packet.get_packet(), sent_ns, packet.time_ns - sent_ns, packet.get_flow()});
   }
   packet_ends_.end_packet(packet, Outcome::kDelivered);

@@ -59,6 +59,8 @@ class EndpointDriver {
 
   PartitionState& state_;
   PacketEndBuffer& packet_ends_;
+  EpochRecorder& recorder_ = state_.recorder;
+  bool records_output_ = state_.options.records_output;
   const EpochPlan* plan_ = nullptr;
   TimeNs nominal_epoch_end_ns_ = 0;
   CallPrefetcher prefetcher_{state_.model.scenario.seed, state_.endpoints};

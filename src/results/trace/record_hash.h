@@ -68,7 +68,7 @@ class PacketSampler {
 
   bool is_sampled(FlowId flow, PacketId packet) const {
     return (flow < end_complete_flow_ && (threshold_ == kAll || is_traced(flow))) ||
-           hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_;
+           (threshold_ != 0 && hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_);
   }
 
  private:

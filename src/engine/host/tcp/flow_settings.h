@@ -30,11 +30,11 @@ inline TimeNs get_nominal_epoch_end_ns(const Scenario& scenario, TimeNs time_ns)
 struct FlowContext {
   const Scenario& scenario;
   FlowId flow;
-  std::uint16_t table;
+  const TrafficTable& table;
 
-  const TcpSettings& get_settings() const { return scenario.traffic[table].tcp; }
+  const TcpSettings& get_settings() const { return table.tcp; }
   std::int64_t get_transfer_bytes() const {
-    return scenario.traffic[table].get_transfer_bytes(flow).value_or(kUnlimitedBytes);
+    return table.get_transfer_bytes(flow).value_or(kUnlimitedBytes);
   }
 };
 

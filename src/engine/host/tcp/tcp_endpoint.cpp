@@ -15,7 +15,7 @@ struct StatePrefix {
 
 TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
     : scenario_(&scenario),
-      role_(direction == 0 ? AnyRole(TcpSender({scenario, flow, scenario.flows[flow].table}))
+      role_(direction == 0 ? AnyRole(TcpSender({scenario, flow, get_traffic_table(scenario, flow)}))
                            : AnyRole(TcpReceiver(scenario.flows[flow]))),
       table_(scenario.flows[flow].table),
       id_(2 * flow + direction) {}

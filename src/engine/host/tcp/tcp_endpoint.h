@@ -55,27 +55,30 @@ class TcpEndpoint {
   }
   template <typename Role>
   void expire_timer(const TcpCall& call, TcpOutput& output) {
-    call_role<Role>(call, output,
-                    [&](Role& role) { role.expire_timer(get_context(), call.now_ns, output); });
+    call_role<Role>(call, output, [&](Role& role, FlowContext context) {
+      role.expire_timer(context, call.now_ns, output);
+    });
   }
   template <typename Role>
   void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
-    call_role<Role>(call, output,
-                    [&](Role& role) { role.receive_packet(get_context(), call, packet, output); });
+    call_role<Role>(call, output, [&](Role& role, FlowContext context) {
+      role.receive_packet(context, call, packet, output);
+    });
   }
 
  private:
   using AnyRole = std::variant<TcpSender, TcpReceiver>;
 
-  FlowContext get_context() const { return {*scenario_, id_ / 2, table_}; }
+  FlowContext get_context() const { return {*scenario_, id_ / 2, scenario_->traffic[table_]}; }
   TcpCall make_call(TimeNs now_ns, bool allows_prediction) const;
-  /// Calls `handle_event(role)`, and sets the send time of the packets that this appends.
+  /// Calls `handle_event(role, context)`, and sets the send time of the packets that this appends.
   template <typename Role>
   void call_role(const TcpCall& call, TcpOutput& output, const auto& handle_event) {
     const std::size_t prior_packet_count = output.packets.size();
-    handle_event(const_cast<Role&>(get_role<Role>()));
+    const FlowContext context = get_context();
+    handle_event(const_cast<Role&>(get_role<Role>()), context);
     if (output.packets.size() == prior_packet_count) return;
-    output.send_ns = jitter_.draw_send_ns(call, get_context().get_settings().send_jitter_ns);
+    output.send_ns = jitter_.draw_send_ns(call, context.get_settings().send_jitter_ns);
   }
   void serialize_state(TcpStateArchive& archive);
   std::uint32_t compute_checksum(ByteView payload) const;
