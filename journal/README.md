@@ -21,6 +21,8 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | entry | decision |
 |---|---|
 | [partitioning](partitioning.md) | Placement follows the predicted load, contracts short links, and refines the previous partition |
+| [compact-regions](compact-regions.md) | Proximity edges and a cost per pair of peers leave 6 peers instead of 19 on 32 machines |
+| [machine-exchanges](machine-exchanges.md) | Planners exchange sparse values along a tree, and a TCP header's usual change takes one byte. The relay is not the limit |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
