@@ -48,7 +48,7 @@ Following all flows instead of a sample was not needed: 200,000 samples already 
 | `mega`, not used for tuning | 23.2 to 7.2 | 31 to 26 | 11.3 to 11.3% | 1.18 | 1.14 to 1.01 | 68 to 5% |
 | `kuiper-k1`, not used for tuning | 8.8 to 8.3 | 17 to 17 | 3.9% | 2.22 to 2.21 | 2.31 to 2.02 | 47 to 46% |
 
-`subscribers` never had more than 7.0 peers in the mean, the live event included. Its placement takes the first machine 0.17 core-seconds per epoch for the prediction and 0.03 for the assignment, and every machine 0.015 for its workers.
+With the fitted costs below, `subscribers` has 6.2 peers on 32 machines, and never more than 7.4 in an epoch, the live event included. On 125 machines it has 10.6, and the busiest has 1.37 times the mean. Its placement takes the first machine 0.17 core-seconds per epoch for the prediction and 0.03 for the assignment, and every machine 0.015 for its workers.
 Where the busiest machine exceeds 1.5, one router with its short links is heavier than a machine's share. The new prediction shows more of that, because it charges a hop to the transmitter's router instead of the receiver's.
 
 Wall times with only the placement changed, alternated on an idle machine with 32 cores, start-up included, with equal digests:
@@ -59,6 +59,9 @@ Wall times with only the placement changed, alternated on an idle machine with 3
 | `subscribers`, 5 s, 32 processes | 27.9, 26.7, 27.0 s | 26.9, 26.8, 25.9 s |
 | `reference`, 300 s, 32 processes | 6.7, 6.5, 6.5 s | 6.4, 6.2, 6.3 s |
 | `heavy-tcp`, 5 s, 32 processes | 4.9, 4.9, 4.8 s | 4.9, 4.8, 4.6 s |
+
+On real machines with 8 cores, whose stalls varied much between runs, a simulated second of `subscribers` took 9.9, 7.0 and 10.3 s on 32 machines instead of 18.3, 15.3 and 16.0 s. On 16 it took 6.1, 10.7 and 13.6 s
+instead of 12.6, 15.0 and 10.6 s. Both builds had the earlier TCP engine, and the figures cover only the execution of a 2 s run.
 
 **Within one machine, fewer neighbors hardly help.** The 32 workers of `subscribers` have 6 neighbors instead of 12, and still wait for a fifth of their time. It is kept there, because it costs about 20 ms per epoch and fewer terminals migrate.
 

@@ -28,7 +28,7 @@ The intervals differ between pairs, so that the pings do not stay together. I di
 
 ## The path of an event
 
-A profile of an eighth of `subscribers.toml` on two nodes with `--partition random`, so that about 75 million events crossed, sampled on a busy machine:
+A profile of an eighth of `subscribers.toml` on two nodes with `--partition random`, so that an estimated 75 million events crossed, sampled on a busy machine:
 
 | part | ns per crossing event |
 |---|---|
@@ -50,6 +50,9 @@ On 1.5 million recorded events of one worker, 69% of them TCP, as the best of se
 | and compiled for AVX2; not kept | 8.1 | 23 ns | 14 ns |
 
 Fewer than 1% of the events still take the lanes: the first of a flow, and the first and last of a transfer.
+
+With only the codec changed, 4 s of that scenario on `bench/emulated-cluster --nodes 16 --noisy-nodes 4 --round-trip-us 2000` took 13.8, 13.3 and 12.5 s instead of 14.4, 13.8 and 13.5 s, alternated and with equal digests.
+On top of it, 8 promises per lookahead instead of 4 took 13.4, 12.6 and 12.8 s, 16 took 13.5, 13.3 and 12.7 s, and all settings of a compute-bound run 13.7, 13.0 and 13.1 s. That is no gain: the stalls set the time.
 
 **A full output buffer** still pauses all machines together, which [beat separate pauses](many-machines.md). It matters only for heavy UDP traffic now. A TCP delivery no longer enters that buffer, and the UDP packets of
 `subscribers.toml` on 16 machines fill under a third of it in an epoch, at a mean of 90,000 per worker and second against 4.8 million entries.

@@ -1,8 +1,8 @@
 // The network of bench/emulated-cluster: forwards IPv4 packets between TUN devices after a delay.
 //
-//   bench_delay_switch NODE_COUNT CORES_PER_NODE DELAY_US
+//   bench_delay_switch MACHINE_COUNT CORES_PER_MACHINE DELAY_US
 //
-// It creates the devices `port0` to `port<NODE_COUNT>`, and prints a line. A packet goes to the
+// It creates the devices `port0` to `port<MACHINE_COUNT>`, and prints a line. A packet goes to the
 // device whose number is the last byte of its destination, less 1. The last device is the client's.
 // Like a tunnel, the thread that reads a node's device runs on that node's cores.
 
@@ -84,7 +84,7 @@ void run_switch(unsigned node_count, unsigned cores_per_node, std::chrono::micro
 
 int main(int argc, char** argv) {
   if (argc != 4) {
-    fmt::print(stderr, "usage: {} NODE_COUNT CORES_PER_NODE DELAY_US\n", argv[0]);
+    fmt::print(stderr, "usage: {} MACHINE_COUNT CORES_PER_MACHINE DELAY_US\n", argv[0]);
     return 2;
   }
   orbitwarp::run_switch(std::stoul(argv[1]), std::stoul(argv[2]),
