@@ -91,6 +91,7 @@ class SimulatedQueue {
     // Amdahl's law, with an efficiency of 59% on 8 cores.
     const double speedup = core_count / (0.9 + 0.1 * core_count);
     run.remaining_s = (work_s_.at(run.id) -= kStepS * speedup) / speedup;
+    run.generation_times = {.startup_s = kStartupS};
     if (run.remaining_s <= 0) user_ranks_[run.user] = ++last_user_rank_;
     if (std::fmod(run.elapsed_s, checkpoint_interval_s) > 0) return;
     if (std::exchange(run.is_suspending, false)) run.layout.clear();
@@ -286,7 +287,8 @@ TEST(QueuePolicyTest, RunNearItsEndIsNotWidened) {
 TEST(QueuePolicyTest, ManyProcessesSpreadOnlyWhileNoOtherRunNeedsTheMachines) {
   SimulatedQueue queue(8);
   queue.chooses_machine_counts = true;
-  queue.submit_runs(1, {.demand = kManyProcessDemand, .user = "ada"});
+  // A run spreads only once it has a forecast, which an endless one lacks.
+  queue.submit_runs(1, {.demand = kManyProcessDemand, .user = "ada"}, 1e6);
   queue.advance_time();
   EXPECT_THAT(queue.list_core_counts("ada"), ElementsAre(64));
 
