@@ -2,14 +2,19 @@
 
 #include <cereal/types/map.hpp>
 
-#include "base/serialization.h"
+#include "base/bulk_serialization.h"
 #include "model/scenario/limits.h"
 
 namespace orbitwarp {
 
 template <typename Archive>
-static void serialize(Archive& archive, LinkCounters& counters) {
-  archive(counters.bytes, counters.drops, counters.max_queue_ns);
+static void save(Archive& archive, const std::vector<LinkCounters>& counters) {
+  save_in_bulk(archive, counters);
+}
+
+template <typename Archive>
+static void load(Archive& archive, std::vector<LinkCounters>& counters) {
+  load_in_bulk(archive, counters);
 }
 
 PlanSequence::PlanSequence(MachineContext& machine)

@@ -3,24 +3,20 @@
 
 #include <span>
 
-#include "base/serialization.h"
+#include "base/bulk_serialization.h"
 #include "model/plan/links/link_plan.h"
 #include "orbitwarp/link_context.h"
 
 namespace orbitwarp {
 
-/// For cereal, which would otherwise write each id with a separate call.
 template <typename Archive>
 void save(Archive& archive, const std::vector<NodePair>& links) {
-  archive(links.size(), cereal::binary_data(links.data(), links.size() * sizeof(NodePair)));
+  save_in_bulk(archive, links);
 }
 
 template <typename Archive>
 void load(Archive& archive, std::vector<NodePair>& links) {
-  std::size_t link_count = 0;
-  archive(link_count);
-  links.resize(link_count);
-  archive(cereal::binary_data(links.data(), link_count * sizeof(NodePair)));
+  load_in_bulk(archive, links);
 }
 
 /// Calls `visit_link(index, previous_index)` for each of `links`, with kNoLink for one that is not
