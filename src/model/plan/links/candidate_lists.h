@@ -9,6 +9,19 @@
 
 namespace orbitwarp {
 
+/// Copies of what a sequential choice reads of some sites, in the order of that choice.
+struct alignas(kCacheLineBytes) GatheredSites {
+  struct Entry {
+    NodeId site = 0;
+    std::uint32_t candidate_count = 0;
+    SiteTrack track;
+  };
+
+  std::vector<Entry> sites;
+  /// Of one site after another.
+  std::vector<NodeId> candidates;
+};
+
 /// The candidates of a range of sites: written by region, one thread each, and read by site id.
 class CandidateLists {
  public:
@@ -27,11 +40,28 @@ class CandidateLists {
     satellites.insert(satellites.end(), candidates.begin(), candidates.end());
   }
 
-  void prefetch_location(NodeId site) const { prefetch(&locations_[site - first_site_]); }
-
-  std::span<NodeId> get_candidates(NodeId site) {
+  std::span<const NodeId> get_candidates(NodeId site) const {
     const Location& location = locations_[site - first_site_];
     return std::span(regions_[location.region].satellites).subspan(location.offset, location.count);
+  }
+
+  /// Thread-safe.
+  void gather_sites(const Ephemeris& ephemeris, std::span<const NodeId> sites,
+                    GatheredSites& gathered) const {
+    constexpr std::size_t kPrefetchDistance = 8;
+    gathered.sites.clear();
+    gathered.candidates.clear();
+    for (std::size_t index = 0; index < sites.size(); ++index) {
+      if (index + 2 * kPrefetchDistance < sites.size()) {
+        prefetch(&locations_[sites[index + 2 * kPrefetchDistance] - first_site_]);
+        prefetch_bytes(view_range_bytes(get_candidates(sites[index + kPrefetchDistance])));
+        prefetch_object(ephemeris.get_site_track(sites[index + kPrefetchDistance]));
+      }
+      const std::span<const NodeId> candidates = get_candidates(sites[index]);
+      gathered.sites.push_back({sites[index], static_cast<std::uint32_t>(candidates.size()),
+                                ephemeris.get_site_track(sites[index])});
+      gathered.candidates.insert(gathered.candidates.end(), candidates.begin(), candidates.end());
+    }
   }
 
  private:

@@ -257,22 +257,38 @@ void HandoverPlanner::choose_sequentially(const HandoverContext& context,
                                           const SiteClusterIndex& index) {
   const SiteRange sites = index.get_range();
   list_candidates({&index, 1}, candidate_lists_);
-  std::vector<NodeId> selected;
   const std::vector<NodeId> order = order_sites(sites);
-  for (std::size_t rank = 0; rank < order.size(); ++rank) {
-    constexpr std::size_t kPrefetchDistance = 8;
-    if (rank + 2 * kPrefetchDistance < order.size()) {
-      candidate_lists_.prefetch_location(order[rank + 2 * kPrefetchDistance]);
-      const NodeId upcoming_site = order[rank + kPrefetchDistance];
-      prefetch_bytes(view_range_bytes(candidate_lists_.get_candidates(upcoming_site)));
-      prefetch_object(geometry_.get_ephemeris().get_site_track(upcoming_site));
-      prefetch_site(upcoming_site);
-    }
-    const NodeId site = order[rank];
+  // The threads take the cache misses of a window of sites, so that this one reads in sequence. The
+  // id order has few misses, and is faster with a window that stays in the cache.
+  const std::size_t window_size = (max_sites_per_satellite_ ? 64 : 1) * ThreadBudget::kChunkSize;
+  constexpr std::size_t kSiteCostNs = 100;
+  std::vector<GatheredSites> chunks(
+      ThreadBudget::count_chunks(std::min(order.size(), window_size)));
+  for (std::size_t first = 0; first < order.size(); first += window_size) {
+    const auto window =
+        std::span(order).subspan(first, std::min(window_size, order.size() - first));
+    geometry_.get_threads().run_chunks(
+        window.size(), kSiteCostNs, [&](std::size_t begin, std::size_t end) {
+          candidate_lists_.gather_sites(geometry_.get_ephemeris(),
+                                        window.subspan(begin, end - begin),
+                                        chunks[begin / ThreadBudget::kChunkSize]);
+        });
+    for (GatheredSites& chunk : std::span(chunks).first(ThreadBudget::count_chunks(window.size())))
+      choose_in_order(context, chunk);
+  }
+}
+
+void HandoverPlanner::choose_in_order(const HandoverContext& context, GatheredSites& chunk) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  std::vector<NodeId> selected;
+  NodeId* next_candidate = chunk.candidates.data();
+  for (std::size_t index = 0; index < chunk.sites.size(); ++index) {
+    prefetch_site(chunk.sites[std::min(index + kPrefetchDistance, chunk.sites.size() - 1)].site);
+    const auto& [site, candidate_count, track] = chunk.sites[index];
     const std::span<const NodeId> candidates =
-        remove_full_satellites(candidate_lists_.get_candidates(site));
+        remove_full_satellites({next_candidate, candidate_count});
+    next_candidate += candidate_count;
     if (candidates.empty()) continue;
-    const SiteTrack& track = geometry_.get_ephemeris().get_site_track(site);
     choose_for_site(context, describe_site(site, track, {candidates, candidates}, nullptr),
                     selected);
     for (const NodeId satellite : selected) ++site_counts_[satellite];

@@ -57,6 +57,7 @@ class HandoverPlanner {
                                        const Candidates& candidates, CandidateSource* source) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
   void choose_sequentially(const HandoverContext& context, const SiteClusterIndex& index);
+  void choose_in_order(const HandoverContext& context, GatheredSites& chunk);
   /// The available sites in the order of a sequential choice: by id, unless satellites can be full.
   std::vector<NodeId> order_sites(SiteRange sites) const;
   void prefetch_site(NodeId site) const;
