@@ -108,7 +108,9 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
   // Without state or a limit, only the previous satellites carry the past into an epoch. Choices
   // that have not read them are the same after any history.
   if (supports_negative_times() && !max_sites_per_satellite_ && !has_scheme_state()) {
+    is_probing_ = true;
     choose_for_all_sites(measured_links, gateway_links);
+    is_probing_ = false;
     if (!has_read_previous_) return;
     create_instance(table_.handover_scheme);
   }
@@ -243,6 +245,7 @@ inline void HandoverPlanner::prefetch_site(NodeId site) const {
 void HandoverPlanner::choose_in_parallel(const HandoverContext& context,
                                          const SiteClusterIndex& index) {
   visit_regions(index, [&](std::size_t, const ClusterRegion& region) {
+    if (is_probing_ && has_read_previous_) return;
     std::vector<NodeId> selected;
     RegionSearch search(geometry_, conditions_, available_satellites_, region);
     search.visit_sites([&](NodeId site) { prefetch_site(site); },

@@ -94,6 +94,8 @@ class HandoverPlanner {
   SiteAssignment previous_assignment_;
   /// Whether the scheme has read previous_assignment_ in epoch 0.
   mutable std::atomic<bool> has_read_previous_ = false;
+  /// Whether the current choices are discarded once has_read_previous_ is set.
+  bool is_probing_ = false;
   /// Whether make-before-break applies to this epoch.
   bool retains_old_links_ = false;
   // Pairs of a satellite and a terminal, from retain_old_link.

@@ -98,7 +98,11 @@ class CellGroups::CellSplitter {
       groups[index].options = {};
     }
     // Even within one group, the order matters: to the common candidates and to the rates.
-    if (sites.size() > 1) distribute_sites(sites, groups);
+    if (ranking_.empty()) {
+      std::ranges::copy(sites, &owner_.grouped_sites_[cell.first_site]);
+    } else if (sites.size() > 1) {
+      distribute_sites(sites, groups);
+    }
     for (CellGroup& group : groups) {
       const auto is_on_satellite = [&](NodeId site) {
         const SiteState& state = get_state(site);
