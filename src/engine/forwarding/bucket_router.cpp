@@ -63,6 +63,26 @@ void BucketRouter::find_tcp_endpoints(std::span<const CallId> calls) {
     transmitters[index] = tag_endpoint(&endpoints.find_tcp_responder(id));
 }
 
+void BucketRouter::list_likely_late_calls() {
+  constexpr std::uint32_t kFlags = LinkEnd::kIsLocal | LinkEnd::kNeedsChecks;
+  const std::span events = state_.queue.get_sorted_events().events;
+  std::uint32_t* const positions = selected_indices_.data();
+  std::size_t count = 0;
+  for (std::size_t position = 0; position < events.size(); ++position) {
+    positions[count] = position;
+    count += (sorted_transmitters_[position]->link.flags & kFlags) == kFlags ? 1 : 0;
+  }
+  for (const std::uint32_t position : std::span(positions, count)) {
+    const Event& packet = *events[position];
+    if (packet.kind != EventKind::kTcpPacket ||
+        packet.get_destination() != sorted_transmitters_[position]->link.receiver) {
+      continue;
+    }
+    likely_late_calls_.push_back(get_tcp_endpoint_id(packet));
+    prefetch(state_.endpoints.get_tcp_indices() + likely_late_calls_.back());
+  }
+}
+
 void BucketRouter::list_likely_decisions() {
   const std::span events = state_.queue.get_sorted_events().events;
   const TransmitterTable& table = state_.transmitters;
@@ -124,6 +144,7 @@ void BucketRouter::open_bucket() {
   auto [events, steps, unrouted_indices, calls] = state_.queue.open_bucket(
       state_.transmitters.get_first_indices(), state_.endpoints.get_tcp_indices());
   likely_decisions_ = {};
+  likely_late_calls_.clear();
   if (events.empty()) return;
   if (events.size() > all_indices_.size()) {
     transmitters_.resize(events.size() + VectorKernel::kPadding, &unplanned_);
@@ -133,20 +154,21 @@ void BucketRouter::open_bucket() {
   }
   follow_steps(steps);
   const TimeNs end_ns = state_.queue.get_bucket_end_ns();
-  if (!state_.next_hops.is_converged(end_ns - state_.queue.get_bucket_ns()) ||
-      !state_.next_hops.is_converged(end_ns - 1)) {
-    for (Event* event : events) event->route_word_count = 0;
+  if (!state_.next_hops.follows_source_routes(end_ns - state_.queue.get_bucket_ns()) ||
+      !state_.next_hops.follows_source_routes(end_ns - 1)) {
+    for (Event* event : events) event->has_source_route = false;
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
   if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
   find_tcp_endpoints(calls);
   state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
   sorted_transmitters_[state_.queue.get_sorted_events().events.size()] = &unplanned_;
+  if (has_tcp_ && state_.transmitters.has_short_links()) list_likely_late_calls();
   if (state_.model.has_packet_decisions) list_likely_decisions();
 }
 
 Transmitter& BucketRouter::find_transmitter(Event& event) {
-  if (!state_.next_hops.is_converged(event.time_ns)) event.route_word_count = 0;
+  if (!state_.next_hops.follows_source_routes(event.time_ns)) event.has_source_route = false;
   const std::uint32_t code = event.get_route_code(event.hop_count);
   if (code < kDownlinkCode) return state_.transmitters.get_first(event.node)[code];
   if (code == kDownlinkCode) return *state_.transmitters.get_downlink(event.get_destination());

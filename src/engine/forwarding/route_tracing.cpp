@@ -12,22 +12,33 @@ struct Trace : RouteCursor {
   std::uint16_t hop;
   PortIndex port;
   Event* packet;
+
+  bool is_full() const { return hop >= packet->get_route_word_count() * kRouteCodesPerWord; }
+  void append_code(std::uint32_t code) {
+    if (!is_full()) packet->set_route_code(hop, code);
+    ++hop;
+  }
 };
 
-/// Adds the hop from `trace.router`, and returns true if another may follow.
-bool extend_route(const EpochPlan& plan, Trace& trace) {
-  Event& packet = *trace.packet;
-  // Returns false if the route is full.
-  const auto append_code = [&](std::uint32_t code) {
-    packet.set_route_code(trace.hop++, code);
-    return trace.hop < packet.route_word_count * kRouteCodesPerWord;
-  };
-  if (trace.port < kDownlinkCode) {
-    if (!append_code(trace.port)) return false;
+/// Adds the hop from `trace.router`, and returns true if another may follow. With revisions,
+/// it follows the whole path, and removes the route unless every revision keeps it.
+bool extend_route(const EpochPlan& plan, bool has_forwarder, Trace& trace) {
+  const bool has_revisions = !has_forwarder && !plan.revisions.is_empty();
+  if (!trace.is_at_target()) {
+    if (trace.port == kNoPort || trace.hop >= kMaxHopCount ||
+        (has_revisions &&
+         plan.revisions.is_port_revised(plan.first_port[trace.router] + trace.port))) {
+      if (has_revisions) trace.packet->has_source_route = false;
+      return false;
+    }
+    // A server can have hundreds of ports. The route table gives such a hop, but only without a
+    // forwarder can validate_arrival check the codes after it.
+    if (trace.port >= kDownlinkCode && has_forwarder) return false;
+    trace.append_code(trace.port < kDownlinkCode ? trace.port : kEndCode);
     trace.follow_port(plan, trace.port);
-    if (!trace.is_at_target()) return true;
+    if (!trace.is_at_target()) return !trace.is_full() || has_revisions;
   }
-  if (trace.is_at_target() && packet.get_destination() != trace.target) append_code(kDownlinkCode);
+  if (trace.packet->get_destination() != trace.target) trace.append_code(kDownlinkCode);
   return false;
 }
 
@@ -56,9 +67,9 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   for (Event* packet : packets) {
     const NodeId router = get_access_router(plan, packet->node);
     const NodeId target = get_access_router(plan, packet->get_destination());
-    packet->route_word_count = 0;
+    packet->has_source_route = false;
     if (router == kNoNode || target == kNoNode) continue;
-    packet->reset_route(packet->kind == EventKind::kTcpPacket ? 1 : kMaxRouteWordCount);
+    packet->reset_route();
     // A terminal's uplink is its port 0.
     const std::uint16_t hop = router == packet->node ? 0 : 1;
     if (hop == 1) packet->set_route_code(0, 0);
@@ -75,13 +86,13 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
     if (is_first_hop) {
       // A terminal sends nothing to a satellite that has no route.
       for (const Trace& trace : traces) {
-        if (trace.port == kNoPort && !trace.is_at_target()) trace.packet->route_word_count = 0;
+        if (trace.port == kNoPort && !trace.is_at_target()) trace.packet->has_source_route = false;
       }
     }
     if (forwarder != nullptr) apply_forwarder(plan, *forwarder, traces);
     std::size_t open_count = 0;
     for (Trace trace : traces) {
-      if (extend_route(plan, trace)) traces[open_count++] = trace;
+      if (extend_route(plan, forwarder != nullptr, trace)) traces[open_count++] = trace;
     }
     traces.resize(open_count);
   }

@@ -19,8 +19,10 @@ class EndpointDriver {
       : state_(state), packet_ends_(packet_ends) {}
 
   void begin_epoch(const EpochPlan& plan);
-  /// Draws the send jitter of the open bucket's calls, and starts loading their state.
-  void prepare_calls(std::span<SortedCall> calls) { prefetcher_.prepare_calls(calls); }
+  /// See CallPrefetcher.
+  void prepare_calls(std::span<SortedCall> calls, std::span<const std::uint32_t> late_ids) {
+    prefetcher_.prepare_calls(calls, late_ids);
+  }
 
   // The clock must be at the time of the event.
   /// Takes the calls of prepare_calls in their order.
@@ -48,7 +50,7 @@ class EndpointDriver {
   /// call delivered data other than the last of a transfer.
   template <typename Role>
   void consume_output(Responder& responder, bool is_inner_segment);
-  void consume_rare_output(const Responder& responder);
+  void consume_rare_output(Responder& responder);
   void create_segments(Responder& responder);
   /// Counts the packets that `responder` is about to create, and gives it its route.
   void prepare_packets(Responder& responder, std::size_t count) const;
@@ -59,7 +61,7 @@ class EndpointDriver {
   PacketEndBuffer& packet_ends_;
   const EpochPlan* plan_ = nullptr;
   TimeNs nominal_epoch_end_ns_ = 0;
-  CallPrefetcher prefetcher_{state_.model.scenario.seed};
+  CallPrefetcher prefetcher_{state_.model.scenario.seed, state_.endpoints};
   TcpOutput tcp_output_;
   std::vector<Event> responses_;
 };

@@ -73,6 +73,9 @@ class TransmitterTable {
     return planned.get_wait_ns(now_ns) > get_bypass_limit_ns(planned);
   }
 
+  /// True if a packet may arrive within the calendar bucket in which it is sent.
+  bool has_short_links() const { return has_short_links_; }
+
   /// Null if there is no such link.
   Transmitter* find_transmitter(NodeId sender, NodeId receiver);
 
@@ -85,21 +88,10 @@ class TransmitterTable {
     return transmitters_[transmitter.link.queue_index];
   }
 
-  struct CellRate {
-    std::int64_t rate_bps = 0;
-    /// The serialization time of a full queue.
-    TimeNs max_wait_ns = 0;
-  };
-  /// `transmitter` has LinkEnd::kHasCellRate.
-  const CellRate& get_cell_rate(const Transmitter& transmitter) const {
-    return cell_rates_[&transmitter - transmitters_.data()];
-  }
-  bool has_cell_rates() const { return !cell_rates_.empty(); }
-
   /// The serialization time of a full queue.
   TimeNs get_max_wait_ns(const Transmitter& transmitter) const {
     return transmitter.has_flag(LinkEnd::kHasCellRate)
-               ? get_cell_rate(transmitter).max_wait_ns
+               ? cell_max_waits_ns_[&transmitter - transmitters_.data()]
                : model_.link_classes[transmitter.link.link_class].max_wait_ns;
   }
   std::int64_t get_queue_bytes(const Transmitter& transmitter) const;
@@ -147,8 +139,9 @@ class TransmitterTable {
   }
 
   // `returns_packets` is false if no arrival over the link is scheduled in this worker.
-  bool needs_checks(NodeId sender, const Link& link, bool returns_packets) const;
+  bool is_long_link(const Link& link, bool returns_packets) const;
   Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, bool returns_packets = true);
+  bool may_fail(NodeId sender, const Link& link) const;
   /// Adds one whose packets other partitions may need.
   Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
                                          const ListLinkReceivers& list_receivers);
@@ -169,6 +162,7 @@ class TransmitterTable {
   const NetworkModel& model_;
   const EpochPlan* plan_ = nullptr;
   TimeNs bucket_ns_ = 0;
+  bool has_short_links_ = false;
   Arena index_arena_;
   /// By node, initially 0. Only the entries of this worker's nodes are written, so most pages stay
   /// untouched.
@@ -178,7 +172,7 @@ class TransmitterTable {
   /// By BypassKind, which spares most hops a cache miss, and from kOwnLimit on by transmitter.
   LargeVector<TimeNs> bypass_limits_ns_ = {kInfiniteTime, 0, kNoBypass};
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
-  std::vector<CellRate> cell_rates_;
+  std::vector<TimeNs> cell_max_waits_ns_;
   /// By the index of an exporting transmitter.
   std::vector<LinkReceivers> receivers_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.

@@ -88,8 +88,6 @@ struct alignas(kCacheLineBytes) HopBatch {
   Transmitter* transmitter_array = nullptr;
   /// By get_queue_table_index.
   const QueueParameters* queue_table = nullptr;
-  /// False if no transmitter has LinkEnd::kHasCellRate.
-  bool has_cell_rates = false;
   /// kCapacity events to prefetch.
   const Event* later_events = nullptr;
   /// The hops that have their `send_ns`, and await complete_hops.
@@ -120,7 +118,7 @@ struct HopResults {
 
 struct VectorKernel {
   /// index_events and sort_keys overwrite up to this many elements after the last one.
-  static constexpr std::size_t kPadding = 16;
+  static constexpr std::size_t kPadding = 64;
 
   /// Takes a chunk of a calendar bucket, and prefetches the next one.
   void (*index_events)(std::span<Event> chunk, const Event* next_chunk, int bucket_bits,
