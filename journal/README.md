@@ -37,6 +37,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 |---|---|
 | [link-conditions](link-conditions.md) | A curvature bound and bisection decide exactly whether a link holds throughout an epoch |
 | [link-planning-speed](link-planning-speed.md) | Sites are clustered once, and satellites are culled per cluster in single precision |
+| [million-terminals](million-terminals.md) | Candidates are listed only on request, and a scheme's geometry runs in parallel. A machine is admitted by its share of the memory |
 | [delay-curves](delay-curves.md) | A quartic of the squared delay replaces exact positions for each packet |
 | [shortest-paths](shortest-paths.md) | Threshold rounds search batches of 32 similar targets in vectors, from nothing in every epoch |
 | [search-replay](search-replay.md) | In short epochs, a search repeats the previous order of its scans and corrects the rest. Routes are planned one epoch further ahead |

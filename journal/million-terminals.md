@@ -1,0 +1,85 @@
+# Planning for a million terminals
+
+**Problem.** `subscribers` had its first event after 101 s, `check` and `submit` were as slow, and each later epoch took over 2 s on every machine. The targets on 8 cores
+were 10 s for the start, 5 s for `check`, and 3% of a running job, which is 3.6 CPU seconds per epoch at real time. The plans had to stay those of 0.4.0.
+
+**Where the time went.** The steady start is 56 steps, in which half of the terminals are available on average. One step of `cell_capacity` took 3.5 CPU seconds, nearly all on one
+thread. 18% found cells, with a cosine per call and three calls per terminal. 20% were cache misses in `get_site_candidates`, which the scheme called three times per terminal, by cell.
+The engine listed about 60 candidates for every terminal twice, and stored one copy in 250 MB. Yet two thirds of the 257,000 groups keep their satellite, and need no list.
+
+**The limit.** A step must test each terminal's satellite (15 ns), list the candidates of the 315,000 terminals that need a new one (70 ns), score 5 million options
+(1 ns, in sequence) and write the result (10 ns). That is about 50 ms of CPU for a step with all terminals, or 2 s for the steady start. It now takes about ten times that, with a flat profile:
+no function has over 10%. What remains is random access by terminal id, which is unrelated to position, and virtual calls per terminal in the scheme API.
+
+## What each step gained
+
+CPU seconds of the links, from `bench_planner scenarios/subscribers.toml`, one run each on a busy machine. The steps are cumulative, and differences under 10% are noise.
+
+| step | first epoch | later epoch | sequential part of the first |
+|---|---|---|---|
+| 0.4.0 | 135 | 3.45 | nearly all |
+| cells computed once; lists only on request; the scheme's geometry in parallel (not measured apart) | 34 | 1.10 | |
+| prefetching: `prefetch_site`, `visit_candidates` for many sites, availability as bits | 19.4 | 0.67 | |
+| no copy of a stationary pose; prefetching in the sequential passes | 20.3 | 0.63 | 1.46 |
+| one integer key per satellite; a shared spatial index; radix and branchless sorts | 17.9 | 0.57 | 0.87 |
+
+- **Lists on request.** A site needs one proof that it has a candidate: it tests the highest satellite of a neighbor. `is_candidate` then tests one pair. After 16 consecutive
+  sites that read their list, the search lists at once, so `highest_elevation` on the reference is as fast as before (32 ms per epoch).
+- **The first parallel version was five times slower than its arithmetic.** Sites choose in spatial order, and every table by site id missed the cache, although each has only 4 MB. The engine cannot
+  prefetch a scheme's table, so the API has a hook for it. Choosing in id order instead would have made every list a miss of 3 kB.
+
+| other cases, each by itself | before | after |
+|---|---|---|
+| `gso_avoidance_deg`, later epoch: 18.1 s in 0.4.0. Two bounds of the angle in the vector kernel decide most lanes | 4.6 | 1.8 |
+| `rate_by_elevation`, later epoch: 6.0 s in 0.4.0. Stored midpoint positions and link classes, and all of the above | 6.0 | 1.5 |
+| a terminal limit, later epoch: 4.9 s in 0.4.0. The order is drawn and sorted in parallel, and its misses are prefetched | 2.7 | 1.2 |
+| a terminal limit, sequential part of the first epoch: the threads gather each window of sites | 13.4 | 7.3 |
+| `longest_visibility`, first epoch: 43 s in 0.4.0. The trial choice of epoch 0 stops once the scheme reads its past | 30.5 | 22.3 |
+
+`docs/performance.md` has the wall times. `submit` and the check of the disk space skip the steady start, since no estimate depends on it. `check` keeps it, because it reports the connectivity of the real first epoch.
+
+## Mistakes, and what was not built
+
+- **A wrong shortcut reached the main branch.** A cell with one group seemed to need no distribution of its sites. But the order of the sites decides whose rate is used, and which site is ignored when
+  they share no candidate. The plans of `subscribers` were equal, and all tests passed. The hash of the benchmark's row for `rate_by_elevation` showed it. Then 279 random scenarios,
+  with moving terminals, limits, failures and all handover schemes, gave the plans and states of 0.4.0, and `test_released_plans.py` now pins eight.
+- Gathering windows of 32,768 sites also in id order slowed `least_loaded` on the reference from 40 to 55 ms per epoch. That order uses 512.
+- Fewer or coarser steps before time 0 would have changed results, and were not needed.
+- No thread pool: a step starts threads seven times, at about 50 µs each. Without one, a process can fork between calls, and threads inherit the caller's cores.
+- `longest_visibility` spends two thirds of its time on exact positions. An approximation would need a proven error bound for eccentric orbits.
+- A restart from the checkpoint after epoch 0 repeats the steady start, since a checkpoint holds the planner's state before its last epoch. Later checkpoints do not.
+- Before time 0, `rate_by_elevation` uses the elevation at the midpoint of epoch 0, not of the step. Correcting that would change results.
+
+## Memory and the estimates
+
+Peak proportional set sizes of 9 s of `subscribers` in epochs of 3 s, on four processes, in GB:
+
+| part | size | divided among machines |
+|---|---|---|
+| the scenario in the supervising process | 0.15 | no |
+| the machine process: scenario, planner and statistics | 1.0 | no |
+| plans in shared memory | 0.5 | no |
+| endpoints and transmitters after the set-up | 1.1 | yes |
+| 5 million packets in flight, TCP's buffers and packet ends | 2.0 | mostly |
+| snapshots, inboxes and the checkpoint at a boundary | 3.4 | yes |
+| each further process | 0.03 | |
+
+So no structure had to shrink: on 16 machines, each took 1.7 to 2.1 GB. Admission had asked each for the 11.7 GB of the whole run, and now asks for about 3.8 GB: what is common, and 1.5 times
+the share of the rest. What belongs to the flows of the busiest site counts as common. A replica holds everything, and the machines choose that mode after admission, so `submit` rules it out above 2 GB.
+
+The memory term for events had been fitted to UDP, whose sources create packets ahead of time. For TCP only the packets in propagation count now. The fluid model limits a flow by slow start and by the
+largest window, a single transfer has its peak rate in flight instead of its mean, and `transfers` rows take 9 bytes. Estimate over measurement:
+
+| run | events, before | after | memory, before | after |
+|---|---|---|---|---|
+| `subscribers`, 9 s, 4 processes (fitted) | 1.08 | 1.02 | 1.38 | 1.01 |
+| `subscribers`, 31 s, 32 processes | | 1.01 | | 0.81 |
+| `backbone`, 8 s, 32 processes | | 1.05 | | 0.88 |
+| 200 flows that end in slow start (fitted) | 86 | 1.05 | 58 | 0.64 |
+| one transfer with the largest window (fitted) | 0.92 | 1.00 | 0.44 | 1.04 |
+| `heavy-tcp`, 2 s | 1.45 | 1.31 | 2.18 | 1.37 |
+| `video`, 6 s | 1.04 | 1.02 | 1.97 | 1.53 |
+| `tcp-100k`, 3 s | 0.96 | 0.96 | 0.91 | 0.71 |
+
+The disk estimate was 1.8 and 2.2 times the peak of the two short runs on 32 processes, because it counts a checkpoint per epoch, up to six, and they held one. A checkpoint took 171 MB.
+Scaled from the blocks of one epoch, the whole of `subscribers` writes 2.9 GB beside its checkpoints, and its estimate with six of them is 3.8 GB.
