@@ -64,7 +64,7 @@ Peak proportional set sizes of 9 s of `subscribers` in epochs of 3 s, on four pr
 | snapshots, inboxes and the checkpoint at a boundary | 3.4 | yes |
 | each further process | 0.03 | |
 
-So no structure had to shrink: on 16 machines, each took 1.7 to 2.1 GB. Admission had asked each for the 11.7 GB of the whole run, and now asks for about 3.8 GB: what is common, and 1.5 times
+So no structure had to shrink: on 16 machines, each took 1.7 to 2.1 GB. Admission had asked each for the 11.7 GB of the whole run, and now asks for about 4.2 GB: what is common, and 1.5 times
 the share of the rest. What belongs to the flows of the busiest site counts as common. A replica holds everything, and the machines choose that mode after admission, so `submit` rules it out above 2 GB.
 
 The memory term for events had been fitted to UDP, whose sources create packets ahead of time. For TCP only the packets in propagation count now. The fluid model limits a flow by slow start and by the
