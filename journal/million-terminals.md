@@ -38,6 +38,9 @@ CPU seconds of the links, from `bench_planner scenarios/subscribers.toml`, one r
 
 `docs/performance.md` has the wall times. `submit` and the check of the disk space skip the steady start, since no estimate depends on it. `check` keeps it, because it reports the connectivity of the real first epoch.
 
+On an idle machine, `check` took 4.9 to 5.7 s, and on a slower one 7.1 to 9.3 s, so it misses its target. The steady start is about 80% of that. `check` could skip the terminals' history where it cannot change the
+connectivity: without a limit, and with one connected component. The start of a run meets its target except for one of twelve runs, of 10.5 s. With a terminal limit the first epoch alone takes 11 to 14 s.
+
 ## Mistakes, and what was not built
 
 - **A wrong shortcut reached the main branch.** A cell with one group seemed to need no distribution of its sites. But the order of the sites decides whose rate is used, and which site is ignored when
