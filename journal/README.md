@@ -31,6 +31,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
+| [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
 | [time-ranges](time-ranges.md) | Machines run different epochs from an empty network, and their output counts once the states are proved equal |

@@ -1,6 +1,6 @@
 # The model that chooses a layout
 
-It decides between the partitioned and the replicated mode, and how many machines an idle cluster gives a run. Wall seconds per simulated second, on 8-core machines about 2 ms apart,
+It decides between the partitioned and the replicated mode, and how many machines an idle cluster gives a run. Its present constants, with a term for stalls, are in [machine-choice](machine-choice.md). Wall seconds per simulated second, on 8-core machines about 2 ms apart,
 start-up included:
 
 | scenario | machines | measured | model |

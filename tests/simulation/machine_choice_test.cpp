@@ -99,6 +99,18 @@ TEST(MachineChoice, OpenCountLeavesOutTheNoisyNodes) {
               UnorderedElementsAre(0, 1, 2, 4, 5, 7));
 }
 
+TEST(MachineChoice, LateAnswerCountsAgainstANodeUnlessMostAreLate) {
+  for (const std::size_t late_count : {1, 6}) {
+    ChoiceCluster cluster;
+    for (std::size_t index = kNodeCount - late_count; index < kNodeCount; ++index)
+      cluster.get_machine(index).extra_latency = 400ms;
+    const std::string id = cluster.submit_demand(kHeavyEventRate, 7);
+    EXPECT_EQ(cluster.wait_for_nodes(id).contains(7), late_count > 1);
+    EXPECT_EQ(cluster.get_slow_reason(7),
+              late_count > 1 ? "" : "it did not answer a probe in time");
+  }
+}
+
 TEST(MachineChoice, IdleClusterAndLightRunsCauseNoProbe) {
   ChoiceCluster cluster;
   sleep_for(60s);

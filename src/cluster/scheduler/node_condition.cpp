@@ -26,7 +26,9 @@ int NodeCondition::get_delay_class() const {
 
 std::string NodeCondition::describe_slowness() const {
   std::vector<std::string> reasons;
-  if (stall_share >= kMinSlowStallShare)
+  if (is_unresponsive)
+    reasons.emplace_back("it did not answer a probe in time");
+  else if (stall_share >= kMinSlowStallShare)
     reasons.push_back(fmt::format("its cores stall {:.0f}% of the time", 100 * stall_share));
   if (slowdown >= kMinSlowSlowdown)
     reasons.push_back(fmt::format("it computes {:.1f} times as long as the median node", slowdown));

@@ -16,6 +16,8 @@ struct NodeCondition {
   double excess_round_trip_s = 0;
   /// Of `stall_share` and `slowdown`.
   bool is_measured = false;
+  /// It did not answer its last probe in time, so `stall_share` is the worst case.
+  bool is_unresponsive = false;
 
   /// Runs prefer the nodes with a lesser class. Nodes that differ little have the same.
   int get_delay_class() const;

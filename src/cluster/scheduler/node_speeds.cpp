@@ -95,6 +95,7 @@ bool NodeSpeeds::request_probe(const NodeResources& idle_nodes, Milliseconds dur
 void NodeSpeeds::probe_nodes(const NodeResources& idle_nodes, Milliseconds duration) {
   const std::vector<std::pair<std::string, Resources>> nodes(idle_nodes.begin(), idle_nodes.end());
   std::vector<ProbeCoresRequest::Response> responses(nodes.size());
+  std::set<std::string> unresponsive_names;
   try {
     run_concurrently(nodes.size(), [&](std::size_t index) {
       const auto& [name, capacity] = nodes[index];
@@ -105,7 +106,8 @@ void NodeSpeeds::probe_nodes(const NodeResources& idle_nodes, Milliseconds durat
                                             ProbeCoresRequest{core_count, duration.count()},
                                             duration + kProbeResponseTimeout);
       } catch (const UnavailableError&) {
-        responses[index] = CoreMeasurement{.stall_share = kMaxStallShare};
+        const std::scoped_lock lock(mutex_);
+        unresponsive_names.insert(name);
       }
     });
   } catch (const std::exception& error) {
@@ -123,6 +125,11 @@ void NodeSpeeds::probe_nodes(const NodeResources& idle_nodes, Milliseconds durat
       measurements_[nodes[index].first] = {
           response->stall_share, response->step_s > 0 ? response->step_s / median_step_s : 1};
     }
+  }
+  // If most nodes were late, this process was probably paused or cut off itself.
+  if (2 * unresponsive_names.size() <= nodes.size()) {
+    for (const std::string& name : unresponsive_names)
+      measurements_[name] = {.stall_share = kMaxStallShare, .is_unresponsive = true};
   }
   is_probing_ = false;
   probe_end_time_ = SteadyClock::now();
@@ -143,7 +150,8 @@ std::map<std::string, NodeCondition> NodeSpeeds::get_conditions() const {
     const auto entry = measurements_.find(node.name);
     if (entry == measurements_.end() || has_elapsed(entry->second.time, kMeasurementLifetime))
       continue;
-    condition.is_measured = true;
+    condition.is_unresponsive = entry->second.is_unresponsive;
+    condition.is_measured = !condition.is_unresponsive;
     condition.stall_share = std::min(entry->second.stall_share, kMaxStallShare);
     condition.slowdown = entry->second.slowdown;
   }

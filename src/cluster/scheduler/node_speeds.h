@@ -33,6 +33,7 @@ class NodeSpeeds {
   struct Measurement {
     double stall_share = 0;
     double slowdown = 1;
+    bool is_unresponsive = false;
     SteadyClock::time_point time = SteadyClock::now();
   };
 

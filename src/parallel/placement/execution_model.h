@@ -1,5 +1,5 @@
 // Predicts wall seconds per simulated second. It chooses layouts, and so can never change a result.
-// journal/execution-model.md has the measurements.
+// journal/execution-model.md and journal/machine-choice.md have the measurements.
 #pragma once
 
 #include <cstdint>
