@@ -91,7 +91,8 @@ TEST(DataRaces, TwoMachinesExchangeTheirSpeeds) {
       "all_options.toml",
       {"duration_s=0.04", "epoch_s=0.01", "traffic.peer.rate_pps=200000", "output.hop_sample=0",
        "gateways.setup_ms=0", "terminals.setup_ms=0", "routing.boundary_delay_ms=0",
-       "routing.boundary_jitter_ms=0", "handover.location_update_ms=0"});
+       "routing.boundary_jitter_ms=0", "routing.update_delay_ms=0", "routing.update_jitter_ms=0",
+       "handover.location_update_ms=0"});
   ASSERT_GT(estimate_run(loaded.scenario).packet_events, 16e6 * 0.04);
   EXPECT_EQ(sum_digests(run_on_two_machines(loaded, {.halo_ms = 0})),
             sum_digests(run_on_one_machine(loaded)));
