@@ -101,6 +101,10 @@ void Planner::estimate_state(Epoch epoch, Arena& scratch) {
 
 Bytes Planner::save_link_state() const { return implementation_->link_planner.save_state(); }
 
+Bytes Planner::add_steady_start(ByteView initial_link_state) const {
+  return implementation_->link_planner.add_steady_start(initial_link_state);
+}
+
 Bytes Planner::save_state(const Bytes& link_state) const {
   return serialize_values(link_state, implementation_->route_planner.save_state());
 }

@@ -54,6 +54,9 @@ class Planner {
   Bytes save_state() const { return save_state(save_link_state()); }
   /// The part of the state that plan_next_links changes.
   Bytes save_link_state() const;
+  /// `initial_link_state` was saved before the links of epoch 0, which are the last planned. The
+  /// result gives the same plans, but does not repeat the steady start.
+  Bytes add_steady_start(ByteView initial_link_state) const;
   /// `link_state` was saved before the epoch whose routes are planned next.
   Bytes save_state(const Bytes& link_state) const;
   void restore_state(ByteView state);

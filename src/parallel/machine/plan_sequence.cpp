@@ -45,8 +45,11 @@ std::span<const LinkCounters> PlanSequence::get_counters(Epoch epoch) const {
 PlanSequence::PlannedLinks PlanSequence::plan_links(Epoch epoch, bool keep_state) {
   Arena& arena = get_link_arena(epoch);
   arena.reset();
-  return {keep_state ? planner_.save_link_state() : Bytes(),
-          planner_.plan_next_links(arena, get_counters(epoch))};
+  PlannedLinks links{keep_state ? planner_.save_link_state() : Bytes(),
+                     planner_.plan_next_links(arena, get_counters(epoch))};
+  if (keep_state && epoch == 0)
+    links.previous_state = planner_.add_steady_start(links.previous_state);
+  return links;
 }
 
 PlanSequence::PlannedEpoch PlanSequence::plan_routes(Epoch epoch, bool keep_state) {

@@ -16,7 +16,7 @@ namespace orbitwarp {
 ///
 /// The checkpoint after epoch `k` holds the planner as it was before epoch `k`, and the counters of
 /// epochs `k - 2` to `k`. A restart plans epoch `k` again, because routers may still use its
-/// routes.
+/// routes. The state before epoch 0 includes the result of the steady start.
 class PlanSequence {
  public:
   /// Maps shared memory, so it must precede the fork of the workers.

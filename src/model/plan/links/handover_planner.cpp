@@ -102,21 +102,26 @@ void HandoverPlanner::create_instance(const Located<std::string>& scheme) {
 
 void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
                                         std::span<const NodePair> gateway_links) {
+  steady_state_.reset();
   if (batches_->empty()) return;
   if (geometry_.get_start_ns() != 0 || !geometry_.get_scenario().handover.steady_start)
     return choose_for_all_sites(measured_links, gateway_links);
-  // Without state or a limit, only the previous satellites carry the past into an epoch. Choices
-  // that have not read them are the same after any history.
-  if (supports_negative_times() && !max_sites_per_satellite_ && !has_scheme_state()) {
-    is_probing_ = true;
-    choose_for_all_sites(measured_links, gateway_links);
-    is_probing_ = false;
-    if (!has_read_previous_) return;
-    create_instance(table_.handover_scheme);
+  // Before epoch 0, only a restored steady state has assigned satellites.
+  if (assignment_.is_empty()) {
+    // Without state or a limit, only the previous satellites carry the past into an epoch.
+    // Choices that have not read them are the same after any history.
+    if (supports_negative_times() && !max_sites_per_satellite_ && !has_scheme_state()) {
+      is_probing_ = true;
+      choose_for_all_sites(measured_links, gateway_links);
+      is_probing_ = false;
+      if (!has_read_previous_) return;
+      create_instance(table_.handover_scheme);
+    }
+    HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_, *this);
+    assignment_ = std::move(history.assignment);
+    if (history.scheme_state) instance_.restore_state(*history.scheme_state);
+    steady_state_ = save_state();
   }
-  HandoverHistory history = simulate_handover_history(geometry_, registry_, kind_, *this);
-  assignment_ = std::move(history.assignment);
-  if (history.scheme_state) instance_.restore_state(*history.scheme_state);
   choose_for_all_sites(measured_links, gateway_links);
   // Epoch 0 has no handovers.
   previous_assignment_.clear();

@@ -42,6 +42,8 @@ class HandoverPlanner {
 
   Bytes save_state() const;
   void restore_state(ByteView state);
+  /// save_state between the steady start and epoch 0, if the last assign_satellites ran both.
+  const std::optional<Bytes>& get_steady_state() const { return steady_state_; }
 
  private:
   class EpochCandidates;
@@ -92,6 +94,7 @@ class HandoverPlanner {
       std::make_shared<std::vector<SiteClusterIndex>>();
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
+  std::optional<Bytes> steady_state_;
   /// Whether the scheme has read previous_assignment_ in epoch 0.
   mutable std::atomic<bool> has_read_previous_ = false;
   /// Whether the current choices are discarded once has_read_previous_ is set.

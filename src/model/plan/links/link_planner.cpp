@@ -79,4 +79,18 @@ void LinkPlanner::restore_state(ByteView state) {
   terminals_.restore_state(terminal_state);
 }
 
+Bytes LinkPlanner::add_steady_start(ByteView initial_state) const {
+  Epoch epoch = 0;
+  std::vector<NodePair> previous_links;
+  std::vector<NodePair> measured_links;
+  Bytes laser_state;
+  Bytes gateway_state;
+  Bytes terminal_state;
+  deserialize_values(initial_state, epoch, previous_links, measured_links, laser_state,
+                     gateway_state, terminal_state);
+  return serialize_values(epoch, previous_links, measured_links, laser_state,
+                          gateways_.get_steady_state().value_or(gateway_state),
+                          terminals_.get_steady_state().value_or(terminal_state));
+}
+
 }  // namespace orbitwarp

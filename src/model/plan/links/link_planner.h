@@ -37,6 +37,8 @@ class LinkPlanner {
   /// All that later links depend on.
   Bytes save_state() const;
   void restore_state(ByteView state);
+  /// See Planner::add_steady_start.
+  Bytes add_steady_start(ByteView initial_state) const;
 
  private:
   MeasuredLinks attach_counters(std::span<const LinkCounters> counters) const;

@@ -36,6 +36,10 @@ class SiteAssignment {
 
   void clear() { std::ranges::fill(slots_, kNoNode); }
 
+  bool is_empty() const {
+    return std::ranges::all_of(slots_, [](NodeId satellite) { return satellite == kNoNode; });
+  }
+
   /// Calls `visit_link(satellite, site)` in ascending order of site.
   template <typename Visitor>
   void visit_links(const Visitor& visit_link) const {

@@ -128,6 +128,31 @@ TEST(LinkPlannerTest, CountsMatchTheDifferenceBetweenEpochs) {
   }
 }
 
+TEST(LinkPlannerTest, RestartBeforeEpochZeroUsesTheSavedSteadyStart) {
+  for (const std::string handover : {"longest_visibility", "hysteresis"}) {
+    const Scenario scenario =
+        load_link_scenario({"handover.scheme=" + handover, "gateways.handover=" + handover,
+                            "terminals.count=500", "shells.main.planes=48"});
+    // The seed changes only the steady start here, so a repeated one gives other links.
+    Scenario reseeded = scenario;
+    ++reseeded.seed;
+    const Ephemeris ephemeris(scenario);
+    const SchemeRegistry registry;
+    Arena arena(std::size_t{1} << 26);
+    LinkPlanner original(scenario, ephemeris, registry, 1);
+    const Bytes initial_state = original.save_state();
+    const std::uint64_t expected_hash = original.plan_next_epoch(arena, {}).link_hash;
+
+    LinkPlanner restarted(reseeded, ephemeris, registry, 3);
+    restarted.restore_state(original.add_steady_start(initial_state));
+    EXPECT_EQ(restarted.plan_next_epoch(arena, {}).link_hash, expected_hash) << handover;
+    EXPECT_EQ(restarted.save_state(), original.save_state()) << handover;
+
+    restarted.restore_state(initial_state);
+    EXPECT_NE(restarted.plan_next_epoch(arena, {}).link_hash, expected_hash) << handover;
+  }
+}
+
 TEST(LinkPlannerTest, LinksDependNeitherOnThreadsNorOnRestarts) {
   const std::vector<std::pair<std::string, std::string>> schemes = {
       {"highest_elevation", "grid"}, {"nearest", "none"},      {"longest_visibility", "nearest"},
