@@ -36,10 +36,24 @@ CPU seconds of the links, from `bench_planner scenarios/subscribers.toml`, one r
 | a terminal limit, sequential part of the first epoch: the threads gather each window of sites | 13.4 | 7.3 |
 | `longest_visibility`, first epoch: 43 s in 0.4.0. The trial choice of epoch 0 stops once the scheme reads its past | 30.5 | 22.3 |
 
-`docs/performance.md` has the wall times. `submit` and the check of the disk space skip the steady start, since no estimate depends on it. `check` keeps it, because it reports the connectivity of the real first epoch.
+`docs/performance.md` has the wall times. `submit` and the check of the disk space skip the steady start, since no estimate depends on it.
 
-On an idle machine, `check` took 4.9 to 5.7 s, and on a slower one 7.1 to 9.3 s, so it misses its target. The steady start is about 80% of that. `check` could skip the terminals' history where it cannot change the
-connectivity: without a limit, and with one connected component. The start of a run meets its target except for one of twelve runs, of 10.5 s. With a terminal limit the first epoch alone takes 11 to 14 s.
+The start of a run meets its target except for one of twelve runs, of 10.5 s.
+
+## Avoiding the steady start
+
+Each change by itself, on 8 cores of a busy machine, with three alternating runs:
+
+| change | before | after |
+|---|---|---|
+| `check` of `subscribers` skips the terminals' steady start | 5.3 to 7.8 s, 20 to 24 s of user CPU | 2.2 to 2.3 s, 4.0 to 4.9 s |
+| the checkpoint after epoch 0 holds its result: resuming 45 s of `subscribers` with only the pings, to the end | 11.2 to 11.7 s | 5.7 to 6.5 s |
+
+- **`check`.** Without a limit, a built-in scheme links a terminal exactly when it has a candidate. Terminals do not relay, so with one connected component no count depends on their satellites.
+  The first version skipped the gateways' steady start too, and so needed one component by lasers alone. `subscribers` has five, one per shell, so it planned twice and became slower.
+  The estimates do depend on the satellites: the events of `subscribers` rose by 1.9%, and those of `backbone` by 1.7%. The other estimates moved less.
+- **The restart.** A checkpoint holds the planner's state before its last epoch, which for epoch 0 was empty. It now holds the satellites and the scheme's state at the end of the steady start, 2.3 MB compressed.
+  No flag is needed, since no other state before epoch 0 has an assigned satellite. So the format is unchanged, and an older checkpoint resumes by repeating the steady start, with the same digest.
 
 ## Mistakes, and what was not built
 
@@ -50,7 +64,7 @@ connectivity: without a limit, and with one connected component. The start of a 
 - Fewer or coarser steps before time 0 would have changed results, and were not needed.
 - No thread pool: a step starts threads seven times, at about 50 µs each. Without one, a process can fork between calls, and threads inherit the caller's cores.
 - `longest_visibility` spends two thirds of its time on exact positions. An approximation would need a proven error bound for eccentric orbits.
-- A restart from the checkpoint after epoch 0 repeats the steady start, since a checkpoint holds the planner's state before its last epoch. Later checkpoints do not.
+- With arc avoidance, 40% of the first epoch is the exact angle to the arc, in scalar code. A vector version was not built.
 - Before time 0, `rate_by_elevation` uses the elevation at the midpoint of epoch 0, not of the step. Correcting that would change results.
 
 ## Memory and the estimates

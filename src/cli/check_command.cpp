@@ -24,6 +24,35 @@ std::string describe_memory_shortage(std::uint64_t memory_bytes) {
                      format_magnitude(memory_bytes), format_magnitude(available_bytes));
 }
 
+/// Below this count, the steady start takes at most about half a second.
+constexpr std::size_t kMinTerminalsToSkipSteadyStart = 100'000;
+
+/// True if each terminal gets a satellite exactly when it has a candidate, whatever its history.
+bool has_history_independent_coverage(const Scenario& scenario) {
+  return scenario.plugins.empty() && !scenario.handover.max_terminals_per_satellite &&
+         scenario.terminals.handover_scheme.value != "replay";
+}
+
+struct FirstEpochSummary {
+  RouteProfile route_profile;
+  Connectivity connectivity;
+};
+
+/// Skips a long steady start of the terminals if it cannot change the connectivity.
+FirstEpochSummary summarize_first_epoch(const Scenario& scenario) {
+  if (scenario.handover.steady_start && has_history_independent_coverage(scenario) &&
+      scenario.terminals.sites.size() >= kMinTerminalsToSkipSteadyStart) {
+    const FirstEpoch first_epoch(scenario, FirstEpoch::SteadyStart::kGatewaysOnly);
+    Connectivity connectivity = measure_connectivity(scenario, first_epoch.get_links());
+    // Terminals do not relay, so in one component it does not matter which satellite they have.
+    if (connectivity.component_sizes.size() == 1)
+      return {first_epoch.measure_route_profile(), std::move(connectivity)};
+  }
+  const FirstEpoch first_epoch(scenario);
+  return {first_epoch.measure_route_profile(),
+          measure_connectivity(scenario, first_epoch.get_links())};
+}
+
 void check_scenario(const RunArguments& arguments, bool is_json) {
   reserve_standard_output();
   const LoadedScenario loaded = load_scenario(arguments.scenario_file, arguments.overrides);
@@ -31,8 +60,8 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
   validate_run(scenario, arguments.options);
   for (const std::string& warning : loaded.warnings) fmt::print(stderr, "warning: {}\n", warning);
   print_time_range_advice(scenario, arguments.options);
-  const FirstEpoch first_epoch(scenario);
-  const RunEstimate estimate = estimate_run(scenario, first_epoch.measure_route_profile());
+  const auto [route_profile, connectivity] = summarize_first_epoch(scenario);
+  const RunEstimate estimate = estimate_run(scenario, route_profile);
   const std::uint32_t process_count = arguments.options.process_count.value_or(
       std::min(count_available_cores(), count_useful_processes(scenario, estimate)));
   const std::uint64_t memory_bytes = estimate.get_memory_bytes(process_count);
@@ -42,7 +71,6 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
       {"terminals", scenario.terminals.sites.size()}, {"flows", scenario.flows.size()},
       {"epochs", scenario.get_epoch_count()},         {"processes", process_count}};
   if (!scenario.servers.sites.empty()) sizes["servers"] = scenario.servers.sites.size();
-  const Connectivity connectivity = measure_connectivity(scenario, first_epoch.get_links());
   const std::string memory_shortage = describe_memory_shortage(memory_bytes);
   if (is_json) {
     if (!memory_shortage.empty()) fmt::print(stderr, "warning: {}\n", memory_shortage);

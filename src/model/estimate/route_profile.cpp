@@ -41,12 +41,14 @@ Scenario remove_plugins(Scenario scenario) {
 
 }  // namespace
 
-FirstEpoch::FirstEpoch(const Scenario& scenario)
+FirstEpoch::FirstEpoch(const Scenario& scenario, SteadyStart steady_start)
     : scenario_(scenario),
       ephemeris_(scenario),
       arena_(get_plan_capacity_bytes(scenario)),
-      planner_(scenario, ephemeris_, count_available_cores()),
-      plan_(planner_.plan_next_epoch(arena_, {})) {}
+      planner_(scenario, ephemeris_, count_available_cores()) {
+  if (steady_start == SteadyStart::kGatewaysOnly) planner_.disable_terminal_steady_start();
+  plan_ = planner_.plan_next_epoch(arena_, {});
+}
 
 RouteProfile FirstEpoch::measure_route_profile() const {
   RouteProfile profile = solve_fluid_model(scenario_, plan_);

@@ -8,8 +8,10 @@ namespace orbitwarp {
 /// The plan of a scenario's first epoch.
 class FirstEpoch {
  public:
+  enum class SteadyStart : std::uint8_t { kAllSites, kGatewaysOnly };
+
   /// `scenario` must outlive it.
-  explicit FirstEpoch(const Scenario& scenario);
+  explicit FirstEpoch(const Scenario& scenario, SteadyStart steady_start = SteadyStart::kAllSites);
 
   std::span<const Link> get_links() const { return plan_.links; }
   /// Solves the fluid model on the routes.

@@ -53,6 +53,10 @@ const DistributedScheme* Planner::get_distributed_scheme() const {
   return implementation_->route_planner.get_distributed_scheme();
 }
 
+void Planner::disable_terminal_steady_start() {
+  implementation_->link_planner.disable_terminal_steady_start();
+}
+
 EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
   return plan_routes(plan_next_links(arena, counters), arena, counters);
 }

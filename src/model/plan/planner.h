@@ -33,6 +33,9 @@ class Planner {
   /// The instance that creates the routers' agents, or null if the routing scheme has none.
   const DistributedScheme* get_distributed_scheme() const;
 
+  /// For estimates: the plans then differ from those of a run in the terminals' satellites.
+  void disable_terminal_steady_start();
+
   /// Plans the next epoch `k` into `arena`, and keeps no pointer into it. If needs_counters() and
   /// k >= 2, `counters` are those of epoch k - 2, two per link of that epoch; otherwise empty.
   /// Throws Error with the scheme's name, the epoch and the nodes if a scheme's answer is invalid.

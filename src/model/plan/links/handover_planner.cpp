@@ -104,7 +104,7 @@ void HandoverPlanner::assign_satellites(MeasuredLinks measured_links,
                                         std::span<const NodePair> gateway_links) {
   steady_state_.reset();
   if (batches_->empty()) return;
-  if (geometry_.get_start_ns() != 0 || !geometry_.get_scenario().handover.steady_start)
+  if (geometry_.get_start_ns() != 0 || !has_steady_start_)
     return choose_for_all_sites(measured_links, gateway_links);
   // Before epoch 0, only a restored steady state has assigned satellites.
   if (assignment_.is_empty()) {

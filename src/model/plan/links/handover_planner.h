@@ -37,6 +37,8 @@ class HandoverPlanner {
     if (other.batches_->size() == batches_->size()) batches_ = other.batches_;
   }
 
+  void disable_steady_start() { has_steady_start_ = false; }
+
   const SiteAssignment& get_assignment() const { return assignment_; }
   const SiteAssignment& get_previous_assignment() const { return previous_assignment_; }
 
@@ -94,6 +96,7 @@ class HandoverPlanner {
       std::make_shared<std::vector<SiteClusterIndex>>();
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
+  bool has_steady_start_ = geometry_.get_scenario().handover.steady_start;
   std::optional<Bytes> steady_state_;
   /// Whether the scheme has read previous_assignment_ in epoch 0.
   mutable std::atomic<bool> has_read_previous_ = false;

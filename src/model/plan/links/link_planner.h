@@ -26,6 +26,8 @@ class LinkPlanner {
   /// See Planner::plan_next_epoch. `counters` are ignored unless needs_counters().
   LinkPlan plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters);
 
+  void disable_terminal_steady_start() { terminals_.disable_steady_start(); }
+
   // See Planner::estimate_state.
   bool has_scheme_state() const {
     return lasers_.has_scheme_state() || gateways_.has_scheme_state() ||
