@@ -55,6 +55,16 @@ Each change by itself, on 8 cores of a busy machine, with three alternating runs
 - **The restart.** A checkpoint holds the planner's state before its last epoch, which for epoch 0 was empty. It now holds the satellites and the scheme's state at the end of the steady start, 2.3 MB compressed.
   No flag is needed, since no other state before epoch 0 has an assigned satellite. So the format is unchanged, and an older checkpoint resumes by repeating the steady start, with the same digest.
 
+## Speculative choices under a terminal limit
+
+With a limit, the sites choose in a seeded order on one thread, and the first epoch took 11 to 14 s. Now the threads that gather a window also remove the satellites that are already full, and run the scheme.
+A choice that read no list and confirmed only the selected satellite is still valid at its turn unless that satellite is full, so the sequential pass tests one counter. Other sites choose as before.
+
+With `max_terminals_per_satellite = 400`, the main thread's CPU time in `perf` fell from 16.1 to 10.6 s, and that of the seven others rose from 25.8 to 26.3 s (two epochs, one run each). So the sequential part fell
+from about 12 to 7 s. **The gain in wall time is not established:** on a heavily loaded machine, four alternating runs took 13.1 to 16.3 s before and 10.0 to 15.4 s after. Every site is still listed, so the total CPU time
+is the same, and would take over 4 s on 8 cores. 160 random scenarios gave the previous plans on 1, 3 or 8 threads. The first version speculated for every scheme outside a plugin, and a test caught the second call of
+`choose_satellites`, which the API excludes. Only `cell_capacity` and `longest_visibility` speculate now; the others read every list.
+
 ## Mistakes, and what was not built
 
 - **A wrong shortcut reached the main branch.** A cell with one group seemed to need no distribution of its sites. But the order of the sites decides whose rate is used, and which site is ignored when

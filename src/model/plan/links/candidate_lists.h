@@ -13,11 +13,24 @@ namespace orbitwarp {
 struct alignas(kCacheLineBytes) GatheredSites {
   struct Entry {
     NodeId site = 0;
+    std::uint32_t first_candidate = 0;
     std::uint32_t candidate_count = 0;
     SiteTrack track;
   };
+  /// A site that has yet to choose.
+  struct PendingChoice {
+    std::uint32_t entry_index = 0;
+    NodeId site = 0;
+    /// What the site chooses unless this satellite is full by then. kNoNode if that is unknown.
+    NodeId speculative_satellite = kNoNode;
+  };
+
+  std::span<NodeId> get_candidates(const Entry& entry) {
+    return std::span(candidates).subspan(entry.first_candidate, entry.candidate_count);
+  }
 
   std::vector<Entry> sites;
+  std::vector<PendingChoice> pending_choices;
   /// Of one site after another.
   std::vector<NodeId> candidates;
 };
@@ -58,8 +71,9 @@ class CandidateLists {
         prefetch_object(ephemeris.get_site_track(sites[index + kPrefetchDistance]));
       }
       const std::span<const NodeId> candidates = get_candidates(sites[index]);
-      gathered.sites.push_back({sites[index], static_cast<std::uint32_t>(candidates.size()),
-                                ephemeris.get_site_track(sites[index])});
+      gathered.sites.push_back(
+          {sites[index], static_cast<std::uint32_t>(gathered.candidates.size()),
+           static_cast<std::uint32_t>(candidates.size()), ephemeris.get_site_track(sites[index])});
       gathered.candidates.insert(gathered.candidates.end(), candidates.begin(), candidates.end());
     }
   }

@@ -27,6 +27,33 @@ bool has_handover(const SiteSelection& selection) {
   return !selected.empty() && !previous.empty() && selected.front() != previous.front();
 }
 
+/// Records on which of one site's candidates a choice depends.
+class CandidateRecorder final : public CandidateSource {
+ public:
+  explicit CandidateRecorder(std::span<const NodeId> candidates) : candidates_(candidates) {}
+
+  bool is_candidate(NodeId /*site*/, NodeId satellite) override {
+    // Full satellites stay full, so a negative answer cannot change.
+    if (std::ranges::find(candidates_, satellite) == candidates_.end()) return false;
+    has_several_dependencies_ |= dependency_ != kNoNode && dependency_ != satellite;
+    dependency_ = satellite;
+    return true;
+  }
+
+  Candidates list_candidates(NodeId /*site*/) override {
+    has_several_dependencies_ = true;
+    return {candidates_, candidates_};
+  }
+
+  /// kNoNode unless the choice depends on exactly one candidate.
+  NodeId get_only_dependency() const { return has_several_dependencies_ ? kNoNode : dependency_; }
+
+ private:
+  std::span<const NodeId> candidates_;
+  NodeId dependency_ = kNoNode;
+  bool has_several_dependencies_ = false;
+};
+
 }  // namespace
 
 /// The candidates of any site in the current epoch, before a site has chosen. Thread-safe.
@@ -277,27 +304,70 @@ void HandoverPlanner::choose_sequentially(const HandoverContext& context,
         std::span(order).subspan(first, std::min(window_size, order.size() - first));
     geometry_.get_threads().run_chunks(
         window.size(), kSiteCostNs, [&](std::size_t begin, std::size_t end) {
+          GatheredSites& chunk = chunks[begin / ThreadBudget::kChunkSize];
           candidate_lists_.gather_sites(geometry_.get_ephemeris(),
-                                        window.subspan(begin, end - begin),
-                                        chunks[begin / ThreadBudget::kChunkSize]);
+                                        window.subspan(begin, end - begin), chunk);
+          prepare_choices(context, chunk);
         });
     for (GatheredSites& chunk : std::span(chunks).first(ThreadBudget::count_chunks(window.size())))
       choose_in_order(context, chunk);
   }
 }
 
+void HandoverPlanner::prepare_choices(const HandoverContext& context, GatheredSites& chunk) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  // After so many consecutive failed speculations, the chunk's other sites probably read lists too.
+  constexpr unsigned kMaxFailureCount = 16;
+  // The API promises one call of choose_satellites per site. These two built-in schemes do not rely
+  // on that, and most of their choices read no list.
+  const std::string_view scheme = instance_.description.name;
+  const bool can_speculate =
+      !retains_old_links_ && (scheme == "cell_capacity" || scheme == "longest_visibility");
+  unsigned failure_count = 0;
+  std::vector<NodeId> selected;
+  chunk.pending_choices.clear();
+  for (std::uint32_t index = 0; index < chunk.sites.size(); ++index) {
+    GatheredSites::Entry& entry = chunk.sites[index];
+    const std::span<const NodeId> candidates = remove_full_satellites(chunk.get_candidates(entry));
+    entry.candidate_count = candidates.size();
+    if (candidates.empty()) continue;
+    chunk.pending_choices.push_back({index, entry.site});
+    if (!can_speculate || failure_count == kMaxFailureCount) continue;
+
+    prefetch_site(chunk.sites[std::min(index + kPrefetchDistance, chunk.sites.size() - 1)].site);
+    CandidateRecorder recorder(candidates);
+    selected.clear();
+    SiteSelection selection(describe_site(entry.site, entry.track, {}, &recorder), selected);
+    independent_scheme_->choose_satellites(context, selection);
+    if (selected.size() == 1 && selected.front() == recorder.get_only_dependency()) {
+      chunk.pending_choices.back().speculative_satellite = selected.front();
+      assignment_.set_satellites(entry.site, selected);
+      failure_count = 0;
+    } else {
+      ++failure_count;
+    }
+  }
+}
+
 void HandoverPlanner::choose_in_order(const HandoverContext& context, GatheredSites& chunk) {
   constexpr std::size_t kPrefetchDistance = 8;
+  const std::span choices = chunk.pending_choices;
   std::vector<NodeId> selected;
-  NodeId* next_candidate = chunk.candidates.data();
-  for (std::size_t index = 0; index < chunk.sites.size(); ++index) {
-    prefetch_site(chunk.sites[std::min(index + kPrefetchDistance, chunk.sites.size() - 1)].site);
-    const auto& [site, candidate_count, track] = chunk.sites[index];
-    const std::span<const NodeId> candidates =
-        remove_full_satellites({next_candidate, candidate_count});
-    next_candidate += candidate_count;
+  for (std::size_t index = 0; index < choices.size(); ++index) {
+    const auto& upcoming = choices[std::min(index + kPrefetchDistance, choices.size() - 1)];
+    if (upcoming.speculative_satellite == kNoNode) prefetch_site(upcoming.site);
+    const auto [entry_index, site, speculative_satellite] = choices[index];
+    if (speculative_satellite != kNoNode) {
+      if (site_counts_[speculative_satellite] < *max_sites_per_satellite_) {
+        ++site_counts_[speculative_satellite];
+        continue;
+      }
+      assignment_.set_satellites(site, std::array{kNoNode});
+    }
+    const GatheredSites::Entry& entry = chunk.sites[entry_index];
+    const std::span<const NodeId> candidates = remove_full_satellites(chunk.get_candidates(entry));
     if (candidates.empty()) continue;
-    choose_for_site(context, describe_site(site, track, {candidates, candidates}, nullptr),
+    choose_for_site(context, describe_site(site, entry.track, {candidates, candidates}, nullptr),
                     selected);
     for (const NodeId satellite : selected) ++site_counts_[satellite];
   }

@@ -61,6 +61,8 @@ class HandoverPlanner {
                                        const Candidates& candidates, CandidateSource* source) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
   void choose_sequentially(const HandoverContext& context, const SiteClusterIndex& index);
+  /// Fills `chunk.pending_choices`, with the satellites that are full so far. Thread-safe.
+  void prepare_choices(const HandoverContext& context, GatheredSites& chunk);
   void choose_in_order(const HandoverContext& context, GatheredSites& chunk);
   /// The available sites in the order of a sequential choice: by id, unless satellites can be full.
   std::vector<NodeId> order_sites(SiteRange sites) const;
