@@ -8,6 +8,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | entry | decision |
 |---|---|
 | [vector-engine](vector-engine.md) | The design and the measurements of the current engine, which stores events by value and completes their hops in vector batches |
+| [tcp-engine](tcp-engine.md) | All TCP calls run in the hop loop, with their state prefetched per bucket, and header prediction shares the source of the general rules |
 | [engine-tuning](engine-tuning.md) | Workers are not pinned, planning overlaps the output, and TCP calls are prepared in batches. The slowest core sets the pace |
 | [event-loop](event-loop.md) | The first engine: events stay in a pool, behind a software pipeline of prefetches. The vector engine replaces it |
 | [source-routes](source-routes.md) | A packet carries its route as 4-bit ports, and a hop is split into short loops over a batch |
