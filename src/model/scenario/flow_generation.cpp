@@ -52,6 +52,7 @@ std::int64_t parse_byte_count(CsvReader& reader, std::string_view column, ValueR
 /// Empty if the traffic matrix has no such column.
 std::optional<std::int64_t> parse_transfer_bytes(CsvReader& reader, const TrafficTable& table) {
   if (!reader.has_column("transfer_bytes")) return std::nullopt;
+  reader.reject_thousands_separator("transfer_bytes");
   return parse_byte_count(reader, "transfer_bytes", {1, kMaxTransferBytes},
                           table.tcp.transfer_bytes);
 }

@@ -113,6 +113,14 @@ double CsvReader::parse_number(std::string_view column, ValueRange<double> range
   return *value;
 }
 
+void CsvReader::reject_thousands_separator(std::string_view column) const {
+  const std::string_view text = get_text(column);
+  const std::size_t index = text.find_first_of(".,");
+  if (index == std::string_view::npos || !can_be_thousands_separator(text, index)) return;
+  throw InputError("{}: expected an integer without a separator, found \"{}\"",
+                   locate_field(column), text);
+}
+
 void CsvReader::reject_summary_row() const {
   std::string_view label = get_text("name");
   if (label.empty() && layout_.columns.front().empty()) label = fields_.front();

@@ -30,6 +30,10 @@ class CsvReader {
   double parse_number(std::string_view column, ValueRange<double> range,
                       std::optional<double> default_value = {});
 
+  /// Throws InputError for a count such as "120.000", whose separator may mark thousands even if
+  /// other columns use it for decimals.
+  void reject_thousands_separator(std::string_view column) const;
+
   /// Throws InputError if the row is labeled like the sums and means that a spreadsheet appends,
   /// which can be valid values. The label is the name, or else an unused first field.
   void reject_summary_row() const;

@@ -284,17 +284,25 @@ TEST_F(CsvTest, TcpRowsHaveTheirOwnTransferSizes) {
        {std::pair("size", R"(to "transfer_bytes" or "packet_bytes",)"),
         {"bytes", R"(to "transfer_bytes" or "packet_bytes",)"},
         {"flow_size_kb", R"(to "transfer_bytes",)"},
+        {"payload", R"(to "transfer_bytes" or "packet_bytes",)"},
         {"volume_mb", R"(to "transfer_bytes",)"},
+        {"filesize", R"(to "transfer_bytes",)"},
+        {"nbytes", R"(to "transfer_bytes",)"},
+        {"Megabytes", R"(to "transfer_bytes",)"},
+        {"length", R"(to "transfer_bytes",)"},
+        {"num_packets", R"(to "transfer_bytes",)"},
         {"packet_size", R"(to "packet_bytes",)"}}) {
     write_matrix(title, "1");
     EXPECT_THAT(get_load_error(overrides), HasSubstr(advice));
   }
-  for (const char* size : {"", "0", "1.5"}) {
+  for (const char* size : {"", "0", "1.5", "120.000", "\"5,000\""}) {
     write_matrix("transfer_bytes", size);
     EXPECT_THAT(get_load_error(overrides), HasSubstr("matrix.csv:3: transfer_bytes: expected"));
   }
-  write_matrix("flow", "2");
-  EXPECT_FALSE(load_inputs(overrides).scenario.traffic.at(0).has_sized_transfers());
+  for (const char* title : {"flow", "path_length", "length_km", "lost_packets"}) {
+    write_matrix(title, "2");
+    EXPECT_FALSE(load_inputs(overrides).scenario.traffic.at(0).has_sized_transfers());
+  }
   write_matrix("transfer_bytes", "");
   overrides.emplace_back("traffic.0.transfer_bytes=5");
   EXPECT_THAT(load_inputs(overrides).scenario.traffic.at(0).flow_transfer_bytes,
