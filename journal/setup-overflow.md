@@ -15,6 +15,10 @@ window stands for the queue becoming idle, which only the hot loop could see. A 
 
 **Result.** Random scenarios at half load, with the set-up and the bottleneck at either end, have no `queue_full`. At twice the rate, `queue_full` stays within 6% of the excess load.
 
-**Limits.** A packet that a relaying gateway holds is not recognized at later links. Every packet that a gateway creates while one of its links is in set-up counts as held.
+**Relaying gateways.** The first version looked only at a packet's source. With a terrestrial link between the gateway in set-up and the far end, a flow at half load lost 1% of its packets
+as `queue_full`, in either direction. Now the source's terrestrial neighbors count too, and so does a gateway that drops a packet after its own set-up.
+A mark in the packet would be exact, but the event's one free bit is meant for ECN.
+
+**Limits.** A packet is not recognized if the gateway that held it is neither its source, a neighbor of its source, nor the node that drops it. Every packet that a gateway creates while one of its links is in set-up counts as held.
 
 **Storage.** The stored counts by reason had an unused element, that of `delivered`. The new reason takes it, so the statistics keep their layout.

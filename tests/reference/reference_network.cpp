@@ -302,22 +302,36 @@ bool Network::is_site_in_setup(NodeId site, TimeNs time_ns) const {
     const NodeId satellite = get_serving_target(site, time_ns);
     return satellite != kNoNode && time_ns < get_setup_end_ns(site, satellite);
   }
-  const bool is_server = site >= scenario_.get_first_server();
   return std::ranges::any_of(epochs_.back().plan.get_ports(site), [&](const Port& port) {
-    if (!is_server) return time_ns < get_setup_end_ns(site, port.neighbor);
-    return port.neighbor < scenario_.get_first_server() && is_site_in_setup(port.neighbor, time_ns);
+    return port.neighbor < scenario_.get_satellite_count() &&
+           time_ns < get_setup_end_ns(site, port.neighbor);
   });
+}
+
+std::optional<TimeNs> Network::find_earlier_setup_ns(const Packet& packet, TimeNs now_ns) const {
+  const TimeNs boundary_ns = get_epoch() * scenario_.epoch_ns;
+  const auto has_held = [&](NodeId site) {
+    if (site < scenario_.get_satellite_count()) return false;
+    const SiteTable& sites = scenario_.get_site_table(site);
+    return sites.hold_during_setup && now_ns >= boundary_ns + sites.setup_ns &&
+           is_site_in_setup(site, std::max(packet.created_ns, boundary_ns));
+  };
+  const NodeId source = get_packet_source(scenario_.flows[packet.flow], packet.packet);
+  if (packet.created_ns >= boundary_ns) {
+    if (has_held(source)) return scenario_.get_site_table(source).setup_ns;
+    if (packet.hop_count > 0 && !is_terminal(source) &&
+        std::ranges::any_of(epochs_.back().plan.get_ports(source), has_held, &Port::neighbor))
+      return scenario_.gateways.setup_ns;
+  }
+  if (packet.hop_count >= 2 && has_held(packet.last_node)) return scenario_.gateways.setup_ns;
+  return std::nullopt;
 }
 
 Outcome Network::count_overflow(const Packet& packet, NodeId to, TimeNs now_ns) {
   const NodeId from = packet.last_node;
   ++get_counters(from, to).drops;
-  const NodeId source = get_packet_source(scenario_.flows[packet.flow], packet.packet);
-  const SiteTable& sites = scenario_.get_site_table(source);
-  const TimeNs boundary_ns = get_epoch() * scenario_.epoch_ns;
-  if (sites.hold_during_setup && packet.created_ns >= boundary_ns &&
-      now_ns >= boundary_ns + sites.setup_ns && is_site_in_setup(source, packet.created_ns)) {
-    SetupBacklog& backlog = open_backlog(from, to, now_ns, sites.setup_ns);
+  if (const std::optional setup_ns = find_earlier_setup_ns(packet, now_ns)) {
+    SetupBacklog& backlog = open_backlog(from, to, now_ns, *setup_ns);
     backlog.size_bytes =
         std::max(backlog.size_bytes - packet.size_bytes, get_link_rate(from, to).queue_bytes);
     return Outcome::kSetupOverflow;

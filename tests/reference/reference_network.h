@@ -136,6 +136,7 @@ class Network {
   SetupBacklog& get_backlog(NodeId from, NodeId to);
   SetupBacklog& open_backlog(NodeId from, NodeId to, TimeNs start_ns, TimeNs setup_ns);
   bool is_site_in_setup(NodeId site, TimeNs time_ns) const;
+  std::optional<TimeNs> find_earlier_setup_ns(const Packet& packet, TimeNs now_ns) const;
   TimeNs draw_route_lag_ns(NodeId router, Epoch epoch, TimeNs delay_ns, TimeNs jitter_ns) const;
   LinkRate get_link_rate(NodeId from, NodeId to) const;
   bool includes_link(const Downtime& failure, NodeId from, NodeId to) const;

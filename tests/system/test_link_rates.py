@@ -64,6 +64,14 @@ def test_link_counts_more_than_32_bits_of_bytes(tmp_path):
     assert links.bytes_a_to_b.sum() > 2**32
 
 
+def run_with_reference(directory, scenario):
+    scenario_file = directory / "handovers.toml"
+    scenario_file.write_text("\n".join(format_assignments(scenario)))
+    run_orbitwarp("run", scenario_file, "--output", directory / "run", "--processes=2")
+    compare_with_reference(scenario_file, directory / "run")
+    return json.loads((directory / "run/stats/summary.json").read_text())
+
+
 def run_handovers(directory, seed, load):
     """Sites choose a random satellite in each epoch, and one kind of them has a set-up."""
     generator = random.Random(seed)
@@ -87,11 +95,7 @@ def run_handovers(directory, seed, load):
         scenario[table] |= {"uplink_mbps": link_mbps, "downlink_mbps": link_mbps}
     scenario["gateways"]["handover"] = "random"
     scenario[held_sites]["setup_ms"] = 100
-    scenario_file = directory / "handovers.toml"
-    scenario_file.write_text("\n".join(format_assignments(scenario)))
-    run_orbitwarp("run", scenario_file, "--output", directory / "run", "--processes=2")
-    compare_with_reference(scenario_file, directory / "run")
-    return json.loads((directory / "run/stats/summary.json").read_text())
+    return run_with_reference(directory, scenario)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -102,6 +106,39 @@ def test_handover_loss_on_a_half_used_link_is_not_queue_full(tmp_path, seed):
     assert explanation["drops_by_reason"] == {name: n for name, n in drops.items() if n > 0}
     locations = [row for row in explanation["drop_locations"] if row["reason"] == "setup_overflow"]
     assert locations and all(row["transmitter"] for row in locations)
+
+
+def run_relayed_handovers(directory, far_table, is_upload, load):
+    """Only a gateway between the terminal and a far site has set-ups. The last link is slowest."""
+    rates_mbps = [100, 2000] if is_upload else [2000, 100]
+    rows = {"terminals": "t,0,0\n", "gateways": "relay,0,0\n"}
+    rows[far_table] = rows.get(far_table, "") + "far,80,0\n"
+    shell = {"planes": 1, "satellites_per_plane": 90, "altitude_km": 1000, "inclination_deg": 0}
+    scenario = {"duration_s": 20, "epoch_s": 4, "shells": [shell], "lasers": {"rate_mbps": 10000}}
+    for table, text in rows.items():
+        (directory / f"{table}.csv").write_text("name,latitude_deg,longitude_deg\n" + text)
+        scenario[table] = {"file": f"{table}.csv"}
+    scenario["gateways"] |= {"antennas": 1, "handover": "random", "setup_ms": 100}
+    scenario["gateways"] |= {"uplink_mbps": 2000, "downlink_mbps": 2000, "queue_bytes": 10**7}
+    link = {"queue_bytes": 200_000}
+    scenario["terminals"] |= {"uplink_mbps": 2000, "downlink_mbps": rates_mbps[1], **link}
+    link |= {"pairs": [["relay", "far"]], "rate_mbps": rates_mbps[0], "delay_ms": 1}
+    traffic = {"name": "load", "pattern": "pairs", "arrivals": "periodic", "packet_bytes": 9000}
+    traffic["pairs"] = [["t", "far"] if is_upload else ["far", "t"]]
+    traffic["rate_pps"] = load * 100 * 10**6 / (8 * 9000)
+    scenario |= {"terrestrial_links": [link], "traffic": [traffic], "output": {"hop_sample": 1}}
+    return run_with_reference(directory, scenario)
+
+
+@pytest.mark.parametrize("far_table", ["gateways", "servers"])
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_loss_behind_a_relaying_gateway_has_its_cause(tmp_path_factory, far_table, is_upload):
+    summary = run_relayed_handovers(tmp_path_factory.mktemp("half"), far_table, is_upload, 0.5)
+    drops = summary["packets_dropped"]
+    assert drops["queue_full"] == 0 < drops["setup_overflow"]
+    summary = run_relayed_handovers(tmp_path_factory.mktemp("double"), far_table, is_upload, 2)
+    excess_count = summary["packets_created"] / 2
+    assert summary["packets_dropped"]["queue_full"] == pytest.approx(excess_count, rel=0.06)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -30,32 +30,48 @@ bool SetupBacklogs::has_link_setup(NodeId site) const {
     return plan.terminal_links[index] != kNoLink && is_new(plan.terminal_links[index]) &&
            plan.get_standby_satellite(index) == kNoNode;
   }
-  const auto has_new_ground_link = [&](NodeId router) {
-    return std::ranges::any_of(plan.get_ports(router), [&](const Port& port) {
-      return port.neighbor < scenario_.get_satellite_count() && is_new(port.link);
-    });
-  };
-  if (site < scenario_.get_first_server()) return has_new_ground_link(site);
-  return std::ranges::any_of(plan.get_ports(site), has_new_ground_link, &Port::neighbor);
+  return std::ranges::any_of(plan.get_ports(site), [&](const Port& port) {
+    return port.neighbor < scenario_.get_satellite_count() && is_new(port.link);
+  });
 }
 
-TimeNs SetupBacklogs::find_source_setup_ns(const Event& packet) const {
+bool SetupBacklogs::has_neighbor_with_setup(NodeId site) const {
+  return site < scenario_.get_router_count() &&
+         std::ranges::any_of(transmitters_.get_plan().get_ports(site), [&](const Port& port) {
+           return port.neighbor >= scenario_.get_satellite_count() && has_link_setup(port.neighbor);
+         });
+}
+
+TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
   const EpochPlan& plan = transmitters_.get_plan();
   const TimeNs created_offset_ns = static_cast<TimeNs>(packet.created_ns) - plan.start_ns;
   // This test spares most drops the cache miss at their flow.
-  if (plan.epoch == 0 || created_offset_ns < 0 ||
+  if (plan.epoch == 0 ||
       created_offset_ns >= std::max(scenario_.gateways.setup_ns, scenario_.terminals.setup_ns)) {
     return 0;
   }
-  const NodeId source = get_packet_source(scenario_.flows[packet.get_flow()], packet.get_packet());
-  const SiteTable& sites = scenario_.get_site_table(source);
-  const bool was_held = sites.hold_during_setup && created_offset_ns < sites.setup_ns &&
-                        packet.time_ns >= plan.start_ns + sites.setup_ns && has_link_setup(source);
-  return was_held ? sites.setup_ns : 0;
+  const auto spans_setup = [&](const SiteTable& sites) {
+    return sites.hold_during_setup && sites.setup_ns > 0 && created_offset_ns < sites.setup_ns &&
+           packet.time_ns >= plan.start_ns + sites.setup_ns;
+  };
+  if (created_offset_ns >= 0) {
+    const NodeId source =
+        get_packet_source(scenario_.flows[packet.get_flow()], packet.get_packet());
+    const SiteTable& sites = scenario_.get_site_table(source);
+    if (spans_setup(sites) &&
+        (has_link_setup(source) || (packet.hop_count > 0 && has_neighbor_with_setup(source)))) {
+      return sites.setup_ns;
+    }
+  }
+  // A packet that a satellite has sent to a gateway has made two hops at least.
+  const bool is_at_relay = packet.hop_count >= 2 && packet.node >= scenario_.get_satellite_count();
+  return is_at_relay && spans_setup(scenario_.gateways) && has_link_setup(packet.node)
+             ? scenario_.gateways.setup_ns
+             : 0;
 }
 
 Outcome SetupBacklogs::attribute_drop(const Event& packet, const Transmitter& transmitter) {
-  if (const TimeNs setup_ns = find_source_setup_ns(packet); setup_ns > 0) {
+  if (const TimeNs setup_ns = find_earlier_setup_ns(packet); setup_ns > 0) {
     Backlog& backlog = open_backlog(transmitter, packet.time_ns, setup_ns);
     backlog.size_bytes = std::max<std::int64_t>(backlog.size_bytes - packet.size_bytes,
                                                 transmitters_.get_queue_bytes(transmitter));

@@ -30,9 +30,11 @@ class SetupBacklogs {
   };
 
   Backlog& open_backlog(const Transmitter& transmitter, TimeNs start_ns, TimeNs setup_ns);
-  /// The length of a finished set-up at its source during which `packet` was created, or 0.
-  TimeNs find_source_setup_ns(const Event& packet) const;
+  /// The length of a finished set-up that may have held `packet` on an earlier link, or 0.
+  TimeNs find_earlier_setup_ns(const Event& packet) const;
   bool has_link_setup(NodeId site) const;
+  /// Whether a terrestrial link leads from `site` to a gateway with a set-up.
+  bool has_neighbor_with_setup(NodeId site) const;
 
   const Scenario& scenario_;
   const TransmitterTable& transmitters_;
