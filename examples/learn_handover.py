@@ -100,7 +100,7 @@ def main() -> None:
         options.scenario,
         options.output / "built-in",
         vary={"handover.scheme": ["random", "highest_elevation"]},
-        seeds=3,
+        seeds=5,
         settings=SETTINGS,
         quiet=True,
     )

@@ -38,3 +38,22 @@ The difference of this single flow is near either −1.1 or 0 ms, each about hal
 | `hysteresis`, median delay in ms | −0.235 ± 0.12 | +0.057 ± 0.33 | no |
 | `queue_aware`, loss in points | −0.045 ± 0.025 | −0.023 ± 0.020 | yes |
 | spot beams, `least_loaded`, loss of `city` in points | −8.5 ± 6.1 | −12.6 ± 6.8 | yes |
+
+**Other scenarios.** 324 satellites ran for 60 s with 1 to 30 terminals, each with one ping, and 120 seeds. The table has the coverage in 20,000 resamples with 3, 5 and 10 seeds.
+
+| terminals | start times without a difference in the mean | mean RTT | median RTT | p99 RTT |
+|---|---|---|---|---|
+| 1 | 62% | 66, 69, 80% | 58, 53, 65% | 55, 57, 71% |
+| 3 | 30% | 93, 96, 94% | 60, 71, 84% | 64, 71, 81% |
+| 10 | 1% | 95, 95, 95% | 83, 81, 91% | 85, 89, 95% |
+| 30 | 0% | 93, 94, 95% | 81, 80, 90% | 63, 68, 84% |
+
+A mean over a few flows is covered from 3 seeds on. A percentile, or a single flow, changes at few start times and then by much, which a small sample does not show.
+
+| option, on these runs and 100 seeds of the first scenario | result |
+|---|---|
+| one start time from each n-th of the day | at most 2 points more coverage: the difference changes within minutes. A sweep could no longer be extended |
+| add the variance of the metric itself over n² to that of the mean difference | 98 to 100% with several flows, where it undoes much of the pairing, and still 67 to 79% with one flow and 5 seeds |
+| no interval below 5 seeds | 5 seeds cover little more than 3 in the table. Verdicts of the wrong sign were at most 2.3% with any count from 2 to 10, which is within the nominal 2.5% |
+| 10 seeds by default | the default of 1 gives no interval and no verdict, so it misleads nobody. Every script that relies on it would take ten times as long |
+| **the paired t interval, and 5 seeds in every example** | chosen. The README lists the limit |

@@ -24,8 +24,8 @@ wins more often. The last row is at the level of the sampling noise. Its price i
 loss of a handover. A node now keeps them in a list, and one timer releases them in their order of arrival. Spreading them over consecutive nanoseconds was rejected,
 because new packets would overtake them. The sorting had also repaired reordering: CUBIC with per-packet multipath now gets 4.8% less in the validation.
 
-**What remains.** Packets of different flows that reach a node in the same nanosecond still run in the order of their ids. That matters only where
-a period is a few nanoseconds. Any other rule would change the digest of every scenario.
+**What remains.** Packets of different flows that reach a node in the same nanosecond still run in the order of their ids. That matters from a period of about 100 ns.
+Two flows of 64-byte packets lost 34.3 and 35.4% at 15 million packets per second each, 29.8 and 39.8% at 150 million, and 22.5 and 65.7% at 700 million. Any other rule would change the digest of every scenario.
 
 **Stored runs.** A run of an earlier model continues with `timing_noise = false`. Refusing it, as for earlier changes of a default, would have stopped the
 recomputation of nearly every stored run, since most have a ping.

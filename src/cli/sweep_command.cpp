@@ -39,7 +39,7 @@ void add_sweep_command(CLI::App& app) {
 
 Examples:
   orbitwarp sweep small.toml --vary handover.scheme=nearest,hysteresis --seeds 5 --output study
-  orbitwarp sweep small.toml --vary epoch_s=5,15 --vary lasers.rate_mbps=10,20,50 --seeds 3 \
+  orbitwarp sweep small.toml --vary epoch_s=5,15 --vary lasers.rate_mbps=10,20,50 --seeds 5 \
       --set duration_s=300 --cluster cluster.toml --output rates)");
   add_run_arguments(command, arguments->run);
   command
@@ -49,7 +49,8 @@ Examples:
       ->allow_extra_args(false);
   command
       .add_option("--seeds", request.seed_count,
-                  "Consecutive seeds per variant, from the scenario's (default: 1)")
+                  "Consecutive seeds per variant, from the scenario's (default: 1). "
+                  "Confidence intervals are reliable from about 5")
       ->transform(create_count_validator(kMaxSweepRuns));
   command
       .add_option("--output", request.output_directory,
