@@ -26,11 +26,13 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [machine-exchanges](machine-exchanges.md) | Planners exchange sparse values along a tree, and a TCP header's usual change takes one byte. The relay is not the limit |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
+| [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
 | [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
+| [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
 | [time-ranges](time-ranges.md) | Machines run different epochs from an empty network, and their output counts once the states are proved equal |
@@ -41,6 +43,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 |---|---|
 | [link-conditions](link-conditions.md) | A curvature bound and bisection decide exactly whether a link holds throughout an epoch |
 | [link-planning-speed](link-planning-speed.md) | Sites are clustered once, and satellites are culled per cluster in single precision |
+| [million-terminals](million-terminals.md) | Candidates are listed only on request, and a scheme's geometry runs in parallel. A machine is admitted by its share of the memory |
 | [delay-curves](delay-curves.md) | A quartic of the squared delay replaces exact positions for each packet |
 | [shortest-paths](shortest-paths.md) | Threshold rounds search batches of 32 similar targets in vectors, from nothing in every epoch |
 | [search-replay](search-replay.md) | In short epochs, a search repeats the previous order of its scans and corrects the rest. Routes are planned one epoch further ahead |
