@@ -114,3 +114,8 @@ epoch's execution per simulated second. The first two rows have equal digests in
 
 Regions gained 1.6 to 2.2 times on 32 machines. On 16, the noise is as large as the gain. Halving the computing time gained nothing on 32 machines, where it is 5% of the
 time, and that program was slower in all three rounds. Eight machines beat 32, so the choice of machines matters more than their number.
+
+## Default options after the first steps
+
+**Question for real machines.** With the TCP engine, compact regions, fast planning and the choice of quiet machines together, what is the rate with default options against
+0.4.0 on the same machines, and where does the time go now?
