@@ -74,7 +74,7 @@ is the same, and would take over 4 s on 8 cores. 160 random scenarios gave the p
 - Fewer or coarser steps before time 0 would have changed results, and were not needed.
 - No thread pool: a step starts threads seven times, at about 50 µs each. Without one, a process can fork between calls, and threads inherit the caller's cores.
 - `longest_visibility` spends two thirds of its time on exact positions. An approximation would need a proven error bound for eccentric orbits.
-- With arc avoidance, 40% of the first epoch is the exact angle to the arc, in scalar code. A vector version was not built.
+- With arc avoidance, 40% of the first epoch is the exact angle to the arc, in scalar code. A vector version was not built. Testing the end of the epoch first, and returning if it fails, gained nothing (68 and 70 CPU seconds).
 - Before time 0, `rate_by_elevation` uses the elevation at the midpoint of epoch 0, not of the step. Correcting that would change results.
 
 ## Memory and the estimates
