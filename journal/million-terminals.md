@@ -61,7 +61,7 @@ With a limit, the sites choose in a seeded order on one thread, and the first ep
 A choice that read no list and confirmed only the selected satellite is still valid at its turn unless that satellite is full, so the sequential pass tests one counter. Other sites choose as before.
 
 With `max_terminals_per_satellite = 400`, the main thread's CPU time in `perf` fell from 16.1 to 10.6 s, and that of the seven others rose from 25.8 to 26.3 s (two epochs, one run each). So the sequential part fell
-from about 12 to 7 s. **The gain in wall time is not established:** on a heavily loaded machine, four alternating runs took 13.1 to 16.3 s before and 10.0 to 15.4 s after. Every site is still listed, so the total CPU time
+from about 12 to 7 s. On a heavily loaded machine, seven alternating pairs of the first epoch took 13.1 to 19.8 s before and 10.0 to 16.0 s after. Five were 18 to 44% faster, and two up to 3% slower. No idle machine has timed it. Every site is still listed, so the total CPU time
 is the same, and would take over 4 s on 8 cores. 160 random scenarios gave the previous plans on 1, 3 or 8 threads. The first version speculated for every scheme outside a plugin, and a test caught the second call of
 `choose_satellites`, which the API excludes. Only `cell_capacity` and `longest_visibility` speculate now; the others read every list.
 
