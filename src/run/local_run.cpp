@@ -164,7 +164,7 @@ class LocalRun {
                          .statistics = manifest_.statistics};
     profiler_.start_generation(job, read_profile_if_intact(directory_));
     TaskGroup tasks;
-    const std::unique_ptr<Execution> execution = start_execution(job, tasks);
+    std::unique_ptr<Execution> execution = start_execution(job, tasks);
     while (true) {
       if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
         commit_segments(segments);
@@ -176,7 +176,12 @@ class LocalRun {
       RunStatus status = get_status(RunState::kRunning);
       execution->update_status(status);
       is_stopped_ = !observer_(status);
-      if (is_stopped_ || manifest_.get_end_epoch() == end_epoch_) return std::nullopt;
+      if (manifest_.get_end_epoch() == end_epoch_) {
+        // Unlike time ranges, a single generation writes no file after its last commit.
+        if (!layout_.time_ranges) exiting_execution_ = std::move(execution);
+        return std::nullopt;
+      }
+      if (is_stopped_) return std::nullopt;
       if (auto failure = execution->get_failure()) return failure;
     }
   }
@@ -240,6 +245,8 @@ class LocalRun {
   Manifest manifest_;
   double previous_wall_s_ = 0;
   bool is_stopped_ = false;
+  /// Its processes release their memory while the summary is written.
+  std::unique_ptr<Execution> exiting_execution_;
 };
 
 }  // namespace

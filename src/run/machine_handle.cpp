@@ -34,9 +34,11 @@ MachineHandle::MachineHandle(const MachineJob& job, ChildProcessOptions options)
 
 MachineHandle::~MachineHandle() {
   // An orderly exit lets the machine process reap its workers.
-  shutdown(socket_.get(), SHUT_RDWR);
+  request_exit();
   process_.wait_for_exit(kExitTimeout);
 }
+
+void MachineHandle::request_exit() { shutdown(socket_.get(), SHUT_RDWR); }
 
 std::vector<MachineReport> MachineHandle::read_reports(Milliseconds timeout) {
   send_pending_output();

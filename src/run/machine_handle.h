@@ -24,6 +24,9 @@ class MachineHandle {
 
   void acknowledge_segment(Epoch end_epoch);
 
+  /// Does not wait for the exit, as the destructor does.
+  void request_exit();
+
  private:
   void send_pending_output();
   MachineFailed describe_exit();
