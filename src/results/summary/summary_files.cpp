@@ -93,7 +93,7 @@ Bytes format_flow_rows(const Scenario& catalog, const Statistics& statistics, Fl
   return text;
 }
 
-void write_flows(const Scenario& catalog, const Statistics& statistics, const ByteSink& sink) {
+Bytes format_flows(const Scenario& catalog, const Statistics& statistics) {
   constexpr FlowId kFlowsPerPart = 8192;
   const FlowId flow_count = catalog.flows.size();
   std::vector<Bytes> parts((flow_count + kFlowsPerPart - 1) / kFlowsPerPart);
@@ -102,11 +102,15 @@ void write_flows(const Scenario& catalog, const Statistics& statistics, const By
     parts[part] =
         format_flow_rows(catalog, statistics, {first, std::min(first + kFlowsPerPart, flow_count)});
   });
-  sink(
+  Bytes text(
       "flow,traffic,source,destination,packets_created,packets_delivered,packets_dropped,"
       "bytes_delivered,goodput_bytes,min_delay_ns,mean_delay_ns,max_delay_ns,jitter_ns,"
       "packets_reordered,stretch,measured_packets_delivered,measured_packets_dropped\n");
-  for (Bytes& part : parts) sink(std::exchange(part, {}));
+  std::size_t total_bytes = text.size();
+  for (const Bytes& part : parts) total_bytes += part.size();
+  text.reserve(total_bytes);
+  for (Bytes& part : parts) text.append(std::exchange(part, {}));
+  return text;
 }
 
 void write_epochs(const Scenario& catalog, const Statistics& statistics,
@@ -155,14 +159,23 @@ std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count) 
 std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
                                                      const Statistics& statistics) {
   const Scenario& catalog = reader.get_catalog();
-  const std::vector<EpochLinkSummary> links = summarize_links(reader);
+  Bytes flows;
+  std::vector<EpochLinkSummary> links;
   std::map<std::string, Bytes> files;
+  // The tasks overlap, since each has long steps on one thread.
+  run_in_parallel(2, count_available_cores(), [&](std::size_t task, unsigned /*thread_index*/) {
+    if (task == 0) {
+      links = summarize_links(reader);
+      files["summary.json"] = format_summary_json(reader, statistics, links);
+    } else {
+      flows = format_flows(catalog, statistics);
+    }
+  });
+  files["flows.csv"] = std::move(flows);
   const auto open_sink = [&](const char* name) {
     return [&content = files[name]](ByteView bytes) { content.append(bytes); };
   };
-  files["summary.json"] = format_summary_json(reader, statistics, links);
   write_epochs(catalog, statistics, links, open_sink("epochs.csv"));
-  write_flows(catalog, statistics, open_sink("flows.csv"));
   write_delay_histograms(catalog, statistics, open_sink("delay_histogram.csv"));
   return files;
 }
