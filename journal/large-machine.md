@@ -3,7 +3,7 @@
 ## Problem
 
 On 32 idle cores, the reference ran slower with 32 workers than with 16, and system time was up to 40% of the CPU time. The suspects were first-touch page faults,
-the creation of threads, and the hand-off. This entry has the measurements. **None of the options was adopted, so the run times are unchanged.**
+the creation of threads, and the hand-off. This entry has the measurements. **No change of the polling helped. The end of a run is shorter, and light runs leave cores spare.**
 
 ## Where the time goes
 
@@ -43,5 +43,46 @@ Wall seconds with 32 workers, in two rounds:
 
 Only pinning may help, only the reference, and no more than using 16 workers does. Beside one busy process it [doubles the time](engine-tuning.md#scheduling), so it stays off.
 
-Not measured: a `pause` instruction in the polling loop, which would leave more of a core to its sibling thread; other counts of steps per lookahead;
-moving the event counter out of the cache line that neighbors poll; and a default of fewer workers for the reference, which gets 26.
+## Polling and steps
+
+From here on: the same kind of machine, three alternating rounds, and wall seconds as median (range). All variants of a scenario wrote the same `epochs.csv`, which has the digests.
+
+| option | `reference`, 150 s, 27 workers | `video`, 8 s, 32 workers |
+|---|---|---|
+| none: 2 steps per lookahead | 2.43 (2.39 to 2.46) | 2.25 (2.23 to 2.29) |
+| 8 `pause` instructions per poll | 2.45 (2.41 to 2.47) | 2.30 (2.25 to 2.33) |
+| 64 `pause` instructions per poll | 2.44 (2.32 to 2.60) | 2.26 (2.25 to 2.32) |
+| 3 steps per lookahead | 2.52 (2.49 to 2.67) | 2.27 (2.27 to 2.29) |
+| 4 steps per lookahead | 2.60 (2.59 to 2.63) | 2.29 (2.23 to 2.30) |
+
+None gains anything, so none was adopted.
+
+## The end of a run
+
+Seconds from the last commit to the end of the summary, with 32 workers:
+
+| | `mega`, 30 s, of 7 s in all | `subscribers`, 0.5 s, of 7 s in all |
+|---|---|---|
+| before | 1.35 (1.34 to 1.37) | 0.75 (0.75 to 0.79) |
+| the summary is written while the machine process exits | 0.95 (0.93 to 1.00) | 0.64 (0.63 to 0.66) |
+| also, `flows.csv` is formatted while the links are summarized, and allocated once | 0.76 (0.71 to 0.95) | 0.56 (0.53 to 0.66) |
+
+Both were adopted. The last row is from a second, noisier machine, and its ranges overlap those above it. Decoding the catalog and writing `flows.csv` still run on one thread.
+So does, at the start, grouping the flow endpoints, and the scenario is generated twice, by `run` and by the machine process: 0.4 s each on 4 cores.
+
+## The default number of workers
+
+Medians. A star marks the second machine.
+
+| scenario | million events per simulated second | 12 or 14 workers | 16 | 20 or 22 | 24 | 27 or 28 | 32 |
+|---|---|---|---|---|---|---|---|
+| `polar`, 150 s | 2.1 | 2.36 | | 2.14 | | | |
+| `reference`, 150 s | 2.7 | 2.72 | 2.45 | 2.56 | | 2.43, 2.61* | 3.31* |
+| `storm`, 120 s | 3.4 | | | | 2.95* | 3.31* | 3.56* |
+| `hotspot`, 90 s | 5.0 | | 2.62 | 2.47 | 2.63* | 2.74* | 2.97, 3.19* |
+| `mega`, 30 s | 24 | | | | | 6.28* | 6.35* |
+
+The first guess, a count that grows with the square root of the event rate, was wrong: it gives `polar` 14 workers, and the reference is as fast with 27 as with 16.
+The loss comes when a light run takes nearly all cores, probably because the planner's threads then preempt workers, and each preemption stops the lockstep.
+So on 32 or more cores, a run that could use fewer than twice as many workers as there are cores leaves a quarter of them spare. That takes 17% off `storm` and `hotspot`.
+Smaller machines keep their default, and larger ones were not measured.

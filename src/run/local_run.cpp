@@ -42,9 +42,13 @@ LocalLayout choose_local_layout(const Scenario& scenario, const RunOptions& opti
   }
   const std::uint64_t useful_count = std::uint64_t{count_useful_processes(scenario, estimate)} *
                                      (time_ranges ? time_ranges->range_count : 1);
-  // Without spare cores, the planner of each range stalls the lockstep of the others.
-  const std::uint32_t spare_count =
-      time_ranges && machine.core_count >= 16 ? machine.core_count / 4 : 0;
+  // Without spare cores, the planner of each range stalls the lockstep of the others. Light runs
+  // are also slower on all cores of a large machine: see journal/large-machine.md.
+  const bool needs_spare_cores =
+      time_ranges
+          ? machine.core_count >= 16
+          : machine.core_count >= 32 && useful_count < 2 * std::uint64_t{machine.core_count};
+  const std::uint32_t spare_count = needs_spare_cores ? machine.core_count / 4 : 0;
   machine.process_count = options.process_count.value_or(
       std::min<std::uint64_t>(machine.core_count - spare_count, useful_count));
   if (machine.process_count > kMaxProcessesPerMachine) {
