@@ -53,6 +53,10 @@ const DistributedScheme* Planner::get_distributed_scheme() const {
   return implementation_->route_planner.get_distributed_scheme();
 }
 
+void Planner::disable_terminal_steady_start() {
+  implementation_->link_planner.disable_terminal_steady_start();
+}
+
 EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
   return plan_routes(plan_next_links(arena, counters), arena, counters);
 }
@@ -100,6 +104,10 @@ void Planner::estimate_state(Epoch epoch, Arena& scratch) {
 }
 
 Bytes Planner::save_link_state() const { return implementation_->link_planner.save_state(); }
+
+Bytes Planner::add_steady_start(ByteView initial_link_state) const {
+  return implementation_->link_planner.add_steady_start(initial_link_state);
+}
 
 Bytes Planner::save_state(const Bytes& link_state) const {
   return serialize_values(link_state, implementation_->route_planner.save_state());

@@ -33,6 +33,9 @@ class Planner {
   /// The instance that creates the routers' agents, or null if the routing scheme has none.
   const DistributedScheme* get_distributed_scheme() const;
 
+  /// For estimates: the plans then differ from those of a run in the terminals' satellites.
+  void disable_terminal_steady_start();
+
   /// Plans the next epoch `k` into `arena`, and keeps no pointer into it. If needs_counters() and
   /// k >= 2, `counters` are those of epoch k - 2, two per link of that epoch; otherwise empty.
   /// Throws Error with the scheme's name, the epoch and the nodes if a scheme's answer is invalid.
@@ -54,6 +57,9 @@ class Planner {
   Bytes save_state() const { return save_state(save_link_state()); }
   /// The part of the state that plan_next_links changes.
   Bytes save_link_state() const;
+  /// `initial_link_state` was saved before the links of epoch 0, which are the last planned. The
+  /// result gives the same plans, but does not repeat the steady start.
+  Bytes add_steady_start(ByteView initial_link_state) const;
   /// `link_state` was saved before the epoch whose routes are planned next.
   Bytes save_state(const Bytes& link_state) const;
   void restore_state(ByteView state);

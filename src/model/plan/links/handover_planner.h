@@ -37,11 +37,15 @@ class HandoverPlanner {
     if (other.batches_->size() == batches_->size()) batches_ = other.batches_;
   }
 
+  void disable_steady_start() { has_steady_start_ = false; }
+
   const SiteAssignment& get_assignment() const { return assignment_; }
   const SiteAssignment& get_previous_assignment() const { return previous_assignment_; }
 
   Bytes save_state() const;
   void restore_state(ByteView state);
+  /// save_state between the steady start and epoch 0, if the last assign_satellites ran both.
+  const std::optional<Bytes>& get_steady_state() const { return steady_state_; }
 
  private:
   class EpochCandidates;
@@ -57,6 +61,8 @@ class HandoverPlanner {
                                        const Candidates& candidates, CandidateSource* source) const;
   void choose_in_parallel(const HandoverContext& context, const SiteClusterIndex& index);
   void choose_sequentially(const HandoverContext& context, const SiteClusterIndex& index);
+  /// Fills `chunk.pending_choices`, with the satellites that are full so far. Thread-safe.
+  void prepare_choices(const HandoverContext& context, GatheredSites& chunk);
   void choose_in_order(const HandoverContext& context, GatheredSites& chunk);
   /// The available sites in the order of a sequential choice: by id, unless satellites can be full.
   std::vector<NodeId> order_sites(SiteRange sites) const;
@@ -92,6 +98,8 @@ class HandoverPlanner {
       std::make_shared<std::vector<SiteClusterIndex>>();
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
+  bool has_steady_start_ = geometry_.get_scenario().handover.steady_start;
+  std::optional<Bytes> steady_state_;
   /// Whether the scheme has read previous_assignment_ in epoch 0.
   mutable std::atomic<bool> has_read_previous_ = false;
   /// Whether the current choices are discarded once has_read_previous_ is set.
