@@ -42,9 +42,13 @@ LocalLayout choose_local_layout(const Scenario& scenario, const RunOptions& opti
   }
   const std::uint64_t useful_count = std::uint64_t{count_useful_processes(scenario, estimate)} *
                                      (time_ranges ? time_ranges->range_count : 1);
-  // Without spare cores, the planner of each range stalls the lockstep of the others.
-  const std::uint32_t spare_count =
-      time_ranges && machine.core_count >= 16 ? machine.core_count / 4 : 0;
+  // Without spare cores, the planner of each range stalls the lockstep of the others. Light runs
+  // are also slower on all cores of a large machine: see journal/large-machine.md.
+  const bool needs_spare_cores =
+      time_ranges
+          ? machine.core_count >= 16
+          : machine.core_count >= 32 && useful_count < 2 * std::uint64_t{machine.core_count};
+  const std::uint32_t spare_count = needs_spare_cores ? machine.core_count / 4 : 0;
   machine.process_count = options.process_count.value_or(
       std::min<std::uint64_t>(machine.core_count - spare_count, useful_count));
   if (machine.process_count > kMaxProcessesPerMachine) {
@@ -164,7 +168,7 @@ class LocalRun {
                          .statistics = manifest_.statistics};
     profiler_.start_generation(job, read_profile_if_intact(directory_));
     TaskGroup tasks;
-    const std::unique_ptr<Execution> execution = start_execution(job, tasks);
+    std::unique_ptr<Execution> execution = start_execution(job, tasks);
     while (true) {
       if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
         commit_segments(segments);
@@ -176,7 +180,12 @@ class LocalRun {
       RunStatus status = get_status(RunState::kRunning);
       execution->update_status(status);
       is_stopped_ = !observer_(status);
-      if (is_stopped_ || manifest_.get_end_epoch() == end_epoch_) return std::nullopt;
+      if (manifest_.get_end_epoch() == end_epoch_) {
+        // Unlike time ranges, a single generation writes no file after its last commit.
+        if (!layout_.time_ranges) exiting_execution_ = std::move(execution);
+        return std::nullopt;
+      }
+      if (is_stopped_) return std::nullopt;
       if (auto failure = execution->get_failure()) return failure;
     }
   }
@@ -240,6 +249,8 @@ class LocalRun {
   Manifest manifest_;
   double previous_wall_s_ = 0;
   bool is_stopped_ = false;
+  /// Its processes release their memory while the summary is written.
+  std::unique_ptr<Execution> exiting_execution_;
 };
 
 }  // namespace
