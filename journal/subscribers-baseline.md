@@ -119,3 +119,93 @@ time, and that program was slower in all three rounds. Eight machines beat 32, s
 
 **Question for real machines.** With the TCP engine, compact regions, fast planning and the choice of quiet machines together, what is the rate with default options against
 0.4.0 on the same machines, and where does the time go now?
+
+A second cluster of the same kind: some core was stalled for 1 to 5% of the time on 20 machines, for 10 to 18% on six, and for 30 to 71% on six. The new program is d3e071c.
+These runs have 5 simulated seconds, `handover.steady_start = false` and otherwise default options, in three alternated rounds.
+
+| program | machines chosen | from `submit` until saved | execution, s per simulated s |
+|---|---|---|---|
+| d9a0270 | 9, 13, 12 | 96.6, 79.6, 64.9 s | 15.5, 13.1, 10.1 |
+| d3e071c | 8, 8, 7 | 29.2, 44.1, 29.7 s | 4.4, 7.3, 4.5 |
+| d3e071c with `--machines 8`, later, two rounds | | 39.3, 31.2 s | 6.6, 5.1 |
+| with `--machines 12` | | 35.4, 47.3 s | 5.9, 8.0 |
+| with `--machines 16` | | 23.9, 26.7 s | 3.4, 3.8 |
+
+The gain is 3.5, 1.8 and 2.3 times. Model version 5 changes this scenario's packets, so the two programs have different digests. Each has one digest in all its runs, and the
+new one's is that of one machine. In the worst round, five of the eight chosen machines were stalled for 7 to 13% of the time. A run this short gets a short probe.
+
+The baseline's run again, with the steady start, 45 simulated seconds and a power loss. It took 238 s from the start of `submit`, against 1,535 s on the first cluster.
+
+```text
+run         finished, with 45 of 45 s simulated and 45 s committed
+wall time   236.17 s, or 5.25 s per simulated second
+limit       86.65 s = 54.10 G packet events x 78.4 ns on the typical machine / 48.9 cores held on average; the run took 2.7 times as long
+limited by  host17 (fault): the restarts after its failures cost 30.0 s
+restarts    1; 29.97 s went into stopping, starting again and replaying
+
+Time of all workers
+  category              seconds     %
+  loading                129.40   1.1
+  planning               542.89   4.8
+  computing             4786.91  42.4
+  handoff                 25.94   0.2
+  output                  25.43   0.2
+  sending                454.12   4.0
+  waiting_for_workers    582.35   5.2
+  waiting_for_machines  4230.11  37.5
+  preempted              297.21   2.6
+  stalled                214.99   1.9
+
+When the machines had finished each phase, in seconds from the start
+  phase                         half        90%        all       tail  last machine
+  start                                               3.07                           at epoch 0, machines: 7
+    loading                     3.79       3.97       3.97       0.00  host17
+    planning                    9.37       9.41       9.41       0.00  host29
+    epoch 0 execution          71.34      71.34      71.34       0.00  host25        limited by host26 (computing)
+    epoch 0 handoff            71.53      71.55      71.55       0.00  host25
+    epoch 0 checkpoint         71.70      73.07      73.07       0.00  host10
+    epoch 0 commit             73.53      73.92      73.92       0.00  host8
+    failure                                          91.88             host17        host26: the connection to host17 failed: Connection reset by peer
+  restart                                            91.97                           at epoch 1, machines: 7; lost 29.97 s
+    loading                    93.75      93.93      93.93       0.00  host19
+    planning                  101.28     101.31     101.31       0.00  host23
+    epoch 1 execution         176.50     176.53     176.53       0.00  host20        limited by host20 (stalled)
+    epoch 1 handoff           176.66     176.73     176.73       0.00  host20
+    epoch 1 checkpoint        176.82     177.18     177.18       0.00  host19
+    epoch 1 commit            177.63     177.83     177.83       0.00  host29
+    epoch 2 planning          103.26     103.35     103.35       0.00  host5
+    epoch 2 execution         235.71     235.72     235.72       0.00  host5         limited by host20 (slower)
+    epoch 2 handoff           235.75     235.80     235.80       0.00  host20
+    epoch 2 checkpoint        235.86     235.96     235.96       0.00  host19
+    epoch 2 commit            236.05     236.17     236.17       0.00  host21
+  end of the measurements                           236.17
+
+Machines, in % of their workers' time
+           loading,                            waiting  waiting                      busiest            ns per
+  machine  planning  computing  sending  disk    local   remote  preempted  stalled   worker  M events   event           waited most for
+  host20        5.4       44.5      4.8   0.0      3.4     32.0        4.3      5.6     75.1    5179.1      86   host21 18.7, host7 10.5
+  host26        5.8       44.6      4.1   0.0      5.7     33.0        3.9      2.9     70.2    3588.5      76  host25 11.9, host10 10.8
+  host12        6.6       44.4      5.6   0.0      5.2     33.7        2.9      1.6     70.0    3598.3      76   host25 21.2, host17 7.6
+  host10        6.3       45.6      4.5   0.0      1.9     37.7        3.0      1.0     69.6    3481.5      80   host26 17.2, host12 7.7
+  host25        6.9       44.4      5.3   0.0      4.1     35.0        2.9      1.4     69.2    3820.4      71    host26 14.5, host8 9.6
+  host8         5.8       44.1      2.7   0.0      7.9     33.2        3.1      3.1     67.4    3596.5      75   host25 17.0, host26 7.8
+  host19        6.7       42.8      4.4   0.0      1.7     40.1        2.8      1.6     67.2    5072.2      84    host21 28.6, host5 5.2
+  host23        6.5       44.6      2.3   0.0     14.2     30.3        1.5      0.6     66.7    4813.7      93    host19 18.7, host5 7.6
+  host17        6.1       44.6      4.2   0.0      1.3     41.7        1.6      0.4     66.2    3392.8      80  host12 24.0, host10 16.7
+  host5         6.3       42.6      4.2   0.0      4.7     38.2        2.6      1.5     65.9    5226.9      81   host7 19.3, host19 12.2
+  host21        5.0       41.0      5.0   0.0      2.8     39.6        3.3      3.2     65.8    5231.8      78  host20 21.2, host19 13.8
+  host7         6.1       41.7      4.9   0.0      6.7     36.0        2.8      1.7     65.7    5584.2      75   host21 13.5, host5 10.6
+  host29        5.1       38.8      2.2   0.0      5.4     46.9        1.1      0.5     54.2    8642.0      72   host7 17.3, host20 12.8
+```
+
+Its digest, `8f888a420dbe4c6e`, and all of `stats/` equal those of one machine with 32 cores, which took 257 s. `verify` passes.
+
+- **The rate** was 4.1, 5.0 and 3.9 s per simulated second, or 0.28 billion events per second. That scales to 87 minutes, without the live event.
+- **The limit** of these seven machines is 1.9 s per simulated second, so the run is 2.3 times above it while it executes.
+- **What stands in the way.** Workers compute for 42% of their time and wait for other machines for 38%, even on quiet machines. A round trip of 1.2 to 2.2 ms meets a lookahead of 2 ms,
+  and each further machine adds its stalls. That is why the scheduler leaves 25 machines idle. Halos come next. Then more machines pay, until the busiest router limits them: on 32
+  machines, its worker has 2.3 times the mean load.
+- **The default may take too few machines.** Sixteen were faster than eight in both rounds, and twelve slower. Two rounds in this noise do not justify a new fit, and halos will change the model.
+- **The power loss cost 30 s** because it came 18 s after a checkpoint. At the end of an epoch it would cost 80 s, since there are no checkpoints within one.
+
+A first attempt at this run was lost to the measuring script, which took the word "failed" in the reason of a halt for the run's state, and deleted the run. Its first epoch took 4.0 s per simulated second.
