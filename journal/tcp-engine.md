@@ -26,7 +26,18 @@ three UDP rows ran last, so beside 0.4.0 the other runs were still going, and be
 machine, both versions ran at once and exchanged their cores every 200 ms, three times, or twice for the last eight rows with AVX2.
 
 The first three rows ran for 1.1 to 1.4 s with `epoch_s = 1` on Zen 3, and for 0.55 to 0.6 s with `epoch_s = 0.5` and `highest_elevation` on Zen 5. So they cross a boundary, but
-include the ramp-up from idle. A steady epoch of 15 s was not measured. All rows keep the scenario's own sampling, and include the changes of model version 5, which cost a UDP hop about 1 ns.
+include the ramp-up from idle. Over three whole epochs on one machine with 32 cores, one run of each version took 139 and 100 ns. All rows keep the scenario's own sampling, and include the changes of model version 5, which cost a UDP hop about 1 ns.
+
+Whole runs were also timed on 8 cores of an idle machine, in three alternated rounds of wall seconds. No median is more than 2% slower.
+
+| scenario | 0.4.0 | 26b5758 |
+|---|---|---|
+| `reference`, 300 s | 8.09, 7.68, 6.92 | 7.80, 7.43, 7.78 |
+| `heavy`, 4 s | 7.06, 6.33, 6.07 | 6.07, 5.85, 6.70 |
+| `terabit`, 0.3 s | 4.74, 4.72, 4.34 | 4.59, 4.28, 5.13 |
+| `mega`, 45 s | 13.28, 11.72, 11.93 | 11.63, 11.73, 12.84 |
+| `video`, 6 s | 5.35, 4.99, 6.66 | 3.48, 3.11, 4.26 |
+| `heavy-tcp`, 2 s | 4.12, 4.13, 5.74 | 3.97, 3.41, 4.34 |
 
 ## Method
 

@@ -48,6 +48,9 @@ The chain of packages, release build, `scripts/test`, demo, sanitizer tests and 
 - **clang-tidy's cache.** The key has the output of `-frewrite-includes`, since plain `-E` drops `NOLINT` comments and unused macros. A hit takes 0.25 s of CPU time, and a miss 4 s.
   Twenty sources have no compile command of their own, and are always checked. The cache gains nothing on a fresh machine.
 
+A first whole run, beside other work and with the release build cached, took 972 s. The sanitizer's unit tests took 338 s of it, because one shard held a simulation with two seeds.
+Each seed is now a test, and there are 24 shards.
+
 ## Not adopted
 
 | option | numbers | reason |

@@ -56,7 +56,7 @@ file(GLOB sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(test_simulation EXCLUDE_FROM_ALL ${sources})
 target_include_directories(test_simulation PRIVATE .)
 target_link_libraries(test_simulation PRIVATE orbitwarp_cluster GTest::gmock_main)
-add_test_shards(simulation 8)
+add_test_shards(simulation 24)
 add_dependencies(test_programs test_simulation)
 
 add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.cpp

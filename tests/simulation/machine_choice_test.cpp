@@ -189,20 +189,23 @@ TEST(MachineChoice, RunThatWaitsForItsMachinesTakesNoMore) {
   }
 }
 
-TEST(MachineChoice, MovingNoiseCausesNoThrashing) {
-  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
-    ChoiceCluster cluster(seed);
-    cluster.report_usage(0.4);
-    const std::string id = cluster.submit_demand(kHeavyEventRate);
-    constexpr Milliseconds kDuration = 330s;
-    for (Milliseconds elapsed = 0s; elapsed < kDuration; elapsed += 5s, sleep_for(5s)) {
-      for (std::size_t index = 0; index < kNodeCount; ++index)
-        cluster.get_machine(index).cores.stall_share = draw_index(3) == 0 ? kNoisyStallShare : 0.02;
-    }
-    EXPECT_LE(cluster.get_status(id).suspensions, 1U) << seed;
-    EXPECT_THAT(cluster.list_probed_durations(), Each(testing::Le(kDuration / 40))) << seed;
+/// One test per seed, so that they run in different shards.
+using MovingNoiseTest = testing::TestWithParam<int>;
+
+TEST_P(MovingNoiseTest, CausesNoThrashing) {
+  ChoiceCluster cluster(GetParam());
+  cluster.report_usage(0.4);
+  const std::string id = cluster.submit_demand(kHeavyEventRate);
+  constexpr Milliseconds kDuration = 330s;
+  for (Milliseconds elapsed = 0s; elapsed < kDuration; elapsed += 5s, sleep_for(5s)) {
+    for (std::size_t index = 0; index < kNodeCount; ++index)
+      cluster.get_machine(index).cores.stall_share = draw_index(3) == 0 ? kNoisyStallShare : 0.02;
   }
+  EXPECT_LE(cluster.get_status(id).suspensions, 1U);
+  EXPECT_THAT(cluster.list_probed_durations(), Each(testing::Le(kDuration / 40)));
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MovingNoiseTest, testing::Values(1, 2));
 
 TEST(MachineChoice, RunFinishesAlthoughANodeOrTheLeaderCrashesDuringTheProbe) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
