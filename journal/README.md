@@ -56,6 +56,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [scheme-api](scheme-api.md) | The interface rules out results that depend on the layout or on a restart, and a plugin's files are hashed inputs |
 | [mesh-topology](mesh-topology.md) | Without planes, lasers join the satellites that stay close over an orbit, one per direction |
 | [ground-segment](ground-segment.md) | Servers are routers, and a terrestrial link has a constant delay curve |
+| [spot-beams](spot-beams.md) | How the beams of a satellite are divided among its cells |
 | [second-link](second-link.md) | A scheme picks a primary and a secondary satellite, and a rate by elevation is a link class per epoch |
 | [steady-start](steady-start.md) | Schemes that keep a satellite first run through the time before 0. The geostationary arc is a term of a link's margin |
 | [route-revisions](route-revisions.md) | A detected failure gives a whole new route table with the epoch's weights, and a hold-down bounds their number |
