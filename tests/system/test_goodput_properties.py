@@ -72,11 +72,12 @@ def test_step_counts_the_segments_that_arrive_in_it(tmp_path, uplink_mbps, epoch
     scenario = write_scenario(tmp_path / "run", make_tcp_uploads(uplink_mbps, epoch_s, algorithm))
     environment = orbitwarp.Environment(scenario, "routing")
     try:
-        # In about 3% of the seeds, a handover drops the full queue, and the uplink then idles.
-        observation, _ = environment.reset(seed=1)
-        for _ in range(2):
-            observation, _, _, _, info = environment.step(observation["delay_ms"])
-            share = info["goodput_bps"] / (uplink_mbps * 1e6 * TCP_PAYLOAD_SHARE)
-            assert 0.8 < share <= 1.01
+        for seed in range(1, 6):
+            # In a few other seeds, a handover drops the full queue, and the uplink then idles.
+            observation, _ = environment.reset(seed=seed)
+            for _ in range(2):
+                observation, _, _, _, info = environment.step(observation["delay_ms"])
+                share = info["goodput_bps"] / (uplink_mbps * 1e6 * TCP_PAYLOAD_SHARE)
+                assert 0.8 < share <= 1.01, seed
     finally:
         environment.close()

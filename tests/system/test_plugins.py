@@ -97,12 +97,15 @@ def test_plugin_of_another_api_version_is_refused(tmp_path, monkeypatch):
 
 
 def test_plugin_test_catches_static_counter_in_planning(tmp_path):
-    # Node 400 is a terminal. It loses its link in epoch 2, unless a restart resets the counter.
+    # Node 400 is a terminal. It loses its link at the third choice, unless a restart resets the
+    # counter. The steady start makes those choices before epoch 0, and no restart repeats it.
     statement = "selection.select_best_satellites("
     counter = "static int count = 0; if (selection.get_site() == 400 && ++count > 2) return;"
     scenario = build_new_plugin(tmp_path, "handover", [(statement, counter + statement)])
-    error = run_orbitwarp("plugin", "test", scenario, expected_status=1).stderr
-    assert "epoch 2, node 400: only one run links it" in error
+    for steady_start, epoch in [("false", 2), ("true", 1)]:
+        setting = f"--set=handover.steady_start={steady_start}"
+        error = run_orbitwarp("plugin", "test", scenario, setting, expected_status=1).stderr
+        assert f"epoch {epoch}, node 400: only one run links it" in error
 
 
 def test_plugin_test_names_the_link_instead_of_a_packet_in_its_queue(tmp_path):
