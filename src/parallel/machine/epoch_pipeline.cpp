@@ -44,10 +44,7 @@ EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Colle
                     ? std::make_unique<MachineExchange>(machine.settings.layout, *relay)
                     : nullptr),
       plans_(plans),
-      placer_(scenario_, machine.settings.layout, job_.options.partition,
-              machine.settings.core_count) {
-  for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
-}
+      placer_(machine, relay, exchange_.get()) {}
 
 void EpochPipeline::run_epochs() {
   if (job_.is_episode()) policy_.emplace(scenario_, job_.action_file);
@@ -91,14 +88,12 @@ void EpochPipeline::prepare_first_epoch() {
   prepare_epoch(epoch);
 
   const MachineBus& bus = machine_.bus;
-  const NodeMap& node_map = slots.get_context(epoch).placement.node_map;
-  SnapshotSender snapshots(bus, SnapshotSender::Source::kExternal, [] {});
   for (const Bytes& checkpoint : checkpoints) {
     for_each_checkpoint_chunk(
         checkpoint, epoch, CheckpointChunkKind::kSnapshots,
-        [&](ByteView records) { snapshots.send_records(epoch, node_map, records); });
+        [&](ByteView records) { send_checkpoint_records(bus, slots.get_context(epoch), records); });
   }
-  bus.publish_handoff(node_map.layout.get_machine_partition(job_.machine_index), epoch + 1);
+  bus.publish_handoff(bus.get_layout().get_machine_partition(job_.machine_index), epoch + 1);
 }
 
 void EpochPipeline::prepare_epoch(Epoch epoch) {
@@ -107,44 +102,19 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   Arena& arena = plans_.get_link_arena(epoch);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
-  EpochDirective directive{.ends_segment = is_first_machine() && decide_segment_end(epoch)};
-  context.plan = plans_.plan_epoch(epoch, directive.ends_segment && has_successor);
-  directive.plan_hash = context.plan.hash;
-  RouterGraph graph(scenario_, machine_.ephemeris, context.plan, count_balanced_parts(),
-                    machine_.settings.core_count, load_meter_.get_flow_rates());
-  std::vector<double> speeds = load_meter_.gather_speeds(epoch);
-  if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
-  if (relay_ != nullptr) exchange_directive(directive, graph);
-
-  context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
-  if (relay_ != nullptr && !context.placement.node_map.has_replicas())
-    exchange_worker_maps(epoch, graph, context.placement, arena);
+  bool ends_segment = is_first_machine() && decide_segment_end(epoch);
+  context.plan = plans_.plan_epoch(epoch, ends_segment && has_successor);
+  if (exchange_) exchange_->broadcast_value(FrameKind::kCheckpointDecision, epoch, ends_segment);
+  placer_.place_epoch(context, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
-  const MachineLayout& layout = machine_.settings.layout;
-  const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario_.has_tcp();
-  context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
-  context.flow_packet_counts =
-      arena.construct<std::uint32_t>(measures_flows ? scenario_.flows.size() : 0);
-  context.is_checkpointed = directive.ends_segment && has_successor;
+  context.is_checkpointed = ends_segment && has_successor;
   outputs_[epoch].profile.planning_s = stopwatch.get_elapsed_s();
 
-  const ExecutionMode mode = context.placement.node_map.has_replicas()
-                                 ? ExecutionMode::kReplicated
-                                 : ExecutionMode::kPartitioned;
-  collector_.open_epoch(epoch, directive.ends_segment,
-                        job_.is_time_range() ? ExecutionMode::kTimeRanges : mode);
+  collector_.open_epoch(epoch, ends_segment,
+                        job_.is_time_range() ? ExecutionMode::kTimeRanges : placer_.get_mode());
   if (relay_ != nullptr) relay_->add_epoch(epoch, context.placement);
   machine_.slots.publish(epoch);
   machine_.bus.notify_all(kPlanTopic);
-}
-
-std::size_t EpochPipeline::count_balanced_parts() const {
-  // Owners with replicas do not wait for each other, so a coarse prediction of their loads
-  // suffices.
-  constexpr std::size_t kMaxReplicatedCount = 24;
-  const std::size_t count = std::reduce(process_counts_.begin(), process_counts_.end());
-  return collector_.get_mode() == ExecutionMode::kReplicated ? std::min(count, kMaxReplicatedCount)
-                                                             : count;
 }
 
 bool EpochPipeline::decide_segment_end(Epoch epoch) {
@@ -161,62 +131,6 @@ bool EpochPipeline::decide_segment_end(Epoch epoch) {
   return is_due;
 }
 
-MachineAssignment EpochPipeline::assign_machines(const RouterGraph& graph,
-                                                 std::vector<double> speeds) {
-  const RunSettings& settings = machine_.settings;
-  if (relay_ == nullptr)
-    return {std::vector<std::uint32_t>(graph.get_router_count()),
-            settings.is_replicated.value_or(false)};
-  if (!assigner_) {
-    assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated,
-                      ExecutionModel{.machine_count = settings.layout.machine_count,
-                                     .core_count = static_cast<double>(settings.core_count),
-                                     .round_trip_s = relay_->get_mesh().measure_round_trip_s()});
-  }
-  return assigner_->assign_routers(graph, std::move(speeds));
-}
-
-void EpochPipeline::exchange_directive(EpochDirective& directive, RouterGraph& graph) {
-  const EpochPlan& plan = graph.get_plan();
-  if (!load_meter_.get_flow_rates().empty()) {
-    const PredictedLoad& load = graph.get_load();
-    directive.router_events.assign(load.router_events.begin(), load.router_events.end());
-    directive.link_packets = SparseVector<float>(load.link_packets);
-    directive.event_rate = load.event_rate;
-  }
-  exchange_->broadcast_value(FrameKind::kEpochDirective, plan.epoch, directive);
-  if (directive.plan_hash != plan.hash) {
-    throw Error(
-        "the plan of epoch {} differs between machines {} and {}; check the schemes with "
-        "`orbitwarp plugin test`",
-        plan.epoch, job_.machines.front().name, job_.machines[job_.machine_index].name);
-  }
-  if (is_first_machine() || directive.router_events.empty()) return;
-  PredictedLoad load{{directive.router_events.begin(), directive.router_events.end()},
-                     std::vector<float>(plan.links.size()),
-                     directive.event_rate};
-  directive.link_packets.copy_to(load.link_packets);
-  graph.set_load(std::move(load));
-}
-
-void EpochPipeline::exchange_worker_maps(Epoch epoch, const RouterGraph& graph,
-                                         Placement& placement, Arena& arena) {
-  std::vector<MachineIndex> peers;
-  for (MachineIndex machine = 0; machine < placement.peers.size(); ++machine) {
-    if (!placement.peers[machine].senders.empty()) peers.push_back(machine);
-  }
-  const std::span<const PartitionIndex> local_workers = placement.node_map.workers;
-  const auto worker_maps = exchange_->exchange_with_peers(
-      FrameKind::kWorkerMap, epoch, SparseVector(local_workers, kNoPartition), peers);
-  for (std::size_t index = 0; index < peers.size(); ++index) {
-    const auto workers = arena.construct<PartitionIndex>(local_workers.size(), kNoPartition);
-    worker_maps[index].copy_to(workers);
-    placement.peers[peers[index]].workers = workers;
-  }
-  placement.global_worker_lookahead_ns = std::ranges::min(exchange_->share_values(
-      FrameKind::kWorkerLookahead, epoch, graph.get_min_cut_delay_ns(local_workers)));
-}
-
 void EpochPipeline::retire_epoch(Epoch epoch) {
   const MachineBus& bus = machine_.bus;
   for (PartitionIndex worker = 0; worker < bus.get_layout().get_worker_count(); ++worker) {
@@ -228,7 +142,7 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
 
   const EpochContext& context = machine_.slots.get_context(epoch);
   if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
-  load_meter_.measure_epoch(context);
+  placer_.measure_epoch(context);
   MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
   output.profile.migrated_satellites = context.placement.migrated_satellites;
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;

@@ -5,11 +5,9 @@
 
 #include "base/stopwatch.h"
 #include "parallel/machine/collector.h"
-#include "parallel/machine/load_meter.h"
 #include "parallel/machine/plan_sequence.h"
 #include "parallel/machine/relay.h"
-#include "parallel/machine/sparse_vector.h"
-#include "parallel/placement/worker_placer.h"
+#include "parallel/machine/run_placer.h"
 #include "parallel/policy/policy_session.h"
 
 namespace orbitwarp {
@@ -24,31 +22,10 @@ class EpochPipeline {
   void run_epochs();
 
  private:
-  /// The decisions that the first machine makes for all.
-  struct EpochDirective {
-    std::uint64_t plan_hash = 0;
-    bool ends_segment = false;
-    MachineAssignment assignment;
-    // The PredictedLoad, if it depends on measured rates, which the other machines lack.
-    std::vector<float> router_events;
-    SparseVector<float> link_packets;
-    double event_rate = 0;
-
-    template <typename Archive>
-    void serialize(Archive& archive) {
-      archive(plan_hash, ends_segment, assignment, router_events, link_packets, event_rate);
-    }
-  };
-
   bool is_first_machine() const { return job_.machine_index == 0; }
   void prepare_first_epoch();
   void prepare_epoch(Epoch epoch);
-  std::size_t count_balanced_parts() const;
   bool decide_segment_end(Epoch epoch);
-  MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
-  void exchange_directive(EpochDirective& directive, RouterGraph& graph);
-  void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
-                            Arena& arena);
   void report_to_policy(Epoch epoch);
   void retire_epoch(Epoch epoch);
   /// Reads nothing of the slot of `context`, which the next plan overwrites meanwhile.
@@ -64,12 +41,9 @@ class EpochPipeline {
   Relay* relay_;
   /// Null in a run on one machine.
   std::unique_ptr<MachineExchange> exchange_;
-  std::vector<std::uint32_t> process_counts_;
   std::optional<PolicySession> policy_;
   PlanSequence& plans_;
-  LoadMeter load_meter_{machine_, exchange_.get()};
-  std::optional<MachineAssigner> assigner_;
-  WorkerPlacer placer_;
+  RunPlacer placer_;
   Stopwatch time_since_segment_end_;
   /// Of the epochs that are prepared and not yet retired.
   std::map<Epoch, MachineEpochOutput> outputs_;

@@ -27,6 +27,7 @@ enum class FrameKind : std::uint16_t {
   // Between machine processes.
   kProgress,
   kWindowTime,
+  kCheckpointDecision,
   kEpochDirective,
   kWorkerMap,
   kWorkerLookahead,

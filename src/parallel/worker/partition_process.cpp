@@ -1,0 +1,193 @@
+#include "parallel/worker/partition_process.h"
+
+#include "parallel/sync/protocols.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Longer intervals need more memory for the packets that wait for their owners. Shorter ones cost
+/// context switches, and move replicas that are not pinned to other cores.
+TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
+  constexpr double kEventsPerOwner = 4000;
+  constexpr double kMinMachineEvents = 5e5;
+  constexpr double kMaxMachineEvents = 3e6;
+  const double machine_events = settings.pins_replicas
+                                    ? std::clamp(kEventsPerOwner * settings.layout.owner_count,
+                                                 kMinMachineEvents, kMaxMachineEvents)
+                                    : kMaxMachineEvents;
+  const double interval_s =
+      machine_events * settings.layout.machine_count / settings.events_per_second;
+  return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
+}
+
+/// See Waiter.
+unsigned count_polling_processes_per_core(const RunSettings& settings, const Placement& placement,
+                                          PartitionIndex worker) {
+  const PartitionIndex first_polling =
+      placement.node_map.has_replicas() ? settings.layout.owner_count : 0;
+  if (worker < first_polling || placement.workers[worker].nodes.empty()) return 0;
+  const auto count =
+      std::ranges::count_if(placement.workers.subspan(first_polling),
+                            [](const WorkerPlacement& other) { return !other.nodes.empty(); });
+  return (count + settings.core_count - 1) / settings.core_count;
+}
+
+bool uses_window_protocol(const RunSettings& settings, const Placement& placement) {
+  if (settings.job.options.sync != SyncMode::kAuto)
+    return settings.job.options.sync == SyncMode::kWindow;
+  // Only windows skip the lookahead intervals that hold no event. A machine that depends on no
+  // other may choose them by itself.
+  return placement.machine_lookahead_ns == kInfiniteTime &&
+         settings.events_per_second * static_cast<double>(placement.worker_lookahead_ns) < kSecond;
+}
+
+}  // namespace
+
+PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex worker,
+                                   EpochRecorder& recorder)
+    : settings_(machine.settings),
+      bus_(machine.bus),
+      slots_(machine.slots),
+      index_(worker),
+      role_(machine, worker),
+      waiter_(
+          bus_.get_notifier(worker),
+          [this](bool is_long_wait) {
+            if (!is_long_wait) return simulator_.run_idle_task();
+            flush_rows_together();
+            return simulator_.prefault_memory();
+          },
+          [this] {
+            receive_events();
+            flush_rows_together();
+          }),
+      exchange_(machine.scenario, bus_, worker, [this] { receive_events(); }),
+      snapshots_(bus_, role_.get_snapshot_source(), [this] { receive_events(); }),
+      simulator_(machine.model, role_.make_partition_options(), exchange_.get_outbox(), recorder),
+      events_per_second_(role_.estimate_events_per_second()) {}
+
+void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
+  context_ = &context;
+  epoch_ = context.plan.epoch;
+  const WorkerPlacement& placement = context.placement.workers[index_];
+  waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
+  has_remote_links_ =
+      settings_.layout.machine_count > 1 && !context.placement.node_map.has_replicas();
+  exchange_.begin_epoch(context.plan, context.placement);
+  simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+                          context.placement.node_map.host_routers,
+                          std::bind_front(&EventExchange::list_receivers, &exchange_),
+                          events_per_second_,
+                          role_.is_owner() && context.placement.node_map.has_replicas()});
+  if (starts_nodes) simulator_.start_nodes();
+  begun_epoch_count_ = epoch_ + 1;
+  if (const auto early = early_frames_.extract(epoch_)) {
+    for_each_frame(early.mapped(), [this](const Frame& frame) { accept_frame(frame); });
+  }
+  for (const PartitionIndex sender : placement.snapshot_senders) {
+    waiter_.wait_until(get_progress_topic(sender),
+                       [&] { return bus_.get_progress(sender).handoff_count > epoch_; });
+  }
+  receive_events();
+  exchange_.send_events();
+}
+
+void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
+  const EpochContext& context = *context_;
+  const bool uses_windows = uses_window_protocol(settings_, context.placement);
+  const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_);
+  constexpr TimeNs kFramesPerWakeup = 32;
+  holding_interval_ns_ =
+      uses_windows ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
+  const SyncContext sync{bus_,
+                         context.placement,
+                         index_,
+                         waiter_,
+                         *this,
+                         wakeup_interval_ns,
+                         holding_interval_ns_,
+                         settings_.is_compute_bound ? 8 : 2};
+  event_frame_count_ = 0;
+  holding_end_ns_ = 0;
+  end_ns_ = context.plan.end_ns;
+  const SyncCounts counts =
+      uses_windows ? run_window_protocol(sync) : run_null_message_protocol(sync);
+  profile.rounds = counts.rounds;
+  profile.null_messages = counts.promises - std::min(counts.promises, event_frame_count_);
+  profile.executed_events = simulator_.get_load().get_event_count();
+  if (role_.is_owner())
+    profile.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
+  events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
+                       static_cast<double>(context.plan.end_ns - context.plan.start_ns);
+}
+
+std::uint64_t PartitionProcess::send_snapshots(
+    const NodeMap* next_map, const std::function<void(ByteView record)>& save_record) {
+  SnapshotWriter writer([&](NodeId node, ByteView record) {
+    if (save_record) save_record(record);
+    if (next_map != nullptr) snapshots_.send_record(epoch_ + 1, *next_map, node, record);
+  });
+  const bool may_keep_sites = next_map != nullptr && !save_record;
+  const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer, [&](NodeId site) {
+    return may_keep_sites && role_.is_only_receiver(*next_map, site);
+  });
+  snapshots_.flush(epoch_ + 1);
+  return packets_in_flight;
+}
+
+void PartitionProcess::send_saved_snapshots(const NodeMap& next_map, ByteView records) {
+  snapshots_.send_records(epoch_ + 1, next_map, records);
+}
+
+/// Calls `transfer_events`, which takes about as long as the timer's two clock readings unless
+/// it encodes or decodes for other machines.
+template <typename Function>
+auto PartitionProcess::time_transfer(Function transfer_events) const {
+  std::optional<ScopedTimeCategory> category;
+  if (has_remote_links_) category.emplace(TimeCategory::kSending);
+  return transfer_events();
+}
+
+void PartitionProcess::accept_frame(const Frame& frame) {
+  if (frame.epoch >= begun_epoch_count_) {
+    append_frame(early_frames_[frame.epoch], frame);
+  } else if (frame.epoch + 1 < begun_epoch_count_) {
+    throw Error("causality violation: a frame of epoch {} reached worker {} in epoch {}",
+                frame.epoch, index_, epoch_);
+  } else if (frame.kind == FrameKind::kSnapshots) {
+    simulator_.restore_snapshots(frame.payload);
+  } else if (frame.kind == FrameKind::kEncodedEvents) {
+    time_transfer([&] { exchange_.receive_events(frame, simulator_); });
+  } else {
+    exchange_.receive_events(frame, simulator_);
+  }
+}
+
+/// A worker that encodes rows stalls all others, so they had better encode theirs meanwhile.
+void PartitionProcess::flush_rows_together() {
+  if (simulator_.is_output_nearly_full()) ++bus_.get_flush_count();
+  const std::uint64_t flush_count = bus_.get_flush_count();
+  if (std::exchange(flush_count_, flush_count) == flush_count) return;
+  const ScopedTimeCategory category(TimeCategory::kOutput);
+  simulator_.flush_large_output();
+}
+
+void PartitionProcess::receive_events() {
+  bus_.get_inbox(index_).receive([this](const Frame& frame) { accept_frame(frame); });
+  exchange_.receive_ring_events(simulator_);
+}
+
+bool PartitionProcess::execute_until(TimeNs bound_ns) {
+  flush_rows_together();
+  simulator_.execute_until(bound_ns);
+  const bool includes_owners = bound_ns >= holding_end_ns_;
+  holding_end_ns_ = std::min((bound_ns & -holding_interval_ns_) + holding_interval_ns_, end_ns_);
+  const std::size_t frame_count =
+      time_transfer([&] { return exchange_.send_events(includes_owners); });
+  event_frame_count_ += frame_count;
+  bus_.get_progress(index_).packet_events.store(simulator_.get_packet_event_count(),
+                                                std::memory_order_relaxed);
+  return frame_count > 0;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "engine/partition/partition_options.h"
+#include "parallel/sync/thread_timer.h"
+#include "parallel/worker/machine_context.h"
+#include "parallel/worker/snapshot_sender.h"
+#include "results/statistics/run_statistics.h"
+
+namespace orbitwarp {
+
+/// What depends on whether a worker is an owner or a replica.
+class WorkerRole {
+ public:
+  WorkerRole(const MachineContext& machine, PartitionIndex worker)
+      : machine_(machine), worker_(worker) {}
+
+  /// Only owners write output and checkpoints.
+  bool is_owner() const { return worker_ < machine_.settings.layout.owner_count; }
+  ExecutionProfile::Role get_profile_role() const;
+  SnapshotSender::Source get_snapshot_source() const;
+  PartitionOptions make_partition_options() const;
+  /// The worker's share of the scenario's estimate.
+  double estimate_events_per_second() const;
+
+  /// Sets the time category of the thread. An owner's is `category`.
+  void enter_phase(const Placement& placement, TimeCategory category) const;
+
+  /// True if the worker sends snapshots when `placement` ends.
+  bool sends_snapshots(const Placement& placement) const;
+  /// True if no other worker needs this worker's snapshot of `site` under `next_map`.
+  bool is_only_receiver(const NodeMap& next_map, NodeId site) const;
+
+ private:
+  const MachineContext& machine_;
+  PartitionIndex worker_;
+};
+
+}  // namespace orbitwarp
