@@ -34,8 +34,6 @@ std::vector<std::string> read_fields(CsvTokenizer& tokenizer) {
   return fields;
 }
 
-bool is_number(const std::string& field) { return parse_decimal(field).has_value(); }
-
 const std::vector<std::string>& get_needed_columns(const CsvSchema& schema) {
   return schema.minimal_columns.empty() ? schema.required_columns : schema.minimal_columns;
 }

@@ -53,7 +53,6 @@ std::optional<double> parse_decimal(std::string text) {
 void join_name_words(std::vector<std::string>& fields, const std::vector<std::string>& columns) {
   const auto name_column = std::ranges::find(columns, "name");
   if (fields.size() <= columns.size() || name_column == columns.end()) return;
-  const auto is_number = [](const std::string& field) { return parse_decimal(field).has_value(); };
   const auto first_word = fields.begin() + (name_column - columns.begin());
   const auto end_word = first_word + (fields.size() - columns.size() + 1);
   if (std::any_of(first_word, end_word, is_number) ||

@@ -16,6 +16,7 @@ bool is_csv_comment(std::string_view line);
 
 /// The number in a field, which may have a decimal comma.
 std::optional<double> parse_decimal(std::string text);
+inline bool is_number(const std::string& field) { return parse_decimal(field).has_value(); }
 
 /// For a row that is separated by spaces: joins the words of an unquoted name such as `New York`,
 /// if none of them is a number and all other fields are.
