@@ -87,7 +87,7 @@ def test_output_is_recomputed_when_both_copies_are_lost(tmp_path):
     with LoopbackCluster(tmp_path / "cluster", 4) as cluster:
         run = SavedRun(cluster, tmp_path)
         # The copies of the inputs beyond the first two are made in the background.
-        for name in ["*input.bundle", "*initial*"]:
+        for name in ["*input.bundle", "*initial.manifest"]:
             wait_until(lambda: len(cluster.list_copies(run.id, name)) == 4)
         cluster.stop_nodes()
         for copy in run.list_trace_copies():
