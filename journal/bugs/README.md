@@ -126,6 +126,7 @@ The README lists those that are still open.
 - [An episode replaced the working directory](episode-replaces-working-directory.md)
 - [Different records of one version never merged](equal-record-versions.md)
 - [New terms of the memory estimate refused runs that fit](estimate-refuses-fitting-runs.md)
+- [etcd exited on a disk without a free block](etcd-database-growth.md)
 - [`explain` gave an ended failure the drops of an overlapping one](explain-overlapping-failures.md)
 - [A restore lease was renewed although the node with a run's external marker was gone](external-marker-outlives-node.md)
 - [A failure cost no service time, and at a boundary no packet](failure-service-time.md)

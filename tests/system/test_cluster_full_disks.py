@@ -17,6 +17,16 @@ RESERVE_BYTES = 64 * MEBIBYTE
 MIN_FREE_BYTES = RESERVE_BYTES - 2 * MEBIBYTE
 
 
+def exhaust_ballast(cluster):
+    """As with a quota, the ballast gives no space once this has returned True."""
+    indices = range(cluster.node_count)
+    paths = [cluster.get_disk(index) / "metadata/ballast" for index in indices]
+    is_exhausted = not any(path.stat().st_size for path in paths)
+    for index in indices:
+        cluster.fill_disk(index)
+    return is_exhausted
+
+
 def test_run_does_not_start_without_room_for_its_second_copy(tmp_path):
     with SmallDiskCluster(tmp_path, [4000, 1000]) as cluster:
         cluster.resize_disk(1, 80 * MEBIBYTE)
@@ -92,21 +102,32 @@ def test_commit_completes_if_its_markers_find_no_free_space(tmp_path, node_count
                 return True
             return False
 
-        def exhaust_ballast():
-            # As with a quota, the ballast then gives no space.
-            paths = [cluster.get_disk(index) / "metadata/ballast" for index in range(node_count)]
-            is_exhausted = not any(path.stat().st_size for path in paths)
-            for index in range(node_count):
-                cluster.fill_disk(index)
-            return is_exhausted
-
         wait_until(is_commit_paused)
-        wait_until(exhaust_ballast)
+        wait_until(lambda: exhaust_ballast(cluster))
         (tmp_path / "before_markers").unlink()
         statuses = json.loads(cluster.run_command("status", "--json").stdout)
         assert [status["id"] for status in statuses] == [run_id]
         cluster.run_command("delete", run_id)
         wait_until(lambda: not cluster.list_copies(run_id))
+
+
+def test_database_of_etcd_grows_on_disks_without_a_free_block(tmp_path):
+    with SmallDiskCluster(tmp_path, [400] * 3) as cluster:
+        run_ids = [cluster.submit_run(*LONG_RUN) for _ in range(8)]
+
+        def list_etcd_pids():
+            return [node["etcd_pid"] for node in cluster.get_cluster_status()["nodes"]]
+
+        etcd_pids = list_etcd_pids()
+        (database,) = cluster.get_disk(0).glob("metadata/*/*/member/snap/db")
+        wait_until(lambda: exhaust_ballast(cluster))
+        size_bytes = database.stat().st_size
+        for run_id in run_ids:
+            for command in ["cancel", "delete"]:
+                exhaust_ballast(cluster)
+                cluster.run_command(command, run_id)
+        assert database.stat().st_size > size_bytes
+        assert list_etcd_pids() == etcd_pids
 
 
 @pytest.mark.release_only

@@ -19,16 +19,32 @@ constexpr std::int64_t kMinFreeBytes = 1 << 20;
 constexpr std::int64_t kGranularityBytes = 1 << 20;
 /// An export holds a copy of the database, its listing in base64, and the snapshot.
 constexpr std::int64_t kDatabaseCopyCount = 4;
+constexpr std::int64_t kDatabaseGrowthBytes = 1 << 20;
+constexpr std::string_view kDatabaseFileName = "db";
+
+/// Preallocated space that was never written counts as a hole.
+std::int64_t measure_written_bytes(const FileDescriptor& file) {
+  // An empty file gives -1.
+  return std::max<std::int64_t>(lseek(file.get(), 0, SEEK_HOLE), 0);
+}
+
+/// etcd preallocates its log but not its database, and exits if that cannot grow.
+void preallocate_database_growth(const fs::path& etcd_directory) {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(etcd_directory)) {
+    if (entry.path().filename() != kDatabaseFileName) continue;
+    const FileDescriptor file = open_file(entry, O_WRONLY);
+    // On a full disk this fails, and the blocks of earlier calls remain.
+    fallocate(file.get(), FALLOC_FL_KEEP_SIZE, measure_written_bytes(file), kDatabaseGrowthBytes);
+  }
+}
 
 /// What a restore needs besides the space that release_preallocated_space returns.
 std::int64_t measure_restore_bytes(const fs::path& etcd_directory) {
   std::int64_t size_bytes = 0;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(etcd_directory)) {
     if (!entry.is_regular_file() || entry.path().extension() == ".tmp") continue;
-    // Preallocated space that was never written counts as a hole. An empty file gives -1.
-    const std::int64_t written_bytes =
-        std::max<std::int64_t>(lseek(open_file(entry, O_RDONLY).get(), 0, SEEK_HOLE), 0);
-    size_bytes += (entry.path().filename() == "db" ? kDatabaseCopyCount : 1) * written_bytes;
+    size_bytes += (entry.path().filename() == kDatabaseFileName ? kDatabaseCopyCount : 1) *
+                  measure_written_bytes(open_file(entry, O_RDONLY));
   }
   return size_bytes;
 }
@@ -56,7 +72,9 @@ void BallastFile::maintain_size(const std::stop_token& stop_token) {
   for (std::unique_lock lock(mutex_); !stop_token.stop_requested();
        stop_condition.wait_for(lock, stop_token, kResizeInterval, [] { return false; })) {
     try {
-      if (!is_released_) resize_file();
+      if (is_released_) continue;
+      preallocate_database_growth(etcd_directory_);
+      resize_file();
     } catch (const std::system_error&) {
       // etcd has just removed a file, or the disk has a fault, which the node's DiskProbe reports.
     }

@@ -8,7 +8,7 @@ namespace orbitwarp {
 
 /// A preallocated file that holds the disk space for a restore of etcd, even against other
 /// programs. It follows the size of etcd's data, and shrinks whenever the disk has no room for a
-/// commit marker. Thread-safe.
+/// commit marker. It also keeps blocks allocated beyond the end of etcd's database. Thread-safe.
 class BallastFile {
  public:
   BallastFile(std::filesystem::path path, std::filesystem::path etcd_directory);
