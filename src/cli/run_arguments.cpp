@@ -85,10 +85,15 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
                    {"by-id", PartitionMode::kById}},
                   "Assignment of satellites to processes (default: dynamic)");
   command
-      .add_option("--halo-ms", execution.halo_ms,
-                  "0 executes every event once; more replicates the network on each machine "
-                  "(default: automatic)")
-      ->check(create_range_validator(1000));
+      .add_option_function<std::string>(
+          "--halo-ms",
+          [&execution](const std::string& text) {
+            execution.halo_ms = text == "all" ? kCompleteHaloMs : std::stod(text);
+          },
+          "Lookahead that each machine gains by also executing the transmitters near its border; 0 "
+          "executes every event once, and all replicates the network (default: automatic)")
+      ->type_name("D|all")
+      ->check((CLI::IsMember({"all"}) | (CLI::Number & create_range_validator(1000))).description(""));
   command
       .add_option(
           "--checkpoint-interval-s", execution.checkpoint_interval_s,

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxSettingBytes = 200;
 /// The machines do not choose the replicated mode if they could divide more memory than this. Such
 /// a run has far too many events to gain from executing all of them on every machine.
 constexpr std::uint64_t kMaxReplicatedMemoryBytes = 2'000'000'000;
+constexpr double kMaxShallowHaloMs = 8;
 
 /// A run as the leader sees it.
 struct SizedRun {
@@ -33,6 +34,9 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
   const std::uint32_t useful_count = count_useful_processes(scenario, estimate);
   const std::uint32_t process_count =
       options.process_count.value_or(useful_count) / options.machine_count.value_or(1);
+  // A deep halo may hold the state of the whole network, like the replicated mode.
+  const ExecutionOptions& execution = options.execution;
+  const bool has_deep_halo = execution.halo_ms > kMaxShallowHaloMs && execution.halo_ms < kCompleteHaloMs;
   // The demand is linear in the process count, and at most the estimate for fewer processes.
   const std::uint64_t process_memory_bytes = estimate.get_process_memory_bytes(process_count);
   return {options.process_count,
@@ -42,7 +46,7 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
           estimate.get_memory_bytes(process_count) - process_count * process_memory_bytes,
           process_memory_bytes,
           estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
-          options.execution.get_forced_replication(),
+has_deep_halo ? std::nullopt : execution.get_forced_replication(),
           resolve_time_ranges(scenario, options),
           estimate.checkpoint_bytes,
           estimate.divisible_memory_bytes};
@@ -51,9 +55,8 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
 SizedRun size_run(const Scenario& scenario, RunOptions options) {
   RouteProfile routes = measure_profile_without_plugins(scenario);
   const RunEstimate estimate = estimate_run(scenario, routes);
-  if (estimate.divisible_memory_bytes > kMaxReplicatedMemoryBytes &&
-      !options.execution.get_forced_replication().has_value())
-    options.execution.halo_ms = 0;
+  options.execution.may_replicate = estimate.divisible_memory_bytes <= kMaxReplicatedMemoryBytes;
+  options.execution.may_idle_owners = !options.process_count;
   return {std::move(routes), create_demand(scenario, estimate, options), options.execution};
 }
 

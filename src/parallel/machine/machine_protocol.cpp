@@ -19,7 +19,7 @@ constexpr std::array kJobPathKeys = {"input_directory", "object_directory", "cre
 
 }  // namespace
 
-ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpoint_interval_s)
+ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpoint_interval_s, may_replicate, may_idle_owners)
 ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RangeBoundaries, segment_epochs, dense_first_epoch,
                                    dense_last_epoch)

@@ -1,6 +1,7 @@
 #include "parallel/machine/run_placer.h"
 
 #include <numeric>
+#include <set>
 
 #include "parallel/worker/snapshot_sender.h"
 
@@ -27,14 +28,14 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
-  if (relay_ != nullptr && !context.placement.node_map.has_replicas())
-    exchange_worker_maps(epoch, graph, context.placement, arena);
+  if (relay_ != nullptr && !context.placement.node_map.is_replicated)
+    exchange_worker_maps(epoch, context.placement, arena);
   const MachineLayout& layout = machine_.settings.layout;
   const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario.has_tcp();
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario.flows.size() : 0);
-  mode_ = context.placement.node_map.has_replicas() ? ExecutionMode::kReplicated
+  mode_ = context.placement.node_map.is_replicated ? ExecutionMode::kReplicated
                                                     : ExecutionMode::kPartitioned;
 }
 
@@ -52,12 +53,29 @@ MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vect
     return {std::vector<std::uint32_t>(graph.get_router_count()),
             settings.is_replicated.value_or(false)};
   if (!assigner_) {
-    assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated,
-                      ExecutionModel{.machine_count = settings.layout.machine_count,
-                                     .core_count = static_cast<double>(settings.core_count),
-                                     .round_trip_s = relay_->get_mesh().measure_round_trip_s()});
+    const ExecutionModel model{.machine_count = settings.layout.machine_count,
+                               .core_count = static_cast<double>(settings.core_count),
+                               .round_trip_s = relay_->get_mesh().measure_round_trip_s()};
+    assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated, model);
+    std::vector<MachineCapacity> capacities(job_.machines.size());
+    for (MachineIndex machine = 0; machine < capacities.size(); ++machine)
+      capacities[machine] = settings.get_capacity(machine);
+    halo_planner_.emplace(std::move(capacities), job_.options.get_forced_depth_ns(), model);
   }
-  return assigner_->assign_routers(graph, std::move(speeds));
+  MachineAssignment assignment = assigner_->assign_routers(graph, std::move(speeds));
+  if (!assignment.is_replicated) halo_planner_->add_halos(graph, assignment);
+  return assignment;
+}
+
+void RunPlacer::measure_epoch(const EpochContext& context) {
+  load_meter_.measure_epoch(context);
+  if (relay_ == nullptr || job_.options.get_forced_depth_ns()) return;
+  const EpochPlan& plan = context.plan;
+  const EpochTiming timing = timer_.take_timing(plan.end_ns - plan.start_ns);
+  if (context.placement.node_map.is_replicated) return;
+  const auto timings = exchange_->gather_values(FrameKind::kEpochTiming, plan.epoch, timing);
+  if (is_first_machine())
+    halo_planner_->add_timing(plan.epoch, std::ranges::max(timings, {}, &EpochTiming::computing_s));
 }
 
 void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph) {
@@ -83,22 +101,30 @@ void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph
   graph.set_load(std::move(load));
 }
 
-void RunPlacer::exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
-                                     Arena& arena) {
-  std::vector<MachineIndex> peers;
-  for (MachineIndex machine = 0; machine < placement.peers.size(); ++machine) {
-    if (!placement.peers[machine].senders.empty()) peers.push_back(machine);
+void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena) {
+  const NodeMap& node_map = placement.node_map;
+  std::set<PartitionIndex> senders;
+  for (const WorkerPlacement& worker : placement.workers) {
+    for (const Channel& input : worker.inputs) senders.insert(input.sender);
   }
-  const std::span<const PartitionIndex> local_workers = placement.node_map.workers;
+  std::vector<MachineIndex> peers;
+  node_map.layout.for_each_other_machine([&](MachineIndex machine) {
+    if (!placement.peers[machine].senders.empty() ||
+        senders.contains(node_map.layout.get_machine_partition(machine)))
+      peers.push_back(machine);
+  });
+  std::vector<PartitionIndex> local_workers(node_map.workers.size());
+  for (UnitId unit = 0; unit < local_workers.size(); ++unit)
+    local_workers[unit] = std::ranges::min(node_map.get_workers(unit));
   const auto worker_maps = exchange_->exchange_with_peers(
-      FrameKind::kWorkerMap, epoch, SparseVector(local_workers, kNoPartition), peers);
+      FrameKind::kWorkerMap, epoch, SparseVector<PartitionIndex>(local_workers, kNoPartition), peers);
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const auto workers = arena.construct<PartitionIndex>(local_workers.size(), kNoPartition);
     worker_maps[index].copy_to(workers);
     placement.peers[peers[index]].workers = workers;
   }
-  placement.global_worker_lookahead_ns = std::ranges::min(exchange_->share_values(
-      FrameKind::kWorkerLookahead, epoch, graph.get_min_cut_delay_ns(local_workers)));
+  placement.global_worker_lookahead_ns = std::ranges::min(
+      exchange_->share_values(FrameKind::kWorkerLookahead, epoch, placement.worker_lookahead_ns));
 }
 
 void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {

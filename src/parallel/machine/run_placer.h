@@ -2,9 +2,11 @@
 
 #include <optional>
 
+#include "parallel/machine/epoch_timer.h"
 #include "parallel/machine/load_meter.h"
 #include "parallel/machine/relay.h"
 #include "parallel/machine/sparse_vector.h"
+#include "parallel/placement/halo_planner.h"
 #include "parallel/placement/worker_placer.h"
 #include "results/statistics/run_statistics.h"
 
@@ -21,7 +23,7 @@ class RunPlacer {
   /// Throws Error if the plan differs from that of the first machine.
   void place_epoch(EpochContext& context, Arena& arena);
   /// Follows the execution of `context` by all local workers.
-  void measure_epoch(const EpochContext& context) { load_meter_.measure_epoch(context); }
+  void measure_epoch(const EpochContext& context);
 
   /// The mode of the last placement.
   ExecutionMode get_mode() const { return mode_; }
@@ -46,8 +48,7 @@ class RunPlacer {
   std::size_t count_balanced_parts() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
-  void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
-                            Arena& arena);
+  void exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena);
 
   const MachineContext& machine_;
   const MachineJob& job_;
@@ -56,6 +57,8 @@ class RunPlacer {
   std::vector<std::uint32_t> process_counts_;
   LoadMeter load_meter_{machine_, exchange_};
   std::optional<MachineAssigner> assigner_;
+  std::optional<HaloPlanner> halo_planner_;
+  EpochTimer timer_{machine_.bus, machine_.settings.core_count};
   WorkerPlacer placer_;
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };

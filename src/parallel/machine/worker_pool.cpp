@@ -41,10 +41,9 @@ void WorkerPool::run_child(PartitionIndex worker, int parent_pid) const {
   close(kControlDescriptor);
   if (machine_.settings.layout.machine_count > 1) close(kPeerListenerDescriptor);
   try {
-    if (const std::uint32_t core_count = machine_.settings.layout.pinned_core_count)
-      pin_thread(worker % core_count);
-    const std::uint32_t owner_count = machine_.settings.layout.owner_count;
-    if (machine_.settings.pins_replicas && worker >= owner_count) pin_thread(worker - owner_count);
+    const MachineLayout& layout = machine_.settings.layout;
+    if (layout.pinned_core_count > 0 && worker < layout.owner_count)
+      pin_thread(worker % layout.pinned_core_count);
     run_worker(machine_, worker);
   } catch (const std::exception& error) {
     auto& [is_complete, kind, message] = results_[worker];

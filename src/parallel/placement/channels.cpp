@@ -5,68 +5,93 @@
 #include "base/failpoint.h"
 
 namespace orbitwarp {
+namespace {
+
+class ChannelBuilder {
+ public:
+  ChannelBuilder(const RouterGraph& graph, Placement& placement)
+      : graph_(graph),
+        placement_(placement),
+        node_map_(placement.node_map),
+        layout_(node_map_.layout),
+        inputs_(layout_.get_worker_count()),
+        dependents_(layout_.get_worker_count()),
+        peer_senders_(layout_.machine_count) {}
+
+  /// Adds the channels that carry the packets of `edge` for unit `receiver`.
+  void add_edge(const UnitEdge& edge, UnitId receiver) {
+    const UnitId sender = edge.sender;
+    if (!node_map_.is_run_by(sender, layout_.machine)) {
+      const MachineIndex machine = node_map_.owner_machines[sender];
+      for (const PartitionIndex worker : node_map_.get_workers(receiver))
+        add_link(layout_.get_machine_partition(machine), worker, edge);
+      return;
+    }
+    for (const PartitionIndex worker : node_map_.get_workers(sender)) {
+      if (worker == kNoPartition) continue;
+      for (const PartitionIndex dependent :
+           node_map_.get_dependent_workers(worker, sender, receiver))
+        add_link(worker, dependent, edge);
+    }
+    const PartitionIndex owner = node_map_.workers[sender];
+    if (owner == kNoPartition) return;
+    node_map_.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
+      if (std::ranges::count(peer_senders_[machine], owner) == 0)
+        peer_senders_[machine].push_back(owner);
+    });
+  }
+
+  void store_channels(Arena& arena, std::span<WorkerPlacement> workers) const {
+    for (MachineIndex machine = 0; machine < layout_.machine_count; ++machine)
+      placement_.peers[machine].senders = arena.copy(peer_senders_[machine]);
+    for (std::size_t worker = 0; worker < workers.size(); ++worker) {
+      workers[worker].inputs = arena.copy(inputs_[worker]);
+      workers[worker].dependents = arena.copy(dependents_[worker]);
+    }
+  }
+
+ private:
+  void add_link(PartitionIndex sender, PartitionIndex receiver, const UnitEdge& edge) {
+    if (receiver == kNoPartition || receiver == sender) return;
+    // An owner in a replicated epoch is woken rarely, so that it executes many events each time.
+    const bool is_dependent = sender < layout_.get_worker_count() &&
+                              !(node_map_.is_replicated && receiver < layout_.owner_count);
+    if (is_dependent)
+      placement_.worker_lookahead_ns = std::min(placement_.worker_lookahead_ns, edge.min_delay_ns);
+    auto channel = std::ranges::find(inputs_[receiver], sender, &Channel::sender);
+    if (channel == inputs_[receiver].end()) {
+      channel = inputs_[receiver].insert(channel, {sender});
+      if (is_dependent) dependents_[sender].push_back(receiver);
+    }
+    const SliceGrid& slices = placement_.slices;
+    for (std::size_t slice = 0; slice < slices.get_slice_count(); ++slice) {
+      const TimeNs delay_ns = graph_.get_min_delay_ns(edge.link, slices.get_boundary_ns(slice),
+                                                      slices.get_boundary_ns(slice + 1));
+      channel->lookahead.add_link(slices, slice, delay_ns + overstatement_ns_);
+    }
+  }
+
+  const RouterGraph& graph_;
+  Placement& placement_;
+  const NodeMap& node_map_;
+  const MachineLayout& layout_;
+  /// Less than an epoch, so that the causality check fails before the transfer check does.
+  const TimeNs overstatement_ns_ =
+      is_failpoint_active("overstate_lookahead") ? 50 * kMillisecond : 0;
+  // By worker.
+  std::vector<std::vector<Channel>> inputs_;
+  std::vector<std::vector<PartitionIndex>> dependents_;
+  /// By machine.
+  std::vector<std::vector<PartitionIndex>> peer_senders_;
+};
+
+}  // namespace
 
 void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placement,
                      std::span<WorkerPlacement> workers) {
-  const NodeMap& node_map = placement.node_map;
-  const MachineLayout& layout = node_map.layout;
-  const SliceGrid& slices = placement.slices;
-  // Less than an epoch, so that the causality check fails before the transfer check does.
-  const TimeNs overstatement_ns =
-      is_failpoint_active("overstate_lookahead") ? 50 * kMillisecond : 0;
-  std::vector<std::vector<Channel>> inputs(workers.size());
-  std::vector<std::vector<PartitionIndex>> dependents(workers.size());
-  placement.peers = arena.construct<PeerChannel>(layout.machine_count);
-  std::vector<std::vector<PartitionIndex>> peer_senders(layout.machine_count);
-
-  const auto add_link = [&](PartitionIndex sender, PartitionIndex receiver,
-                            const RouterEdge& edge) {
-    if (receiver == kNoPartition || receiver == sender) return;
-    // An owner with replicas is woken rarely, so that it executes many events each time that it
-    // runs.
-    const bool is_dependent =
-        sender < workers.size() && !(node_map.has_replicas() && receiver < layout.owner_count);
-    if (is_dependent)
-      placement.worker_lookahead_ns = std::min(placement.worker_lookahead_ns, edge.min_delay_ns);
-    auto channel = std::ranges::find(inputs[receiver], sender, &Channel::sender);
-    if (channel == inputs[receiver].end()) {
-      channel = inputs[receiver].insert(channel, {sender});
-      if (is_dependent) dependents[sender].push_back(receiver);
-    }
-    for (std::size_t slice = 0; slice < slices.get_slice_count(); ++slice) {
-      const TimeNs delay_ns = graph.get_min_delay_ns(edge.link, slices.get_boundary_ns(slice),
-                                                     slices.get_boundary_ns(slice + 1));
-      channel->lookahead.add_link(slices, slice, delay_ns + overstatement_ns);
-    }
-  };
-  const auto add_direction = [&](NodeId from, NodeId to, const RouterEdge& edge) {
-    if (node_map.is_remote(from))
-      return add_link(layout.get_machine_partition(node_map.owner_machines[from]),
-                      node_map.workers[to], edge);
-    if (node_map.is_remote(to)) {
-      const MachineIndex machine = node_map.owner_machines[to];
-      TimeNs& lookahead_ns = placement.peers[machine].lookahead_ns;
-      lookahead_ns = std::min(lookahead_ns, edge.min_delay_ns);
-      if (std::ranges::count(peer_senders[machine], node_map.workers[from]) == 0)
-        peer_senders[machine].push_back(node_map.workers[from]);
-    }
-    for (const PartitionIndex sender : node_map.get_workers(from)) {
-      if (sender == kNoPartition) continue;
-      for (const PartitionIndex receiver : node_map.get_dependent_workers(sender, from, to))
-        add_link(sender, receiver, edge);
-    }
-  };
-  for (const RouterEdge& edge : graph.get_edges()) {
-    add_direction(edge.router_a, edge.router_b, edge);
-    add_direction(edge.router_b, edge.router_a, edge);
-  }
-
-  for (MachineIndex machine = 0; machine < layout.machine_count; ++machine)
-    placement.peers[machine].senders = arena.copy(peer_senders[machine]);
-  for (std::size_t worker = 0; worker < workers.size(); ++worker) {
-    workers[worker].inputs = arena.copy(inputs[worker]);
-    workers[worker].dependents = arena.copy(dependents[worker]);
-  }
+  ChannelBuilder builder(graph, placement);
+  for (const UnitEdge& edge : list_unit_edges(graph)) builder.add_edge(edge, edge.receiver);
+  builder.store_channels(arena, workers);
 }
 
 }  // namespace orbitwarp

@@ -42,11 +42,10 @@ double ExecutionModel::predict_computing_s() const {
          get_stall_factor(*this);
 }
 
-double ExecutionModel::predict_partitioned_s() const {
+double ExecutionModel::predict_waiting_s() const {
   const double lookahead_s =
       kFrameHandlingS + round_trip_s * kRoundTripsPerLookahead * std::sqrt(machine_count);
-  return predict_computing_s() +
-         lookahead_s * kSecond / static_cast<double>(lookahead_ns) * get_stall_factor(*this);
+  return lookahead_s * kSecond / static_cast<double>(lookahead_ns) * get_stall_factor(*this);
 }
 
 }  // namespace orbitwarp

@@ -34,9 +34,11 @@ struct ExecutionModel {
 
   double predict_one_machine_s() const;
   double predict_replicated_s() const;
-  double predict_partitioned_s() const;
-  /// The share of predict_partitioned_s() that depends on the load.
+  double predict_partitioned_s() const { return predict_computing_s() + predict_waiting_s(); }
+  /// The part that depends on the load.
   double predict_computing_s() const;
+  /// The part that depends on the lookahead.
+  double predict_waiting_s() const;
 };
 
 }  // namespace orbitwarp

@@ -31,10 +31,8 @@ MachineAssignment MachineAssigner::assign_routers(const RouterGraph& graph,
 
 bool MachineAssigner::choose_replication(const RouterGraph& graph, TimeNs lookahead_ns) const {
   if (is_replicated_) return *is_replicated_;
-  if (is_failpoint_active("cycle_replication")) {
-    const Epoch phase = graph.get_plan().epoch % 7;
-    return phase != 2 && phase != 4;
-  }
+  if (is_failpoint_active("cycle_halo_depth"))
+    return get_cycled_depth_ns(graph.get_plan().epoch) == kCompleteHaloNs;
   ExecutionModel model = model_;
   model.event_rate = graph.get_load().event_rate;
   model.lookahead_ns = lookahead_ns;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "parallel/placement/execution_model.h"
+#include "parallel/placement/halo.h"
 #include "parallel/placement/partitioner.h"
 
 namespace orbitwarp {
@@ -14,10 +15,12 @@ struct MachineAssignment {
   std::vector<std::uint32_t> owners;
   /// Every machine also runs a replica of the whole network, and so waits for no other.
   bool is_replicated = false;
+  /// By machine. Empty if `is_replicated`, and on one machine.
+  std::vector<Halo> halos;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(owners, is_replicated);
+    archive(owners, is_replicated, halos);
   }
 };
 

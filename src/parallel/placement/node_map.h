@@ -1,6 +1,7 @@
 // Where the nodes run during one epoch, as one machine sees it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <limits>
@@ -15,6 +16,7 @@ namespace orbitwarp {
 using PartitionIndex = std::uint32_t;
 inline constexpr PartitionIndex kNoPartition = std::numeric_limits<PartitionIndex>::max();
 
+using UnitId = std::uint32_t;
 using MachineIndex = std::uint32_t;
 inline constexpr std::size_t kMaxMachinesPerRun = 256;
 
@@ -40,61 +42,83 @@ struct MachineLayout {
   }
 };
 
-/// One machine *owns* each node. In a replicated epoch, every machine *runs* it too.
+/// One machine *owns* each unit. Any machine may also run one *copy* of it, in a replica.
 struct NodeMap {
   MachineLayout layout;
   /// By node: the router that it is placed with. That is a terminal's satellite, if it has one.
   std::span<const NodeId> host_routers;
-  /// By router: the local worker that owns it, or kNoPartition.
+  /// By unit: the local worker that owns it, or kNoPartition.
   std::span<const PartitionIndex> workers;
-  /// By router: the replica that runs it too. Empty unless the epoch is replicated. Replicas send
-  /// the owners all packets from outside, so that owners rarely need to be scheduled.
+  /// By unit: the replica that runs a copy, or kNoPartition. Empty if the machine has no halo.
   std::span<const PartitionIndex> replicas;
-  /// True if the previous epoch had replicas too. They then hand off among themselves, and so wait
-  /// for neither an owner nor another machine.
+  /// True if every machine has a copy of every unit, even of its own. Owners then depend only on
+  /// the replicas, and so rarely need to be scheduled.
+  bool is_replicated = false;
+  /// True if the previous epoch was replicated too. Replicas then hand off among themselves, and so
+  /// wait for neither an owner nor another machine.
   bool continues_replicas = false;
-  /// By router: the machine that owns it.
+  /// By unit: the machine that owns it.
   std::span<const MachineIndex> owner_machines;
+  /// By unit, as in GroupedValues: the machines whose halos have it. Empty if no machine has a halo,
+  /// and if `is_replicated`.
+  std::span<const std::uint32_t> copy_offsets;
+  std::span<const MachineIndex> copy_machines;
 
   /// Either element may be kNoPartition.
   using WorkerPair = std::array<PartitionIndex, 2>;
 
   bool has_replicas() const { return !replicas.empty(); }
+  PartitionIndex get_replica(UnitId unit) const {
+    return has_replicas() ? replicas[unit] : kNoPartition;
+  }
+  std::span<const MachineIndex> get_copy_machines(UnitId unit) const {
+    if (copy_offsets.empty()) return {};
+    return copy_machines.subspan(copy_offsets[unit], copy_offsets[unit + 1] - copy_offsets[unit]);
+  }
 
-  /// The local workers that run `node`.
-  WorkerPair get_workers(NodeId node) const {
-    const NodeId router = host_routers[node];
-    return {workers[router], has_replicas() ? replicas[router] : kNoPartition};
+  /// The local workers that run `unit`.
+  WorkerPair get_workers(UnitId unit) const { return {workers[unit], get_replica(unit)}; }
+
+  bool is_run_by(UnitId unit, MachineIndex machine) const {
+    return is_replicated || owner_machines[unit] == machine ||
+           std::ranges::count(get_copy_machines(unit), machine) > 0;
   }
 
   /// The local workers that need the snapshot which an owner, or a replica, of the previous epoch
-  /// has of `node`.
-  WorkerPair get_snapshot_receivers(NodeId node, bool is_from_owner) const {
-    const auto [worker, replica] = get_workers(node);
-    return {is_from_owner ? worker : kNoPartition,
-            is_from_owner != continues_replicas ? replica : kNoPartition};
+  /// has of `unit`.
+  WorkerPair get_snapshot_receivers(UnitId unit, bool is_from_owner) const {
+    return {is_from_owner ? workers[unit] : kNoPartition,
+            is_from_owner != continues_replicas ? get_replica(unit) : kNoPartition};
   }
 
-  /// The local workers that need the packets which `worker` sends on a link between routers. Only
-  /// the first can be `worker` itself.
-  WorkerPair get_dependent_workers(PartitionIndex worker, NodeId sender, NodeId receiver) const {
-    const PartitionIndex owner = workers[receiver];
-    if (!has_replicas() || owner == worker) return {owner, kNoPartition};
-    if (worker < layout.owner_count) return {kNoPartition, kNoPartition};
-    return {replicas[receiver], owner == workers[sender] ? kNoPartition : owner};
+  /// The local workers to which `worker` passes the packets from unit `sender` to unit `receiver`.
+  /// If a machine runs `sender` twice, the owner feeds only itself, and the replica all others.
+  WorkerPair get_dependent_workers(PartitionIndex worker, UnitId sender, UnitId receiver) const {
+    const auto [owner, replica] = get_workers(receiver);
+    const bool has_same_owner = owner == workers[sender];
+    if (worker >= layout.owner_count) return {has_same_owner ? kNoPartition : owner, replica};
+    if (get_replica(sender) == kNoPartition) return {owner, replica};
+    return {has_same_owner ? owner : kNoPartition, kNoPartition};
   }
 
-  /// Calls `visit` for each other machine that needs the snapshot which an owner has of `node`.
+  /// Calls `visit` for each machine to which the owner of unit `sender` passes the packets for unit
+  /// `receiver`: those that run `receiver`, but not `sender`.
   template <typename Visit>
-  void for_each_snapshot_machine(NodeId node, Visit visit) const {
-    if (has_replicas() && !continues_replicas) return layout.for_each_other_machine(visit);
-    const MachineIndex owner = owner_machines[host_routers[node]];
-    if (owner != layout.machine) visit(owner);
+  void for_each_dependent_machine(UnitId sender, UnitId receiver, Visit visit) const {
+    if (!is_run_by(sender, owner_machines[receiver])) visit(owner_machines[receiver]);
+    for (const MachineIndex machine : get_copy_machines(receiver)) {
+      if (!is_run_by(sender, machine)) visit(machine);
+    }
   }
 
-  /// True if packets cross between this machine and the owner of `router`.
-  bool is_remote(NodeId router) const {
-    return !has_replicas() && owner_machines[router] != layout.machine;
+  /// Calls `visit` for each other machine that needs the snapshot which an owner has of `unit`.
+  template <typename Visit>
+  void for_each_snapshot_machine(UnitId unit, Visit visit) const {
+    if (is_replicated && !continues_replicas) return layout.for_each_other_machine(visit);
+    if (owner_machines[unit] != layout.machine) visit(owner_machines[unit]);
+    for (const MachineIndex machine : get_copy_machines(unit)) {
+      if (machine != layout.machine) visit(machine);
+    }
   }
 };
 

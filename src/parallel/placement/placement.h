@@ -28,9 +28,9 @@ struct WorkerPlacement {
 struct PeerChannel {
   /// The owners that send on them. Empty if the other machine does not depend on this one.
   std::span<const PartitionIndex> senders;
-  /// Their least delay.
+  /// The other machine's Halo::lookahead_ns.
   TimeNs lookahead_ns = kInfiniteTime;
-  /// The other machine's NodeMap::workers.
+  /// By unit: the worker of the other machine that runs it.
   std::span<const PartitionIndex> workers;
 };
 
@@ -47,6 +47,8 @@ struct Placement {
   TimeNs machine_lookahead_ns = kInfiniteTime;
   /// If machines depend on each other, the least `worker_lookahead_ns` of any of them.
   TimeNs global_worker_lookahead_ns = kInfiniteTime;
+  /// The last owners, which have no units and leave their cores to the replicas.
+  std::uint32_t idle_owner_count = 0;
   /// Satellites that a local worker owns now, and another worker owned in the previous epoch.
   std::uint32_t migrated_satellites = 0;
 };

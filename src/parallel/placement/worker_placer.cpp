@@ -10,7 +10,8 @@ namespace orbitwarp {
 
 static_assert(kNoPart == kNoPartition);
 
-static std::vector<std::uint32_t> count_owners_by_part(const MachineLayout& layout) {
+static std::vector<std::uint32_t> count_owners_by_part(MachineLayout layout, std::uint32_t idle_owner_count = 0) {
+  layout.owner_count -= idle_owner_count;
   std::vector<std::uint32_t> counts(layout.pinned_core_count > 0 ? layout.pinned_core_count
                                                                  : layout.owner_count);
   for (PartitionIndex owner = 0; owner < layout.owner_count; ++owner)
@@ -18,13 +19,26 @@ static std::vector<std::uint32_t> count_owners_by_part(const MachineLayout& layo
   return counts;
 }
 
+static void store_copy_machines(std::span<const Halo> halos, Arena& arena, NodeMap& node_map) {
+  const auto machines = group_values<MachineIndex>(node_map.owner_machines.size(), [&](auto emit) {
+    for (MachineIndex machine = 0; machine < halos.size(); ++machine) {
+      for (const HaloLayer& layer : halos[machine].layers) {
+        for (const UnitId unit : layer.units) emit(unit, machine);
+      }
+    }
+  });
+  if (machines.values.empty()) return;
+  node_map.copy_offsets = arena.copy(machines.offsets);
+  node_map.copy_machines = arena.copy(machines.values);
+}
+
 WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout,
                            PartitionMode mode, unsigned core_count)
     : scenario_(scenario),
       layout_(layout),
-      owner_partitioner_(mode, count_owners_by_part(layout), {core_count}),
-      replica_partitioner_(PartitionMode::kDynamic,
-                           std::vector<std::uint32_t>(layout.replica_count, 1), {core_count}) {
+      mode_(mode),
+ core_count_(core_count),
+ owner_partitioner_(mode, count_owners_by_part(layout), {core_count}) {
   if (layout.pinned_core_count == 0) return;
   for (const std::uint32_t owner_count : count_owners_by_part(layout))
     core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1),
@@ -34,23 +48,34 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
   const EpochPlan& plan = graph.get_plan();
+  Halo halo = assignment.halos.empty() ? Halo() : assignment.halos[layout_.machine];
+  if (assignment.is_replicated) halo.layers = {{0, graph.list_routers(), layout_.replica_count}};
+  if (std::exchange(idle_owner_count_, halo.idle_owner_count) != halo.idle_owner_count)
+    owner_partitioner_ = {mode_, count_owners_by_part(layout_, idle_owner_count_), {core_count_}};
   const auto router_workers = arena.copy(place_owners(graph, assignment));
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, find_host_routers(plan, arena), router_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
-                      .workers = workers};
+                      .workers = workers,
+.peers = arena.construct<PeerChannel>(layout_.machine_count),
+.idle_owner_count = idle_owner_count_};
 
-  placement.node_map.owner_machines = arena.copy(assignment.owners);
-  if (assignment.is_replicated) {
-    place_replicas(graph, arena, placement.node_map);
-  } else if (layout_.machine_count > 1) {
-    placement.machine_lookahead_ns = graph.get_min_cut_delay_ns(assignment.owners);
+  NodeMap& node_map = placement.node_map;
+  node_map.replicas = place_replicas(graph, halo.layers, arena);
+  node_map.is_replicated = assignment.is_replicated;
+  node_map.continues_replicas = assignment.is_replicated && !previous_replicas_.empty();
+  node_map.owner_machines = arena.copy(assignment.owners);
+  store_copy_machines(assignment.halos, arena, node_map);
+  for (MachineIndex machine = 0; machine < assignment.halos.size(); ++machine) {
+    const TimeNs lookahead_ns = assignment.halos[machine].lookahead_ns;
+    placement.peers[machine].lookahead_ns = lookahead_ns;
+    placement.machine_lookahead_ns = std::min(placement.machine_lookahead_ns, lookahead_ns);
   }
   if (has_cut_links()) connect_workers(graph, arena, placement, workers);
 
   const auto nodes = group_values<NodeId>(workers.size(), [&](auto emit) {
-    for (NodeId node = 0; node < placement.node_map.host_routers.size(); ++node) {
-      for (const PartitionIndex worker : placement.node_map.get_workers(node)) {
+    for (NodeId node = 0; node < node_map.host_routers.size(); ++node) {
+      for (const PartitionIndex worker : node_map.get_workers(node_map.host_routers[node])) {
         if (worker != kNoPartition) emit(worker, node);
       }
     }
@@ -82,11 +107,21 @@ std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
   return owners;
 }
 
-void WorkerPlacer::place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map) {
-  const auto replicas = arena.copy(replica_partitioner_.update(graph, graph.list_routers()));
-  for (PartitionIndex& replica : replicas) replica += layout_.owner_count;
-  node_map.replicas = replicas;
-  node_map.continues_replicas = !previous_replicas_.empty();
+std::span<const PartitionIndex> WorkerPlacer::place_replicas(const RouterGraph& graph,
+                                                             std::span<const HaloLayer> layers,
+                                                             Arena& arena) {
+  if (layers.empty()) return {};
+  const auto replicas = arena.construct<PartitionIndex>(graph.get_router_count(), kNoPartition);
+  PartitionIndex first_replica = layout_.owner_count;
+  for (const HaloLayer& layer : layers) {
+    const auto entry = layer_partitioners_.try_emplace(
+        layer.replica_count, PartitionMode::kDynamic, std::vector(layer.replica_count, 1U),
+        PartResources{core_count_});
+    const std::vector<std::uint32_t>& parts = entry.first->second.update(graph, layer.units);
+    for (const UnitId unit : layer.units) replicas[unit] = first_replica + parts[unit];
+    first_replica += layer.replica_count;
+  }
+  return replicas;
 }
 
 std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, Arena& arena) const {
@@ -109,7 +144,7 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
   std::vector<bool> is_listed(workers.size() * layout_.get_partition_count());
   const auto add_sender = [&](NodeId node, NodeId previous_router) {
     for (const bool is_owner : {true, false}) {
-      for (const PartitionIndex worker : node_map.get_snapshot_receivers(node, is_owner)) {
+      for (const PartitionIndex worker : node_map.get_snapshot_receivers(node_map.host_routers[node], is_owner)) {
         if (worker == kNoPartition) continue;
         const PartitionIndex sender =
             (is_owner ? previous_owners_ : previous_replicas_)[previous_router];
@@ -143,6 +178,8 @@ std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
                                             const NodeMap& node_map) {
   const bool is_first_epoch = previous_owners_.empty();
   previous_host_routers_.assign(node_map.host_routers.begin(), node_map.host_routers.end());
+  previous_replicas_.clear();
+  if (node_map.is_replicated)
   previous_replicas_.assign(node_map.replicas.begin(), node_map.replicas.end());
   if (has_cut_links()) previous_edges_ = graph.get_edges();
   previous_secondary_links_.clear();

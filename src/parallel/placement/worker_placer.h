@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/arena.h"
@@ -24,7 +25,8 @@ class WorkerPlacer {
   std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
   std::vector<PartitionIndex> place_owners(const RouterGraph& graph,
                                            const MachineAssignment& assignment);
-  void place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
+  std::span<const PartitionIndex> place_replicas(const RouterGraph& graph,
+ std::span<const HaloLayer> layers, Arena& arena);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                              std::span<WorkerPlacement> workers) const;
   /// Returns the number of satellites that moved to a local worker.
@@ -33,11 +35,15 @@ class WorkerPlacer {
 
   const Scenario& scenario_;
   MachineLayout layout_;
+  PartitionMode mode_;
+  unsigned core_count_;
+  std::uint32_t idle_owner_count_ = 0;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.
   std::vector<Partitioner> core_partitioners_;
-  Partitioner replica_partitioner_;
+  /// By the number of replicas: divides a layer among them.
+  std::map<std::uint32_t, Partitioner> layer_partitioners_;
 
   // The previous epoch.
   std::vector<NodeId> previous_host_routers_;
@@ -45,7 +51,7 @@ class WorkerPlacer {
   std::vector<std::pair<NodeId, NodeId>> previous_secondary_links_;
   /// By router: the local worker or the other machine that owned it.
   std::vector<PartitionIndex> previous_owners_;
-  /// By router. Empty if it had none.
+  /// By router. Empty unless it was replicated.
   std::vector<PartitionIndex> previous_replicas_;
   std::vector<RouterEdge> previous_edges_;
 };

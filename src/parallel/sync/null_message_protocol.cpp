@@ -22,7 +22,7 @@ struct Limit {
 /// No worker executes an event before `idle_end_ns`. The result is at most `horizon_ns`.
 Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_ns) {
   const SliceGrid& slices = context.placement.slices;
-  const bool is_fed_by_replicas = context.placement.node_map.has_replicas() &&
+  const bool is_fed_by_replicas = context.placement.node_map.is_replicated &&
                                   context.worker < context.bus.get_layout().owner_count;
   Limit limit{horizon_ns};
   for (const Channel& input : context.placement.workers[context.worker].inputs) {
@@ -82,9 +82,9 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
   };
 
-  TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
+  TimeNs wakeup_ns = context.placement.node_map.is_replicated ? 0 : kInfiniteTime;
   const bool skips_idle_time = context.placement.machine_lookahead_ns == kInfiniteTime &&
-                               !context.placement.node_map.has_replicas();
+                               !context.placement.node_map.is_replicated;
   TimeNs idle_end_ns = 0;
   SyncCounts counts;
   const auto publish_promise = [&](Promise promise) {

@@ -14,7 +14,7 @@ struct SyncContext {
   PartitionIndex worker;
   Waiter& waiter;
   LogicalProcess& process;
-  /// Replicas wake the owners, all together, at the multiples of this time.
+  /// In a replicated epoch, replicas wake the owners, all together, at the multiples of this time.
   TimeNs wakeup_interval_ns;
   /// A power of two. Under null messages, a replica may hold its events for the owners until it
   /// passes a multiple of this time, or ends the epoch.

@@ -25,12 +25,20 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
 LinkReceivers EventExchange::list_receivers(NodeId sender, NodeId receiver) {
   static_assert(kNoReceiver == kNoPartition);
   const NodeMap& node_map = placement_->node_map;
-  if (node_map.is_remote(receiver)) {
-    const MachineIndex machine = node_map.owner_machines[receiver];
-    return {{open_stream(machine, placement_->peers[machine].workers[receiver]), kNoReceiver}};
+  LinkReceivers receivers;
+  const auto add_receiver = [&](ReceiverIndex index) { receivers.others.push_back(index); };
+  for (const PartitionIndex worker : node_map.get_dependent_workers(worker_, sender, receiver)) {
+    if (worker == worker_) {
+      receivers.includes_sender = true;
+    } else if (worker != kNoPartition) {
+      add_receiver(worker);
+    }
   }
-  const auto [first, second] = node_map.get_dependent_workers(worker_, sender, receiver);
-  return {{first == worker_ ? kNoReceiver : first, second}, first == worker_};
+  if (worker_ >= layout_.owner_count) return receivers;
+  node_map.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
+    add_receiver(open_stream(machine, placement_->peers[machine].workers[receiver]));
+  });
+  return receivers;
 }
 
 ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {
@@ -115,7 +123,8 @@ void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simul
 
 void EventExchange::validate_event(const Event& event) const {
   validate_arrival(scenario_, *plan_, event);
-  if (placement_->node_map.get_workers(event.node).front() != worker_)
+  const NodeMap& node_map = placement_->node_map;
+  if (std::ranges::count(node_map.get_workers(node_map.host_routers[event.node]), worker_) == 0)
     throw Error("worker {} received a packet at node {}, which it does not run", worker_,
                 NodeId{event.node});
 }

@@ -8,25 +8,38 @@
 
 #include "base/storage/manifest.h"
 #include "base/version.h"
+#include "parallel/placement/halo_depth.h"
 #include "parallel/placement/partition_mode.h"
 
 namespace orbitwarp {
 
 enum class SyncMode : std::uint8_t { kAuto, kWindow, kNullMessage };
 
+/// `--halo-ms all`.
+inline constexpr double kCompleteHaloMs = 1e9;
+
 /// The user's choices of how to execute a run. None can change its result.
 struct ExecutionOptions {
   SyncMode sync = SyncMode::kAuto;
   PartitionMode partition = PartitionMode::kDynamic;
-  /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
+  /// The depth of the halos, or kCompleteHaloMs. Negative selects the fastest in each epoch.
   double halo_ms = -1;
   /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
   double checkpoint_interval_s = 1;
+  /// False if an automatic depth must not be the complete one, for which memory is not reserved.
+  bool may_replicate = true;
+  /// False if the user gave the number of processes, each of which must then own satellites.
+  bool may_idle_owners = false;
 
+  std::optional<TimeNs> get_forced_depth_ns() const {
+    if (halo_ms >= kCompleteHaloMs) return kCompleteHaloNs;
+    if (halo_ms >= 0) return static_cast<TimeNs>(halo_ms * kMillisecond);
+    // A window waits for every worker in every round, so a halo would gain nothing.
+    return sync == SyncMode::kWindow ? std::optional<TimeNs>(0) : std::nullopt;
+  }
   std::optional<bool> get_forced_replication() const {
-    if (halo_ms >= 0) return halo_ms > 0;
-    // A window waits for every worker in every round, so replicas would gain nothing.
-    return sync == SyncMode::kWindow ? std::optional(false) : std::nullopt;
+    if (const auto depth_ns = get_forced_depth_ns()) return *depth_ns == kCompleteHaloNs;
+    return may_replicate ? std::nullopt : std::optional(false);
   }
 };
 

@@ -20,18 +20,6 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
   return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
 }
 
-/// See Waiter.
-unsigned count_polling_processes_per_core(const RunSettings& settings, const Placement& placement,
-                                          PartitionIndex worker) {
-  const PartitionIndex first_polling =
-      placement.node_map.has_replicas() ? settings.layout.owner_count : 0;
-  if (worker < first_polling || placement.workers[worker].nodes.empty()) return 0;
-  const auto count =
-      std::ranges::count_if(placement.workers.subspan(first_polling),
-                            [](const WorkerPlacement& other) { return !other.nodes.empty(); });
-  return (count + settings.core_count - 1) / settings.core_count;
-}
-
 bool uses_window_protocol(const RunSettings& settings, const Placement& placement) {
   if (settings.job.options.sync != SyncMode::kAuto)
     return settings.job.options.sync == SyncMode::kWindow;
@@ -70,15 +58,16 @@ void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_node
   context_ = &context;
   epoch_ = context.plan.epoch;
   const WorkerPlacement& placement = context.placement.workers[index_];
-  waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
+  role_.set_affinity(context.placement);
+  waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
   has_remote_links_ =
-      settings_.layout.machine_count > 1 && !context.placement.node_map.has_replicas();
+      settings_.layout.machine_count > 1 && !context.placement.node_map.is_replicated;
   exchange_.begin_epoch(context.plan, context.placement);
   simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
                           context.placement.node_map.host_routers,
                           std::bind_front(&EventExchange::list_receivers, &exchange_),
                           events_per_second_,
-                          role_.is_owner() && context.placement.node_map.has_replicas()});
+                          role_.is_owner() && context.placement.node_map.is_replicated});
   if (starts_nodes) simulator_.start_nodes();
   begun_epoch_count_ = epoch_ + 1;
   if (const auto early = early_frames_.extract(epoch_)) {
@@ -98,7 +87,7 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
   const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_);
   constexpr TimeNs kFramesPerWakeup = 32;
   holding_interval_ns_ =
-      uses_windows ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
+      uses_windows || !context.placement.node_map.is_replicated ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
   const SyncContext sync{bus_,
                          context.placement,
                          index_,

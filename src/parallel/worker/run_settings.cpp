@@ -23,6 +23,9 @@ constexpr unsigned kMaxNetworkCoreCount = 3;
 /// With fewer events per simulated second and core, a slow machine hardly delays the others.
 constexpr double kMinComputeBoundEventRate = 8e6;
 
+/// The owners, the network and the planner need one core in four.
+unsigned count_replica_cores(unsigned core_count) { return core_count - core_count / 4; }
+
 std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
   const MachineLayout& layout = settings.layout;
@@ -53,23 +56,32 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   is_replicated = resolve_replication(*this);
   // Only a run that has the whole machine knows which cores are its own.
   const cpu_set_t cores = get_thread_affinity();
-  const bool has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
-  if (is_replicated == false) {
+  has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
+  // With a core each, pinned workers would all wait for one that another program preempts.
+  if (is_replicated == false && layout.owner_count >= 2 * core_count && has_all_cores) {
     const unsigned network_core_count =
         layout.machine_count > 1 ? std::min(3 * core_count / 8, kMaxNetworkCoreCount) : 0;
-    // With a core each, pinned workers would all wait for one that another program preempts.
-    if (layout.owner_count >= 2 * core_count && has_all_cores)
-      layout.pinned_core_count = core_count - network_core_count;
-    return;
+    layout.pinned_core_count = core_count - network_core_count;
   }
-  const double useful_count = is_failpoint_active("overstate_replica_load")
-                                  ? core_count
-                                  : 1 + events_per_second / kMinReplicaEventsPerSecond;
-  // The owners, the network and the planner need one core in four.
-  const unsigned max_count = core_count - core_count / 4;
-  layout.replica_count = std::min<double>(useful_count, max_count);
+  layout.replica_count = get_capacity(layout.machine).replica_count;
   // Other programs can move to the remaining cores.
-  pins_replicas = has_all_cores && layout.replica_count == max_count && max_count < core_count;
+  pins_replicas = has_all_cores && layout.replica_count == count_replica_cores(core_count) &&
+                  layout.replica_count < core_count;
+}
+
+MachineCapacity RunSettings::get_capacity(MachineIndex machine) const {
+  const MachineInfo& info = job.machines[machine];
+  MachineCapacity capacity{info.process_count, 0, info.core_count, job.options.may_idle_owners};
+  const std::optional<TimeNs> depth_ns = job.options.get_forced_depth_ns();
+  if (layout.machine_count == 1 ? is_replicated == false : depth_ns == 0) return capacity;
+  const double useful_count = is_failpoint_active("overstate_replica_load")
+                                  ? info.core_count
+                                  : 1 + events_per_second / kMinReplicaEventsPerSecond;
+  capacity.replica_count = std::min<double>(useful_count, count_replica_cores(info.core_count));
+  // Layers can share a core.
+  if (depth_ns && *depth_ns != kCompleteHaloNs)
+    capacity.replica_count = std::max(capacity.replica_count, count_useful_layers(*depth_ns));
+  return capacity;
 }
 
 }  // namespace orbitwarp

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "model/scenario/scenario.h"
-#include "parallel/placement/node_map.h"
+#include "parallel/placement/halo_cores.h"
 #include "parallel/worker/machine_job.h"
 
 namespace orbitwarp {
@@ -12,12 +12,16 @@ namespace orbitwarp {
 struct RunSettings {
   RunSettings(MachineJob machine_job, const Scenario& scenario);
 
+  MachineCapacity get_capacity(MachineIndex machine) const;
+
   MachineJob job;
   MachineLayout layout;
   unsigned core_count = 1;
   /// Empty if the load of each epoch decides.
   std::optional<bool> is_replicated;
-  /// True if replica `i` runs only on core `i`.
+  /// True if the affinity of the machine process holds just the cores of the run.
+  bool has_all_cores = false;
+  /// True if replica `i` runs only on core `i` in a replicated epoch.
   bool pins_replicas = false;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;

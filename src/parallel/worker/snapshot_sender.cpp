@@ -7,12 +7,13 @@ namespace orbitwarp {
 void SnapshotSender::send_record(Epoch epoch, const NodeMap& node_map, NodeId node,
                                  ByteView record) {
   constexpr std::size_t kFlushBytes = 1 << 20;
+  const UnitId unit = node_map.host_routers[node];
   for (const PartitionIndex worker :
-       node_map.get_snapshot_receivers(node, source_ != Source::kReplica)) {
+       node_map.get_snapshot_receivers(unit, source_ != Source::kReplica)) {
     if (worker != kNoPartition) outbox_.add(worker, record);
   }
   if (source_ == Source::kOwner && node_map.layout.machine_count > 1) {
-    node_map.for_each_snapshot_machine(node, [&](MachineIndex machine) {
+    node_map.for_each_snapshot_machine(unit, [&](MachineIndex machine) {
       outbox_.add(node_map.layout.get_machine_partition(machine), record);
     });
   }

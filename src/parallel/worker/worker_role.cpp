@@ -34,19 +34,57 @@ double WorkerRole::estimate_events_per_second() const {
 }
 
 void WorkerRole::enter_phase(const Placement& placement, TimeCategory category) const {
-  if (is_owner()) return set_time_category(category);
-  placement.node_map.has_replicas() ? set_time_category(TimeCategory::kReplicating)
-                                    : set_thread_idle();
+  if (is_owner() && worker_ < count_active_owners(placement)) return set_time_category(category);
+  placement.workers[worker_].nodes.empty() ? set_thread_idle()
+                                           : set_time_category(TimeCategory::kReplicating);
+}
+
+unsigned WorkerRole::count_owner_cores(const Placement& placement) const {
+  const std::uint32_t pinned_core_count = machine_.settings.layout.pinned_core_count;
+  return pinned_core_count > 0
+             ? pinned_core_count
+             : std::min(count_active_owners(placement), machine_.settings.core_count);
+}
+
+void WorkerRole::set_affinity(const Placement& placement) const {
+  const RunSettings& settings = machine_.settings;
+  if (is_owner() || !settings.has_all_cores) return;
+  set_thread_affinity(machine_cores_);
+  const unsigned owner_core_count = count_owner_cores(placement);
+  if (placement.node_map.is_replicated) {
+    if (settings.pins_replicas) pin_thread(worker_ - settings.layout.owner_count);
+  } else if (owner_core_count < settings.core_count) {
+    // The kernel then moves the owners to the other cores.
+    pin_thread(owner_core_count, settings.core_count - owner_core_count);
+  }
+}
+
+unsigned WorkerRole::count_polling_processes_per_core(const Placement& placement) const {
+  const MachineLayout& layout = machine_.settings.layout;
+  const bool is_replicated = placement.node_map.is_replicated;
+  if ((is_owner() && is_replicated) || placement.workers[worker_].nodes.empty()) return 0;
+  std::span workers = placement.workers.subspan(is_replicated ? layout.owner_count : 0);
+  unsigned core_count = machine_.settings.core_count;
+  const unsigned owner_core_count = count_owner_cores(placement);
+  if (!is_replicated && owner_core_count < core_count) {
+    workers = is_owner() ? workers.first(layout.owner_count) : workers.subspan(layout.owner_count);
+    core_count = is_owner() ? core_count : core_count - owner_core_count;
+  }
+  const auto count = std::ranges::count_if(
+      workers, [](const WorkerPlacement& other) { return !other.nodes.empty(); });
+  return (count + core_count - 1) / core_count;
 }
 
 bool WorkerRole::sends_snapshots(const Placement& placement) const {
-  return is_owner() || placement.node_map.has_replicas();
+  return is_owner() || placement.node_map.is_replicated;
 }
 
 bool WorkerRole::is_only_receiver(const NodeMap& next_map, NodeId site) const {
+  const UnitId unit = next_map.host_routers[site];
   NodeMap::WorkerPair only_this_worker = {kNoPartition, kNoPartition};
   only_this_worker[is_owner() ? 0 : 1] = worker_;
-  return next_map.get_snapshot_receivers(site, is_owner()) == only_this_worker;
+  return next_map.get_snapshot_receivers(unit, is_owner()) == only_this_worker &&
+         next_map.get_copy_machines(unit).empty();
 }
 
 }  // namespace orbitwarp

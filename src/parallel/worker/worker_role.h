@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/affinity.h"
 #include "engine/partition/partition_options.h"
 #include "parallel/sync/thread_timer.h"
 #include "parallel/worker/machine_context.h"
@@ -25,14 +26,24 @@ class WorkerRole {
   /// Sets the time category of the thread. An owner's is `category`.
   void enter_phase(const Placement& placement, TimeCategory category) const;
 
+  /// Keeps a replica on the cores that `placement` leaves to it.
+  void set_affinity(const Placement& placement) const;
+  /// See Waiter.
+  unsigned count_polling_processes_per_core(const Placement& placement) const;
+
   /// True if the worker sends snapshots when `placement` ends.
   bool sends_snapshots(const Placement& placement) const;
   /// True if no other worker needs this worker's snapshot of `site` under `next_map`.
   bool is_only_receiver(const NodeMap& next_map, NodeId site) const;
 
  private:
+  std::uint32_t count_active_owners(const Placement& placement) const {
+ return machine_.settings.layout.owner_count - placement.idle_owner_count; }
+  unsigned count_owner_cores(const Placement& placement) const;
+
   const MachineContext& machine_;
   PartitionIndex worker_;
+  cpu_set_t machine_cores_ = get_thread_affinity();
 };
 
 }  // namespace orbitwarp

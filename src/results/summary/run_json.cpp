@@ -7,6 +7,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+Json describe_lookahead(TimeNs lookahead_ns) {
+  return lookahead_ns < kInfiniteTime ? Json(lookahead_ns) : Json();
+}
+
 /// The values that add up over epochs.
 Json describe_profile_sums(const EpochProfile& profile) {
   Json json = {{"migrated_satellites", profile.migrated_satellites},
@@ -22,9 +26,6 @@ Json describe_profile_sums(const EpochProfile& profile) {
 }
 
 Json describe_profile(Epoch epoch, const EpochProfile& profile) {
-  const auto describe_lookahead = [](TimeNs lookahead_ns) {
-    return lookahead_ns < kInfiniteTime ? Json(lookahead_ns) : Json();
-  };
   const Json worker_lookahead = describe_lookahead(profile.worker_lookahead_ns);
   const Json machine_lookahead = describe_lookahead(profile.machine_lookahead_ns);
   const double mean_load = profile.owner_events / std::max<double>(profile.workers, 1);
@@ -62,14 +63,17 @@ Bytes format_run_totals(const RunInfo& info, std::span<const EpochProfile> profi
     profile.machine_rounds += sums.machine_rounds;
     sums.merge(profile);
   }
-  // Replicas repeat whole epochs, so all kinds of events have the same ratio.
   const double work_ratio = 1 + sums.halo_events / std::max<double>(sums.owner_events, 1) +
                             info.discarded_packet_events / std::max<double>(packet_events, 1);
-  const ExecutionMode mode = std::max(
-      info.mode, sums.halo_events > 0 ? ExecutionMode::kReplicated : ExecutionMode::kPartitioned);
+  const bool is_replicated = std::ranges::any_of(profiles, [](const EpochProfile& profile) {
+    return profile.halo_events > 0 && profile.machine_lookahead_ns >= kInfiniteTime;
+  });
+  const ExecutionMode mode =
+      std::max(info.mode, is_replicated ? ExecutionMode::kReplicated : ExecutionMode::kPartitioned);
   Json json = {{"format_version", kRunJsonFormatVersion},
                {"mode", get_mode_name(mode)},
                {"work_ratio", work_ratio},
+               {"machine_lookahead_ns", describe_lookahead(sums.machine_lookahead_ns)},
                {"processes", info.processes},
                {"machines", info.machines},
                {"wall_s", info.wall_s},

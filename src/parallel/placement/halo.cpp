@@ -1,0 +1,86 @@
+#include "parallel/placement/halo.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "parallel/placement/contraction.h"
+
+namespace orbitwarp {
+namespace {
+
+/// A link that is shorter than the step between two layers forces its sender into the layer of its
+/// receiver. With a step of 2 ms, chains of such links span whole shells: journal/halo.md.
+constexpr TimeNs kMaxLayerStepNs = kShortLinkNs;
+constexpr TimeNs kMaxLayerCount = 8;
+
+}  // namespace
+
+std::uint32_t count_useful_layers(TimeNs depth_ns) {
+  return std::min((depth_ns + kMaxLayerStepNs - 1) / kMaxLayerStepNs, kMaxLayerCount);
+}
+
+HaloFinder::HaloFinder(std::span<const UnitEdge> edges,
+                       std::span<const MachineIndex> owner_machines, std::uint32_t machine_count)
+    : owner_machines_(owner_machines), is_copied_(owner_machines.size()) {
+  inputs_ = group_values<UnitEdge>(owner_machines.size(), [&](auto emit) {
+    for (const UnitEdge& edge : edges) emit(edge.receiver, edge);
+  });
+  cut_edges_ = group_values<UnitEdge>(machine_count, [&](auto emit) {
+    for (const UnitEdge& edge : edges) {
+      if (owner_machines[edge.sender] != owner_machines[edge.receiver])
+        emit(owner_machines[edge.receiver], edge);
+    }
+  });
+}
+
+Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns, std::uint32_t max_layer_count) {
+  Halo halo;
+  for (const UnitEdge& edge : cut_edges_[machine])
+    halo.lookahead_ns = std::min(halo.lookahead_ns, edge.min_delay_ns);
+  if (halo.lookahead_ns >= depth_ns) return halo;
+
+  const TimeNs first_lag_ns = std::exchange(halo.lookahead_ns, kInfiniteTime);
+  const TimeNs layer_count = std::min(count_useful_layers(depth_ns - first_lag_ns), max_layer_count);
+  for (TimeNs index = 0; index < layer_count; ++index)
+    halo.layers.push_back({first_lag_ns + (depth_ns - first_lag_ns) * index / layer_count});
+
+  // By layer: the senders that may have at most its lag. Dijkstra's algorithm, with these buckets.
+  std::vector<std::vector<UnitId>> candidates(layer_count);
+  std::vector<std::pair<UnitId, TimeNs>> distant_senders;
+  const auto add_senders = [&](std::span<const UnitEdge> edges, TimeNs receiver_lag_ns) {
+    for (const UnitEdge& edge : edges) {
+      if (owner_machines_[edge.sender] == machine) continue;
+      const TimeNs lag_ns = receiver_lag_ns + edge.min_delay_ns;
+      if (lag_ns >= depth_ns) {
+        distant_senders.emplace_back(edge.sender, lag_ns);
+        continue;
+      }
+      const auto next_layer = std::ranges::upper_bound(halo.layers, lag_ns, {}, &HaloLayer::lag_ns);
+      candidates[next_layer - halo.layers.begin() - 1].push_back(edge.sender);
+    }
+  };
+  add_senders(cut_edges_[machine], 0);
+  for (std::size_t index = 0; index < halo.layers.size(); ++index) {
+    HaloLayer& layer = halo.layers[index];
+    while (!candidates[index].empty()) {
+      const UnitId unit = candidates[index].back();
+      candidates[index].pop_back();
+      if (is_copied_[unit]) continue;
+      is_copied_[unit] = true;
+      layer.units.push_back(unit);
+      add_senders(inputs_[unit], layer.lag_ns);
+    }
+  }
+
+  for (const auto& [sender, lag_ns] : distant_senders) {
+    if (!is_copied_[sender]) halo.lookahead_ns = std::min(halo.lookahead_ns, lag_ns);
+  }
+  std::erase_if(halo.layers, [](const HaloLayer& layer) { return layer.units.empty(); });
+  for (HaloLayer& layer : halo.layers) {
+    std::ranges::sort(layer.units);
+    for (const UnitId unit : layer.units) is_copied_[unit] = false;
+  }
+  return halo;
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "parallel/placement/depth_selector.h"
+#include "parallel/placement/halo_cores.h"
+#include "parallel/placement/machine_assigner.h"
+
+namespace orbitwarp {
+
+/// Plans the halos of all machines, epoch after epoch. Only the first machine runs it.
+class HaloPlanner {
+ public:
+  /// `capacities` is indexed by machine. Without `depth_ns`, a DepthSelector with `model` decides.
+  HaloPlanner(std::vector<MachineCapacity> capacities, std::optional<TimeNs> depth_ns,
+              const ExecutionModel& model)
+      : capacities_(std::move(capacities)), forced_depth_ns_(depth_ns), selector_(model) {}
+
+  /// Sets the `halos` of `assignment`, which is not replicated.
+  DepthEstimate add_halos(const RouterGraph& graph, MachineAssignment& assignment);
+  void add_timing(Epoch epoch, const EpochTiming& timing);
+
+ private:
+  std::vector<TimeNs> list_candidate_depths(const RouterGraph& graph);
+
+  std::vector<MachineCapacity> capacities_;
+  std::optional<TimeNs> forced_depth_ns_;
+  DepthSelector selector_;
+  TimeNs selected_depth_ns_ = 0;
+  TimeNs next_selection_ns_ = 0;
+  /// Of the epochs that have no timing yet.
+  std::map<Epoch, DepthEstimate> estimates_;
+};
+
+}  // namespace orbitwarp
