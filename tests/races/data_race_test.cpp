@@ -79,7 +79,7 @@ TEST(DataRaces, TwoMachinesExchangeEventsAndFlowRates) {
   const std::uint64_t expected_digest = sum_digests(run_on_one_machine(loaded));
   for (ExecutionOptions options : {ExecutionOptions{.sync = SyncMode::kNullMessage, .halo_ms = 0},
                                    ExecutionOptions{.sync = SyncMode::kWindow, .halo_ms = 0},
-                                   ExecutionOptions{.halo_ms = 100}}) {
+                                   ExecutionOptions{.halo_ms = 12}, ExecutionOptions{.halo_ms = kCompleteHaloMs}}) {
     options.checkpoint_interval_s = 0;
     EXPECT_EQ(sum_digests(run_on_two_machines(loaded, options)), expected_digest);
   }

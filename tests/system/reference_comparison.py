@@ -25,8 +25,8 @@ from random_scenarios import count_satellites, write_random_scenario
 
 TABLES = ["hops", "packets", "rtt", "links"]
 CRASH_FAILPOINTS = ["before_handoff", "run_before_commit", "run_after_commit"]
-# These give a light scenario several replicas and changes of the automatic mode.
-HALO_FAILPOINTS = ["overstate_replica_load", "cycle_replication"]
+# These give a light scenario several replicas and changes of the automatic depth.
+HALO_FAILPOINTS = ["overstate_replica_load", "cycle_halo_depth"]
 
 
 def run_with_failpoints(failpoints, *arguments):
@@ -45,7 +45,9 @@ def run_with_failpoints(failpoints, *arguments):
 
 def draw_layout(generator, settings, machine_count=1):
     satellite_count = count_satellites(settings["shells"])
-    halo_ms = generator.choice([None, None, 0, 0, 100, 100])
+    # Links of the random scenarios take from 1 microsecond to about 100 ms.
+    partial_depths_ms = [0.01, 3, 8, 15, 25, 40, 100] if machine_count > 1 else [0]
+    halo_ms = generator.choice([None, None, 0, "all", "all", *partial_depths_ms])
     # Between machines or replicas, null messages take a round per microsecond if a partition
     # separates satellites that coincide, as in a formation or an equatorial shell.
     may_coincide = any(not shell.get("inclination_deg") for shell in settings["shells"])

@@ -84,7 +84,7 @@ def test_results_do_not_depend_on_layout(tmp_path, baseline):
     "sync, failpoints", [("auto", []), ("auto", HALO_FAILPOINTS), ("window", HALO_FAILPOINTS)]
 )
 def test_results_do_not_depend_on_replicas(tmp_path, baseline, sync, failpoints):
-    layout = ["--processes=20", "--halo-ms=100", "--partition=random", "--sync", sync]
+    layout = ["--processes=20", "--halo-ms=all", "--partition=random", "--sync", sync]
     arguments = [*baseline.arguments, "--output", tmp_path, *layout]
     result = run_with_failpoints(failpoints, "run", *arguments)
     assert result.returncode == 0, result.stderr
@@ -92,7 +92,7 @@ def test_results_do_not_depend_on_replicas(tmp_path, baseline, sync, failpoints)
     assert json.loads((tmp_path / "run.json").read_text())["halo_events"] > 0
 
 
-@pytest.mark.parametrize("halo_ms", [0, 100])
+@pytest.mark.parametrize("halo_ms", [0, "all"])
 def test_results_do_not_depend_on_sigkill_and_resume(tmp_path, baseline, halo_ms):
     output = tmp_path / "run"
     arguments = ["run", *baseline.arguments, "--output", output, "--checkpoint-interval-s=0"]
@@ -115,7 +115,9 @@ def test_results_do_not_depend_on_machines_or_halo(tmp_path, baseline, request):
         "--machines=2 --processes=2 --halo-ms=0 --sync=window",
         "--machines=3 --processes=7 --halo-ms=0 --sync=null-message --partition=random",
         "--machines=2 --processes=4 --halo-ms=0 --partition=static",
-        "--machines=3 --processes=3 --halo-ms=20 --partition=random",
+        "--machines=3 --processes=3 --halo-ms=all --partition=random",
+        "--machines=3 --processes=5 --halo-ms=12 --partition=random",
+        "--machines=2 --halo-ms=20",
         "--machines=3 --processes=7",
     ]:
         submission = run_orbitwarp(
@@ -136,18 +138,22 @@ def test_results_do_not_depend_on_changes_of_halo_or_restart_with_replicas(tmp_p
             baseline.assert_identical(output)
             epochs = json.loads((output / "run.json").read_text())["epochs"]
             has_halo = [epoch["halo_events"] > 0 for epoch in epochs]
-            assert has_halo == [True, True, False, True, False, True, True]
+            assert has_halo == [True, True, True, True, False, True, False]
+            lookaheads_ns = [epoch["machine_lookahead_ns"] for epoch in epochs]
+            assert lookaheads_ns[:2] == [None, None]
+            assert min(lookaheads_ns[2:4]) >= 12_000_000 > lookaheads_ns[4]
 
 
 @pytest.mark.parametrize("baseline", DISTRIBUTED_SETTINGS, indirect=True)
 def test_distributed_schemes_do_not_depend_on_layout_or_restart(tmp_path, baseline):
     arguments = [*baseline.arguments, "--processes=5", "--partition=random"]
-    run_orbitwarp("run", *arguments, "--halo-ms=100", "--output", tmp_path / "replicated")
+    run_orbitwarp("run", *arguments, "--halo-ms=all", "--output", tmp_path / "replicated")
     baseline.assert_identical(tmp_path / "replicated")
-    arguments += ["--machines=3", "--halo-ms=0", "--checkpoint-interval-s=0"]
+    arguments += ["--machines=3", "--checkpoint-interval-s=0"]
     with FailpointCluster(tmp_path) as cluster:
-        run_on_cluster(cluster, arguments, [], 3, tmp_path / "partitioned")
-    baseline.assert_identical(tmp_path / "partitioned")
+        for halo_ms in ("0", "12"):
+            run_on_cluster(cluster, [*arguments, "--halo-ms", halo_ms], [], 3, tmp_path / halo_ms)
+            baseline.assert_identical(tmp_path / halo_ms)
 
 
 def test_udp_traffic_does_not_depend_on_schemes(tmp_path):

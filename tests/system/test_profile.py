@@ -83,7 +83,7 @@ def stop_periodically(pids):
         thread.join()
 
 
-@pytest.mark.parametrize("options", [["--halo-ms=0"], ["--halo-ms=8"], ["--time-ranges=2"]])
+@pytest.mark.parametrize("options", [["--halo-ms=0"], ["--halo-ms=all"], ["--time-ranges=2"]])
 def test_finished_local_run(tmp_path, options):
     arguments = [SMALL_SCENARIO, *BUSY_TRAFFIC, "--processes=2", *options]
     run_orbitwarp("run", *arguments, "--output", tmp_path)
@@ -92,7 +92,7 @@ def test_finished_local_run(tmp_path, options):
     assert profile["state"] == "finished"
     assert profile["limit"]["packet_events"] == event_count
     assert 0 < profile["limit"]["wall_s"] < profile["wall_s"]
-    assert (profile["worker_s"]["replicating"] > 0) == (options == ["--halo-ms=8"])
+    assert (profile["worker_s"]["replicating"] > 0) == (options == ["--halo-ms=all"])
     assert [epoch["epoch"] for epoch in profile["epochs"]] == list(range(8))
     for epoch in profile["epochs"]:
         times_s = [0, *(epoch[phase]["all_s"] for phase in PHASES), profile["wall_s"]]

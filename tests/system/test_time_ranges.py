@@ -61,7 +61,7 @@ def expected_results(tmp_path_factory):
     [
         "--time-ranges=2 --processes=2",
         "--time-ranges=3 --processes=7 --partition=random --checkpoint-interval-s=0",
-        "--time-ranges=2 --processes=4 --halo-ms=100",
+        "--time-ranges=2 --processes=4 --halo-ms=all",
         "--time-ranges=1000 --processes=8",
     ],
 )

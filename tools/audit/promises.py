@@ -19,8 +19,8 @@ REPLACEMENT_TIMEOUT_S = 14
 # By a pattern in the workload: the mode that it forces. The first match applies.
 FORCED_MODES = {
     r"--time-ranges[ =](?!1\b)": "time_ranges",
-    r"--halo-ms[ =]0( |$)": "partitioned",
-    r"--halo-ms[ =]": "replicated",
+    r"--halo-ms[ =]all": "replicated",
+    r"--halo-ms[ =]": "partitioned",
 }
 
 

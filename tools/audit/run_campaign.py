@@ -28,7 +28,7 @@ WORKLOAD_OPTIONS = {
     ],
     "modes": [
         "--set seed=4 --processes 4 --machines 2 --halo-ms 0",
-        "--set seed=5 --processes 3 --machines 3 --halo-ms 100",
+        "--set seed=5 --processes 3 --machines 3 --halo-ms all",
     ],
     "two-machines": [
         "--set seed=6 --processes 2 --machines 2",

@@ -34,6 +34,7 @@ enum class FrameKind : std::uint16_t {
   kLinkCounters,
   kFlowPacketCounts,
   kSpeed,
+  kEpochTiming,
   kPing,
   kPong,
 };

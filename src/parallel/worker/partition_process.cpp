@@ -101,6 +101,7 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
   end_ns_ = context.plan.end_ns;
   const SyncCounts counts =
       uses_windows ? run_window_protocol(sync) : run_null_message_protocol(sync);
+  if (role_.is_idle(context.placement)) profile.role = ExecutionProfile::Role::kIdleWorker;
   profile.rounds = counts.rounds;
   profile.null_messages = counts.promises - std::min(counts.promises, event_frame_count_);
   profile.executed_events = simulator_.get_load().get_event_count();

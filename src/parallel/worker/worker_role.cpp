@@ -33,10 +33,13 @@ double WorkerRole::estimate_events_per_second() const {
          (is_owner() ? layout.owner_count * layout.machine_count : layout.replica_count);
 }
 
+bool WorkerRole::is_idle(const Placement& placement) const {
+  return worker_ >= count_active_owners(placement) && placement.workers[worker_].nodes.empty();
+}
+
 void WorkerRole::enter_phase(const Placement& placement, TimeCategory category) const {
-  if (is_owner() && worker_ < count_active_owners(placement)) return set_time_category(category);
-  placement.workers[worker_].nodes.empty() ? set_thread_idle()
-                                           : set_time_category(TimeCategory::kReplicating);
+  is_idle(placement) ? set_thread_idle()
+                     : set_time_category(is_owner() ? category : TimeCategory::kReplicating);
 }
 
 unsigned WorkerRole::count_owner_cores(const Placement& placement) const {

@@ -23,6 +23,8 @@ class WorkerRole {
   /// The worker's share of the scenario's estimate.
   double estimate_events_per_second() const;
 
+  /// True for a replica without copies, and for an owner that leaves its core to the replicas.
+  bool is_idle(const Placement& placement) const;
   /// Sets the time category of the thread. An owner's is `category`.
   void enter_phase(const Placement& placement, TimeCategory category) const;
 

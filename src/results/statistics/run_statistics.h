@@ -19,7 +19,7 @@ struct TopologyCounts {
 
 /// How one process executed one epoch. It goes to run.json, never to stats/.
 struct ExecutionProfile {
-  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kMachineProcess };
+  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kIdleWorker, kMachineProcess };
   Role role = Role::kOwnerWorker;
 
   /// The events in which a worker sent or ended a packet: the measure of its load.

@@ -28,7 +28,7 @@ TEST(NullMessageProtocol, AReplicaLeadsAnOwnerByAtMostFiveWakeupIntervals) {
   const MachineLayout layout{.replica_count = 1};
   const MachineBus bus(layout, /*inbox_capacity_bytes=*/4096);
   const std::array<WorkerPlacement, 2> workers;
-  const Placement placement{.node_map = {.layout = layout, .replicas = {&kReplica, 1}},
+  const Placement placement{.node_map = {.layout = layout, .replicas = {&kReplica, 1}, .is_replicated = true},
                             .slices = SliceGrid(0, 100 * kWakeupIntervalNs),
                             .workers = workers};
   LeadRecorder replica;
