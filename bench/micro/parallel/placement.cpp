@@ -60,11 +60,11 @@ class FigureTable {
 /// The placements of one layout.
 class LayoutTrial {
  public:
-  LayoutTrial(const Scenario& scenario, std::uint32_t machine_count, std::uint32_t worker_count)
+  LayoutTrial(std::uint32_t machine_count, std::uint32_t worker_count)
       : worker_count_(worker_count),
         assigner_(PartitionMode::kDynamic, std::vector(machine_count, worker_count), false, {}) {
     for (MachineIndex machine = 0; machine < machine_count; ++machine) {
-      placers_.emplace_back(scenario, MachineLayout{worker_count, 0, machine_count, machine},
+      placers_.emplace_back(MachineLayout{worker_count, 0, machine_count, machine},
                             PartitionMode::kDynamic, worker_count);
     }
   }
@@ -91,7 +91,7 @@ class LayoutTrial {
           workers[router] = machine * worker_count_ + node_map.workers[router];
       }
       if (machine == 0)
-        host_routers.assign(node_map.host_routers.begin(), node_map.host_routers.end());
+        host_routers.assign(node_map.units.host_routers.begin(), node_map.units.host_routers.end());
     }
     if (placers_.size() > 1)
       add_level("machines", graph, assignment.owners, placers_.size(), host_routers,
@@ -166,8 +166,7 @@ void run_benchmark(const Scenario& scenario, Epoch epoch_count, const std::strin
   std::deque<LayoutTrial> trials;
   std::istringstream stream(layouts);
   for (std::string layout; std::getline(stream, layout, ',');) {
-    trials.emplace_back(scenario, std::stoul(layout),
-                        std::stoul(layout.substr(layout.find('x') + 1)));
+    trials.emplace_back(std::stoul(layout), std::stoul(layout.substr(layout.find('x') + 1)));
   }
   const Ephemeris ephemeris(scenario);
   Planner planner(scenario, ephemeris, count_available_cores());

@@ -31,6 +31,8 @@ enum class NodeTimer : std::uint16_t {
   kAgentWakeup,
   /// The node fails, which empties its transmitters, or else a set-up of its links ends.
   kTransmitterChange,
+  /// An endpoint in another partition has responded at once to the event that had this key.
+  kResponses,
 };
 
 constexpr EventKind get_packet_kind(Protocol protocol) { return static_cast<EventKind>(protocol); }
@@ -67,8 +69,9 @@ struct alignas(kCacheLineBytes) Event {
   std::uint32_t size_bytes : kSizeBits;
   /// See get_route_word_count.
   bool has_source_route : 1;
-  /// It travels with the packet, but no checkpoint stores it.
-  bool unused_bit : 1;
+  /// Only on the way to another partition: the packet belongs to a NodeTimer::kResponses, whose
+  /// packet id is in `created_ns`.
+  bool is_response : 1;
   EventKind kind : 3;
   bool is_hop_sampled : 1;
   bool is_forwarded : 1;
@@ -178,6 +181,11 @@ inline std::uint32_t get_tcp_endpoint_id(const Event& event) {
   // Of the two kinds, only kTcpTimer has this bit.
   const std::uint64_t is_timer = event.get_word(1) >> (kKindShift + 2);
   return 2 * event.get_flow() + (((event.words[3] & is_timer) | ~(event.key | is_timer)) & 1);
+}
+
+/// `2 * flow + direction` of the endpoint that receives the packet with `key`.
+constexpr std::uint32_t get_receiving_endpoint_id(std::uint64_t key) {
+  return 2 * (key >> kPacketIdBits) + 1 - key % 2;
 }
 
 inline constexpr std::uint32_t kNodeHashFactor = 0x9E3779B1;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "base/byte_stream.h"
@@ -23,7 +24,15 @@ enum class SnapshotKind : std::uint8_t {
   kRouterAgent,
   /// A SnapshotPartHeader, and a part of the payload of a larger record.
   kPart,
+  // `2 * flow + direction` of one endpoint of a divided router, and its share of the payload of
+  // kPacketSources or kFlowEndpoints.
+  kSinglePacketSource = 16,
+  kSingleFlowEndpoint,
 };
+
+constexpr bool is_single_endpoint(SnapshotKind kind) {
+  return kind == SnapshotKind::kSinglePacketSource || kind == SnapshotKind::kSingleFlowEndpoint;
+}
 
 struct SnapshotHeader {
   NodeId node : 24;
@@ -36,7 +45,9 @@ struct SnapshotPartHeader {
   /// Of the whole record.
   SnapshotKind kind : 8;
   std::uint64_t payload_bytes : 56;
-  std::uint64_t offset;
+  std::uint64_t offset : 36;
+  /// 0 unless is_single_endpoint.
+  std::uint64_t endpoint_id : 28;
 };
 static_assert(sizeof(SnapshotPartHeader) == 16);
 
@@ -53,6 +64,14 @@ struct SnapshotRecord {
                ? ByteReader(get_payload()).read_value<SnapshotPartHeader>().kind
                : kind;
   }
+  /// Empty unless the record, or the whole of a part, has the state of a single endpoint.
+  std::optional<std::uint32_t> find_endpoint_id() const {
+    if (!is_single_endpoint(get_content_kind())) return std::nullopt;
+    ByteReader reader(get_payload());
+    return kind == SnapshotKind::kPart
+               ? static_cast<std::uint32_t>(reader.read_value<SnapshotPartHeader>().endpoint_id)
+               : reader.read_value<std::uint32_t>();
+  }
 };
 
 /// Frames records and passes each to a sink.
@@ -61,7 +80,7 @@ class SnapshotWriter {
   using Sink = std::function<void(NodeId node, ByteView record)>;
 
   /// A larger payload is written in parts, so that each record fits an inbox and a frame. A node
-  /// has at most one such payload of each kind.
+  /// has at most one such payload of each kind and endpoint.
   static constexpr std::size_t kMaxPayloadBytes = 4 << 20;
 
   explicit SnapshotWriter(Sink sink) : sink_(std::move(sink)) {}
@@ -83,9 +102,11 @@ class SnapshotWriter {
   void write_parts(NodeId node, SnapshotKind kind) {
     const Bytes record = std::exchange(record_, {});
     const ByteView payload = ByteView(record).substr(sizeof(SnapshotHeader));
+    const std::uint32_t endpoint_id =
+        is_single_endpoint(kind) ? ByteReader(payload).read_value<std::uint32_t>() : 0;
     for (std::uint64_t offset = 0; offset < payload.size(); offset += kMaxPayloadBytes) {
       record_.resize(sizeof(SnapshotHeader));
-      append_value(record_, SnapshotPartHeader{kind, payload.size(), offset});
+      append_value(record_, SnapshotPartHeader{kind, payload.size(), offset, endpoint_id});
       record_ += payload.substr(offset, kMaxPayloadBytes);
       finish_record(node, SnapshotKind::kPart);
     }
@@ -110,7 +131,7 @@ class SnapshotAssembler {
     ByteReader reader(part.get_payload());
     const auto header = reader.read_value<SnapshotPartHeader>();
     const ByteView content = reader.get_remaining();
-    const std::pair key(part.node, SnapshotKind{header.kind});
+    const Key key(part.node, SnapshotKind{header.kind}, std::uint64_t{header.endpoint_id});
     auto& [payload, received_bytes] = payloads_[key];
     payload.resize(header.payload_bytes);
     payload.replace(header.offset, content.size(), content);
@@ -120,8 +141,11 @@ class SnapshotAssembler {
   }
 
  private:
+  /// The node, the kind and the endpoint.
+  using Key = std::tuple<NodeId, SnapshotKind, std::uint64_t>;
+
   /// Each with the number of its bytes that have arrived.
-  std::map<std::pair<NodeId, SnapshotKind>, std::pair<Bytes, std::size_t>> payloads_;
+  std::map<Key, std::pair<Bytes, std::size_t>> payloads_;
 };
 
 /// True for a site that stays in its worker, and whose records nothing else needs.

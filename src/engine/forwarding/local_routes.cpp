@@ -6,8 +6,8 @@ namespace orbitwarp {
 
 void LocalRoutes::begin_epoch(const RouteTable& routes, std::span<const NodeId> nodes) {
   routes_ = &routes;
-  routers_ = {nodes.begin(), std::ranges::lower_bound(nodes, routes.router_count)};
   for (const NodeId router : routers_) first_batches_[router] = 0;
+  routers_.assign(nodes.begin(), std::ranges::lower_bound(nodes, routes.router_count));
   std::array<std::uint8_t, kHalfBatch> escapes;
   escapes.fill(kEscapeCode | kEscapeCode << 4);
   batches_.assign(routes.low_bytes.size() / routes.router_count / RouteTable::kBatchColumns,
@@ -21,9 +21,9 @@ void LocalRoutes::copy_rows() {
   const RouteTable& routes = *routes_;
   const std::span routers = routers_;
   const std::uint32_t batch_count = batches_.size();
-  batches_.resize(std::max<std::size_t>(routers.size(), 1) * batch_count);
+  batches_.resize((routers.size() + 1) * batch_count);
   for (std::uint32_t index = 0; index < routers.size(); ++index) {
-    first_batches_[routers[index]] = index * batch_count;
+    first_batches_[routers[index]] = (index + 1) * batch_count;
   }
 
   const std::uint8_t min_code = routes.high_bytes.empty() ? 0 : kEscapeCode;

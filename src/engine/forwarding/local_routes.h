@@ -27,7 +27,7 @@ class LocalRoutes {
     if (lookup_count >= copy_threshold_) copy_rows();
   }
 
-  /// `router` runs in this worker.
+  /// For a router of another worker, it reads the shared table.
   PortIndex get_next_port(NodeId router, std::uint32_t column) const {
     const unsigned code = get_byte(router, column) >> (column / kHalfBatch % 2 * 4) & kEscapeCode;
     if (code == kEscapeCode) [[unlikely]] {
@@ -56,9 +56,9 @@ class LocalRoutes {
   void copy_rows();
 
   const RouteTable* routes_ = nullptr;
-  std::span<const NodeId> routers_;
+  std::vector<NodeId> routers_;
   std::uint64_t copy_threshold_ = 0;
-  /// By router.
+  /// By router. The row at 0 has only kEscapeCode.
   std::vector<std::uint32_t> first_batches_;
   LargeVector<std::array<std::uint8_t, kHalfBatch>> batches_;
 };

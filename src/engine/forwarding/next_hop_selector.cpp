@@ -1,15 +1,10 @@
 #include "engine/forwarding/next_hop_selector.h"
 
 #include "base/random.h"
+#include "engine/link/link_search.h"
 #include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
-namespace {
-
-/// How long after the set-up a standby satellite still delivers the packets that reach it.
-constexpr TimeNs kStandbyDrainNs = kSecond;
-
-}  // namespace
 
 NextHopSelector::NextHopSelector(const NetworkModel& model, TransmitterTable& transmitters)
     : model_(model),
@@ -23,39 +18,48 @@ NextHopSelector::NextHopSelector(const NetworkModel& model, TransmitterTable& tr
                                                           model.scenario.get_router_count())) {}
 
 void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
-                                  std::span<const NodeId> nodes) {
+                                  std::span<const NodeId> nodes, bool predicts_hops) {
   plan_ = &plan;
   previous_plan_ = previous_plan;
   routes_ = plan.routes;
   revised_routes_.select_plan(plan);
   local_routes_.begin_epoch(plan.routes, nodes);
-  const RoutingSettings& routing = model_.scenario.routing;
-  const TimeNs transition_ns = std::max(routing.boundary_delay_ns + routing.boundary_jitter_ns,
-                                        model_.scenario.handover.location_update_ns);
-  standby_end_ns_ = plan.epoch == 0 || plan.secondary_links.empty()
-                        ? 0
-                        : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
-  const bool has_transition = plan.epoch > 0 && transition_ns > 0;
-  convergence_ns_ = std::max(has_transition ? plan.start_ns + transition_ns : 0, standby_end_ns_);
-  first_revision_ns_ = plan.revisions.is_empty()
-                           ? kInfiniteTime
-                           : plan.revisions.revisions.front().start_ns + routing.update_delay_ns;
-  if (convergence_ns_ > plan.start_ns || !plan.revisions.is_empty()) {
-    route_lags_.resize(routes_.router_count);
-    for (const NodeId node : nodes) {
-      if (node >= routes_.router_count) break;
-      route_lags_[node] = draw_route_lags(node, plan.epoch);
-    }
+  transitions_ = {model_.scenario, plan};
+  if (transitions_.convergence_ns <= plan.start_ns && plan.revisions.is_empty()) return;
+  route_lags_.resize(routes_.router_count);
+  for (NodeId router = 0; router < routes_.router_count; ++router) {
+    if (predicts_hops || std::ranges::binary_search(nodes, router))
+      route_lags_[router] = draw_route_lags(router, plan.epoch);
   }
 }
 
 NextHop NextHopSelector::select_next_hop(Event& packet) {
-  if (packet.time_ns >= convergence_ns_) return follow_route(packet, get_target(packet));
+  const PlannedHop hop = find_planned_hop(packet);
+  if (hop.decision_target != kNoNode && model_.forwarder != nullptr)
+    return {call_forwarder(packet, hop.decision_target)};
+  Transmitter* transmitter = nullptr;
+  if (hop.port != kNoPort) {
+    transmitter = transmitters_.get_first(packet.node) + hop.port;
+  } else if (hop.receiver != kNoNode) {
+    transmitter = transmitters_.find_transmitter(packet.node, hop.receiver);
+  }
+  return {transmitter, hop.drop_reason, hop.decision_target};
+}
+
+PlannedHop NextHopSelector::predict_hop(Event packet) {
+  const PlannedHop hop = find_planned_hop(packet);
+  if (hop.decision_target == kNoNode) return hop;
+  queue_delays_ns_.assign(plan_->get_ports(packet.node).size(), 0);
+  return {choose_port(packet, hop.decision_target)};
+}
+
+inline PlannedHop NextHopSelector::find_planned_hop(Event& packet) {
+  if (packet.time_ns >= transitions_.convergence_ns)
+    return follow_route(packet, get_target(packet));
   const NodeId node = packet.node;
   const NodeId destination = packet.get_destination();
-  if (packet.time_ns < standby_end_ns_ && get_standby_satellite(destination) == node) {
-    return {transmitters_.find_transmitter(node, destination)};
-  }
+  if (packet.time_ns < transitions_.standby_end_ns && get_standby_satellite(destination) == node)
+    return {.receiver = destination};
   const std::optional<StaleRoute> stale = find_stale_route(packet);
   if (!stale) return follow_current_routes(packet);
   if (stale->target == node) return leave_old_target(packet);
@@ -66,7 +70,8 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
 std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
     const Event& packet) const {
   const NodeId router_count = routes_.router_count;
-  if (packet.time_ns >= convergence_ns_ || packet.node >= router_count || packet.is_forwarded)
+  if (packet.time_ns >= transitions_.convergence_ns || packet.node >= router_count ||
+      packet.is_forwarded)
     return std::nullopt;
   if (packet.time_ns < plan_->start_ns + route_lags_[packet.node].boundary_ns)
     return StaleRoute{get_access_router(*previous_plan_, packet.get_destination()), true};
@@ -81,7 +86,7 @@ std::optional<NextHopSelector::StaleRoute> NextHopSelector::find_stale_route(
 [[gnu::flatten]] void NextHopSelector::prefetch_converging_route(const Event& packet) const {
   const std::optional<StaleRoute> stale = find_stale_route(packet);
   const NodeId router = packet.node;
-  if (packet.time_ns >= first_revision_ns_ && !stale) {
+  if (packet.time_ns >= transitions_.first_revision_ns && !stale) {
     const NodeId target = get_target(packet);
     if (router >= routes_.router_count || target == kNoNode) return;
     const RouteTable* const routes =
@@ -132,35 +137,35 @@ NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
   return is_in_setup ? standby_satellite : get_access_router(*plan_, node);
 }
 
-NextHop NextHopSelector::follow_current_routes(Event& packet) {
-  return packet.time_ns < standby_end_ns_ ? follow_serving_links(packet)
-                                          : follow_route(packet, get_target(packet));
+PlannedHop NextHopSelector::follow_current_routes(const Event& packet) {
+  return packet.time_ns < transitions_.standby_end_ns ? follow_serving_links(packet)
+                                                      : follow_route(packet, get_target(packet));
 }
 
-NextHop NextHopSelector::follow_serving_links(Event& packet) {
+PlannedHop NextHopSelector::follow_serving_links(const Event& packet) {
   const NodeId router = get_serving_router(packet.node, packet.time_ns);
   const NodeId target = get_serving_router(packet.get_destination(), packet.time_ns);
   if (router == kNoNode || target == kNoNode) return {};
-  if (packet.node == target)
-    return {transmitters_.find_transmitter(target, packet.get_destination())};
+  if (packet.node == target) return {.receiver = packet.get_destination()};
   if (packet.node == router) return follow_route(packet, target);
   if (!has_route(router, target)) return {};
-  return {transmitters_.find_transmitter(packet.node, router)};
+  return {.receiver = router};
 }
 
-NextHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
+PlannedHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
   if (target == kNoNode) return {};
-  if (!is_in_transit(packet, target)) return {get_planned_transmitter(packet, target)};
-  if (model_.forwarder != nullptr) return {call_forwarder(packet, target)};
+  if (packet.node == target) return {.receiver = packet.get_destination()};
+  if (packet.node >= routes_.router_count)
+    return {has_route(get_access_router(*plan_, packet.node), target) ? PortIndex{0} : kNoPort};
+  if (model_.forwarder != nullptr) return {.decision_target = target};
   const std::uint32_t revision = get_router_revision(packet.node, packet.time_ns);
   const PortIndex port = revision == 0
                              ? local_routes_.get_next_port(packet.node, routes_.columns[target])
                              : revised_routes_.get_next_port(revision, packet.node, target);
-  return {.transmitter = port == kNoPort ? nullptr : transmitters_.get_first(packet.node) + port,
-          .agent_target = model_.distributed_scheme != nullptr ? target : kNoNode};
+  return {.port = port, .decision_target = model_.distributed_scheme != nullptr ? target : kNoNode};
 }
 
-NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
+PlannedHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
   if (target == kNoNode) return {};
   const RevisionList& revisions = previous_plan_->revisions;
   const std::uint32_t revision =
@@ -173,16 +178,14 @@ NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, Ti
   if (port == kNoPort) return {};
   const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
   const std::span<const Port> ports = plan_->get_ports(router);
-  if (port < ports.size() && ports[port].neighbor == neighbor)
-    return {transmitters_.get_first(router) + port};
-  return {transmitters_.find_transmitter(router, neighbor), Outcome::kStaleRoute};
+  if (port < ports.size() && ports[port].neighbor == neighbor) return {port};
+  return {.port = find_port(*plan_, router, neighbor), .drop_reason = Outcome::kStaleRoute};
 }
 
-NextHop NextHopSelector::leave_old_target(Event& packet) {
-  Transmitter* const downlink =
-      transmitters_.find_transmitter(packet.node, packet.get_destination());
-  if (downlink != nullptr || !model_.scenario.handover.forward)
-    return {downlink, Outcome::kStaleRoute};
+PlannedHop NextHopSelector::leave_old_target(Event& packet) {
+  const NodeId terminal = packet.get_destination();
+  if (find_terminal_link(*plan_, packet.node, terminal) != kNoLink) return {.receiver = terminal};
+  if (!model_.scenario.handover.forward) return {.drop_reason = Outcome::kStaleRoute};
   packet.is_forwarded = true;
   return follow_current_routes(packet);
 }
@@ -195,24 +198,29 @@ void NextHopSelector::prefetch_forwarder_input(NodeId router, NodeId target) con
   }
 }
 
-Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target) {
+inline PortIndex NextHopSelector::choose_port(const Event& packet, NodeId target) {
   const NodeId router = packet.node;
-  Transmitter* const first = transmitters_.get_first(router);
-  const std::size_t port_count = plan_->get_ports(router).size();
+  return model_.forwarder->choose_port(
+      *plan_,
+      {.router = router,
+       .target = target,
+       .flow = packet.get_flow(),
+       .packet = packet.get_packet(),
+       .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
+       .time_ns = packet.time_ns,
+       .queue_delays_ns = std::span(queue_delays_ns_).first(plan_->get_ports(router).size()),
+       .node_state = get_forwarding_state(router),
+       .revision = get_router_revision(router, packet.time_ns)});
+}
+
+Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target) {
+  Transmitter* const first = transmitters_.get_first(packet.node);
+  const std::size_t port_count = plan_->get_ports(packet.node).size();
   if (port_count > queue_delays_ns_.size()) queue_delays_ns_.resize(port_count);
   for (std::size_t port = 0; port < port_count; ++port) {
     queue_delays_ns_[port] = first[port].get_wait_ns(packet.time_ns);
   }
-  const PortIndex port = model_.forwarder->choose_port(
-      *plan_, {.router = router,
-               .target = target,
-               .flow = packet.get_flow(),
-               .packet = packet.get_packet(),
-               .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
-               .time_ns = packet.time_ns,
-               .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
-               .node_state = get_forwarding_state(router),
-               .revision = get_router_revision(router, packet.time_ns)});
+  const PortIndex port = choose_port(packet, target);
   return port == kNoPort ? nullptr : first + port;
 }
 

@@ -7,6 +7,7 @@
 
 #include "engine/core/event.h"
 #include "engine/forwarding/local_routes.h"
+#include "engine/forwarding/route_transitions.h"
 #include "engine/link/transmitter_table.h"
 #include "model/plan/routes/revised_routes.h"
 #include "model/plan/routes/route_target.h"
@@ -22,32 +23,41 @@ struct NextHop {
   NodeId agent_target = kNoNode;
 };
 
+/// A next hop as far as the plan gives it. It needs no state of the node.
+struct PlannedHop {
+  /// A terminal's primary uplink is its port 0.
+  PortIndex port = kNoPort;
+  /// Without a port: the other end of a terminal's link, or kNoNode.
+  NodeId receiver = kNoNode;
+  Outcome drop_reason = Outcome::kNoRoute;
+  /// The packet's target if the routing scheme decides. With a forwarder, `port` is not set.
+  NodeId decision_target = kNoNode;
+};
+
 /// Implements "Next hop" of docs/packet-rules.md for the nodes of one worker.
 class NextHopSelector {
  public:
   NextHopSelector(const NetworkModel& model, TransmitterTable& transmitters);
 
   /// `previous_plan` is null unless the routes of a boundary are delayed. The plans must outlive
-  /// the epoch.
+  /// the epoch. Without `predicts_hops`, predict_hop is not called.
   void begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
-                   std::span<const NodeId> nodes);
+                   std::span<const NodeId> nodes, bool predicts_hops);
 
   /// True while select_next_hop is get_planned_transmitter, unless a forwarder decides.
-  bool is_converged(TimeNs time_ns) const {
-    return convergence_ns_ <= time_ns && time_ns < first_revision_ns_;
-  }
+  bool is_converged(TimeNs time_ns) const { return transitions_.is_converged(time_ns); }
 
   /// True while the routes of trace_routes are those of select_next_hop, unless a forwarder
   /// decides. A revision keeps each planned path that has no failed link, but a scheme may not.
   bool follows_source_routes(TimeNs time_ns) const {
     const bool has_scheme_hops =
         model_.forwarder != nullptr || model_.distributed_scheme != nullptr;
-    return has_scheme_hops ? is_converged(time_ns) : time_ns >= convergence_ns_;
+    return has_scheme_hops ? is_converged(time_ns) : time_ns >= transitions_.convergence_ns;
   }
 
   /// The revision of this epoch's routes that `router` has received by `time_ns`.
   std::uint32_t get_router_revision(NodeId router, TimeNs time_ns) const {
-    if (time_ns < first_revision_ns_) return 0;
+    if (time_ns < transitions_.first_revision_ns) return 0;
     return plan_->revisions.find_revision(time_ns - route_lags_[router].update_ns);
   }
   const RevisedRoutes& get_revised_routes() const { return revised_routes_; }
@@ -98,6 +108,8 @@ class NextHopSelector {
 
   /// The general case, for a packet that is not at its destination. May mark it as forwarded.
   NextHop select_next_hop(Event& packet);
+  /// The same hop, at a router of any worker. The routing scheme must not decide for each packet.
+  PlannedHop predict_hop(Event packet);
 
   /// Saves the forwarding state of the routers among `nodes`.
   void save_snapshots(std::span<const NodeId> nodes, SnapshotWriter& writer) const;
@@ -132,11 +144,15 @@ class NextHopSelector {
   NodeId get_standby_satellite(NodeId node) const;
   /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
   NodeId get_serving_router(NodeId node, TimeNs time_ns) const;
-  NextHop follow_current_routes(Event& packet);
-  NextHop follow_serving_links(Event& packet);
-  NextHop follow_route(const Event& packet, NodeId target);
-  NextHop follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns);
-  NextHop leave_old_target(Event& packet);
+  /// May mark `packet` as forwarded.
+  PlannedHop find_planned_hop(Event& packet);
+  PlannedHop follow_current_routes(const Event& packet);
+  PlannedHop follow_serving_links(const Event& packet);
+  PlannedHop follow_route(const Event& packet, NodeId target);
+  PlannedHop follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns);
+  PlannedHop leave_old_target(Event& packet);
+  /// Takes the queue delays from `queue_delays_ns_`.
+  PortIndex choose_port(const Event& packet, NodeId target);
   std::span<std::byte> get_forwarding_state(NodeId router) const;
 
   const NetworkModel& model_;
@@ -147,12 +163,8 @@ class NextHopSelector {
   LocalRoutes local_routes_;
   RevisedRoutes revised_routes_;
   RevisedRoutes previous_routes_;
-  TimeNs convergence_ns_ = 0;
-  /// No router has a revision of this epoch's routes before this time.
-  TimeNs first_revision_ns_ = kInfiniteTime;
-  /// From this time on, no packet is routed onto a secondary link.
-  TimeNs standby_end_ns_ = 0;
-  /// By router of this worker. Valid unless is_converged.
+  RouteTransitions transitions_;
+  /// By router that this worker routes for. Valid unless is_converged.
   std::vector<RouteLags> route_lags_;
 
   std::size_t state_bytes_per_router_;

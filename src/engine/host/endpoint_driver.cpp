@@ -24,11 +24,25 @@ inline void EndpointDriver::prepare_packets(Responder& responder, std::size_t co
   check_packet_count(responder.packets.get_flow(), responder.packets.get_packet() / 2 + count);
 }
 
+inline Event& EndpointDriver::allocate_packet(TimeNs time_ns) {
+  return time_ns > state_.queue.get_clock_ns() ? state_.queue.allocate(time_ns)
+                                               : responses_.emplace_back();
+}
+
 inline Event& EndpointDriver::create_packet(const PacketTemplate& fields, TimeNs time_ns) {
-  Event& packet = time_ns > state_.queue.get_clock_ns() ? state_.queue.allocate(time_ns)
-                                                        : responses_.emplace_back();
+  Event& packet = allocate_packet(time_ns);
   fields.create_packet(time_ns, recorder_.get_hop_sampler(), packet);
   return packet;
+}
+
+[[gnu::noinline]] void EndpointDriver::export_segment(const PacketTemplate& fields,
+                                                      const TcpHeader& header,
+                                                      std::uint16_t export_index) {
+  Event packet;
+  fields.create_packet(tcp_output_.send_ns, recorder_.get_hop_sampler(), packet);
+  packet.set_payload(header);
+  if (exchange_.export_created_packet(packet, export_index, cause_->key))
+    allocate_packet(packet.time_ns) = packet;
 }
 
 inline void EndpointDriver::create_segments(Responder& responder) {
@@ -38,6 +52,11 @@ inline void EndpointDriver::create_segments(Responder& responder) {
   PacketTemplate fields = responder.packets;
   for (const TcpPacket& segment : tcp_output_.packets) {
     fields.set_size(segment.size_bytes);
+    if (responder.export_index != 0) [[unlikely]] {
+      export_segment(PacketTemplate(fields), segment.header, responder.export_index);
+      fields.key += 2;
+      continue;
+    }
     Event& packet = create_packet(fields, send_ns);
     // Wider loads would stall on the words that the endpoint has just written.
     packet.words[1] = segment.header.get_word(0);
@@ -143,6 +162,7 @@ template <typename Role>
 ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {
   if (is_prefetched) CallPrefetcher::prefetch_later_call(call);
   const Event& event = *call.event;
+  cause_ = &event;
   Responder& responder = get_responder(call);
   const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
   const bool is_packet = event.kind == EventKind::kTcpPacket;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "engine/host/call_prefetcher.h"
-#include "engine/host/packet_end_buffer.h"
+#include "engine/units/packet_exchange.h"
 
 namespace orbitwarp {
 
@@ -15,8 +15,8 @@ namespace orbitwarp {
 /// which the caller must route before the next event.
 class EndpointDriver {
  public:
-  EndpointDriver(PartitionState& state, PacketEndBuffer& packet_ends)
-      : state_(state), packet_ends_(packet_ends) {}
+  EndpointDriver(PartitionState& state, PacketEndBuffer& packet_ends, PacketExchange& exchange)
+      : state_(state), packet_ends_(packet_ends), exchange_(exchange) {}
 
   void begin_epoch(const EpochPlan& plan);
   /// See CallPrefetcher.
@@ -52,18 +52,25 @@ class EndpointDriver {
   void consume_output(Responder& responder, bool is_inner_segment);
   void consume_rare_output(Responder& responder);
   void create_segments(Responder& responder);
+  /// Replaces create_packet for a segment whose first hop another partition needs.
+  void export_segment(const PacketTemplate& fields, const TcpHeader& header,
+                      std::uint16_t export_index);
   /// Counts the packets that `responder` is about to create, and gives it its route.
   void prepare_packets(Responder& responder, std::size_t count) const;
   void trace_route(Responder& responder) const;
+  Event& allocate_packet(TimeNs time_ns);
   Event& create_packet(const PacketTemplate& fields, TimeNs time_ns);
 
   PartitionState& state_;
   PacketEndBuffer& packet_ends_;
+  PacketExchange& exchange_;
   EpochRecorder& recorder_ = state_.recorder;
   bool records_output_ = state_.options.records_output;
   const EpochPlan* plan_ = nullptr;
   TimeNs nominal_epoch_end_ns_ = 0;
   CallPrefetcher prefetcher_{state_.model.scenario.seed, state_.endpoints};
+  /// The event of the current call.
+  const Event* cause_ = nullptr;
   TcpOutput tcp_output_;
   std::vector<Event> responses_;
 };

@@ -11,9 +11,10 @@ std::size_t count_tcp_ids(const Scenario& scenario) {
 
 }  // namespace
 
-FlowEndpoints::FlowEndpoints(const NetworkModel& model, CalendarQueue& queue,
+FlowEndpoints::FlowEndpoints(const NetworkModel& model, UnitTable& units, CalendarQueue& queue,
                              EpochRecorder& recorder, bool records_output)
     : model_(model),
+      units_(units),
       queue_(queue),
       recorder_(recorder),
       records_output_(records_output),
@@ -35,6 +36,7 @@ void FlowEndpoints::begin_epoch(const EpochPlan& plan, std::span<const NodeId> n
     active_responders_.reserve(count);
   }
   plan_ = &plan;
+  assembled_sites_.clear();
   for (Responder& responder : responders_) begin_responder(responder);
 }
 
@@ -56,39 +58,68 @@ void FlowEndpoints::start_site(NodeId site) {
 
 void FlowEndpoints::restore_snapshot(NodeId site, ByteReader& payload) { add_site(site, &payload); }
 
+void FlowEndpoints::restore_single_endpoint(NodeId site, ByteReader& payload) {
+  const auto id = payload.read_value<std::uint32_t>();
+  if (!units_.is_local_endpoint(site, id)) return;
+  if (assembled_sites_.insert(site).second) allocate_site(site);
+  start_endpoint(site, model_.receiver_ordinals[id], &payload);
+}
+
 void FlowEndpoints::add_site(NodeId site, ByteReader* state) {
+  allocate_site(site);
+  for (std::size_t ordinal = 0; ordinal < model_.receivers[site].size(); ++ordinal)
+    start_endpoint(site, ordinal, state);
+}
+
+void FlowEndpoints::allocate_site(NodeId site) {
   sites_.emplace_back(site, model_.receivers[site].size());
   first_indices_[site] = histories_.size();
   for (const EndpointInfo& info : model_.receivers[site]) {
-    FlowReceiver::History& history = histories_.emplace_back();
-    if (plan_->start_ns > 0) history.last_delay_ns = FlowReceiver::History::kDetached;
-    if (state != nullptr) history = state->read_value<FlowReceiver::History>();
-    responder_indices_.push_back(info.protocol == Protocol::kUdp ? kNoResponder
-                                                                 : responders_.size());
-    if (info.protocol == Protocol::kUdp) continue;
-    Responder& responder = responders_.emplace_back();
-    responder.packets = PacketTemplate(info, site);
-    responder.traffic_table = info.traffic_table;
-    if (info.protocol != Protocol::kTcp) continue;
-
-    responder.is_tcp = true;
-    responder.deliveries.history = history;
-    responder.has_series = recorder_.has_series(info.flow, info.traffic_table);
-    responder.may_fail = !model_.failures.get_failures(site).empty();
-    if (state == nullptr) {
-      responder.endpoint = TcpEndpoint(model_.scenario, info.flow, info.direction);
+    histories_.emplace_back();
+    if (!units_.is_local_endpoint(site, 2 * info.flow + info.direction)) {
+      responder_indices_.push_back(kAbsent);
+    } else if (info.protocol == Protocol::kUdp) {
+      responder_indices_.push_back(kNoResponder);
     } else {
-      responder.packets.key += 2 * state->read_value<std::uint64_t>();
-      responder.endpoint = TcpEndpoint(model_.scenario, info.flow, info.direction, *state);
+      responder_indices_.push_back(responders_.size());
+      responders_.emplace_back();
     }
-    begin_responder(responder);
   }
+}
+
+void FlowEndpoints::start_endpoint(NodeId site, std::size_t ordinal, ByteReader* state) {
+  const EndpointInfo& info = model_.receivers[site][ordinal];
+  const std::size_t index = first_indices_[site] + ordinal;
+  FlowReceiver::History& history = histories_[index];
+  if (plan_->start_ns > 0) history.last_delay_ns = FlowReceiver::History::kDetached;
+  if (state != nullptr) history = state->read_value<FlowReceiver::History>();
+  if (responder_indices_[index] == kAbsent && info.protocol == Protocol::kTcp && state != nullptr) {
+    state->read_value<std::uint64_t>();
+    TcpEndpoint::skip_state(*state);
+  }
+  if (responder_indices_[index] >= kAbsent) return;
+  Responder& responder = responders_[responder_indices_[index]];
+  responder.packets = PacketTemplate(info, site);
+  responder.traffic_table = info.traffic_table;
+  if (info.protocol != Protocol::kTcp) return;
+
+  responder.is_tcp = true;
+  responder.deliveries.history = history;
+  responder.has_series = recorder_.has_series(info.flow, info.traffic_table);
+  responder.may_fail = !model_.failures.get_failures(site).empty();
+  responder.export_index = units_.find_export_index(site, responder.get_endpoint_id());
+  if (state == nullptr) {
+    responder.endpoint = TcpEndpoint(model_.scenario, info.flow, info.direction);
+  } else {
+    responder.packets.key += 2 * state->read_value<std::uint64_t>();
+    responder.endpoint = TcpEndpoint(model_.scenario, info.flow, info.direction, *state);
+  }
+  begin_responder(responder);
 }
 
 Responder* FlowEndpoints::find_tcp_responder_at(std::size_t index) {
   const std::uint32_t responder = responder_indices_[index];
-  return responder != kNoResponder && responders_[responder].is_tcp ? &responders_[responder]
-                                                                    : nullptr;
+  return responder < kAbsent && responders_[responder].is_tcp ? &responders_[responder] : nullptr;
 }
 
 FlowReceiver::History& FlowEndpoints::get_history_at(std::size_t index) {
@@ -104,6 +135,24 @@ void FlowEndpoints::save_endpoint(std::size_t index, Bytes& payload) {
   }
 }
 
+void FlowEndpoints::save_site(NodeId site, std::size_t first_index, SnapshotWriter& writer) {
+  const std::span endpoints = model_.receivers[site];
+  if (!units_.get_map().is_divided(site)) {
+    return writer.write_record(site, SnapshotKind::kFlowEndpoints, [&](Bytes& payload) {
+      for (std::size_t ordinal = 0; ordinal < endpoints.size(); ++ordinal)
+        save_endpoint(first_index + ordinal, payload);
+    });
+  }
+  for (std::size_t ordinal = 0; ordinal < endpoints.size(); ++ordinal) {
+    if (responder_indices_[first_index + ordinal] == kAbsent) continue;
+    writer.write_record(site, SnapshotKind::kSingleFlowEndpoint, [&](Bytes& payload) {
+      append_value<std::uint32_t>(payload,
+                                  2 * endpoints[ordinal].flow + endpoints[ordinal].direction);
+      save_endpoint(first_index + ordinal, payload);
+    });
+  }
+}
+
 void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site) {
   deactivate_responders();
   std::size_t end = 0;
@@ -111,10 +160,8 @@ void FlowEndpoints::save_snapshots(SnapshotWriter& writer, const KeepsSite& keep
   std::uint32_t responder_count = 0;
   for (const auto& [site, count] : std::exchange(sites_, {})) {
     const std::size_t first = std::exchange(end, end + count);
-    if (!keeps_site(site)) {
-      writer.write_record(site, SnapshotKind::kFlowEndpoints, [&](Bytes& payload) {
-        for (std::size_t index = first; index < end; ++index) save_endpoint(index, payload);
-      });
+    if (units_.get_map().is_divided(site) || !keeps_site(site)) {
+      save_site(site, first, writer);
       continue;
     }
     sites_.emplace_back(site, count);
@@ -138,7 +185,8 @@ std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
   std::size_t index = 0;
   for (const auto& [site, count] : sites_) {
     for (const EndpointInfo& info : model_.receivers[site]) {
-      FlowReceiver::History& history = get_history_at(index++);
+      if (responder_indices_[index++] == kAbsent) continue;
+      FlowReceiver::History& history = get_history_at(index - 1);
       if (history.last_delay_ns >= 0)
         recorder_.record_last_delay(info.flow, 1 - info.direction, history.last_delay_ns);
       history.last_delay_ns = FlowReceiver::History::kDetached;

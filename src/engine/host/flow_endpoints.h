@@ -2,26 +2,29 @@
 
 #include <memory>
 #include <span>
+#include <unordered_set>
 #include <vector>
 
 #include "engine/core/calendar_queue.h"
 #include "engine/core/snapshot.h"
 #include "engine/host/responder.h"
+#include "engine/units/unit_table.h"
 #include "results/statistics/epoch_recorder.h"
 
 namespace orbitwarp {
 
 /// Stores the endpoints at one worker's sites that receive packets: UDP sinks, both ends of a ping
-/// flow, and both ends of a TCP flow.
+/// flow, and both ends of a TCP flow. Of a divided router, it has only those of local units.
 class FlowEndpoints {
  public:
-  FlowEndpoints(const NetworkModel& model, CalendarQueue& queue, EpochRecorder& recorder,
-                bool records_output);
+  FlowEndpoints(const NetworkModel& model, UnitTable& units, CalendarQueue& queue,
+                EpochRecorder& recorder, bool records_output);
 
   void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes);
   /// Adds the endpoints of `site` as if they had received nothing.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
+  void restore_single_endpoint(NodeId site, ByteReader& payload);
 
   /// What find_tcp_responder reads, by endpoint id.
   const std::uint32_t* get_tcp_indices() const { return tcp_indices_.data(); }
@@ -70,11 +73,13 @@ class FlowEndpoints {
 
  private:
   static constexpr std::uint32_t kNoResponder = std::numeric_limits<std::uint32_t>::max();
+  /// In `responder_indices_`, marks an endpoint that runs in another worker.
+  static constexpr std::uint32_t kAbsent = kNoResponder - 1;
   /// In `tcp_indices_`, marks an index into `active_responders_`.
   static constexpr std::uint32_t kActiveBit = 1U << 31;
 
   const std::uint32_t& get_receiver_ordinal(std::uint64_t packet_key) const {
-    return model_.receiver_ordinals[2 * (packet_key >> kPacketIdBits) + 1 - packet_key % 2];
+    return model_.receiver_ordinals[get_receiving_endpoint_id(packet_key)];
   }
   std::uint32_t get_receiver_index(NodeId site, std::uint64_t packet_key) const {
     return first_indices_[site] + get_receiver_ordinal(packet_key);
@@ -82,6 +87,11 @@ class FlowEndpoints {
 
   /// `state` is null for start_site.
   void add_site(NodeId site, ByteReader* state);
+  void allocate_site(NodeId site);
+  /// Sets the allocated endpoint `ordinal` of `site`, and reads its `state` even if it is absent.
+  void start_endpoint(NodeId site, std::size_t ordinal, ByteReader* state);
+  /// The endpoints of `site` start at `first_index`.
+  void save_site(NodeId site, std::size_t first_index, SnapshotWriter& writer);
   /// Takes each responder at the start of the epoch.
   void begin_responder(Responder& responder);
   void save_endpoint(std::size_t index, Bytes& payload);
@@ -95,6 +105,7 @@ class FlowEndpoints {
   void deactivate_responders();
 
   const NetworkModel& model_;
+  UnitTable& units_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
   bool records_output_;
@@ -102,6 +113,8 @@ class FlowEndpoints {
 
   /// With the number of their endpoints.
   std::vector<std::pair<NodeId, std::uint32_t>> sites_;
+  /// The sites that restore_single_endpoint has allocated in this epoch.
+  std::unordered_set<NodeId> assembled_sites_;
   /// By node. Only the entries of this worker's sites are written.
   std::unique_ptr<std::uint32_t[]> first_indices_;
   // Parallel arrays, with the endpoints of a site adjacent. A TCP endpoint has its history in its

@@ -1,6 +1,7 @@
 #include "engine/host/packet_sources.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/parallel.h"
 #include "engine/forwarding/route_tracing.h"
@@ -36,17 +37,21 @@ inline void PacketSources::begin_source(const ArrivalState& arrival) {
   packets_per_ns_ += 1 / arrival.mean_gap_ns;
 }
 
+void PacketSources::add_source(NodeId site, const EndpointInfo& endpoint,
+                               const ArrivalState& state) {
+  if (!units_.is_local_endpoint(site, 2 * endpoint.flow)) return;
+  if (sites_.empty() || sites_.back().first != site) sites_.emplace_back(site, 0);
+  ++sites_.back().second;
+  PacketTemplate fields(endpoint, site);
+  fields.key += 2 * state.packet_count;
+  fields.set_fields(prototypes_.emplace_back());
+  begin_source(arrivals_.emplace_back(state));
+}
+
 template <typename GetState>
 void PacketSources::add_site(NodeId site, GetState get_state) {
-  const std::span endpoints = model_.sources[site];
-  if (!endpoints.empty()) sites_.emplace_back(site, endpoints.size());
-  for (const EndpointInfo& endpoint : endpoints) {
-    const ArrivalState& arrival = arrivals_.emplace_back(get_state(endpoint.flow));
-    PacketTemplate fields(endpoint, site);
-    fields.key += 2 * arrival.packet_count;
-    fields.set_fields(prototypes_.emplace_back());
-    begin_source(arrival);
-  }
+  for (const EndpointInfo& endpoint : model_.sources[site])
+    add_source(site, endpoint, get_state(endpoint.flow));
 }
 
 void PacketSources::start_site(NodeId site) {
@@ -59,6 +64,12 @@ void PacketSources::start_site(NodeId site) {
 
 void PacketSources::restore_snapshot(NodeId site, ByteReader& payload) {
   add_site(site, [&](FlowId) { return payload.read_value<ArrivalState>(); });
+}
+
+void PacketSources::restore_single_source(NodeId site, ByteReader& payload) {
+  const FlowId flow = payload.read_value<std::uint32_t>() / 2;
+  add_source(site, *std::ranges::lower_bound(model_.sources[site], flow, {}, &EndpointInfo::flow),
+             payload.read_value<ArrivalState>());
 }
 
 TimeNs PacketSources::begin_interval() {
@@ -211,12 +222,30 @@ void PacketSources::record_created_packets() const {
   }
 }
 
+void PacketSources::save_site(NodeId site, std::span<ArrivalState> states,
+                              SnapshotWriter& writer) const {
+  if (!units_.get_map().is_divided(site)) {
+    std::ranges::sort(states, {}, &ArrivalState::flow);
+    return writer.write_record(site, SnapshotKind::kPacketSources,
+                               [&](Bytes& payload) { payload.append(view_range_bytes(states)); });
+  }
+  for (const ArrivalState& state : states) {
+    writer.write_record(site, SnapshotKind::kSinglePacketSource, [&](Bytes& payload) {
+      append_value<std::uint32_t>(payload, 2 * state.flow);
+      append_value(payload, state);
+    });
+  }
+}
+
 void PacketSources::save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site) {
   std::size_t first = 0;
   std::size_t kept_count = 0;
+  std::map<NodeId, std::vector<ArrivalState>> scattered_sites;
   for (const auto& [site, count] : std::exchange(sites_, {})) {
     const auto states = std::span(arrivals_).subspan(first, count);
-    if (keeps_site(site)) {
+    if (count < model_.sources[site].size()) {
+      std::ranges::copy(states, std::back_inserter(scattered_sites[site]));
+    } else if (!units_.get_map().is_divided(site) && keeps_site(site)) {
       sites_.emplace_back(site, count);
       for (std::size_t offset = 0; kept_count < first && offset < count; ++offset) {
         arrivals_[kept_count + offset] = arrivals_[first + offset];
@@ -224,11 +253,11 @@ void PacketSources::save_snapshots(SnapshotWriter& writer, const KeepsSite& keep
       }
       kept_count += count;
     } else {
-      writer.write_record(site, SnapshotKind::kPacketSources,
-                          [&](Bytes& payload) { payload.append(view_range_bytes(states)); });
+      save_site(site, states, writer);
     }
     first += count;
   }
+  for (auto& [site, states] : scattered_sites) save_site(site, states, writer);
   arrivals_.resize(kept_count);
   prototypes_.resize(kept_count);
 }

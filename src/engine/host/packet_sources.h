@@ -7,6 +7,7 @@
 #include "engine/core/snapshot.h"
 #include "engine/host/packet_factory.h"
 #include "engine/partition/partition_options.h"
+#include "engine/units/unit_table.h"
 #include "model/scenario/arrivals.h"
 #include "results/statistics/epoch_recorder.h"
 
@@ -19,14 +20,15 @@ namespace orbitwarp {
 /// created when the clock nears it.
 class PacketSources {
  public:
-  PacketSources(const NetworkModel& model, const PartitionOptions& options, CalendarQueue& queue,
-                EpochRecorder& recorder)
-      : model_(model), options_(options), queue_(queue), recorder_(recorder) {}
+  PacketSources(const NetworkModel& model, const UnitTable& units, const PartitionOptions& options,
+                CalendarQueue& queue, EpochRecorder& recorder)
+      : model_(model), units_(units), options_(options), queue_(queue), recorder_(recorder) {}
 
   void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes);
   /// Adds the sources of `site` as they are at the start of the epoch.
   void start_site(NodeId site);
   void restore_snapshot(NodeId site, ByteReader& payload);
+  void restore_single_source(NodeId site, ByteReader& payload);
 
   /// No packet that is not yet scheduled has an earlier send time.
   TimeNs get_next_time_ns() const { return next_time_ns_; }
@@ -54,8 +56,10 @@ class PacketSources {
 
   /// Takes each source at the start of the epoch, in order.
   void begin_source(const ArrivalState& arrival);
+  void add_source(NodeId site, const EndpointInfo& endpoint, const ArrivalState& state);
   template <typename GetState>
   void add_site(NodeId site, GetState get_state);
+  void save_site(NodeId site, std::span<ArrivalState> states, SnapshotWriter& writer) const;
   /// Sizes the slices, and returns the end of the interval.
   TimeNs begin_interval();
   void draw_interval();
@@ -66,6 +70,7 @@ class PacketSources {
   void schedule_next_slice();
 
   const NetworkModel& model_;
+  const UnitTable& units_;
   const PartitionOptions& options_;
   CalendarQueue& queue_;
   EpochRecorder& recorder_;
@@ -85,9 +90,10 @@ class PacketSources {
   std::deque<SliceLists> slices_;
   std::vector<DrawnPacket> slice_packets_;
 
-  /// With the number of their sources.
+  /// With the number of their sources. A site that was restored source by source may have several
+  /// entries.
   std::vector<std::pair<NodeId, std::uint32_t>> sites_;
-  // Parallel arrays, with the sources of a site adjacent.
+  // Parallel arrays, in the order of `sites_`.
   LargeVector<ArrivalState> arrivals_;
   /// The next packet that a source creates, apart from its times.
   LargeVector<Event> prototypes_;

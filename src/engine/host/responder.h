@@ -21,11 +21,13 @@ struct alignas(kCacheLineBytes) Responder {
   std::uint16_t traffic_table = 0;
   /// In this epoch, modulo 2^16. EpochRecorder has the rest.
   std::uint16_t retransmission_count = 0;
-  bool is_tcp = false;
+  /// See UnitTable::find_export_index.
+  std::uint16_t export_index = 0;
+  bool is_tcp : 1 = false;
   /// Scenario::has_series of the flow.
-  bool has_series = false;
+  bool has_series : 1 = false;
   /// The scenario has a failure of the site.
-  bool may_fail = false;
+  bool may_fail : 1 = false;
   /// See FlowEndpoints::move_endpoints.
   bool is_active = false;
 

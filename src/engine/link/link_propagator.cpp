@@ -24,12 +24,6 @@ HopRecord make_hop_record(const Event& packet, const Transmission& transmission,
           static_cast<std::uint8_t>(hop)};
 }
 
-std::uint64_t hash_arrival(const Event& packet, TimeNs arrive_ns, NodeId receiver) {
-  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
-  return ((arrive_ns * kOddMultiplier + packet.created_ns) * kOddMultiplier + receiver) ^
-         packet.key;
-}
-
 }  // namespace
 
 void LinkPropagator::begin_epoch() {
@@ -43,7 +37,6 @@ void LinkPropagator::begin_epoch() {
   sorted_batch_.queue_table = state_.model.queue_table.data();
   copied_batch_.packets = copy_addresses_.data();
   copied_batch_.transmitters = copy_transmitters_.data();
-  earliest_export_ns_ = kInfiniteTime;
 }
 
 void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns) {
@@ -128,60 +121,6 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
   });
 }
 
-inline void LinkPropagator::copy_to_outbox(const HopBatch& batch, std::size_t hop,
-                                           ReceiverIndex receiver) {
-  auto* const arrival = reinterpret_cast<Event*>(outbox_.allocate(receiver, sizeof(Event)));
-  prefetch(arrival + 1);
-  batch.copy_arrival(hop, *arrival);
-}
-
-[[gnu::noinline]] void LinkPropagator::export_with_attachment(const HopBatch& batch,
-                                                              std::size_t hop) {
-  const Event& packet = *batch.packets[hop];
-  Event arrival;
-  batch.copy_arrival(hop, arrival);
-  const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
-  for (const ReceiverIndex receiver : receivers.others) {
-    if (receiver == kNoReceiver) continue;
-    state_.attachments.export_fragments(arrival, receiver, outbox_);
-    copy_to_outbox(batch, hop, receiver);
-  }
-  if (receivers.includes_sender) return scheduler_.schedule_arrival(arrival);
-  transfer_balance_ += hash_arrival(packet, arrival.time_ns, arrival.node);
-  state_.attachments.release(packet);
-}
-
-ORBITWARP_HOT_LOOP void LinkPropagator::export_packets(const HopBatch& batch, HopMask hops) {
-  // The kinds of links alternate unpredictably, so each kind gets a loop instead of a branch.
-  HopBatch::Column<std::array<ReceiverIndex, 2>> others;
-  std::array<HopMask, 2> sent{};
-  HopMask kept = 0;
-  for_each_hop(hops, [&](std::size_t hop) {
-    const Event& packet = *batch.packets[hop];
-    earliest_export_ns_ = std::min(earliest_export_ns_, batch.arrive_ns[hop]);
-    if (packet.has_attachment()) [[unlikely]] {
-      return export_with_attachment(batch, hop);
-    }
-    const LinkReceivers& receivers = state_.transmitters.get_receivers(*batch.transmitters[hop]);
-    others[hop] = receivers.others;
-    sent[0] |= static_cast<HopMask>(receivers.others[0] != kNoReceiver) << hop;
-    sent[1] |= static_cast<HopMask>(receivers.others[1] != kNoReceiver) << hop;
-    const auto kept_bit = static_cast<HopMask>(receivers.includes_sender);
-    kept |= kept_bit << hop;
-    transfer_balance_ +=
-        hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver) & (kept_bit - 1);
-  });
-  for_each_hop(sent[0], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][0]); });
-  for_each_hop(sent[1], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][1]); });
-  for_each_hop(kept, [&](std::size_t hop) {
-    if (batch.packets[hop]->get_destination() != batch.links[hop].receiver)
-      return batch.copy_arrival(hop, state_.queue.allocate(batch.arrive_ns[hop]));
-    Event arrival;
-    batch.copy_arrival(hop, arrival);
-    scheduler_.schedule_arrival(arrival);
-  });
-}
-
 void LinkPropagator::propagate_batch(HopBatch& batch) {
   if (has_link_loss_) drop_lost_packets(batch);
   const HopResults results =
@@ -193,7 +132,7 @@ void LinkPropagator::propagate_batch(HopBatch& batch) {
     return batch.packets[std::countr_zero(hops)]->node;
   });
   if (state_.options.records_output) record_hops(batch, results);
-  if (results.exported != 0) export_packets(batch, results.exported);
+  if (results.exported != 0) exchange_.export_arrivals(batch, results.exported);
   batch.accepted = batch.known_arrivals = 0;
 }
 
@@ -227,25 +166,6 @@ void LinkPropagator::resume_propagation(const Event& packet, const Transmission&
   }
   // Every partition that runs the receiver has its own copy of the snapshot.
   scheduler_.schedule_arrival(packet);
-}
-
-ORBITWARP_HOT_LOOP void LinkPropagator::schedule_imported_packets(std::span<const Event> packets) {
-  for (const Event& packet : packets) {
-    if (packet.kind == EventKind::kFragment) [[unlikely]] {
-      state_.attachments.import_fragment(packet);
-      continue;
-    }
-    transfer_balance_ -= hash_arrival(packet, packet.time_ns, packet.node);
-    if (packet.has_attachment()) [[unlikely]] {
-      state_.attachments.attach_fragments(state_.queue.allocate(packet.time_ns) = packet);
-    } else {
-      scheduler_.schedule_arrival(packet);
-    }
-  }
-}
-
-void LinkPropagator::import_packets(std::span<const Event> packets) {
-  schedule_imported_packets(packets);
 }
 
 }  // namespace orbitwarp

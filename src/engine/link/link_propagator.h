@@ -6,8 +6,7 @@
 #include <utility>
 
 #include "base/random_batch.h"
-#include "engine/core/outbox.h"
-#include "engine/partition/packet_scheduler.h"
+#include "engine/units/packet_exchange.h"
 
 namespace orbitwarp {
 
@@ -18,13 +17,12 @@ namespace orbitwarp {
 /// travels with the snapshot of its receiver, which records it then.
 class LinkPropagator {
  public:
-  /// Events for other partitions go to `outbox`.
   LinkPropagator(PartitionState& state, PacketScheduler& scheduler, PacketEndBuffer& packet_ends,
-                 Outbox& outbox)
+                 PacketExchange& exchange)
       : state_(state),
         scheduler_(scheduler),
         packet_ends_(packet_ends),
-        outbox_(outbox),
+        exchange_(exchange),
         has_link_loss_(std::ranges::any_of(
             state.model.link_classes,
             [](const LinkClass& link_class) { return link_class.loss_probability > 0; })) {}
@@ -50,16 +48,8 @@ class LinkPropagator {
   /// Takes a packet that was on a link at the start of the epoch.
   void resume_propagation(const Event& packet, const Transmission& transmission);
 
-  /// Schedules arrivals that another partition exported.
-  void import_packets(std::span<const Event> packets);
-
   /// The hops recorded in this generation.
   std::uint64_t get_packet_event_count() const { return packet_event_count_; }
-  /// The hashes of the packets that left the partition since the last call, less those that
-  /// entered.
-  std::uint64_t take_transfer_balance() { return std::exchange(transfer_balance_, 0); }
-  /// The earliest arrival that was exported since the last call.
-  TimeNs take_earliest_export_ns() { return std::exchange(earliest_export_ns_, kInfiniteTime); }
 
  private:
   void propagate_batch(HopBatch& batch);
@@ -67,11 +57,6 @@ class LinkPropagator {
   /// Takes a hop that does not end within the epoch.
   void defer_hop(const HopBatch& batch, std::size_t hop);
   void record_hops(const HopBatch& batch, const HopResults& results);
-  /// Passes arrivals to all partitions that need the packets of their transmitters.
-  void export_packets(const HopBatch& batch, HopMask hops);
-  void export_with_attachment(const HopBatch& batch, std::size_t hop);
-  void copy_to_outbox(const HopBatch& batch, std::size_t hop, ReceiverIndex receiver);
-  void schedule_imported_packets(std::span<const Event> packets);
 
   HopBatch sorted_batch_{};
   /// The packets of send_packet.
@@ -86,12 +71,10 @@ class LinkPropagator {
   PartitionState& state_;
   PacketScheduler& scheduler_;
   PacketEndBuffer& packet_ends_;
-  Outbox& outbox_;
+  PacketExchange& exchange_;
   bool has_link_loss_;
   RandomBatch loss_draws_;
   std::uint64_t packet_event_count_ = 0;
-  std::uint64_t transfer_balance_ = 0;
-  TimeNs earliest_export_ns_ = kInfiniteTime;
 };
 
 }  // namespace orbitwarp

@@ -3,17 +3,19 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "engine/link/link_search.h"
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
 
-TransmitterTable::TransmitterTable(const NetworkModel& model)
+TransmitterTable::TransmitterTable(const NetworkModel& model, UnitTable& units)
     : model_(model),
+      units_(units),
       index_arena_(sizeof(std::uint32_t) * model.scenario.get_node_count() + kCacheLineBytes),
       first_indices_(index_arena_.allocate<std::uint32_t>(model.scenario.get_node_count())) {}
 
 void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
-                                   const ListLinkReceivers& list_receivers, TimeNs bucket_ns) {
+                                   TimeNs bucket_ns) {
   plan_ = &plan;
   bucket_ns_ = bucket_ns;
   has_short_links_ = false;
@@ -21,7 +23,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   details_.clear();
   cell_max_waits_ns_.clear();
   secondary_indices_.clear();
-  receivers_.clear();
+  receiver_rows_.clear();
   // `nodes` is sorted, so each satellite precedes its terminals.
   const std::span terminals(std::ranges::lower_bound(nodes, plan.routes.router_count), nodes.end());
   // Growing by steps would touch twice the memory. Secondary links may still need more.
@@ -32,8 +34,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
     transmitters_.reserve(2 * count);
     details_.reserve(2 * count);
   }
-  for (const NodeId router : nodes.first(nodes.size() - terminals.size()))
-    add_router(router, list_receivers);
+  for (const NodeId router : nodes.first(nodes.size() - terminals.size())) add_router(router);
   for (std::size_t index = 0; index < terminals.size(); ++index) {
     constexpr std::size_t kPrefetchDistance = 16;
     const NodeId later_terminal =
@@ -43,7 +44,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
       prefetch(&plan.links[link]);
       prefetch(&view_bytes(plan.links[link]).back());
     }
-    add_terminal(terminals[index], list_receivers);
+    add_terminal(terminals[index]);
   }
   if (transmitters_.size() > std::size_t{1} << LinkEnd::kIndexBits) {
     throw InputError("a process has {} transmitters, but the limit is {}; use more processes",
@@ -84,46 +85,45 @@ bool TransmitterTable::may_fail(NodeId sender, const Link& link) const {
 }
 
 Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_index,
-                                               bool returns_packets) {
+                                               ReceiverRow receivers) {
   const Link& link = plan_->links[link_index];
   const bool is_from_node_b = sender == link.node_b;
   const LinkClassIndex link_class = link.get_class(sender);
   details_.push_back({sender, 2 * link_index + (is_from_node_b ? 1 : 0)});
   const bool has_setup = link.previous_index == kNoLink && plan_->epoch > 0 &&
                          model_.link_classes[link_class].setup_ns > 0;
-  const bool is_long = is_long_link(link, returns_packets);
+  const bool is_long = is_long_link(link, receivers.includes_sender);
   has_short_links_ |= !is_long;
+  if (!receivers.is_local()) {
+    receiver_rows_.resize(transmitters_.size() + 1);
+    receiver_rows_.back() = receivers;
+  }
   return transmitters_.emplace_back(Transmitter{
       .curve = link.curve,
       .link = {.receiver = is_from_node_b ? link.node_a : link.node_b,
                .link_class = link_class,
-               .flags = LinkEnd::kIsLocal | (has_setup ? LinkEnd::kHasSetup : 0) |
+               .flags = (receivers.is_local() ? LinkEnd::kIsLocal : 0) |
+                        (has_setup ? LinkEnd::kHasSetup : 0) |
                         (!is_long || may_fail(sender, link) ? LinkEnd::kNeedsChecks : 0),
                .queue_index = static_cast<std::uint32_t>(transmitters_.size())}});
 }
 
-Transmitter& TransmitterTable::add_exporting_transmitter(NodeId sender, LinkIndex link_index,
-                                                         const ListLinkReceivers& list_receivers) {
-  if (plan_->links[link_index].is_secondary)
-    secondary_indices_[link_index][sender == plan_->links[link_index].node_a ? 0 : 1] =
-        transmitters_.size();
+void TransmitterTable::add_secondary_transmitter(NodeId sender, LinkIndex link_index, UnitId unit) {
   const Link& link = plan_->links[link_index];
-  const LinkReceivers receivers =
-      list_receivers(get_access_router(*plan_, sender),
-                     get_access_router(*plan_, link.node_a + link.node_b - sender));
-  Transmitter& transmitter = add_transmitter(sender, link_index, receivers.includes_sender);
-  receivers_.resize(transmitters_.size());
-  receivers_.back() = receivers;
-  if (!receivers.includes_sender || receivers.has_others())
-    transmitter.link.flags ^= LinkEnd::kIsLocal;
-  return transmitter;
+  secondary_indices_[link_index][sender == link.node_a ? 0 : 1] = transmitters_.size();
+  add_transmitter(sender, link_index, units_.find_row(unit, link.node_a + link.node_b - sender));
 }
 
-Transmitter* TransmitterTable::find_cell_queue(NodeId satellite, CellId cell) {
+const CellDownlink* TransmitterTable::find_cell_downlink(NodeId satellite, CellId cell) const {
   const std::span downlinks = plan_->get_cell_downlinks(satellite);
   const auto downlink = std::ranges::lower_bound(downlinks, cell, {}, &CellDownlink::cell);
-  if (downlink == downlinks.end() || downlink->cell != cell) return nullptr;
-  return &transmitters_[get_shared_downlink_index(satellite, downlink - downlinks.begin())];
+  return downlink == downlinks.end() || downlink->cell != cell ? nullptr : &*downlink;
+}
+
+Transmitter& TransmitterTable::get_cell_queue(const CellDownlink& downlink) {
+  const NodeId satellite = downlink.satellite;
+  return transmitters_[get_shared_downlink_index(
+      satellite, &downlink - plan_->get_cell_downlinks(satellite).data())];
 }
 
 void TransmitterTable::attach_downlink(LinkIndex link) {
@@ -131,8 +131,8 @@ void TransmitterTable::attach_downlink(LinkIndex link) {
   LinkEnd& link_end = transmitters_.back().link;
   link_end.queue_index = get_shared_downlink_index(satellite, 0);
   if (!model_.scenario.beams) return;
-  const CellId cell = plan_->cell_downlinks[plan_->get_downlink_index(link)].cell;
-  link_end.queue_index = find_cell_queue(satellite, cell) - transmitters_.data();
+  link_end.queue_index = &get_cell_queue(plan_->cell_downlinks[plan_->get_downlink_index(link)]) -
+                         transmitters_.data();
   link_end.flags |= LinkEnd::kHasCellRate;
   const LinkParameters parameters = plan_->get_parameters(link, satellite);
   cell_max_waits_ns_.resize(transmitters_.size());
@@ -140,33 +140,43 @@ void TransmitterTable::attach_downlink(LinkIndex link) {
   transmitters_.back().store_cell_rate(parameters.rate_bps, cell_max_waits_ns_.back());
 }
 
-void TransmitterTable::add_router(NodeId router, const ListLinkReceivers& list_receivers) {
+void TransmitterTable::add_router(NodeId router) {
   for (std::size_t count = count_shared_downlinks(router); count > 0; --count) {
     details_.push_back({router});
     transmitters_.emplace_back();
   }
   first_indices_[router] = transmitters_.size();
-  for (const Port& port : plan_->get_ports(router))
-    add_exporting_transmitter(router, port.link, list_receivers);
+  const UnitMap& map = units_.get_map();
+  const std::span<const Port> ports = plan_->get_ports(router);
+  for (const Port& port : ports) {
+    const UnitId unit = map.get_port_unit(router, &port - ports.data());
+    add_transmitter(router, port.link, units_.find_row(unit, port.neighbor));
+  }
   if (plan_->secondary_links.empty()) return;
   for (const Link& link : std::ranges::equal_range(plan_->links, router, {}, &Link::node_a)) {
     if (!link.is_secondary) continue;
-    add_exporting_transmitter(router, &link - plan_->links.data(), list_receivers);
-    attach_downlink(&link - plan_->links.data());
+    const LinkIndex index = &link - plan_->links.data();
+    add_secondary_transmitter(router, index,
+                              map.get_downlink_unit(router, plan_->get_downlink_index(index)));
+    attach_downlink(index);
   }
 }
 
-void TransmitterTable::add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers) {
+void TransmitterTable::add_terminal(NodeId terminal) {
   const LinkIndex link = plan_->terminal_links[terminal - plan_->routes.router_count];
   first_indices_[terminal] = transmitters_.size();
   if (link == kNoLink) return;
   const NodeId satellite = plan_->links[link].node_a;
-  add_transmitter(terminal, link);
-  add_transmitter(satellite, link);
+  const UnitMap& map = units_.get_map();
+  const bool is_divided = map.is_divided(satellite);
+  const UnitId unit = is_divided ? map.get_node_unit(terminal) : satellite;
+  add_transmitter(terminal, link, is_divided ? units_.find_row(unit, satellite) : ReceiverRow());
+  add_transmitter(satellite, link,
+                  is_divided ? units_.find_row(map.get_primary_downlink_unit(terminal), terminal)
+                             : ReceiverRow());
   attach_downlink(link);
   const LinkIndex secondary_link = plan_->get_secondary_link(terminal - plan_->routes.router_count);
-  if (secondary_link != kNoLink)
-    add_exporting_transmitter(terminal, secondary_link, list_receivers);
+  if (secondary_link != kNoLink) add_secondary_transmitter(terminal, secondary_link, unit);
 }
 
 Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) {
@@ -174,14 +184,12 @@ Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) 
   if (site >= plan_->routes.router_count) {
     if (get_access_router(*plan_, site) == satellite)
       return site == receiver ? get_downlink(site) : get_first(site);
-    const LinkIndex link = plan_->get_secondary_link(site - plan_->routes.router_count);
-    if (link == kNoLink || plan_->links[link].node_a != satellite) return nullptr;
+    const LinkIndex link = find_terminal_link(*plan_, satellite, site);
+    if (link == kNoLink) return nullptr;
     return &transmitters_[secondary_indices_.at(link)[sender == satellite ? 0 : 1]];
   }
-  const std::span<const Port> ports = plan_->get_ports(sender);
-  const auto port = std::ranges::lower_bound(ports, receiver, {}, &Port::neighbor);
-  if (port == ports.end() || port->neighbor != receiver) return nullptr;
-  return get_first(sender) + (port - ports.begin());
+  const PortIndex port = find_port(*plan_, sender, receiver);
+  return port == kNoPort ? nullptr : get_first(sender) + port;
 }
 
 TimeNs TransmitterTable::get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const {
@@ -241,15 +249,22 @@ void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
 void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
   const auto receiver = payload.read_value<NodeId>();
   const auto busy_until_ns = payload.read_value<TimeNs>();
+  const UnitMap& map = units_.get_map();
   Transmitter* transmitter = nullptr;
   if (receiver != kNoNode) {
+    const UnitId unit = map.find_transmitter_unit(*plan_, node, receiver);
+    if (unit == kNoUnit || !units_.is_local(unit)) return;
     transmitter = find_transmitter(node, receiver);
   } else if (model_.scenario.beams) {
-    transmitter = find_cell_queue(node, payload.read_value<CellId>());
+    const CellDownlink* const downlink = find_cell_downlink(node, payload.read_value<CellId>());
+    if (downlink == nullptr ||
+        !units_.is_local(map.get_downlink_unit(node, downlink - plan_->cell_downlinks.data())))
+      return;
+    transmitter = &get_cell_queue(*downlink);
   } else {
+    if (!units_.is_local(map.get_downlink_unit(node, node))) return;
     transmitter = &transmitters_[get_shared_downlink_index(node, 0)];
   }
-  if (transmitter == nullptr) return;
   transmitter->busy_until_ns = busy_until_ns;
   transmitter->busy_excess = payload.is_empty() ? 0 : payload.read_value<std::uint32_t>();
 }

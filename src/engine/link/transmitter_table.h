@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -9,42 +8,28 @@
 #include "base/large_vector.h"
 #include "base/prefetch.h"
 #include "engine/core/event.h"
-#include "engine/core/outbox.h"
 #include "engine/core/snapshot.h"
 #include "engine/core/transmitter.h"
 #include "engine/partition/network_model.h"
+#include "engine/units/unit_table.h"
 #include "model/plan/epoch_plan.h"
 #include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
 
-inline constexpr ReceiverIndex kNoReceiver = std::numeric_limits<ReceiverIndex>::max();
-
-/// The partitions that need the packets on a link.
-struct LinkReceivers {
-  /// Either may be kNoReceiver. Only a replica uses the second one.
-  std::array<ReceiverIndex, 2> others = {kNoReceiver, kNoReceiver};
-  bool includes_sender = false;
-
-  bool has_others() const { return (others[0] & others[1]) != kNoReceiver; }
-};
-/// Takes the routers at both ends of a link.
-using ListLinkReceivers = std::function<LinkReceivers(NodeId sender, NodeId receiver)>;
-
 /// The transmitters of one worker's nodes during one epoch.
 ///
 /// A router has one per port, preceded by the queue of its shared downlink, or by those of its
 /// cells in descending order. A terminal has its uplink, followed by the downlink from its
-/// satellite, which runs in the same worker. The ends of a secondary link may run in different
-/// workers, so each direction follows those of its sender.
+/// satellite. The ends of a secondary link may run in different workers, so each direction follows
+/// those of its sender. The transmitters of units that run elsewhere get no packets.
 class TransmitterTable {
  public:
-  explicit TransmitterTable(const NetworkModel& model);
+  TransmitterTable(const NetworkModel& model, UnitTable& units);
 
   /// Builds idle transmitters for `nodes`. `bucket_ns` is that of their
   /// CalendarQueue. The arguments must outlive the epoch.
-  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes,
-                   const ListLinkReceivers& list_receivers, TimeNs bucket_ns);
+  void begin_epoch(const EpochPlan& plan, std::span<const NodeId> nodes, TimeNs bucket_ns);
 
   const EpochPlan& get_plan() const { return *plan_; }
 
@@ -79,9 +64,9 @@ class TransmitterTable {
   /// Null if there is no such link.
   Transmitter* find_transmitter(NodeId sender, NodeId receiver);
 
-  /// The result of ListLinkReceivers for a transmitter between routers or of a secondary link.
-  const LinkReceivers& get_receivers(const Transmitter& transmitter) const {
-    return receivers_[&transmitter - transmitters_.data()];
+  /// For a transmitter without LinkEnd::kIsLocal.
+  const ReceiverRow& get_receiver_row(const Transmitter& transmitter) const {
+    return receiver_rows_[&transmitter - transmitters_.data()];
   }
 
   Transmitter& get_queue(const Transmitter& transmitter) {
@@ -140,13 +125,12 @@ class TransmitterTable {
 
   // `returns_packets` is false if no arrival over the link is scheduled in this worker.
   bool is_long_link(const Link& link, bool returns_packets) const;
-  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, bool returns_packets = true);
+  Transmitter& add_transmitter(NodeId sender, LinkIndex link_index, ReceiverRow receivers);
   bool may_fail(NodeId sender, const Link& link) const;
-  /// Adds one whose packets other partitions may need.
-  Transmitter& add_exporting_transmitter(NodeId sender, LinkIndex link_index,
-                                         const ListLinkReceivers& list_receivers);
-  void add_router(NodeId router, const ListLinkReceivers& list_receivers);
-  void add_terminal(NodeId terminal, const ListLinkReceivers& list_receivers);
+  /// `unit` has the transmitter.
+  void add_secondary_transmitter(NodeId sender, LinkIndex link_index, UnitId unit);
+  void add_router(NodeId router);
+  void add_terminal(NodeId terminal);
   /// Gives the last transmitter, which sends over `link` to a terminal, its queue and its rate.
   void attach_downlink(LinkIndex link);
   /// `cell_index` refers to LinkPlan::get_cell_downlinks, and is 0 without `[beams]`.
@@ -157,9 +141,11 @@ class TransmitterTable {
     return std::max<std::size_t>(1, plan_->get_cell_downlinks(router).size());
   }
   /// Null if `satellite` does not serve `cell` in this epoch.
-  Transmitter* find_cell_queue(NodeId satellite, CellId cell);
+  const CellDownlink* find_cell_downlink(NodeId satellite, CellId cell) const;
+  Transmitter& get_cell_queue(const CellDownlink& downlink);
 
   const NetworkModel& model_;
+  UnitTable& units_;
   const EpochPlan* plan_ = nullptr;
   TimeNs bucket_ns_ = 0;
   bool has_short_links_ = false;
@@ -173,8 +159,8 @@ class TransmitterTable {
   LargeVector<TimeNs> bypass_limits_ns_ = {kInfiniteTime, 0, kNoBypass};
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
   std::vector<TimeNs> cell_max_waits_ns_;
-  /// By the index of an exporting transmitter.
-  std::vector<LinkReceivers> receivers_;
+  /// By the index of a transmitter without LinkEnd::kIsLocal.
+  std::vector<ReceiverRow> receiver_rows_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.
   std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
 };

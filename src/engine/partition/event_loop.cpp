@@ -86,6 +86,11 @@ void EventLoop::dispatch_event(Event& event) {
   if (event.kind == EventKind::kNodeTimer &&
       event.get_node_timer() == NodeTimer::kTransmitterChange)
     return expire_transmitter_timer(event);
+  if (event.kind == EventKind::kNodeTimer && event.get_node_timer() == NodeTimer::kResponses) {
+    for (Event& packet : exchange_.take_responses(event))
+      execute_event(packet, router_.find_transmitter(packet));
+    return;
+  }
   if (agents_ == nullptr)
     throw Error("node {} has a control packet but no agent", NodeId{event.node});
   agents_->execute_event(event);

@@ -10,12 +10,14 @@ class EventLoop {
  public:
   /// `agents` is null unless the routing scheme is distributed.
   EventLoop(PartitionState& state, PacketQueues& queues, LinkPropagator& propagator,
-            PacketEndBuffer& packet_ends, EndpointDriver& driver, RouterAgents* agents)
+            PacketExchange& exchange, PacketEndBuffer& packet_ends, EndpointDriver& driver,
+            RouterAgents* agents)
       : router_(state, agents),
         model_(state.model),
         state_(state),
         queues_(queues),
         propagator_(propagator),
+        exchange_(exchange),
         packet_ends_(packet_ends),
         driver_(driver),
         agents_(agents) {}
@@ -42,6 +44,7 @@ class EventLoop {
   PartitionState& state_;
   PacketQueues& queues_;
   LinkPropagator& propagator_;
+  PacketExchange& exchange_;
   PacketEndBuffer& packet_ends_;
   EndpointDriver& driver_;
   RouterAgents* agents_;

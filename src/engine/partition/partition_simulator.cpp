@@ -5,12 +5,22 @@
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
+namespace {
+
+/// False for a terminal of which the partition has at most the downlink. The state of a divided
+/// router is selected piece by piece.
+bool is_local_site(const UnitTable& units, NodeId node) {
+  const UnitMap& map = units.get_map();
+  return !map.has_divisions() || map.is_divided(node) || units.is_local(map.get_node_unit(node));
+}
+
+}  // namespace
 
 void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   epoch_ = epoch;
   state_.start_ns = epoch.plan->start_ns;
   state_.end_ns = epoch.plan->end_ns;
-  state_.load.begin_epoch(epoch.nodes, epoch.host_routers);
+  state_.load.begin_epoch(epoch.nodes, epoch.units->host_routers);
   // A small owner imports most of its events, so long buckets cost it few late ones.
   constexpr double kSmallOwnerEventsPerSecond = 50'000;
   constexpr int kSmallOwnerBucketBits = 25;
@@ -18,12 +28,14 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
       epoch.is_fed_by_replicas && epoch.predicted_events_per_second < kSmallOwnerEventsPerSecond;
   state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second,
                      is_small_owner ? kSmallOwnerBucketBits : CalendarQueue::kMaxBucketBits);
-  state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, epoch.list_receivers,
-                                  state_.queue.get_bucket_ns());
-  state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes);
+  state_.units.begin_epoch(*epoch_.units, epoch_.runs_unit, epoch_.list_receivers);
+  state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, state_.queue.get_bucket_ns());
+  state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes,
+                               epoch.units->has_divisions());
   state_.sources.begin_epoch(*epoch.plan, epoch.nodes);
   state_.endpoints.begin_epoch(*epoch.plan, epoch.nodes);
   driver_.begin_epoch(*epoch.plan);
+  exchange_.begin_epoch();
   propagator_.begin_epoch();
   event_loop_.begin_epoch(epoch.nodes);
   if (agents_ != nullptr) agents_->begin_epoch(*epoch.plan, epoch.nodes);
@@ -49,11 +61,12 @@ TimeNs PartitionSimulator::take_earliest_time_ns() {
     state_.sources.schedule_packets(slice_ns + 1);
     next_ns = state_.queue.get_next_time_ns();
   }
-  return std::min(next_ns, propagator_.take_earliest_export_ns());
+  return std::min(next_ns, exchange_.take_earliest_export_ns());
 }
 
 void PartitionSimulator::start_nodes() {
   for (const NodeId node : epoch_.nodes) {
+    if (!is_local_site(state_.units, node)) continue;
     state_.sources.start_site(node);
     state_.endpoints.start_site(node);
   }
@@ -61,6 +74,7 @@ void PartitionSimulator::start_nodes() {
 
 void PartitionSimulator::restore_snapshots(ByteView records) {
   for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
+    if (!is_local_site(state_.units, record.node)) return;
     if (record.kind == SnapshotKind::kPacket ||
         (record.kind == SnapshotKind::kControlPacket && agents_ != nullptr)) {
       restore_packet(record);
@@ -79,6 +93,10 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
       return state_.sources.restore_snapshot(node, payload);
     case SnapshotKind::kFlowEndpoints:
       return state_.endpoints.restore_snapshot(node, payload);
+    case SnapshotKind::kSinglePacketSource:
+      return state_.sources.restore_single_source(node, payload);
+    case SnapshotKind::kSingleFlowEndpoint:
+      return state_.endpoints.restore_single_endpoint(node, payload);
     case SnapshotKind::kTransmitter:
       return state_.transmitters.restore_snapshot(node, payload);
     case SnapshotKind::kForwardingState:
@@ -93,14 +111,29 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
               static_cast<int>(kind));
 }
 
+bool PartitionSimulator::holds_packet(const Event& packet) const {
+  const UnitMap& map = *epoch_.units;
+  return !map.is_divided(packet.node) ||
+         state_.units.is_local(
+             packet.is_at_destination()
+                 ? map.get_endpoint_unit(packet.node, get_receiving_endpoint_id(packet.key))
+                 : packet.node);
+}
+
+bool PartitionSimulator::takes_packet(const Event& packet) {
+  if (!epoch_.units->is_divided(packet.node)) return true;
+  return packet.time_ns >= state_.end_ns ? holds_packet(packet)
+                                         : state_.units.is_local(exchange_.find_unit(packet));
+}
+
 void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
   auto [packet, transmission, drop_reason] = decode_packet_record(state_, record);
   if (drop_reason) {
-    scheduler_.schedule_drop(packet, packet.time_ns, *drop_reason);
+    if (holds_packet(packet)) scheduler_.schedule_drop(packet, packet.time_ns, *drop_reason);
   } else if (transmission.phase == PacketPhase::kScheduled) {
-    scheduler_.schedule_packet(packet);
+    if (takes_packet(packet)) scheduler_.schedule_packet(packet);
   } else if (transmission.phase == PacketPhase::kPropagating) {
-    propagator_.resume_propagation(packet, transmission);
+    if (takes_packet(packet)) propagator_.resume_propagation(packet, transmission);
   } else {
     resume_queued_packet(packet, transmission);
   }
@@ -108,21 +141,29 @@ void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
 
 void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transmission) {
   const NodeId receiver = transmission.peer;
-  Transmitter* transmitter = state_.transmitters.find_transmitter(packet.node, receiver);
-  if (transmission.phase == PacketPhase::kQueued && transmitter != nullptr) {
+  const UnitId unit = epoch_.units->find_transmitter_unit(*epoch_.plan, packet.node, receiver);
+  if (transmission.phase == PacketPhase::kQueued && unit != kNoUnit) {
+    if (!state_.units.is_local(unit)) return;
     packet.time_ns = transmission.enqueue_ns;
-    return propagator_.send_packet(packet, *transmitter, transmission.send_ns);
+    return propagator_.send_packet(
+        packet, *state_.transmitters.find_transmitter(packet.node, receiver), transmission.send_ns);
   }
   if (!packet.is_flow_packet()) return state_.attachments.release(packet);
   transmission.phase = PacketPhase::kQueuedOnRemovedLink;
-  if (transmission.send_ns >= state_.end_ns) return scheduler_.defer_packet(packet, transmission);
+  if (transmission.send_ns >= state_.end_ns) {
+    if (holds_packet(packet)) scheduler_.defer_packet(packet, transmission);
+    return;
+  }
 
   const Scenario& scenario = state_.model.scenario;
   packet.is_forwarded = scenario.handover.forward && receiver >= scenario.get_router_count() &&
                         get_access_router(*epoch_.plan, receiver) != kNoNode;
   packet.time_ns = transmission.send_ns;
-  if (packet.is_forwarded) return scheduler_.schedule_packet(packet);
-  packet_ends_.end_packet(packet, Outcome::kLinkDown);
+  if (!packet.is_forwarded) {
+    if (holds_packet(packet)) packet_ends_.end_packet(packet, Outcome::kLinkDown);
+  } else if (takes_packet(packet)) {
+    scheduler_.schedule_packet(packet);
+  }
 }
 
 std::vector<std::uint64_t> PartitionSimulator::detach_histories() {

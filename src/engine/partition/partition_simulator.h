@@ -11,11 +11,11 @@ struct PartitionEpoch {
   const EpochPlan* plan = nullptr;
   /// Null unless route updates take time.
   const EpochPlan* previous_plan = nullptr;
-  /// Sorted.
+  /// Sorted: the nodes of which the partition runs some unit, and the satellites of its terminals.
   std::span<const NodeId> nodes;
-  /// By node: the router that it is placed with.
-  std::span<const NodeId> host_routers;
-  ListLinkReceivers list_receivers;
+  const UnitMap* units = nullptr;
+  RunsUnit runs_unit;
+  ListUnitReceivers list_receivers;
   double predicted_events_per_second = 0;
   bool is_fed_by_replicas = false;
 };
@@ -29,15 +29,16 @@ class PartitionSimulator {
   /// Events for other partitions go to `outbox`.
   PartitionSimulator(const NetworkModel& model, const PartitionOptions& options, Outbox& outbox,
                      EpochRecorder& recorder)
-      : state_(model, options, recorder), propagator_(state_, scheduler_, packet_ends_, outbox) {}
+      : state_(model, options, recorder), exchange_(state_, scheduler_, outbox) {}
 
   void begin_epoch(const PartitionEpoch& epoch);
   /// Starts from an empty network. At time 0, that is the true state.
   void start_nodes();
+  /// Ignores the records of units that run elsewhere.
   void restore_snapshots(ByteView records);
 
   /// Throws Error if an event is in the past.
-  void receive_events(std::span<const Event> events) { propagator_.import_packets(events); }
+  void receive_events(std::span<const Event> events) { exchange_.import_packets(events); }
   void execute_until(TimeNs bound_ns) {
     if (has_suspended_agents()) agents_->resume_agents();
     event_loop_.execute_until(bound_ns);
@@ -69,11 +70,16 @@ class PartitionSimulator {
   const LoadSampler& get_load() const { return state_.load; }
   /// See LinkPropagator.
   std::uint64_t get_packet_event_count() const { return propagator_.get_packet_event_count(); }
-  std::uint64_t take_transfer_balance() { return propagator_.take_transfer_balance(); }
+  /// See PacketExchange.
+  std::uint64_t take_transfer_balance() { return exchange_.take_transfer_balance(); }
 
  private:
   bool has_suspended_agents() const { return agents_ != nullptr && agents_->is_suspended(); }
   void restore_node_state(NodeId node, SnapshotKind kind, ByteReader payload);
+  /// True if this partition runs the unit that takes `packet` at its node and time.
+  bool takes_packet(const Event& packet);
+  /// True if it runs the unit that keeps or ends `packet` without routing it.
+  bool holds_packet(const Event& packet) const;
   void restore_packet(const SnapshotRecord& record);
   void resume_queued_packet(Event& packet, Transmission transmission);
 
@@ -82,14 +88,16 @@ class PartitionSimulator {
   SnapshotAssembler snapshot_parts_;
   PacketEndBuffer packet_ends_{state_};
   PacketScheduler scheduler_{state_, packet_ends_};
-  LinkPropagator propagator_;
-  EndpointDriver driver_{state_, packet_ends_};
+  PacketExchange exchange_;
+  LinkPropagator propagator_{state_, scheduler_, packet_ends_, exchange_};
+  EndpointDriver driver_{state_, packet_ends_, exchange_};
   PacketQueues queues_{state_, scheduler_, propagator_, driver_};
   /// Null unless the routing scheme is distributed.
   std::unique_ptr<RouterAgents> agents_ = state_.model.distributed_scheme == nullptr
                                               ? nullptr
                                               : std::make_unique<RouterAgents>(state_, queues_);
-  EventLoop event_loop_{state_, queues_, propagator_, packet_ends_, driver_, agents_.get()};
+  EventLoop event_loop_{state_,       queues_, propagator_,  exchange_,
+                        packet_ends_, driver_, agents_.get()};
 };
 
 }  // namespace orbitwarp

@@ -16,10 +16,10 @@ struct PartitionState {
       : model(model),
         options(options),
         recorder(recorder),
-        transmitters(model),
+        transmitters(model, units),
         next_hops(model, transmitters),
-        sources(model, this->options, queue, recorder),
-        endpoints(model, queue, recorder, options.records_output),
+        sources(model, units, this->options, queue, recorder),
+        endpoints(model, units, queue, recorder, options.records_output),
         load(model.scenario.get_router_count(), options.load_sample_period) {}
 
   const NetworkModel& model;
@@ -30,6 +30,7 @@ struct PartitionState {
   TimeNs end_ns = 0;
 
   CalendarQueue queue;
+  UnitTable units;
   TransmitterTable transmitters;
   NextHopSelector next_hops;
   PacketSources sources;

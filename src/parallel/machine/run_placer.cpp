@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "parallel/placement/random_units.h"
 #include "parallel/worker/snapshot_sender.h"
 
 namespace orbitwarp {
@@ -11,8 +12,7 @@ RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchang
       job_(machine.settings.job),
       relay_(relay),
       exchange_(exchange),
-      placer_(machine.scenario, machine.settings.layout, job_.options.partition,
-              machine.settings.core_count) {
+      placer_(machine.settings.layout, job_.options.partition, machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
 }
 
@@ -22,13 +22,20 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
+  // The checkpoints of time ranges are compared record by record.
+  if (!job_.is_time_range())
+    graph.allow_divisions(machine_.model, job_.options.sync != SyncMode::kWindow);
   std::vector<double> speeds = load_meter_.gather_speeds(epoch);
-  if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
+  if (is_first_machine()) {
+    directive.assignment = assign_machines(graph, std::move(speeds));
+    if (job_.options.partition == PartitionMode::kRandom && !directive.assignment.is_replicated)
+      divide_random_routers(graph, job_.machines.size(), directive.assignment);
+  }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
   if (relay_ != nullptr && !context.placement.node_map.has_replicas())
-    exchange_worker_maps(epoch, graph, context.placement, arena);
+    exchange_worker_maps(epoch, context.placement, arena);
   const MachineLayout& layout = machine_.settings.layout;
   const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario.has_tcp();
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
@@ -83,11 +90,10 @@ void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph
   graph.set_load(std::move(load));
 }
 
-void RunPlacer::exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
-                                     Arena& arena) {
+void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena) {
   std::vector<MachineIndex> peers;
   for (MachineIndex machine = 0; machine < placement.peers.size(); ++machine) {
-    if (!placement.peers[machine].senders.empty()) peers.push_back(machine);
+    if (placement.peers[machine].is_adjacent) peers.push_back(machine);
   }
   const std::span<const PartitionIndex> local_workers = placement.node_map.workers;
   const auto worker_maps = exchange_->exchange_with_peers(
@@ -97,8 +103,8 @@ void RunPlacer::exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Plac
     worker_maps[index].copy_to(workers);
     placement.peers[peers[index]].workers = workers;
   }
-  placement.global_worker_lookahead_ns = std::ranges::min(exchange_->share_values(
-      FrameKind::kWorkerLookahead, epoch, graph.get_min_cut_delay_ns(local_workers)));
+  placement.global_worker_lookahead_ns = std::ranges::min(
+      exchange_->share_values(FrameKind::kWorkerLookahead, epoch, placement.worker_lookahead_ns));
 }
 
 void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {

@@ -46,8 +46,7 @@ class RunPlacer {
   std::size_t count_balanced_parts() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
-  void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
-                            Arena& arena);
+  void exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena);
 
   const MachineContext& machine_;
   const MachineJob& job_;

@@ -6,8 +6,8 @@
 
 namespace orbitwarp {
 
-void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placement,
-                     std::span<WorkerPlacement> workers) {
+void connect_workers(const RouterGraph& graph, std::span<const UnitEdge> edges, Arena& arena,
+                     Placement& placement, std::span<WorkerPlacement> workers) {
   const NodeMap& node_map = placement.node_map;
   const MachineLayout& layout = node_map.layout;
   const SliceGrid& slices = placement.slices;
@@ -19,14 +19,14 @@ void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placemen
   placement.peers = arena.construct<PeerChannel>(layout.machine_count);
   std::vector<std::vector<PartitionIndex>> peer_senders(layout.machine_count);
 
-  const auto add_link = [&](PartitionIndex sender, PartitionIndex receiver,
-                            const RouterEdge& edge) {
+  const auto add_link = [&](PartitionIndex sender, PartitionIndex receiver, const UnitEdge& edge) {
     if (receiver == kNoPartition || receiver == sender) return;
     // An owner with replicas is woken rarely, so that it executes many events each time that it
     // runs.
     const bool is_dependent =
         sender < workers.size() && !(node_map.has_replicas() && receiver < layout.owner_count);
-    if (is_dependent)
+    placement.has_zero_delay_inputs |= edge.min_delay_ns == 0;
+    if (is_dependent && edge.min_delay_ns > 0)
       placement.worker_lookahead_ns = std::min(placement.worker_lookahead_ns, edge.min_delay_ns);
     auto channel = std::ranges::find(inputs[receiver], sender, &Channel::sender);
     if (channel == inputs[receiver].end()) {
@@ -34,17 +34,22 @@ void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placemen
       if (is_dependent) dependents[sender].push_back(receiver);
     }
     for (std::size_t slice = 0; slice < slices.get_slice_count(); ++slice) {
-      const TimeNs delay_ns = graph.get_min_delay_ns(edge.link, slices.get_boundary_ns(slice),
-                                                     slices.get_boundary_ns(slice + 1));
+      const TimeNs delay_ns = edge.link == kNoLink
+                                  ? edge.min_delay_ns
+                                  : graph.get_min_delay_ns(edge.link, slices.get_boundary_ns(slice),
+                                                           slices.get_boundary_ns(slice + 1));
       channel->lookahead.add_link(slices, slice, delay_ns + overstatement_ns);
     }
   };
-  const auto add_direction = [&](NodeId from, NodeId to, const RouterEdge& edge) {
-    if (node_map.is_remote(from))
-      return add_link(layout.get_machine_partition(node_map.owner_machines[from]),
-                      node_map.workers[to], edge);
+  const auto add_direction = [&](UnitId from, UnitId to, const UnitEdge& edge) {
+    if (node_map.is_remote(from)) {
+      const MachineIndex machine = node_map.owner_machines[from];
+      placement.peers[machine].is_adjacent |= !node_map.is_remote(to);
+      return add_link(layout.get_machine_partition(machine), node_map.workers[to], edge);
+    }
     if (node_map.is_remote(to)) {
       const MachineIndex machine = node_map.owner_machines[to];
+      placement.peers[machine].is_adjacent = true;
       TimeNs& lookahead_ns = placement.peers[machine].lookahead_ns;
       lookahead_ns = std::min(lookahead_ns, edge.min_delay_ns);
       if (std::ranges::count(peer_senders[machine], node_map.workers[from]) == 0)
@@ -56,9 +61,16 @@ void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placemen
         add_link(sender, receiver, edge);
     }
   };
-  for (const RouterEdge& edge : graph.get_edges()) {
-    add_direction(edge.router_a, edge.router_b, edge);
-    add_direction(edge.router_b, edge.router_a, edge);
+  for (const UnitEdge& edge : edges) {
+    // Consecutive units mostly run in the same worker.
+    UnitId previous = kNoUnit;
+    for_each_receiver(node_map.units, edge, [&](UnitId unit) {
+      if (previous != kNoUnit && node_map.workers[unit] == node_map.workers[previous] &&
+          node_map.owner_machines[unit] == node_map.owner_machines[previous])
+        return;
+      previous = unit;
+      add_direction(edge.sender, unit, edge);
+    });
   }
 
   for (MachineIndex machine = 0; machine < layout.machine_count; ++machine)

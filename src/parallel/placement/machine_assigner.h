@@ -10,14 +10,16 @@ namespace orbitwarp {
 
 /// The part of a placement on which all machines must agree.
 struct MachineAssignment {
-  /// By router: the machine that owns it.
+  /// By unit: the machine that owns it.
   std::vector<std::uint32_t> owners;
   /// Every machine also runs a replica of the whole network, and so waits for no other.
   bool is_replicated = false;
+  /// They define the units. Empty if `is_replicated`.
+  std::vector<RouterDivision> divisions;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(owners, is_replicated);
+    archive(owners, is_replicated, divisions);
   }
 };
 

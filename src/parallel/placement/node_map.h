@@ -6,7 +6,7 @@
 #include <limits>
 #include <span>
 
-#include "orbitwarp/types.h"
+#include "engine/units/unit_map.h"
 
 namespace orbitwarp {
 
@@ -40,20 +40,19 @@ struct MachineLayout {
   }
 };
 
-/// One machine *owns* each node. In a replicated epoch, every machine *runs* it too.
+/// One machine *owns* each unit. In a replicated epoch, every machine *runs* it too.
 struct NodeMap {
   MachineLayout layout;
-  /// By node: the router that it is placed with. That is a terminal's satellite, if it has one.
-  std::span<const NodeId> host_routers;
-  /// By router: the local worker that owns it, or kNoPartition.
+  UnitMap units;
+  /// By unit: the local worker that owns it, or kNoPartition.
   std::span<const PartitionIndex> workers;
-  /// By router: the replica that runs it too. Empty unless the epoch is replicated. Replicas send
+  /// By unit: the replica that runs it too. Empty unless the epoch is replicated. Replicas send
   /// the owners all packets from outside, so that owners rarely need to be scheduled.
   std::span<const PartitionIndex> replicas;
   /// True if the previous epoch had replicas too. They then hand off among themselves, and so wait
   /// for neither an owner nor another machine.
   bool continues_replicas = false;
-  /// By router: the machine that owns it.
+  /// By unit: the machine that owns it.
   std::span<const MachineIndex> owner_machines;
 
   /// Either element may be kNoPartition.
@@ -61,40 +60,39 @@ struct NodeMap {
 
   bool has_replicas() const { return !replicas.empty(); }
 
-  /// The local workers that run `node`.
-  WorkerPair get_workers(NodeId node) const {
-    const NodeId router = host_routers[node];
-    return {workers[router], has_replicas() ? replicas[router] : kNoPartition};
+  /// The local workers that run `unit`.
+  WorkerPair get_workers(UnitId unit) const {
+    return {workers[unit], has_replicas() ? replicas[unit] : kNoPartition};
   }
 
   /// The local workers that need the snapshot which an owner, or a replica, of the previous epoch
-  /// has of `node`.
-  WorkerPair get_snapshot_receivers(NodeId node, bool is_from_owner) const {
-    const auto [worker, replica] = get_workers(node);
+  /// has of `unit`.
+  WorkerPair get_snapshot_receivers(UnitId unit, bool is_from_owner) const {
+    const auto [worker, replica] = get_workers(unit);
     return {is_from_owner ? worker : kNoPartition,
             is_from_owner != continues_replicas ? replica : kNoPartition};
   }
 
-  /// The local workers that need the packets which `worker` sends on a link between routers. Only
+  /// The local workers that need the packets which `worker` sends from one unit to another. Only
   /// the first can be `worker` itself.
-  WorkerPair get_dependent_workers(PartitionIndex worker, NodeId sender, NodeId receiver) const {
+  WorkerPair get_dependent_workers(PartitionIndex worker, UnitId sender, UnitId receiver) const {
     const PartitionIndex owner = workers[receiver];
     if (!has_replicas() || owner == worker) return {owner, kNoPartition};
     if (worker < layout.owner_count) return {kNoPartition, kNoPartition};
     return {replicas[receiver], owner == workers[sender] ? kNoPartition : owner};
   }
 
-  /// Calls `visit` for each other machine that needs the snapshot which an owner has of `node`.
+  /// Calls `visit` for each other machine that needs the snapshot which an owner has of `unit`.
   template <typename Visit>
-  void for_each_snapshot_machine(NodeId node, Visit visit) const {
+  void for_each_snapshot_machine(UnitId unit, Visit visit) const {
     if (has_replicas() && !continues_replicas) return layout.for_each_other_machine(visit);
-    const MachineIndex owner = owner_machines[host_routers[node]];
+    const MachineIndex owner = owner_machines[unit];
     if (owner != layout.machine) visit(owner);
   }
 
-  /// True if packets cross between this machine and the owner of `router`.
-  bool is_remote(NodeId router) const {
-    return !has_replicas() && owner_machines[router] != layout.machine;
+  /// True if packets cross between this machine and the owner of `unit`.
+  bool is_remote(UnitId unit) const {
+    return !has_replicas() && owner_machines[unit] != layout.machine;
   }
 };
 

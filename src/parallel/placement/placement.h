@@ -15,7 +15,7 @@ struct Channel {
 };
 
 struct WorkerPlacement {
-  /// Sorted.
+  /// See PartitionEpoch.
   std::span<const NodeId> nodes;
   std::span<const Channel> inputs;
   /// The local workers that have an input from this one, and wait for each of its promises.
@@ -30,6 +30,8 @@ struct PeerChannel {
   std::span<const PartitionIndex> senders;
   /// Their least delay.
   TimeNs lookahead_ns = kInfiniteTime;
+  /// Packets can travel between the two machines, in either direction.
+  bool is_adjacent = false;
   /// The other machine's NodeMap::workers.
   std::span<const PartitionIndex> workers;
 };
@@ -43,6 +45,8 @@ struct Placement {
   std::span<PeerChannel> peers;
   /// The least delay of a link between two local workers.
   TimeNs worker_lookahead_ns = kInfiniteTime;
+  /// Some worker has an input without a delay, which only null messages support.
+  bool has_zero_delay_inputs = false;
   /// A lower bound of how far the owners of any machine may run ahead of another machine.
   TimeNs machine_lookahead_ns = kInfiniteTime;
   /// If machines depend on each other, the least `worker_lookahead_ns` of any of them.

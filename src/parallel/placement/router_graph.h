@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "engine/units/router_division.h"
 #include "parallel/placement/load_prediction.h"
 
 namespace orbitwarp {
@@ -90,6 +91,25 @@ class RouterGraph {
   /// Spares get_load() the prediction.
   void set_load(PredictedLoad load) { load_ = std::move(load); }
 
+  /// Lets placement divide routers into units. `allows_zero_delay` also lets it run an endpoint
+  /// group in another worker than its parent.
+  void allow_divisions(const NetworkModel& model, bool allows_zero_delay) {
+    model_ = &model;
+    allows_zero_delay_ = allows_zero_delay;
+  }
+  bool allows_divisions() const { return model_ != nullptr; }
+  bool allows_zero_delay() const { return allows_zero_delay_; }
+  /// The result lives as long as the graph.
+  UnitMap number_units(std::span<const RouterDivision> divisions) const {
+    constexpr std::size_t kArenaBytes = std::size_t{1} << 30;
+    if (!arena_) arena_.emplace(kArenaBytes);
+    return orbitwarp::number_units(*model_, plan_, divisions, *arena_);
+  }
+  UnitMap divide_routers(std::span<const RouterDivision> divisions, Arena& arena) const {
+    return divisions.empty() ? make_undivided_map(plan_, arena)
+                             : orbitwarp::divide_routers(*model_, plan_, divisions, arena);
+  }
+
  private:
   const Scenario& scenario_;
   const Ephemeris& ephemeris_;
@@ -97,6 +117,9 @@ class RouterGraph {
   std::size_t process_count_;
   unsigned thread_count_;
   std::span<const float> measured_rates_pps_;
+  const NetworkModel* model_ = nullptr;
+  bool allows_zero_delay_ = false;
+  mutable std::optional<Arena> arena_;
   mutable std::optional<std::vector<RouterEdge>> edges_;
   mutable std::optional<PredictedLoad> load_;
 };

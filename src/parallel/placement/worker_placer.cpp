@@ -1,10 +1,10 @@
 #include "parallel/placement/worker_placer.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/grouped_values.h"
 #include "parallel/placement/channels.h"
+#include "parallel/placement/random_units.h"
 
 namespace orbitwarp {
 
@@ -18,10 +18,46 @@ static std::vector<std::uint32_t> count_owners_by_part(const MachineLayout& layo
   return counts;
 }
 
-WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout,
-                           PartitionMode mode, unsigned core_count)
-    : scenario_(scenario),
-      layout_(layout),
+/// By router: each result of `list_partitions(unit)` for any of its units, other than kNoPartition,
+/// in the order of the slots.
+static GroupedValues<PartitionIndex> group_partitions(const UnitMap& units, auto list_partitions) {
+  GroupedValues<PartitionIndex> groups{.offsets = {0}};
+  for (NodeId router = 0; router < units.router_count; ++router) {
+    units.for_each_unit(router, [&](UnitId unit) {
+      for (const PartitionIndex partition : list_partitions(unit)) {
+        const auto listed = std::span(groups.values).subspan(groups.offsets.back());
+        if (partition != kNoPartition && std::ranges::find(listed, partition) == listed.end())
+          groups.values.push_back(partition);
+      }
+    });
+    groups.offsets.push_back(groups.values.size());
+  }
+  return groups;
+}
+
+/// By worker: its WorkerPlacement::nodes.
+static GroupedValues<NodeId> list_worker_nodes(const NodeMap& node_map) {
+  const UnitMap& units = node_map.units;
+  const auto router_workers =
+      group_partitions(units, [&](UnitId unit) { return node_map.get_workers(unit); });
+  return group_values<NodeId>(node_map.layout.get_worker_count(), [&](auto emit) {
+    for (NodeId node = 0; node < units.host_routers.size(); ++node) {
+      const NodeId router = units.host_routers[node];
+      if (node == router || !units.is_divided(router)) {
+        for (const PartitionIndex worker : router_workers[router]) emit(worker, node);
+        continue;
+      }
+      const PartitionIndex worker = node_map.workers[units.get_node_unit(node)];
+      const PartitionIndex sender = node_map.workers[units.get_primary_downlink_unit(node)];
+      if (worker != kNoPartition) emit(worker, node);
+      if (sender != kNoPartition && sender != worker) emit(sender, node);
+    }
+  });
+}
+
+WorkerPlacer::WorkerPlacer(const MachineLayout& layout, PartitionMode mode, unsigned core_count)
+    : layout_(layout),
+      mode_(mode),
       owner_partitioner_(mode, count_owners_by_part(layout), {core_count}),
       replica_partitioner_(PartitionMode::kDynamic,
                            std::vector<std::uint32_t>(layout.replica_count, 1), {core_count}) {
@@ -34,9 +70,12 @@ WorkerPlacer::WorkerPlacer(const Scenario& scenario, const MachineLayout& layout
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
   const EpochPlan& plan = graph.get_plan();
-  const auto router_workers = arena.copy(place_owners(graph, assignment));
+  const UnitMap units = graph.divide_routers(assignment.divisions, arena);
+  const auto unit_workers = arena.copy(place_owners(graph, units, assignment));
+  const std::vector<UnitEdge> edges =
+      has_cut_links() ? list_unit_edges(graph, units) : std::vector<UnitEdge>();
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
-  Placement placement{.node_map = {layout_, find_host_routers(plan, arena), router_workers},
+  Placement placement{.node_map = {layout_, units, unit_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
                       .workers = workers};
 
@@ -44,17 +83,11 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   if (assignment.is_replicated) {
     place_replicas(graph, arena, placement.node_map);
   } else if (layout_.machine_count > 1) {
-    placement.machine_lookahead_ns = graph.get_min_cut_delay_ns(assignment.owners);
+    placement.machine_lookahead_ns = find_min_cut_delay_ns(units, edges, assignment.owners);
   }
-  if (has_cut_links()) connect_workers(graph, arena, placement, workers);
+  if (has_cut_links()) connect_workers(graph, edges, arena, placement, workers);
 
-  const auto nodes = group_values<NodeId>(workers.size(), [&](auto emit) {
-    for (NodeId node = 0; node < placement.node_map.host_routers.size(); ++node) {
-      for (const PartitionIndex worker : placement.node_map.get_workers(node)) {
-        if (worker != kNoPartition) emit(worker, node);
-      }
-    }
-  });
+  const GroupedValues<NodeId> nodes = list_worker_nodes(placement.node_map);
   for (std::size_t worker = 0; worker < workers.size(); ++worker) {
     workers[worker].nodes = arena.copy(nodes[worker]);
   }
@@ -64,6 +97,7 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
 }
 
 std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
+                                                       const UnitMap& units,
                                                        const MachineAssignment& assignment) {
   std::vector<NodeId> owned_routers;
   for (NodeId router = 0; router < graph.get_router_count(); ++router) {
@@ -79,6 +113,9 @@ std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
     for (const NodeId router : routers)
       owners[router] = core + ranks[router] * layout_.pinned_core_count;
   }
+  owners.resize(units.get_unit_count(), kNoPartition);
+  if (mode_ == PartitionMode::kRandom)
+    scatter_units(graph, units, assignment.owners, layout_.machine, layout_.owner_count, owners);
   return owners;
 }
 
@@ -89,40 +126,36 @@ void WorkerPlacer::place_replicas(const RouterGraph& graph, Arena& arena, NodeMa
   node_map.continues_replicas = !previous_replicas_.empty();
 }
 
-std::span<const NodeId> WorkerPlacer::find_host_routers(const EpochPlan& plan, Arena& arena) const {
-  const NodeId router_count = scenario_.get_router_count();
-  const auto host_routers = arena.allocate<NodeId>(scenario_.get_node_count());
-  // A router hosts itself, and the terminals without a link are spread over all routers.
-  std::iota(host_routers.begin(), host_routers.begin() + router_count, 0);
-  for (NodeId node = router_count; node < host_routers.size(); ++node) {
-    const NodeId satellite = plan.primary_satellites[node - router_count];
-    host_routers[node] = satellite == kNoNode ? node % router_count : satellite;
-  }
-  return host_routers;
-}
-
 /// A node's state is with its previous owner, and packets on their way to it are with the previous
 /// owners of its previous neighbors.
 void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                                          std::span<WorkerPlacement> workers) const {
   std::vector<std::vector<PartitionIndex>> senders(workers.size());
   std::vector<bool> is_listed(workers.size() * layout_.get_partition_count());
+  const UnitMap& units = node_map.units;
+  const auto list_receivers = [&](bool is_owner) {
+    return group_partitions(
+        units, [&](UnitId unit) { return node_map.get_snapshot_receivers(unit, is_owner); });
+  };
+  const std::array receivers = {list_receivers(false), list_receivers(true)};
+  const auto add_pair = [&](PartitionIndex sender, PartitionIndex worker) {
+    if (is_listed[sender * workers.size() + worker]) return;
+    is_listed[sender * workers.size() + worker] = true;
+    senders[worker].push_back(sender);
+  };
   const auto add_sender = [&](NodeId node, NodeId previous_router) {
-    for (const bool is_owner : {true, false}) {
-      for (const PartitionIndex worker : node_map.get_snapshot_receivers(node, is_owner)) {
-        if (worker == kNoPartition) continue;
-        const PartitionIndex sender =
-            (is_owner ? previous_owners_ : previous_replicas_)[previous_router];
-        if (is_listed[sender * workers.size() + worker]) continue;
-        is_listed[sender * workers.size() + worker] = true;
-        senders[worker].push_back(sender);
-      }
+    const NodeId router = units.host_routers[node];
+    for (const PartitionIndex worker : receivers[0][router])
+      add_pair(previous_replicas_[previous_router], worker);
+    for (const PartitionIndex worker : receivers[1][router]) {
+      for (const PartitionIndex sender : previous_owners_[previous_router])
+        add_pair(sender, worker);
     }
   };
   for (NodeId node = 0; node < previous_host_routers_.size(); ++node) {
     // A terminal that keeps its host has the sender and the receivers of that router.
     const NodeId previous_router = previous_host_routers_[node];
-    if (previous_router == node || previous_router != node_map.host_routers[node])
+    if (previous_router == node || previous_router != units.host_routers[node])
       add_sender(node, previous_router);
   }
   for (const auto& [satellite, terminal] : previous_secondary_links_)
@@ -132,7 +165,7 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
     add_sender(edge.router_b, edge.router_a);
   }
   for (std::size_t worker = 0; worker < workers.size(); ++worker) {
-    if (previous_owners_.empty())
+    if (previous_host_routers_.empty())
       senders[worker] = {layout_.get_machine_partition(layout_.machine)};
     workers[worker].snapshot_senders = arena.copy(senders[worker]);
   }
@@ -141,8 +174,9 @@ void WorkerPlacer::find_snapshot_senders(const NodeMap& node_map, Arena& arena,
 std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
                                             const MachineAssignment& assignment,
                                             const NodeMap& node_map) {
-  const bool is_first_epoch = previous_owners_.empty();
-  previous_host_routers_.assign(node_map.host_routers.begin(), node_map.host_routers.end());
+  const bool is_first_epoch = previous_host_routers_.empty();
+  previous_host_routers_.assign(node_map.units.host_routers.begin(),
+                                node_map.units.host_routers.end());
   previous_replicas_.assign(node_map.replicas.begin(), node_map.replicas.end());
   if (has_cut_links()) previous_edges_ = graph.get_edges();
   previous_secondary_links_.clear();
@@ -151,17 +185,18 @@ std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
     const Link& link = graph.get_plan().links[index];
     previous_secondary_links_.emplace_back(link.node_a, link.node_b);
   }
-  previous_owners_.resize(graph.get_router_count());
+  const auto owners = std::exchange(
+      previous_owners_, group_partitions(node_map.units, [&](UnitId unit) {
+        const MachineIndex machine = assignment.owners[unit];
+        return std::array{machine == layout_.machine ? node_map.workers[unit]
+                                                     : layout_.get_machine_partition(machine)};
+      }));
   std::uint32_t migrated_count = 0;
-  for (NodeId router = 0; router < previous_owners_.size(); ++router) {
-    const bool is_owned = assignment.owners[router] == layout_.machine;
-    const PartitionIndex owner = is_owned
-                                     ? node_map.workers[router]
-                                     : layout_.get_machine_partition(assignment.owners[router]);
-    const bool has_moved = std::exchange(previous_owners_[router], owner) != owner;
-    if (has_moved && is_owned && graph.is_satellite(router)) ++migrated_count;
+  for (NodeId router = 0; !is_first_epoch && graph.is_satellite(router); ++router) {
+    const PartitionIndex worker = node_map.workers[router];
+    if (worker != kNoPartition && worker != owners[router].front()) ++migrated_count;
   }
-  return is_first_epoch ? 0 : migrated_count;
+  return migrated_count;
 }
 
 }  // namespace orbitwarp

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/arena.h"
+#include "base/grouped_values.h"
 #include "parallel/placement/machine_assigner.h"
 #include "parallel/placement/placement.h"
 
@@ -11,8 +12,7 @@ namespace orbitwarp {
 /// Turns the machine assignments of consecutive epochs into the placements of one machine.
 class WorkerPlacer {
  public:
-  WorkerPlacer(const Scenario& scenario, const MachineLayout& layout, PartitionMode mode,
-               unsigned core_count);
+  WorkerPlacer(const MachineLayout& layout, PartitionMode mode, unsigned core_count);
 
   /// In the first placement, each worker's only snapshot sender is its own machine process, which
   /// reads the checkpoint.
@@ -21,8 +21,7 @@ class WorkerPlacer {
 
  private:
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
-  std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) const;
-  std::vector<PartitionIndex> place_owners(const RouterGraph& graph,
+  std::vector<PartitionIndex> place_owners(const RouterGraph& graph, const UnitMap& units,
                                            const MachineAssignment& assignment);
   void place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
@@ -31,8 +30,8 @@ class WorkerPlacer {
   std::uint32_t remember_owners(const RouterGraph& graph, const MachineAssignment& assignment,
                                 const NodeMap& node_map);
 
-  const Scenario& scenario_;
   MachineLayout layout_;
+  PartitionMode mode_;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.
@@ -43,8 +42,9 @@ class WorkerPlacer {
   std::vector<NodeId> previous_host_routers_;
   /// The satellite and the terminal of each.
   std::vector<std::pair<NodeId, NodeId>> previous_secondary_links_;
-  /// By router: the local worker or the other machine that owned it.
-  std::vector<PartitionIndex> previous_owners_;
+  /// By router: the local workers and the other machines that owned its units, that of the base
+  /// first.
+  GroupedValues<PartitionIndex> previous_owners_;
   /// By router. Empty if it had none.
   std::vector<PartitionIndex> previous_replicas_;
   std::vector<RouterEdge> previous_edges_;

@@ -22,15 +22,20 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
   decoders_.clear();
 }
 
-LinkReceivers EventExchange::list_receivers(NodeId sender, NodeId receiver) {
-  static_assert(kNoReceiver == kNoPartition);
+void EventExchange::list_receivers(UnitId sender, UnitId receiver, ReceiverList& receivers) {
   const NodeMap& node_map = placement_->node_map;
   if (node_map.is_remote(receiver)) {
     const MachineIndex machine = node_map.owner_machines[receiver];
-    return {{open_stream(machine, placement_->peers[machine].workers[receiver]), kNoReceiver}};
+    return receivers.others.push_back(
+        open_stream(machine, placement_->peers[machine].workers[receiver]));
   }
-  const auto [first, second] = node_map.get_dependent_workers(worker_, sender, receiver);
-  return {{first == worker_ ? kNoReceiver : first, second}, first == worker_};
+  for (const PartitionIndex worker : node_map.get_dependent_workers(worker_, sender, receiver)) {
+    if (worker == worker_) {
+      receivers.includes_sender = true;
+    } else if (worker != kNoPartition) {
+      receivers.others.push_back(worker);
+    }
+  }
 }
 
 ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {
@@ -115,7 +120,11 @@ void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simul
 
 void EventExchange::validate_event(const Event& event) const {
   validate_arrival(scenario_, *plan_, event);
-  if (placement_->node_map.get_workers(event.node).front() != worker_)
+  const UnitMap& units = placement_->node_map.units;
+  const NodeId node = event.node;
+  if (!(units.is_divided(node)
+            ? std::ranges::binary_search(placement_->workers[worker_].nodes, node)
+            : runs_unit(units.get_node_unit(node))))
     throw Error("worker {} received a packet at node {}, which it does not run", worker_,
                 NodeId{event.node});
 }

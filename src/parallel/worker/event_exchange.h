@@ -24,8 +24,11 @@ class EventExchange {
   void begin_epoch(const EpochPlan& plan, const Placement& placement);
 
   Outbox& get_outbox() { return outbox_; }
-  /// A ListLinkReceivers for that outbox.
-  LinkReceivers list_receivers(NodeId sender, NodeId receiver);
+  /// A ListUnitReceivers for that outbox.
+  void list_receivers(UnitId sender, UnitId receiver, ReceiverList& receivers);
+  bool runs_unit(UnitId unit) const {
+    return std::ranges::count(placement_->node_map.get_workers(unit), worker_) > 0;
+  }
 
   /// Empties the outbox, and returns the number of local workers that it sent to. Without
   /// `includes_owners`, a replica keeps the events for the owners.

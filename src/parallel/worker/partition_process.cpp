@@ -37,7 +37,7 @@ bool uses_window_protocol(const RunSettings& settings, const Placement& placemen
     return settings.job.options.sync == SyncMode::kWindow;
   // Only windows skip the lookahead intervals that hold no event. A machine that depends on no
   // other may choose them by itself.
-  return placement.machine_lookahead_ns == kInfiniteTime &&
+  return placement.machine_lookahead_ns == kInfiniteTime && !placement.has_zero_delay_inputs &&
          settings.events_per_second * static_cast<double>(placement.worker_lookahead_ns) < kSecond;
 }
 
@@ -74,11 +74,11 @@ void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_node
   has_remote_links_ =
       settings_.layout.machine_count > 1 && !context.placement.node_map.has_replicas();
   exchange_.begin_epoch(context.plan, context.placement);
-  simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
-                          context.placement.node_map.host_routers,
-                          std::bind_front(&EventExchange::list_receivers, &exchange_),
-                          events_per_second_,
-                          role_.is_owner() && context.placement.node_map.has_replicas()});
+  simulator_.begin_epoch(
+      {&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+       &context.placement.node_map.units, std::bind_front(&EventExchange::runs_unit, &exchange_),
+       std::bind_front(&EventExchange::list_receivers, &exchange_), events_per_second_,
+       role_.is_owner() && context.placement.node_map.has_replicas()});
   if (starts_nodes) simulator_.start_nodes();
   begun_epoch_count_ = epoch_ + 1;
   if (const auto early = early_frames_.extract(epoch_)) {
@@ -123,9 +123,12 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
 
 std::uint64_t PartitionProcess::send_snapshots(
     const NodeMap* next_map, const std::function<void(ByteView record)>& save_record) {
-  SnapshotWriter writer([&](NodeId node, ByteView record) {
+  SnapshotWriter writer([&](NodeId /*node*/, ByteView record) {
     if (save_record) save_record(record);
-    if (next_map != nullptr) snapshots_.send_record(epoch_ + 1, *next_map, node, record);
+    if (next_map == nullptr) return;
+    for_each_snapshot_record(record, [&](const SnapshotRecord& parsed_record) {
+      snapshots_.send_record(epoch_ + 1, *next_map, parsed_record);
+    });
   });
   const bool may_keep_sites = next_map != nullptr && !save_record;
   const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer, [&](NodeId site) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_map>
 
 #include "engine/core/outbox.h"
 #include "parallel/sync/machine_bus.h"
@@ -26,7 +27,7 @@ class SnapshotSender {
         make_progress_(std::move(make_progress)) {}
 
   /// `epoch` starts from the record, and has `node_map`.
-  void send_record(Epoch epoch, const NodeMap& node_map, NodeId node, ByteView record);
+  void send_record(Epoch epoch, const NodeMap& node_map, const SnapshotRecord& record);
   /// Follows the last record of `epoch`.
   void flush(Epoch epoch);
 
@@ -34,10 +35,16 @@ class SnapshotSender {
   void send_records(Epoch epoch, const NodeMap& node_map, ByteView records);
 
  private:
+  void add_receivers(const NodeMap& node_map, UnitId unit);
+
   const MachineBus& bus_;
   Source source_;
   Outbox outbox_;
   std::function<void()> make_progress_;
+  /// Those of the last record.
+  std::vector<PartitionIndex> receivers_;
+  /// By divided router: those of all its units, since the last flush.
+  std::unordered_map<NodeId, std::vector<PartitionIndex>> router_receivers_;
 };
 
 }  // namespace orbitwarp

@@ -19,7 +19,9 @@ namespace {
 template <typename Visit>
 void for_each_canonical_record(ByteView records, Visit visit) {
   for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
-    if (record.get_content_kind() != SnapshotKind::kFlowEndpoints) visit(record);
+    const SnapshotKind kind = record.get_content_kind();
+    if (kind != SnapshotKind::kFlowEndpoints && kind != SnapshotKind::kSingleFlowEndpoint)
+      visit(record);
   });
 }
 

@@ -46,7 +46,9 @@ bool WorkerRole::sends_snapshots(const Placement& placement) const {
 bool WorkerRole::is_only_receiver(const NodeMap& next_map, NodeId site) const {
   NodeMap::WorkerPair only_this_worker = {kNoPartition, kNoPartition};
   only_this_worker[is_owner() ? 0 : 1] = worker_;
-  return next_map.get_snapshot_receivers(site, is_owner()) == only_this_worker;
+  return !next_map.units.is_divided(site) &&
+         next_map.get_snapshot_receivers(next_map.units.get_node_unit(site), is_owner()) ==
+             only_this_worker;
 }
 
 }  // namespace orbitwarp

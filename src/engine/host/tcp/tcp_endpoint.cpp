@@ -45,6 +45,10 @@ void TcpEndpoint::save_state(Bytes& state) const {
   std::memcpy(&state[prefix_offset], &prefix, sizeof prefix);
 }
 
+void TcpEndpoint::skip_state(ByteReader& state) {
+  state.read_bytes(state.read_value<StatePrefix>().payload_bytes);
+}
+
 TcpCall TcpEndpoint::make_call(TimeNs now_ns, bool allows_prediction) const {
   return {now_ns, get_nominal_epoch_end_ns(*scenario_, now_ns),
           SendJitter::draw_bits(scenario_->seed, id_, now_ns), allows_prediction};

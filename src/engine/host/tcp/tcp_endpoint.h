@@ -24,6 +24,8 @@ class TcpEndpoint {
 
   /// Appends to `state`. The bytes depend only on the calls that the endpoint has received.
   void save_state(Bytes& state) const;
+  /// Advances `state` past the result of one save_state.
+  static void skip_state(ByteReader& state);
 
   /// When expire_timer is due next, or kInfiniteTime. After any call at `now_ns` it is later than
   /// `now_ns`, unless it was equal to `now_ns` before a call to receive_packet.

@@ -29,7 +29,7 @@ Event draw_packet(std::mt19937_64& random, TimeNs time_ns) {
   packet.hop_count = random() % 2 == 0 ? random() % 50 : draw_value(random, kMaxHopCount - 1);
   packet.size_bytes = draw_value(random, kMaxPacketBytes);
   packet.has_source_route = random() % 4 != 0;
-  packet.unused_bit = random() % 2 == 0;
+  packet.is_response = random() % 2 == 0;
   packet.kind = static_cast<EventKind>(random() % 4);
   packet.is_hop_sampled = random() % 2 == 0;
   packet.is_forwarded = random() % 2 == 0;

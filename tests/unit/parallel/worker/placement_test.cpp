@@ -82,8 +82,7 @@ TEST(Placement, GivesEveryWorkerASatellite) {
        {PartitionMode::kDynamic, PartitionMode::kRandom, PartitionMode::kById}) {
     const MachineAssignment assignment = epoch.assign_routers(mode, process_counts, false);
     for (MachineIndex machine = 0; machine < process_counts.size(); ++machine) {
-      WorkerPlacer placer(epoch.scenario, {process_counts[machine], 0, 3, machine}, mode,
-                          kCoreCount);
+      WorkerPlacer placer({process_counts[machine], 0, 3, machine}, mode, kCoreCount);
       for (const WorkerPlacement& worker :
            placer.place_next_epoch(epoch.graph, assignment, epoch.arena).workers) {
         ASSERT_FALSE(worker.nodes.empty());
@@ -97,8 +96,8 @@ TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
   constexpr std::uint32_t kOwnerCount = 256;
   PlannedEpoch epoch("polar.toml", kFewPolarSites);
   const std::vector<double>& loads = epoch.graph.get_load().router_events;
-  WorkerPlacer placer(epoch.scenario, {.owner_count = kOwnerCount, .replica_count = 1},
-                      PartitionMode::kDynamic, kCoreCount);
+  WorkerPlacer placer({.owner_count = kOwnerCount, .replica_count = 1}, PartitionMode::kDynamic,
+                      kCoreCount);
   const Placement placement = placer.place_next_epoch(
       epoch.graph, {std::vector<std::uint32_t>(loads.size()), true}, epoch.arena);
   std::vector<double> owner_loads(kOwnerCount);

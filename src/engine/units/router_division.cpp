@@ -1,0 +1,183 @@
+#include "engine/units/router_division.h"
+
+#include <numeric>
+
+#include "engine/core/event.h"
+#include "engine/forwarding/route_transitions.h"
+#include "model/plan/routes/route_target.h"
+
+namespace orbitwarp {
+namespace {
+
+/// True if the route table gives every next hop from the start of the epoch to `until_ns`.
+bool has_fixed_routes(const NetworkModel& model, const EpochPlan& plan, TimeNs until_ns) {
+  const RouteTransitions transitions(model.scenario, plan);
+  return transitions.is_converged(plan.start_ns) && transitions.is_converged(until_ns);
+}
+
+/// By router: false if its transmitters depend on each other.
+std::vector<bool> find_divisible_routers(const NetworkModel& model, const EpochPlan& plan) {
+  const bool has_router_state =
+      model.has_packet_decisions ||
+      (model.forwarder != nullptr && model.forwarder->get_node_state_bytes() > 0);
+  std::vector is_divisible(plan.routes.router_count, !has_router_state);
+  // A held packet is routed again when the set-up ends, and may then take another transmitter.
+  std::vector<bool> reroutes_packets;
+  for (const LinkClass& link_class : model.link_classes) {
+    reroutes_packets.push_back(plan.epoch > 0 && link_class.hold_during_setup &&
+                               link_class.setup_ns > 0 &&
+                               !has_fixed_routes(model, plan, plan.start_ns + link_class.setup_ns));
+  }
+  if (std::ranges::count(reroutes_packets, true) == 0) return is_divisible;
+  for (const Link& link : plan.links) {
+    for (const NodeId sender : {link.node_a, link.node_b}) {
+      if (sender < is_divisible.size() && link.previous_index == kNoLink &&
+          reroutes_packets[link.get_class(sender)])
+        is_divisible[sender] = false;
+    }
+  }
+  return is_divisible;
+}
+
+/// By unit: the slot of its first detached group, and their number.
+class GroupSlots {
+ public:
+  explicit GroupSlots(const UnitMap& map) : groups_(map.get_unit_count()) {
+    for (UnitId unit = map.router_count; unit < map.get_unit_count(); ++unit) {
+      const UnitId parent = map.units[unit].parent;
+      if (parent != kNoUnit && groups_[parent].second++ == 0)
+        groups_[parent].first = map.get_slot(unit);
+    }
+  }
+
+  /// The slot of the terminal or flow `id` in `unit`, whose own slot is `slot`. It depends only on
+  /// the number of groups, so few of them change their group between epochs.
+  UnitSlot choose_slot(UnitId unit, UnitSlot slot, std::uint32_t id) const {
+    const auto [first_slot, count] = groups_[unit];
+    return count == 0 ? slot : first_slot + (std::uint64_t{hash_node(id)} * count >> 32);
+  }
+
+ private:
+  std::vector<std::pair<UnitSlot, UnitSlot>> groups_;
+};
+
+void assign_terminals(const EpochPlan& plan, const GroupSlots& groups, Arena& arena, UnitMap& map) {
+  const auto terminal_slots = arena.construct<UnitSlot>(plan.terminal_links.size());
+  const auto downlink_slots = arena.construct<UnitSlot>(plan.terminal_links.size());
+  for (NodeId index = 0; index < terminal_slots.size(); ++index) {
+    const NodeId satellite = plan.primary_satellites[index];
+    if (!map.is_divided(satellite)) continue;
+    const UnitId unit =
+        map.get_downlink_unit(satellite, plan.get_downlink_index(plan.terminal_links[index]));
+    downlink_slots[index] = map.get_slot(unit);
+    terminal_slots[index] = groups.choose_slot(unit, downlink_slots[index], index);
+  }
+  map.terminal_slots = terminal_slots;
+  map.downlink_slots = downlink_slots;
+}
+
+void assign_endpoints(const NetworkModel& model, const EpochPlan& plan, const GroupSlots& groups,
+                      Arena& arena, UnitMap& map) {
+  const auto slots = arena.construct<UnitSlot>(2 * model.scenario.flows.size());
+  for (NodeId site = 0; site < map.router_count; ++site) {
+    if (!map.is_divided(site)) continue;
+    for (const std::span endpoints : {model.sources[site], model.receivers[site]}) {
+      for (const EndpointInfo& endpoint : endpoints) {
+        const bool is_sink = endpoint.protocol == Protocol::kUdp && endpoint.direction == 1;
+        UnitSlot slot = is_sink ? 0 : find_first_hop_slot(map, plan, site, endpoint.peer);
+        if (is_sink || endpoint.protocol == Protocol::kTcp)
+          slot = groups.choose_slot(map.get_unit(site, slot), slot, endpoint.flow);
+        slots[2 * endpoint.flow + endpoint.direction] = slot;
+      }
+    }
+  }
+  map.endpoint_slots = slots;
+}
+
+std::span<const NodeId> find_host_routers(const EpochPlan& plan, Arena& arena) {
+  const NodeId router_count = plan.routes.router_count;
+  const auto host_routers = arena.allocate<NodeId>(router_count + plan.terminal_links.size());
+  // A router hosts itself, and the terminals without a link are spread over all routers.
+  std::iota(host_routers.begin(), host_routers.begin() + router_count, 0);
+  for (NodeId node = router_count; node < host_routers.size(); ++node) {
+    const NodeId satellite = plan.primary_satellites[node - router_count];
+    host_routers[node] = satellite == kNoNode ? node % router_count : satellite;
+  }
+  return host_routers;
+}
+
+/// The units of `division` after its base. `router` gets all but its first unit and its slot count.
+std::vector<Unit> list_units(const NetworkModel& model, const EpochPlan& plan,
+                             const RouterDivision& division, bool has_fixed_first_hops,
+                             RouterUnits& router) {
+  const NodeId id = division.router;
+  const bool has_endpoints = !model.sources[id].empty() || !model.receivers[id].empty();
+  if (has_fixed_first_hops || !has_endpoints) router.port_count = plan.get_ports(id).size();
+  std::vector units(router.port_count, Unit{id, UnitKind::kPort});
+  if (id < model.scenario.get_satellite_count()) {
+    const std::span cells = plan.get_cell_downlinks(id);
+    const bool has_cells = !plan.cell_downlinks.empty();
+    router.first_downlink = has_cells ? cells.data() - plan.cell_downlinks.data() : id;
+    units.insert(units.end(), has_cells ? cells.size() : 1, Unit{id, UnitKind::kDownlink});
+  }
+  const std::size_t parent_count = 1 + units.size();
+  for (const auto [slot, group_count] : division.detachments) {
+    if (slot >= parent_count) continue;
+    units.insert(
+        units.end(), group_count,
+        {id, slot > router.port_count ? UnitKind::kTerminalGroup : UnitKind::kEndpointGroup,
+         slot == 0 ? id : router.first_unit + slot - 1});
+  }
+  return units;
+}
+
+}  // namespace
+
+UnitMap make_undivided_map(const EpochPlan& plan, Arena& arena) {
+  return {plan.routes.router_count, find_host_routers(plan, arena)};
+}
+
+UnitMap number_units(const NetworkModel& model, const EpochPlan& plan,
+                     std::span<const RouterDivision> divisions, Arena& arena) {
+  UnitMap map{plan.routes.router_count};
+  if (divisions.empty()) return map;
+  const std::vector<bool> is_divisible = find_divisible_routers(model, plan);
+  const bool has_fixed_first_hops =
+      model.forwarder == nullptr && has_fixed_routes(model, plan, plan.end_ns - 1);
+  std::vector<RouterUnits> routers(map.router_count);
+  std::vector<Unit> units;
+  for (NodeId router = 0; router < map.router_count; ++router) units.push_back({router});
+  for (const RouterDivision& division : divisions) {
+    if (!is_divisible[division.router]) continue;
+    RouterUnits router{.first_unit = static_cast<UnitId>(units.size())};
+    const std::vector new_units = list_units(model, plan, division, has_fixed_first_hops, router);
+    if (new_units.size() >= std::numeric_limits<UnitSlot>::max()) continue;
+    router.slot_count = 1 + new_units.size();
+    routers[division.router] = router;
+    units.insert(units.end(), new_units.begin(), new_units.end());
+  }
+  if (units.size() == map.router_count) return map;
+  map.routers = arena.copy(routers);
+  map.units = arena.copy(units);
+  return map;
+}
+
+UnitMap divide_routers(const NetworkModel& model, const EpochPlan& plan,
+                       std::span<const RouterDivision> divisions, Arena& arena) {
+  UnitMap map = number_units(model, plan, divisions, arena);
+  map.host_routers = find_host_routers(plan, arena);
+  if (!map.has_divisions()) return map;
+  const GroupSlots groups(map);
+  assign_terminals(plan, groups, arena, map);
+  assign_endpoints(model, plan, groups, arena, map);
+  return map;
+}
+
+UnitSlot find_first_hop_slot(const UnitMap& map, const EpochPlan& plan, NodeId site, NodeId peer) {
+  const NodeId target = get_access_router(plan, peer);
+  if (map.routers[site].port_count == 0 || target == kNoNode) return 0;
+  const PortIndex port = plan.routes.get_next_port(site, plan.routes.columns[target]);
+  return port == kNoPort ? 0 : 1 + port;
+}
+
+}  // namespace orbitwarp
