@@ -66,10 +66,10 @@ def draw_halo_failpoints(generator):
     return [name for name in HALO_FAILPOINTS if generator.random() < 0.7]
 
 
-def run_locally(scenario, settings, generator, output):
+def run_locally(scenario, settings, generator, output, choose_layout=draw_layout):
     for crash in [*generator.choices(CRASH_FAILPOINTS, k=generator.randint(1, 2)), None]:
         failpoints = draw_halo_failpoints(generator) + ([crash] if crash else [])
-        arguments = [scenario, "--output", output, "--resume", *draw_layout(generator, settings)]
+        arguments = [scenario, "--output", output, "--resume", *choose_layout(generator, settings)]
         result = run_with_failpoints(failpoints, "run", *arguments)
         expected_statuses = [0, -signal.SIGKILL] if crash else [0]
         assert result.returncode in expected_statuses, result.stderr
@@ -119,15 +119,17 @@ def compare_with_reference(scenario, output):
     return tables
 
 
-def compare_random_scenario(directory, seed, is_dense=False, cluster=None, **features):
+def compare_random_scenario(
+    directory, seed, is_dense=False, cluster=None, choose_layout=draw_layout, **features
+):
     scenario, settings = write_random_scenario(directory, seed, is_dense, **features)
     generator = random.Random(f"layout {seed}")
     output = directory / "run"
     if cluster is None:
-        run_locally(scenario, settings, generator, output)
+        run_locally(scenario, settings, generator, output, choose_layout)
     else:
         machine_count = min(generator.choice([2, 3]), count_satellites(settings["shells"]))
-        layout = [f"--machines={machine_count}", *draw_layout(generator, settings, machine_count)]
+        layout = [f"--machines={machine_count}", *choose_layout(generator, settings, machine_count)]
         crash_epoch = generator.randrange(1, round(settings["duration_s"] / settings["epoch_s"]))
         failpoints = draw_halo_failpoints(generator)
         run_on_cluster(cluster, [scenario, *layout], failpoints, crash_epoch, output)
