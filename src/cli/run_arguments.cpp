@@ -93,7 +93,8 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
           "Lookahead that each machine gains by also executing the transmitters near its border; 0 "
           "executes every event once, and all replicates the network (default: automatic)")
       ->type_name("D|all")
-      ->check((CLI::IsMember({"all"}) | (CLI::Number & create_range_validator(1000))).description(""));
+      ->check(
+          (CLI::IsMember({"all"}) | (CLI::Number & create_range_validator(1000))).description(""));
   command
       .add_option(
           "--checkpoint-interval-s", execution.checkpoint_interval_s,

@@ -36,7 +36,8 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
       options.process_count.value_or(useful_count) / options.machine_count.value_or(1);
   // A deep halo may hold the state of the whole network, like the replicated mode.
   const ExecutionOptions& execution = options.execution;
-  const bool has_deep_halo = execution.halo_ms > kMaxShallowHaloMs && execution.halo_ms < kCompleteHaloMs;
+  const bool has_deep_halo =
+      execution.halo_ms > kMaxShallowHaloMs && execution.halo_ms < kCompleteHaloMs;
   // The demand is linear in the process count, and at most the estimate for fewer processes.
   const std::uint64_t process_memory_bytes = estimate.get_process_memory_bytes(process_count);
   return {options.process_count,
@@ -46,7 +47,7 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
           estimate.get_memory_bytes(process_count) - process_count * process_memory_bytes,
           process_memory_bytes,
           estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
-has_deep_halo ? std::nullopt : execution.get_forced_replication(),
+          has_deep_halo ? std::nullopt : execution.get_forced_replication(),
           resolve_time_ranges(scenario, options),
           estimate.checkpoint_bytes,
           estimate.divisible_memory_bytes};

@@ -1,8 +1,8 @@
 #include "parallel/machine/run_placer.h"
 
 #include <numeric>
-#include <set>
 
+#include "parallel/placement/random_units.h"
 #include "parallel/worker/snapshot_sender.h"
 
 namespace orbitwarp {
@@ -12,8 +12,7 @@ RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchang
       job_(machine.settings.job),
       relay_(relay),
       exchange_(exchange),
-      placer_(machine.scenario, machine.settings.layout, job_.options.partition,
-              machine.settings.core_count) {
+      placer_(machine.settings.layout, job_.options.partition, machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
 }
 
@@ -23,8 +22,17 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
+  // The checkpoints of time ranges are compared record by record.
+  if (!job_.is_time_range())
+    graph.allow_divisions(machine_.model, job_.options.sync != SyncMode::kWindow);
   std::vector<double> speeds = load_meter_.gather_speeds(epoch);
-  if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
+  if (is_first_machine()) {
+    directive.assignment = assign_machines(graph, std::move(speeds));
+    if (job_.options.partition == PartitionMode::kRandom && !directive.assignment.is_replicated)
+      divide_random_routers(graph, job_.machines.size(), directive.assignment);
+    if (halo_planner_ && !directive.assignment.is_replicated)
+      halo_planner_->add_halos(graph, directive.assignment);
+  }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
@@ -36,7 +44,7 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario.flows.size() : 0);
   mode_ = context.placement.node_map.is_replicated ? ExecutionMode::kReplicated
-                                                    : ExecutionMode::kPartitioned;
+                                                   : ExecutionMode::kPartitioned;
 }
 
 std::size_t RunPlacer::count_balanced_parts() const {
@@ -62,9 +70,7 @@ MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vect
       capacities[machine] = settings.get_capacity(machine);
     halo_planner_.emplace(std::move(capacities), job_.options.get_forced_depth_ns(), model);
   }
-  MachineAssignment assignment = assigner_->assign_routers(graph, std::move(speeds));
-  if (!assignment.is_replicated) halo_planner_->add_halos(graph, assignment);
-  return assignment;
+  return assigner_->assign_routers(graph, std::move(speeds));
 }
 
 void RunPlacer::measure_epoch(const EpochContext& context) {
@@ -103,21 +109,16 @@ void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph
 
 void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena) {
   const NodeMap& node_map = placement.node_map;
-  std::set<PartitionIndex> senders;
-  for (const WorkerPlacement& worker : placement.workers) {
-    for (const Channel& input : worker.inputs) senders.insert(input.sender);
-  }
   std::vector<MachineIndex> peers;
-  node_map.layout.for_each_other_machine([&](MachineIndex machine) {
-    if (!placement.peers[machine].senders.empty() ||
-        senders.contains(node_map.layout.get_machine_partition(machine)))
-      peers.push_back(machine);
-  });
+  for (MachineIndex machine = 0; machine < placement.peers.size(); ++machine) {
+    if (placement.peers[machine].is_adjacent) peers.push_back(machine);
+  }
   std::vector<PartitionIndex> local_workers(node_map.workers.size());
   for (UnitId unit = 0; unit < local_workers.size(); ++unit)
     local_workers[unit] = std::ranges::min(node_map.get_workers(unit));
   const auto worker_maps = exchange_->exchange_with_peers(
-      FrameKind::kWorkerMap, epoch, SparseVector<PartitionIndex>(local_workers, kNoPartition), peers);
+      FrameKind::kWorkerMap, epoch, SparseVector<PartitionIndex>(local_workers, kNoPartition),
+      peers);
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const auto workers = arena.construct<PartitionIndex>(local_workers.size(), kNoPartition);
     worker_maps[index].copy_to(workers);

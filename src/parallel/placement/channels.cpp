@@ -23,6 +23,7 @@ class ChannelBuilder {
     const UnitId sender = edge.sender;
     if (!node_map_.is_run_by(sender, layout_.machine)) {
       const MachineIndex machine = node_map_.owner_machines[sender];
+      placement_.peers[machine].is_adjacent |= node_map_.is_run_by(receiver, layout_.machine);
       for (const PartitionIndex worker : node_map_.get_workers(receiver))
         add_link(layout_.get_machine_partition(machine), worker, edge);
       return;
@@ -36,6 +37,7 @@ class ChannelBuilder {
     const PartitionIndex owner = node_map_.workers[sender];
     if (owner == kNoPartition) return;
     node_map_.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
+      placement_.peers[machine].is_adjacent = true;
       if (std::ranges::count(peer_senders_[machine], owner) == 0)
         peer_senders_[machine].push_back(owner);
     });
@@ -56,7 +58,8 @@ class ChannelBuilder {
     // An owner in a replicated epoch is woken rarely, so that it executes many events each time.
     const bool is_dependent = sender < layout_.get_worker_count() &&
                               !(node_map_.is_replicated && receiver < layout_.owner_count);
-    if (is_dependent)
+    placement_.has_zero_delay_inputs |= edge.min_delay_ns == 0;
+    if (is_dependent && edge.min_delay_ns > 0)
       placement_.worker_lookahead_ns = std::min(placement_.worker_lookahead_ns, edge.min_delay_ns);
     auto channel = std::ranges::find(inputs_[receiver], sender, &Channel::sender);
     if (channel == inputs_[receiver].end()) {
@@ -65,8 +68,10 @@ class ChannelBuilder {
     }
     const SliceGrid& slices = placement_.slices;
     for (std::size_t slice = 0; slice < slices.get_slice_count(); ++slice) {
-      const TimeNs delay_ns = graph_.get_min_delay_ns(edge.link, slices.get_boundary_ns(slice),
-                                                      slices.get_boundary_ns(slice + 1));
+      const TimeNs delay_ns =
+          edge.link == kNoLink ? edge.min_delay_ns
+                               : graph_.get_min_delay_ns(edge.link, slices.get_boundary_ns(slice),
+                                                         slices.get_boundary_ns(slice + 1));
       channel->lookahead.add_link(slices, slice, delay_ns + overstatement_ns_);
     }
   }
@@ -85,12 +90,26 @@ class ChannelBuilder {
   std::vector<std::vector<PartitionIndex>> peer_senders_;
 };
 
+bool have_same_workers(const NodeMap& node_map, UnitId unit_a, UnitId unit_b) {
+  return node_map.owner_machines[unit_a] == node_map.owner_machines[unit_b] &&
+         node_map.get_workers(unit_a) == node_map.get_workers(unit_b) &&
+         std::ranges::equal(node_map.get_copy_machines(unit_a), node_map.get_copy_machines(unit_b));
+}
+
 }  // namespace
 
-void connect_workers(const RouterGraph& graph, Arena& arena, Placement& placement,
-                     std::span<WorkerPlacement> workers) {
+void connect_workers(const RouterGraph& graph, std::span<const UnitEdge> edges, Arena& arena,
+                     Placement& placement, std::span<WorkerPlacement> workers) {
   ChannelBuilder builder(graph, placement);
-  for (const UnitEdge& edge : list_unit_edges(graph)) builder.add_edge(edge, edge.receiver);
+  const NodeMap& node_map = placement.node_map;
+  for (const UnitEdge& edge : edges) {
+    // Consecutive units mostly run in the same workers.
+    UnitId previous = kNoUnit;
+    for_each_receiver(node_map.units, edge, [&](UnitId unit) {
+      if (previous == kNoUnit || !have_same_workers(node_map, unit, previous))
+        builder.add_edge(edge, previous = unit);
+    });
+  }
   builder.store_channels(arena, workers);
 }
 

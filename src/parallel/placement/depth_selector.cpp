@@ -36,12 +36,11 @@ double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
          waiting_s;
 }
 
-std::size_t DepthSelector::select_depth(std::span<const DepthEstimate> estimates) {
+void DepthSelector::select_depth(std::span<const DepthEstimate> estimates) {
   const auto best = std::ranges::min_element(estimates, {}, [&](const DepthEstimate& estimate) {
     return predict_time_s(estimate) * (estimate.depth_ns == selected_depth_ns_ ? 1 : kMinSpeedup);
   });
   selected_depth_ns_ = best->depth_ns;
-  return best - estimates.begin();
 }
 
 void DepthSelector::add_timing(const DepthEstimate& estimate, const EpochTiming& timing) {

@@ -40,8 +40,9 @@ class DepthSelector {
   /// `model` predicts the times until one is measured.
   explicit DepthSelector(const ExecutionModel& model) : model_(model) {}
 
-  /// Returns the index of the best of `estimates`, which are ordered by depth.
-  std::size_t select_depth(std::span<const DepthEstimate> estimates);
+  /// Among depths that are equally fast, selects the first of `estimates`.
+  void select_depth(std::span<const DepthEstimate> estimates);
+  TimeNs get_depth_ns() const { return selected_depth_ns_; }
   /// `estimate` is the one with which the epoch ran.
   void add_timing(const DepthEstimate& estimate, const EpochTiming& timing);
 

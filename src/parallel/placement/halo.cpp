@@ -19,28 +19,40 @@ std::uint32_t count_useful_layers(TimeNs depth_ns) {
   return std::min((depth_ns + kMaxLayerStepNs - 1) / kMaxLayerStepNs, kMaxLayerCount);
 }
 
-HaloFinder::HaloFinder(std::span<const UnitEdge> edges,
+HaloFinder::HaloFinder(const UnitMap& units, std::span<const UnitEdge> edges,
                        std::span<const MachineIndex> owner_machines, std::uint32_t machine_count)
-    : owner_machines_(owner_machines), is_copied_(owner_machines.size()) {
-  inputs_ = group_values<UnitEdge>(owner_machines.size(), [&](auto emit) {
-    for (const UnitEdge& edge : edges) emit(edge.receiver, edge);
-  });
+    : units_(units), owner_machines_(owner_machines) {
+  const auto group_inputs = [&](bool reaches_router) {
+    return group_values<UnitEdge>(units.get_unit_count(), [&](auto emit) {
+      for (const UnitEdge& edge : edges) {
+        if (edge.reaches_router == reaches_router) emit(edge.receiver, edge);
+      }
+    });
+  };
+  unit_inputs_ = group_inputs(false);
+  router_inputs_ = group_inputs(true);
   cut_edges_ = group_values<UnitEdge>(machine_count, [&](auto emit) {
     for (const UnitEdge& edge : edges) {
-      if (owner_machines[edge.sender] != owner_machines[edge.receiver])
-        emit(owner_machines[edge.receiver], edge);
+      MachineIndex previous = owner_machines[edge.sender];
+      for_each_receiver(units, edge, [&](UnitId receiver) {
+        const MachineIndex machine = owner_machines[receiver];
+        if (machine != owner_machines[edge.sender] && machine != previous)
+          emit(previous = machine, edge);
+      });
     }
   });
 }
 
-Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns, std::uint32_t max_layer_count) {
+Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns,
+                           std::uint32_t max_layer_count) const {
   Halo halo;
   for (const UnitEdge& edge : cut_edges_[machine])
     halo.lookahead_ns = std::min(halo.lookahead_ns, edge.min_delay_ns);
   if (halo.lookahead_ns >= depth_ns) return halo;
 
   const TimeNs first_lag_ns = std::exchange(halo.lookahead_ns, kInfiniteTime);
-  const TimeNs layer_count = std::min(count_useful_layers(depth_ns - first_lag_ns), max_layer_count);
+  const TimeNs layer_count =
+      std::min(count_useful_layers(depth_ns - first_lag_ns), max_layer_count);
   for (TimeNs index = 0; index < layer_count; ++index)
     halo.layers.push_back({first_lag_ns + (depth_ns - first_lag_ns) * index / layer_count});
 
@@ -60,26 +72,30 @@ Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns, std::uint32_t 
     }
   };
   add_senders(cut_edges_[machine], 0);
+  std::vector<bool> is_copied(units_.get_unit_count());
+  std::vector<bool> has_searched_router(units_.router_count);
   for (std::size_t index = 0; index < halo.layers.size(); ++index) {
     HaloLayer& layer = halo.layers[index];
     while (!candidates[index].empty()) {
       const UnitId unit = candidates[index].back();
       candidates[index].pop_back();
-      if (is_copied_[unit]) continue;
-      is_copied_[unit] = true;
+      if (is_copied[unit]) continue;
+      is_copied[unit] = true;
       layer.units.push_back(unit);
-      add_senders(inputs_[unit], layer.lag_ns);
+      add_senders(unit_inputs_[unit], layer.lag_ns);
+      const NodeId router = units_.get_router(unit);
+      if (units_.get_kind(unit) == UnitKind::kTerminalGroup || has_searched_router[router])
+        continue;
+      has_searched_router[router] = true;
+      add_senders(router_inputs_[router], layer.lag_ns);
     }
   }
 
   for (const auto& [sender, lag_ns] : distant_senders) {
-    if (!is_copied_[sender]) halo.lookahead_ns = std::min(halo.lookahead_ns, lag_ns);
+    if (!is_copied[sender]) halo.lookahead_ns = std::min(halo.lookahead_ns, lag_ns);
   }
   std::erase_if(halo.layers, [](const HaloLayer& layer) { return layer.units.empty(); });
-  for (HaloLayer& layer : halo.layers) {
-    std::ranges::sort(layer.units);
-    for (const UnitId unit : layer.units) is_copied_[unit] = false;
-  }
+  for (HaloLayer& layer : halo.layers) std::ranges::sort(layer.units);
   return halo;
 }
 

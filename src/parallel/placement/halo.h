@@ -6,6 +6,7 @@
 
 #include "base/grouped_values.h"
 #include "parallel/placement/halo_depth.h"
+#include "parallel/placement/node_map.h"
 #include "parallel/placement/unit_edges.h"
 
 namespace orbitwarp {
@@ -44,21 +45,21 @@ std::uint32_t count_useful_layers(TimeNs depth_ns);
 /// Searches the links of one epoch backward from the units of a machine.
 class HaloFinder {
  public:
-  /// `owner_machines` is indexed by unit, and must outlive the finder.
-  HaloFinder(std::span<const UnitEdge> edges, std::span<const MachineIndex> owner_machines,
-             std::uint32_t machine_count);
+  /// `owner_machines` is indexed by unit. It and `units` must outlive the finder.
+  HaloFinder(const UnitMap& units, std::span<const UnitEdge> edges,
+             std::span<const MachineIndex> owner_machines, std::uint32_t machine_count);
 
   /// Returns a halo whose lookahead is at least `depth_ns`. Fewer layers need more copies.
-  Halo find_halo(MachineIndex machine, TimeNs depth_ns, std::uint32_t max_layer_count);
+  Halo find_halo(MachineIndex machine, TimeNs depth_ns, std::uint32_t max_layer_count) const;
 
  private:
+  const UnitMap& units_;
   std::span<const MachineIndex> owner_machines_;
-  /// By receiver.
-  GroupedValues<UnitEdge> inputs_;
-  /// By the machine of the receiver: the edges from other machines.
+  /// By receiver: the edges that lead to just that unit, and those that reach that router.
+  GroupedValues<UnitEdge> unit_inputs_;
+  GroupedValues<UnitEdge> router_inputs_;
+  /// By machine: the edges from other machines to its units.
   GroupedValues<UnitEdge> cut_edges_;
-  /// By unit: true during a search that has copied it.
-  std::vector<bool> is_copied_;
 };
 
 }  // namespace orbitwarp

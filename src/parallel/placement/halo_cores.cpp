@@ -17,8 +17,9 @@ double predict_time(const MachineCapacity& capacity, std::uint32_t owner_count,
   if (owner_count > capacity.core_count) return (1 + replica_time) / capacity.core_count;
   // Replicas without a core of their own delay one owner, and so all.
   const double sharing_time = 1.0 / owner_count + replica_time;
-  const double replica_core_count = capacity.core_count - owner_count -
-                                    (capacity.owner_count < capacity.core_count) * kNetworkCoreCount;
+  const double replica_core_count =
+      capacity.core_count - owner_count -
+      (capacity.owner_count < capacity.core_count) * kNetworkCoreCount;
   if (replica_core_count <= 0) return sharing_time;
   return std::clamp(replica_time / replica_core_count, 1.0 / owner_count, sharing_time);
 }

@@ -18,17 +18,16 @@ class HaloPlanner {
               const ExecutionModel& model)
       : capacities_(std::move(capacities)), forced_depth_ns_(depth_ns), selector_(model) {}
 
-  /// Sets the `halos` of `assignment`, which is not replicated.
+  /// Sets the `halos` of `assignment`, which is not replicated, and divides the routers in them.
   DepthEstimate add_halos(const RouterGraph& graph, MachineAssignment& assignment);
   void add_timing(Epoch epoch, const EpochTiming& timing);
 
  private:
-  std::vector<TimeNs> list_candidate_depths(const RouterGraph& graph);
+  TimeNs choose_depth_ns(const RouterGraph& graph, MachineAssignment assignment);
 
   std::vector<MachineCapacity> capacities_;
   std::optional<TimeNs> forced_depth_ns_;
   DepthSelector selector_;
-  TimeNs selected_depth_ns_ = 0;
   TimeNs next_selection_ns_ = 0;
   /// Of the epochs that have no timing yet.
   std::map<Epoch, DepthEstimate> estimates_;

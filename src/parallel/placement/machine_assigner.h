@@ -11,16 +11,18 @@ namespace orbitwarp {
 
 /// The part of a placement on which all machines must agree.
 struct MachineAssignment {
-  /// By router: the machine that owns it.
+  /// By unit: the machine that owns it.
   std::vector<std::uint32_t> owners;
   /// Every machine also runs a replica of the whole network, and so waits for no other.
   bool is_replicated = false;
+  /// They define the units. Empty if `is_replicated`.
+  std::vector<RouterDivision> divisions;
   /// By machine. Empty if `is_replicated`, and on one machine.
   std::vector<Halo> halos;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(owners, is_replicated, halos);
+    archive(owners, is_replicated, divisions, halos);
   }
 };
 

@@ -7,7 +7,7 @@
 #include <limits>
 #include <span>
 
-#include "orbitwarp/types.h"
+#include "engine/units/unit_map.h"
 
 namespace orbitwarp {
 
@@ -16,7 +16,6 @@ namespace orbitwarp {
 using PartitionIndex = std::uint32_t;
 inline constexpr PartitionIndex kNoPartition = std::numeric_limits<PartitionIndex>::max();
 
-using UnitId = std::uint32_t;
 using MachineIndex = std::uint32_t;
 inline constexpr std::size_t kMaxMachinesPerRun = 256;
 
@@ -45,8 +44,7 @@ struct MachineLayout {
 /// One machine *owns* each unit. Any machine may also run one *copy* of it, in a replica.
 struct NodeMap {
   MachineLayout layout;
-  /// By node: the router that it is placed with. That is a terminal's satellite, if it has one.
-  std::span<const NodeId> host_routers;
+  UnitMap units;
   /// By unit: the local worker that owns it, or kNoPartition.
   std::span<const PartitionIndex> workers;
   /// By unit: the replica that runs a copy, or kNoPartition. Empty if the machine has no halo.
@@ -59,8 +57,8 @@ struct NodeMap {
   bool continues_replicas = false;
   /// By unit: the machine that owns it.
   std::span<const MachineIndex> owner_machines;
-  /// By unit, as in GroupedValues: the machines whose halos have it. Empty if no machine has a halo,
-  /// and if `is_replicated`.
+  /// By unit, as in GroupedValues: the machines whose halos have it. Empty if no machine has a
+  /// halo, and if `is_replicated`.
   std::span<const std::uint32_t> copy_offsets;
   std::span<const MachineIndex> copy_machines;
 

@@ -22,23 +22,19 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
   decoders_.clear();
 }
 
-LinkReceivers EventExchange::list_receivers(NodeId sender, NodeId receiver) {
-  static_assert(kNoReceiver == kNoPartition);
+void EventExchange::list_receivers(UnitId sender, UnitId receiver, ReceiverList& receivers) {
   const NodeMap& node_map = placement_->node_map;
-  LinkReceivers receivers;
-  const auto add_receiver = [&](ReceiverIndex index) { receivers.others.push_back(index); };
   for (const PartitionIndex worker : node_map.get_dependent_workers(worker_, sender, receiver)) {
     if (worker == worker_) {
       receivers.includes_sender = true;
     } else if (worker != kNoPartition) {
-      add_receiver(worker);
+      receivers.others.push_back(worker);
     }
   }
-  if (worker_ >= layout_.owner_count) return receivers;
+  if (worker_ >= layout_.owner_count) return;
   node_map.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
-    add_receiver(open_stream(machine, placement_->peers[machine].workers[receiver]));
+    receivers.others.push_back(open_stream(machine, placement_->peers[machine].workers[receiver]));
   });
-  return receivers;
 }
 
 ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {
@@ -123,8 +119,11 @@ void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simul
 
 void EventExchange::validate_event(const Event& event) const {
   validate_arrival(scenario_, *plan_, event);
-  const NodeMap& node_map = placement_->node_map;
-  if (std::ranges::count(node_map.get_workers(node_map.host_routers[event.node]), worker_) == 0)
+  const UnitMap& units = placement_->node_map.units;
+  const NodeId node = event.node;
+  if (!(units.is_divided(node)
+            ? std::ranges::binary_search(placement_->workers[worker_].nodes, node)
+            : runs_unit(units.get_node_unit(node))))
     throw Error("worker {} received a packet at node {}, which it does not run", worker_,
                 NodeId{event.node});
 }

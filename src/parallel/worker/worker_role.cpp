@@ -83,11 +83,11 @@ bool WorkerRole::sends_snapshots(const Placement& placement) const {
 }
 
 bool WorkerRole::is_only_receiver(const NodeMap& next_map, NodeId site) const {
-  const UnitId unit = next_map.host_routers[site];
+  const UnitId unit = next_map.units.get_node_unit(site);
   NodeMap::WorkerPair only_this_worker = {kNoPartition, kNoPartition};
   only_this_worker[is_owner() ? 0 : 1] = worker_;
-  return next_map.get_snapshot_receivers(unit, is_owner()) == only_this_worker &&
-         next_map.get_copy_machines(unit).empty();
+  return !next_map.units.is_divided(site) && next_map.get_copy_machines(unit).empty() &&
+         next_map.get_snapshot_receivers(unit, is_owner()) == only_this_worker;
 }
 
 }  // namespace orbitwarp

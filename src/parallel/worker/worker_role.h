@@ -40,7 +40,8 @@ class WorkerRole {
 
  private:
   std::uint32_t count_active_owners(const Placement& placement) const {
- return machine_.settings.layout.owner_count - placement.idle_owner_count; }
+    return machine_.settings.layout.owner_count - placement.idle_owner_count;
+  }
   unsigned count_owner_cores(const Placement& placement) const;
 
   const MachineContext& machine_;
