@@ -23,6 +23,7 @@ std::vector<bool> find_divisible_routers(const NetworkModel& model, const EpochP
   std::vector is_divisible(plan.routes.router_count, !has_router_state);
   // A held packet is routed again when the set-up ends, and may then take another transmitter.
   std::vector<bool> reroutes_packets;
+  reroutes_packets.reserve(model.link_classes.size());
   for (const LinkClass& link_class : model.link_classes) {
     reroutes_packets.push_back(plan.epoch > 0 && link_class.hold_during_setup &&
                                link_class.setup_ns > 0 &&
@@ -145,8 +146,8 @@ UnitMap number_units(const NetworkModel& model, const EpochPlan& plan,
   const bool has_fixed_first_hops =
       model.forwarder == nullptr && has_fixed_routes(model, plan, plan.end_ns - 1);
   std::vector<RouterUnits> routers(map.router_count);
-  std::vector<Unit> units;
-  for (NodeId router = 0; router < map.router_count; ++router) units.push_back({router});
+  std::vector<Unit> units(map.router_count);
+  for (NodeId router = 0; router < map.router_count; ++router) units[router].router = router;
   for (const RouterDivision& division : divisions) {
     if (!is_divisible[division.router]) continue;
     RouterUnits router{.first_unit = static_cast<UnitId>(units.size())};
