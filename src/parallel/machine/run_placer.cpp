@@ -74,6 +74,9 @@ void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph
     directive.router_events.assign(load.router_events.begin(), load.router_events.end());
     directive.link_packets = SparseVector<float>(load.link_packets);
     directive.event_rate = load.event_rate;
+    directive.ports = SparseVector<TransmitterLoad>(load.ports);
+    directive.downlinks = SparseVector<TransmitterLoad>(load.downlinks);
+    directive.sink_events = SparseVector<float>(load.sink_events);
   }
   exchange_->broadcast_value(FrameKind::kEpochDirective, plan.epoch, directive);
   if (directive.plan_hash != plan.hash) {
@@ -85,8 +88,14 @@ void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph
   if (is_first_machine() || directive.router_events.empty()) return;
   PredictedLoad load{{directive.router_events.begin(), directive.router_events.end()},
                      std::vector<float>(plan.links.size()),
-                     directive.event_rate};
+                     directive.event_rate,
+                     std::vector<TransmitterLoad>(plan.ports.size()),
+                     std::vector<TransmitterLoad>(plan.get_downlink_index_limit()),
+                     std::vector<float>(graph.get_router_count())};
   directive.link_packets.copy_to(load.link_packets);
+  directive.ports.copy_to(load.ports);
+  directive.downlinks.copy_to(load.downlinks);
+  directive.sink_events.copy_to(load.sink_events);
   graph.set_load(std::move(load));
 }
 

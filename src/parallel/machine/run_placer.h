@@ -35,10 +35,14 @@ class RunPlacer {
     std::vector<float> router_events;
     SparseVector<float> link_packets;
     double event_rate = 0;
+    SparseVector<TransmitterLoad> ports;
+    SparseVector<TransmitterLoad> downlinks;
+    SparseVector<float> sink_events;
 
     template <typename Archive>
     void serialize(Archive& archive) {
-      archive(plan_hash, assignment, router_events, link_packets, event_rate);
+      archive(plan_hash, assignment, router_events, link_packets, event_rate, ports, downlinks,
+              sink_events);
     }
   };
 

@@ -50,6 +50,8 @@ struct Step {
   NodeId sender;
   NodeId receiver;
   float seconds_per_byte;
+
+  bool has_terminal() const { return sender == receiver; }
 };
 
 /// The paths of consecutive sampled flows.
@@ -172,24 +174,66 @@ std::vector<float> find_accepted_shares(std::span<const PathBatch> batches,
   return accepted_shares;
 }
 
-void add_flow(const SampledFlow& flow, std::span<const Step> path,
-              std::span<const float> accepted_shares, PredictedLoad& load) {
-  if (path.empty()) return;
-  float delivered_pps = flow.rate_pps;
-  for (const Step& step : path) delivered_pps *= accepted_shares[step.queue];
-  const float reply_pps = flow.reply_share * delivered_pps;
-  float rate_pps = flow.is_tcp ? delivered_pps : flow.rate_pps;
-  const EndCosts& end_costs = flow.reply_share == 0 ? kOneWayEndCosts : kTwoWayEndCosts;
-  load.router_events[path.front().sender] += end_costs.source * rate_pps;
-  load.router_events[path.back().receiver] += end_costs.destination * delivered_pps;
-  for (const Step& step : path) {
-    load.router_events[step.sender] += rate_pps;
-    load.router_events[step.receiver] += reply_pps;
-    if (!flow.is_tcp) rate_pps *= accepted_shares[step.queue];
-    if (step.sender != step.receiver) load.link_packets[step.link] += rate_pps + reply_pps;
-    load.event_rate += rate_pps + reply_pps;
+/// Adds the events of flows to the transmitters that execute them.
+class LoadAccumulator {
+ public:
+  LoadAccumulator(const EpochPlan& plan, PredictedLoad& load)
+      : plan_(plan), load_(load), port_indices_(2 * plan.links.size()) {
+    for (NodeId router = 0; router < plan.routes.router_count; ++router) {
+      for (const Port& port : plan.get_ports(router))
+        port_indices_[2 * port.link + (router < port.neighbor ? 0 : 1)] = &port - plan.ports.data();
+    }
   }
-}
+
+  void add_flow(const SampledFlow& flow, std::span<const Step> path,
+                std::span<const float> accepted_shares) {
+    if (path.empty()) return;
+    float delivered_pps = flow.rate_pps;
+    for (const Step& step : path) delivered_pps *= accepted_shares[step.queue];
+    const float reply_pps = flow.reply_share * delivered_pps;
+    float rate_pps = flow.is_tcp ? delivered_pps : flow.rate_pps;
+    const EndCosts& end_costs = flow.reply_share == 0 ? kOneWayEndCosts : kTwoWayEndCosts;
+    add_endpoint(flow, path.front(), false, end_costs.source * rate_pps);
+    add_endpoint(flow, path.back(), true, end_costs.destination * delivered_pps);
+    for (const Step& step : path) {
+      add_hop(step, false, rate_pps);
+      add_hop(step, true, reply_pps);
+      if (!flow.is_tcp) rate_pps *= accepted_shares[step.queue];
+      if (!step.has_terminal()) load_.link_packets[step.link] += rate_pps + reply_pps;
+      load_.event_rate += rate_pps + reply_pps;
+    }
+  }
+
+ private:
+  TransmitterLoad& get_transmitter(const Step& step, bool is_reversed) {
+    return step.has_terminal() ? load_.downlinks[plan_.get_downlink_index(step.link)]
+                               : load_.ports[port_indices_[step.queue ^ (is_reversed ? 1 : 0)]];
+  }
+
+  void add_hop(const Step& step, bool is_reversed, float events) {
+    load_.router_events[is_reversed ? step.receiver : step.sender] += events;
+    TransmitterLoad& transmitter = get_transmitter(step, is_reversed);
+    const bool is_uplink = step.has_terminal() && (step.queue == 2 * step.link + 1) != is_reversed;
+    (is_uplink ? transmitter.detachable_events : transmitter.hop_events) += events;
+  }
+
+  void add_endpoint(const SampledFlow& flow, const Step& step, bool is_destination, float events) {
+    const NodeId router = is_destination ? step.receiver : step.sender;
+    load_.router_events[router] += events;
+    if (step.has_terminal() || flow.is_tcp) {
+      get_transmitter(step, is_destination).detachable_events += events;
+    } else if (is_destination && flow.reply_share == 0) {
+      load_.sink_events[router] += events;
+    } else {
+      get_transmitter(step, is_destination).hop_events += events;
+    }
+  }
+
+  const EpochPlan& plan_;
+  PredictedLoad& load_;
+  /// By directed link between routers: its index in LinkPlan::ports.
+  std::vector<std::uint32_t> port_indices_;
+};
 
 }  // namespace
 
@@ -224,10 +268,51 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
   PredictedLoad load{std::vector(router_count, kIdleEventsPerSecond + agent_events_per_second),
                      std::vector<float>(plan.links.size())};
   load.event_rate = std::reduce(load.router_events.begin(), load.router_events.end());
+  load.ports.resize(plan.ports.size());
+  load.downlinks.resize(plan.get_downlink_index_limit());
+  load.sink_events.resize(router_count);
+  LoadAccumulator accumulator(plan, load);
   for_each_path(batches, [&](const SampledFlow& flow, std::span<const Step> path) {
-    add_flow(flow, path, accepted_shares, load);
+    accumulator.add_flow(flow, path, accepted_shares);
   });
   return load;
+}
+
+std::vector<double> get_unit_loads(const LinkPlan& plan, const PredictedLoad& load,
+                                   const UnitMap& units) {
+  std::vector<double> loads = load.router_events;
+  loads.resize(units.get_unit_count());
+  std::vector<std::uint32_t> group_counts(loads.size());
+  for (const Unit& unit : units.units) {
+    if (unit.parent != kNoUnit) ++group_counts[unit.parent];
+  }
+  std::vector<double> detachable_loads(loads.size());
+  const auto move_load = [&](UnitId from, UnitId to, double events) {
+    loads[to] += events;
+    loads[from] = std::max(loads[from] - events, 0.0);
+  };
+  for (NodeId router = 0; router < units.router_count; ++router) {
+    if (!units.is_divided(router)) continue;
+    const auto add_transmitter = [&](UnitId unit, const TransmitterLoad& transmitter) {
+      if (unit != router)
+        move_load(router, unit, transmitter.hop_events + transmitter.detachable_events);
+      detachable_loads[unit] += transmitter.detachable_events;
+    };
+    detachable_loads[router] = load.sink_events[router];
+    for (std::size_t port = 0; port < plan.get_ports(router).size(); ++port)
+      add_transmitter(units.get_port_unit(router, port),
+                      load.ports[plan.first_port[router] + port]);
+    std::uint32_t downlink = units.routers[router].first_downlink;
+    units.for_each_unit(router, [&](UnitId unit) {
+      const UnitId parent = units.units[unit].parent;
+      if (parent != kNoUnit) {
+        move_load(parent, unit, detachable_loads[parent] / group_counts[parent]);
+      } else if (units.get_kind(unit) == UnitKind::kDownlink) {
+        add_transmitter(unit, load.downlinks[downlink++]);
+      }
+    });
+  }
+  return loads;
 }
 
 }  // namespace orbitwarp
