@@ -16,37 +16,13 @@ struct Candidate {
   std::vector<Halo> halos;
 };
 
-/// By unit: its predicted events per second.
-std::vector<double> estimate_unit_loads(const RouterGraph& graph, const UnitMap& units) {
-  const PredictedLoad& load = graph.get_load();
-  std::vector<double> loads = load.router_events;
-  loads.resize(units.get_unit_count());
-  for (NodeId router = 0; router < units.router_count; ++router) {
-    if (!units.is_divided(router) || units.routers[router].port_count == 0) continue;
-    const std::span ports = graph.get_plan().get_ports(router);
-    double port_events = 1;
-    for (const Port& port : ports) port_events += load.link_packets[port.link] / 2;
-    const double router_events = std::exchange(loads[router], 0);
-    const double scale = graph.is_satellite(router) ? std::min(router_events / port_events, 1.0)
-                                                    : router_events / port_events;
-    const std::size_t slot_count = units.get_slot_count(router);
-    for (std::size_t slot = 1; slot < slot_count; ++slot) {
-      loads[units.get_unit(router, slot)] =
-          slot <= ports.size()
-              ? scale * load.link_packets[ports[slot - 1].link] / 2
-              : (router_events - scale * port_events) / (slot_count - 1 - ports.size());
-    }
-  }
-  return loads;
-}
-
 /// Adds to `assignment` a division of each router that some halo of `depth_ns` would otherwise
 /// copy whole.
 void divide_border_routers(const RouterGraph& graph, std::span<const MachineCapacity> capacities,
                            TimeNs depth_ns, Arena& arena, MachineAssignment& assignment) {
   if (!graph.allows_divisions() || depth_ns == 0) return;
   const UnitMap routers = graph.divide_routers({}, arena);
-  const HaloFinder finder(routers, list_unit_edges(graph, routers), assignment.owners,
+  const HaloFinder finder(routers, list_unit_edges(graph, routers), std::span(assignment.owners).first(routers.router_count),
                           capacities.size());
   std::vector<bool> is_divided(routers.router_count);
   for (const RouterDivision& division : assignment.divisions) is_divided[division.router] = true;
@@ -74,7 +50,7 @@ class CandidateBuilder {
         units_(graph.divide_routers(assignment.divisions, arena)),
         edges_(list_unit_edges(graph, units_)),
         finder_(units_, edges_, owners_, capacities.size()),
-        unit_loads_(estimate_unit_loads(graph, units_)),
+        unit_loads_(get_unit_loads(graph.get_plan(), load_, units_)),
         output_rates_pps_(owners_.size()),
         owned_loads_(capacities.size(), 1),
         cut_rates_pps_(capacities.size()) {

@@ -1,0 +1,142 @@
+#include "parallel/placement/halo.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "parallel/placement/depth_selector.h"
+#include "parallel/placement/halo_cores.h"
+
+namespace orbitwarp {
+namespace {
+
+/// A line of routers. Machine 0 owns router 0, and machine 1 the others.
+Halo find_line_halo(const std::vector<TimeNs>& delays_us, TimeNs depth_us,
+                    std::uint32_t max_layer_count) {
+  std::vector<UnitEdge> edges;
+  for (UnitId router = 0; router < delays_us.size(); ++router) {
+    edges.push_back({router, router + 1, true, kNoLink, delays_us[router] * kMicrosecond});
+    edges.push_back({router + 1, router, true, kNoLink, delays_us[router] * kMicrosecond});
+  }
+  std::vector<MachineIndex> owners(delays_us.size() + 1, 1);
+  owners[0] = 0;
+  const UnitMap units{static_cast<NodeId>(owners.size())};
+  return HaloFinder(units, edges, owners, 2).find_halo(0, depth_us * kMicrosecond, max_layer_count);
+}
+
+std::vector<std::vector<UnitId>> list_layers(const Halo& halo) {
+  std::vector<std::vector<UnitId>> layers(halo.layers.size());
+  std::ranges::transform(halo.layers, layers.begin(), &HaloLayer::units);
+  return layers;
+}
+
+using Layers = std::vector<std::vector<UnitId>>;
+
+TEST(Halo, IsEmptyIfTheCutLinksAreLongEnough) {
+  const Halo halo = find_line_halo({4000, 100}, 4000, 8);
+  EXPECT_TRUE(halo.layers.empty());
+  EXPECT_EQ(halo.lookahead_ns, 4 * kMillisecond);
+}
+
+TEST(Halo, ReachesFurtherUpstreamOverShortLinks) {
+  EXPECT_EQ(list_layers(find_line_halo({2000, 2500, 2000}, 4000, 8)), (Layers{{1}}));
+  const Halo halo = find_line_halo({10, 10, 2000, 2500, 2000}, 4000, 8);
+  EXPECT_EQ(list_layers(halo), (Layers{{1, 2}, {3}}));
+  EXPECT_GE(halo.lookahead_ns, 4 * kMillisecond);
+}
+
+TEST(Halo, ThinLayersEndAChainOfLinksThatOneLayerWouldCopyWhole) {
+  const std::vector<TimeNs> delays_us = {2000, 1300, 1300, 1300, 1300};
+  EXPECT_EQ(list_layers(find_line_halo(delays_us, 4000, 2)), (Layers{{1}, {2}}));
+  const Halo whole_chain = find_line_halo(delays_us, 4000, 1);
+  EXPECT_EQ(list_layers(whole_chain), (Layers{{1, 2, 3, 4, 5}}));
+  EXPECT_EQ(whole_chain.lookahead_ns, kInfiniteTime);
+}
+
+TEST(Halo, EveryLinkLetsItsReceiverRunAtItsLag) {
+  constexpr NodeId kRouterCount = 60;
+  constexpr std::uint32_t kMachineCount = 5;
+  std::mt19937 generator(1);
+  std::size_t partial_halo_count = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    std::vector<UnitEdge> edges(2 * kRouterCount);
+    for (UnitEdge& edge : edges) {
+      edge = {static_cast<UnitId>(generator() % kRouterCount),
+              static_cast<UnitId>(generator() % kRouterCount), true, kNoLink,
+              static_cast<TimeNs>(1000 + generator() % (5 * kMillisecond))};
+    }
+    std::vector<MachineIndex> owners(kRouterCount);
+    for (MachineIndex& owner : owners) owner = generator() % kMachineCount;
+    const auto depth_ns = static_cast<TimeNs>(generator() % (9 * kMillisecond));
+    const std::uint32_t max_layer_count = 1 + generator() % 8;
+    const UnitMap units{kRouterCount};
+    const Halo halo =
+        HaloFinder(units, edges, owners, kMachineCount).find_halo(0, depth_ns, max_layer_count);
+    ASSERT_GE(halo.lookahead_ns, depth_ns);
+    ASSERT_LE(halo.layers.size(), max_layer_count);
+
+    // The units of other machines run a whole lookahead behind.
+    std::vector<TimeNs> lags_ns(kRouterCount, halo.lookahead_ns);
+    for (UnitId unit = 0; unit < kRouterCount; ++unit) lags_ns[unit] *= owners[unit] != 0;
+    for (const HaloLayer& layer : halo.layers) {
+      for (const UnitId unit : layer.units)
+        ASSERT_EQ(std::exchange(lags_ns[unit], layer.lag_ns), halo.lookahead_ns);
+    }
+    for (const UnitEdge& edge : edges)
+      ASSERT_LE(lags_ns[edge.sender], lags_ns[edge.receiver] + edge.min_delay_ns) << trial;
+    partial_halo_count += !halo.layers.empty() && halo.lookahead_ns < kInfiniteTime;
+  }
+  EXPECT_GT(partial_halo_count, 200);
+}
+
+TEST(HaloCores, IdlesOwnersInProportionToTheHalo) {
+  const auto divide = [](double share, bool may_idle_owners = true) {
+    Halo halo{.layers = {{}}};
+    divide_cores({7, 6, 8, may_idle_owners}, std::span(&share, 1), halo);
+    return std::pair(halo.idle_owner_count, halo.layers[0].replica_count);
+  };
+  EXPECT_EQ(divide(0.01), std::pair(0U, 1U));
+  EXPECT_EQ(divide(0.1), std::pair(1U, 1U));
+  EXPECT_EQ(divide(0.6), std::pair(3U, 4U));
+  EXPECT_EQ(divide(0.6, false).first, 0);
+}
+
+constexpr double kEventRate = 1e9;
+constexpr std::array kEstimates = {
+    DepthEstimate{0, 2 * kMillisecond, 1, 0, kEventRate},
+    DepthEstimate{4 * kMillisecond, 4 * kMillisecond, 1.2, 0, kEventRate},
+    DepthEstimate{8 * kMillisecond, 8 * kMillisecond, 3, 0, kEventRate}};
+
+TEST(DepthSelector, DeepensTheHaloWithTheMeasuredWaiting) {
+  for (const auto& [waiting_s, index] : {std::pair(0.2, 0), std::pair(2.0, 1), std::pair(20.0, 2)}) {
+    DepthSelector selector({});
+    selector.add_timing(kEstimates[0], {1, waiting_s});
+    selector.select_depth(kEstimates);
+    EXPECT_EQ(selector.get_depth_ns(), kEstimates[index].depth_ns) << waiting_s;
+  }
+}
+
+TEST(DepthSelector, AvoidsADepthThatWasSlowerForAWhile) {
+  DepthSelector selector({});
+  selector.add_timing(kEstimates[1], {1.2, 3});
+  std::vector<TimeNs> depths_ns;
+  for (int epoch = 0; epoch < 30; ++epoch) {
+    selector.add_timing(kEstimates[0], {1, 2});
+    selector.select_depth(kEstimates);
+    depths_ns.push_back(selector.get_depth_ns());
+  }
+  EXPECT_EQ(depths_ns[10], 0);
+  EXPECT_EQ(depths_ns.back(), kEstimates[1].depth_ns);
+}
+
+TEST(DepthSelector, AvoidsAHaloWhosePacketsSaturateTheNetwork) {
+  std::array estimates = {kEstimates[0], kEstimates[1]};
+  estimates[1].input_rate_pps = 1e8;
+  DepthSelector selector({});
+  selector.add_timing(estimates[0], {1, 2});
+  selector.select_depth(estimates);
+  EXPECT_EQ(selector.get_depth_ns(), 0);
+}
+
+}  // namespace
+}  // namespace orbitwarp
