@@ -104,6 +104,10 @@ class HandoverScheme : public HandoverSchemeBase {
   /// Sites choose in spatial order, so a table by site id misses the cache. This is called a few
   /// sites ahead of choose_satellites, and may call `__builtin_prefetch` on the row of `site`.
   virtual void prefetch_site(NodeId /*site*/) const {}
+  /// True if choose_satellites has no side effect, and most calls decide by is_candidate alone.
+  /// With `handover.max_terminals_per_satellite`, the engine then calls it speculatively on several
+  /// threads, and again for a site whose satellite has become full.
+  virtual bool supports_speculative_choices() const { return false; }
 };
 
 /// Sites choose in turn: by id, or in seeded order with handover.max_terminals_per_satellite.

@@ -53,6 +53,9 @@ struct SchemeDescription {
   bool needs_link_counters = false;
   /// For a topology: a scenario is refused if one of its shells does not state `planes`.
   bool needs_planes = false;
+  /// For a handover scheme: true if it gives every site that has a candidate a satellite. `check`
+  /// may then skip a long steady start.
+  bool serves_every_site = false;
 };
 
 /// The validated value of every declared option. A getter throws if the scheme declares no option

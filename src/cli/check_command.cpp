@@ -11,6 +11,7 @@
 #include "cli/connectivity_output.h"
 #include "cli/run_arguments.h"
 #include "model/estimate/route_profile.h"
+#include "model/plan/registry/scheme_registry.h"
 #include "model/scenario/loader.h"
 
 namespace orbitwarp {
@@ -29,8 +30,10 @@ constexpr std::size_t kMinTerminalsToSkipSteadyStart = 100'000;
 
 /// True if each terminal gets a satellite exactly when it has a candidate, whatever its history.
 bool has_history_independent_coverage(const Scenario& scenario) {
-  return scenario.plugins.empty() && !scenario.handover.max_terminals_per_satellite &&
-         scenario.terminals.handover_scheme.value != "replay";
+  return !scenario.handover.max_terminals_per_satellite &&
+         SchemeRegistry(scenario.plugins)
+             .find_scheme(SchemeKind::kHandover, scenario.terminals.handover_scheme)
+             .description.serves_every_site;
 }
 
 struct FirstEpochSummary {

@@ -318,11 +318,8 @@ void HandoverPlanner::prepare_choices(const HandoverContext& context, GatheredSi
   constexpr std::size_t kPrefetchDistance = 8;
   // After so many consecutive failed speculations, the chunk's other sites probably read lists too.
   constexpr unsigned kMaxFailureCount = 16;
-  // The API promises one call of choose_satellites per site. These two built-in schemes do not rely
-  // on that, and most of their choices read no list.
-  const std::string_view scheme = instance_.description.name;
-  const bool can_speculate =
-      !retains_old_links_ && (scheme == "cell_capacity" || scheme == "longest_visibility");
+  const bool can_speculate = !retains_old_links_ && independent_scheme_ != nullptr &&
+                             independent_scheme_->supports_speculative_choices();
   unsigned failure_count = 0;
   std::vector<NodeId> selected;
   chunk.pending_choices.clear();

@@ -18,7 +18,8 @@ class CellCapacity : public HandoverScheme {
             .options = {{"terminals_per_beam", 8,
                          "A cell with more terminals is split among up to beams.per_cell "
                          "satellites.",
-                         1}}};
+                         1}},
+            .serves_every_site = true};
   }
 
   explicit CellCapacity(const SchemeOptions& options)
@@ -55,6 +56,8 @@ class CellCapacity : public HandoverScheme {
       assign_new_satellites({std::exchange(first, end), end});
     }
   }
+
+  bool supports_speculative_choices() const override { return true; }
 
   void choose_satellites(const HandoverContext& /*context*/,
                          SiteSelection& selection) const override {

@@ -7,7 +7,8 @@ class HighestElevation : public HandoverScheme {
  public:
   static SchemeDescription describe_scheme() {
     return {.name = "highest_elevation",
-            .help = "The highest satellite at the start of the epoch."};
+            .help = "The highest satellite at the start of the epoch.",
+            .serves_every_site = true};
   }
 
   void choose_satellites(const HandoverContext& /*context*/,

@@ -12,7 +12,8 @@ class Hysteresis : public HandoverScheme {
                          .default_value = 10.0,
                          .help = "The elevation advantage that causes a handover.",
                          .minimum = 0,
-                         .maximum = 180}}};
+                         .maximum = 180}},
+            .serves_every_site = true};
   }
 
   explicit Hysteresis(const SchemeOptions& options)

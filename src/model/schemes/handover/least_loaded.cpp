@@ -8,7 +8,8 @@ class LeastLoaded : public SequentialHandoverScheme {
   static SchemeDescription describe_scheme() {
     return {.name = "least_loaded",
             .help = "Sites choose in id order, each the satellite with the least load so far.",
-            .needs_link_counters = true};
+            .needs_link_counters = true,
+            .serves_every_site = true};
   }
 
   void begin_epoch(const HandoverContext& context) override {

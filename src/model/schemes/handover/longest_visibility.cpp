@@ -10,8 +10,11 @@ class LongestVisibility : public HandoverScheme {
  public:
   static SchemeDescription describe_scheme() {
     return {.name = "longest_visibility",
-            .help = "Keeps a satellite while it is visible, then takes the longest visible one."};
+            .help = "Keeps a satellite while it is visible, then takes the longest visible one.",
+            .serves_every_site = true};
   }
+
+  bool supports_speculative_choices() const override { return true; }
 
   void choose_satellites(const HandoverContext& context, SiteSelection& selection) const override {
     for (const NodeId satellite : selection.get_previous_satellites()) {

@@ -6,7 +6,9 @@ namespace {
 class NearestHandover : public HandoverScheme {
  public:
   static SchemeDescription describe_scheme() {
-    return {.name = "nearest", .help = "The nearest satellite at the start of the epoch."};
+    return {.name = "nearest",
+            .help = "The nearest satellite at the start of the epoch.",
+            .serves_every_site = true};
   }
 
   void choose_satellites(const HandoverContext& /*context*/,

@@ -6,7 +6,9 @@ namespace {
 class RandomHandover : public HandoverScheme {
  public:
   static SchemeDescription describe_scheme() {
-    return {.name = "random", .help = "A seeded uniform draw in every epoch."};
+    return {.name = "random",
+            .help = "A seeded uniform draw in every epoch.",
+            .serves_every_site = true};
   }
 
   void choose_satellites(const HandoverContext& context, SiteSelection& selection) const override {
