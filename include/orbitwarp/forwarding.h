@@ -76,7 +76,7 @@ struct ForwardingContext {
   PacketId packet;
   std::uint16_t size_bytes;
   TimeNs time_ns;
-  /// The port of the planned next hop.
+  /// The port of the packet's weighted path, or else of the planned next hop.
   PortIndex planned_port;
   std::span<const ForwardingPort> ports;
   /// By port: how long the packet would wait before its transmission starts.
@@ -86,6 +86,15 @@ struct ForwardingContext {
   std::span<const DownstreamPort> downstream_ports;
   /// Slower to read than `downstream_ports`.
   TargetDistances distances;
+  std::span<const std::byte> planned_bytes{};
+
+  /// The values that plan_routes passed to set_planned_data in this epoch, or none. `Value` must be
+  /// their type.
+  template <typename Value>
+  std::span<const Value> get_planned_data() const {
+    return {reinterpret_cast<const Value*>(planned_bytes.data()),
+            planned_bytes.size() / sizeof(Value)};
+  }
 
   /// False if the link is down, or the neighbor is a gateway that neither relays nor is the target.
   bool is_usable(PortIndex port) const {
@@ -97,8 +106,9 @@ struct ForwardingContext {
 class ForwardingScheme : public RoutingScheme {
  public:
   /// Returns a usable port, or kNoPort to drop the packet as `no_route`. Runs on a second instance
-  /// of the scheme, whose members are as its constructor left them. `node_state` belongs to
-  /// `context.router`: it is zero at time 0, and the engine migrates and checkpoints it.
+  /// of the scheme, whose members are as its constructor left them, so results of plan_routes
+  /// arrive as planned data. `node_state` belongs to `context.router`: it is zero at time 0, and
+  /// the engine migrates and checkpoints it.
   virtual PortIndex choose_port(const ForwardingContext& context,
                                 std::span<std::byte> node_state) const = 0;
 

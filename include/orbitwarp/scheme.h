@@ -7,6 +7,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -56,6 +57,8 @@ struct SchemeDescription {
   /// For a handover scheme: true if it gives every site that has a candidate a satellite. `check`
   /// may then skip a long steady start.
   bool serves_every_site = false;
+  /// For a routing scheme: RoutingContext::get_demands is empty unless this is true.
+  bool needs_demand = false;
 };
 
 /// The validated value of every declared option. A getter throws if the scheme declares no option
@@ -88,6 +91,27 @@ class Scheme {
   /// calls it both to write a checkpoint and to restore one into a newly constructed scheme.
   virtual void declare_state(StateArchive& /*archive*/) {}
 };
+
+/// The implementation of create_built_in_scheme.
+std::unique_ptr<Scheme> create_built_in_scheme_of_kind(SchemeKind kind, std::string_view name,
+                                                       const SchemeOptions::Values& options);
+
+/// Creates the built-in scheme `name`, to which another scheme can pass its own calls, including
+/// declare_state. `Interface` is the class that it derives from, such as RoutingScheme. Options
+/// that `options` omits have their defaults.
+///
+/// Call it in the constructor of a scheme whose description has every `needs_` flag of the built-in
+/// one. Throws otherwise, and for an unknown name, an invalid option or a wrong `Interface`.
+template <typename Interface>
+std::unique_ptr<Interface> create_built_in_scheme(std::string_view name,
+                                                  const SchemeOptions::Values& options = {}) {
+  std::unique_ptr<Scheme> scheme = create_built_in_scheme_of_kind(Interface::kKind, name, options);
+  if (dynamic_cast<Interface*>(scheme.get()) == nullptr) {
+    throw std::invalid_argument("the built-in scheme '" + std::string(name) +
+                                "' does not derive from the Interface of create_built_in_scheme");
+  }
+  return std::unique_ptr<Interface>(static_cast<Interface*>(scheme.release()));
+}
 
 struct SchemeRegistration {
   /// Stays the first member in every version of the API.

@@ -33,6 +33,7 @@ enum class RandomPurpose : std::uint32_t {
   kControlLoss = 21,
   kRouterAgents = 22,
   kTimingNoise = 23,
+  kPathChoice = 40,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

@@ -11,9 +11,11 @@ namespace {
 
 void print_scheme(const RegisteredScheme& scheme) {
   const SchemeDescription& description = scheme.description;
-  print_result("{} {} (version {}, {}{})\n    {}\n", get_scheme_kind_name(scheme.registration.kind),
-               description.name, description.version, scheme.origin,
-               description.needs_link_counters ? ", reads link counters" : "", description.help);
+  print_result("{} {} (version {}, {}{}{})\n    {}\n",
+               get_scheme_kind_name(scheme.registration.kind), description.name,
+               description.version, scheme.origin,
+               description.needs_link_counters ? ", reads link counters" : "",
+               description.needs_demand ? ", reads the demand" : "", description.help);
   for (const OptionDescription& option : description.options) {
     print_result("    {} = {} ({}): {}\n", option.name, format_option_value(option.default_value),
                  format_option_type(option), option.help);

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "model/orbit/cell_grid.h"
+#include "reference_paths.h"
 
 namespace orbitwarp::reference {
 
@@ -14,7 +15,8 @@ void Network::start_next_epoch() {
   const Epoch epoch = epochs_.size();
   std::vector<LinkCounters> counters;
   if (planner_.needs_counters() && epoch >= 2) counters = epochs_[epoch - 2].counters;
-  const EpochPlan plan = planner_.plan_next_epoch(arena_, counters);
+  const EpochPlan plan = planner_.plan_next_epoch(
+      arena_, counters, epoch >= 2 ? epochs_[epoch - 2].created_bytes : CreatedBytes());
   EpochState state{.plan = plan, .routes = revise_routes(plan)};
   for (LinkIndex index = 0; index < state.plan.links.size(); ++index) {
     const Link& link = state.plan.links[index];
@@ -23,6 +25,7 @@ void Network::start_next_epoch() {
     if (is_terminal(link.node_b)) state.satellites_by_site.emplace(link.node_b, link.node_a);
   }
   state.counters.resize(2 * state.links.size());
+  state.created_bytes.resize(2 * scenario_.flows.size());
   epochs_.push_back(std::move(state));
   divide_beams();
 }
@@ -357,6 +360,25 @@ TimeNs Network::draw_route_lag_ns(NodeId router, Epoch epoch, TimeNs delay_ns,
   return delay_ns + static_cast<TimeNs>(to_bounded_integer(bits[0], jitter_ns));
 }
 
+NodeId Network::get_planned_next_hop(const Packet& packet, NodeId target, Epoch epoch,
+                                     TimeNs time_ns) const {
+  const EpochState& state = epochs_[epoch];
+  const NodeId next_hop = state.routes.get_next_hop(packet.last_node, target, time_ns);
+  const Flow& flow = scenario_.flows[packet.flow];
+  if (next_hop == kNoNode ||
+      target != get_target(get_packet_destination(flow, packet.packet), epoch))
+    return next_hop;
+  const NodeId source = get_packet_source(flow, packet.packet);
+  std::vector<NodeId> nodes =
+      draw_weighted_path(scenario_, state.plan, packet, get_target(source, epoch), target);
+  if (is_terminal(source)) nodes.insert(nodes.begin(), source);
+  const std::size_t index = packet.hop_count;
+  const bool is_on_path = index + 1 < nodes.size() && nodes[index] == packet.last_node;
+  return is_on_path && state.routes.are_links_up(std::span(nodes).subspan(index), time_ns)
+             ? nodes[index + 1]
+             : next_hop;
+}
+
 NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns) {
   const NodeId router = packet.last_node;
   const EpochPlan& plan = epochs_.back().plan;
@@ -369,7 +391,7 @@ NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_n
   node_states_[router].resize(planner_.get_forwarder()->get_node_state_bytes());
   const PortIndex port = planner_.get_forwarder()->choose_port(
       plan, {router, target, packet.flow, packet.packet, packet.size_bytes, now_ns, queue_delays_ns,
-             node_states_[router], revision});
+             node_states_[router], revision, packet.hop_count});
   return port == kNoPort ? kNoNode : plan.get_ports(router)[port].neighbor;
 }
 
@@ -411,8 +433,8 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
     packet.forwarded_epoch = epoch;
     return choose_next_hop(packet, now_ns, ask_agent);
   }
-  NodeId next_hop = epochs_[route_epoch].routes.get_next_hop(
-      node, target, now_ns - get_update_lag_ns(node, route_epoch));
+  NodeId next_hop = get_planned_next_hop(packet, target, route_epoch,
+                                         now_ns - get_update_lag_ns(node, route_epoch));
   if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder() != nullptr) {
     next_hop = call_forwarder(packet, target, now_ns);
   }

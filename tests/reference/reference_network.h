@@ -46,6 +46,8 @@ struct EpochState {
   std::map<std::pair<NodeId, NodeId>, LinkState> links;
   std::multimap<NodeId, NodeId> satellites_by_site;
   std::vector<LinkCounters> counters;
+  /// See CreatedBytes.
+  std::vector<std::uint64_t> created_bytes;
   /// By satellite and cell. Empty without `[beams]`.
   std::map<std::pair<NodeId, CellId>, CellState> cells;
 };
@@ -62,6 +64,9 @@ class Network {
   /// Null if there is no such link.
   const LinkState* find_link(NodeId from, NodeId to) const;
   LinkCounters& get_counters(NodeId from, NodeId to);
+  void add_created_bytes(FlowId flow, PacketId packet, std::uint64_t size_bytes) {
+    epochs_.back().created_bytes[2 * flow + packet % 2] += size_bytes;
+  }
   LinkSettings get_link_settings(NodeId from, NodeId to) const;
   TimeNs get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const;
   /// 0 for a link without a set-up.
@@ -147,6 +152,9 @@ class Network {
   /// Ignores the failures that end by `ended_ns`.
   bool is_known_down(NodeId router, NodeId neighbor, TimeNs now_ns, TimeNs ended_ns = 0) const;
   EpochRoutes revise_routes(const EpochPlan& plan) const;
+  /// By the routes of `epoch` that were planned at or before `time_ns`. kNoNode if there is none.
+  NodeId get_planned_next_hop(const Packet& packet, NodeId target, Epoch epoch,
+                              TimeNs time_ns) const;
   NodeId call_forwarder(const Packet& packet, NodeId target, TimeNs now_ns);
 
   const Scenario& scenario_;

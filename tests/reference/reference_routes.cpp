@@ -41,6 +41,14 @@ NodeId EpochRoutes::get_next_hop(NodeId router, NodeId target, TimeNs time_ns) c
   return kNoNode;
 }
 
+bool EpochRoutes::are_links_up(std::span<const NodeId> routers, TimeNs time_ns) const {
+  const auto later_revision = revisions_.upper_bound(time_ns);
+  return later_revision == revisions_.begin() ||
+         std::ranges::adjacent_find(routers, [&](NodeId from, NodeId to) {
+           return std::prev(later_revision)->second.down_links.contains({from, to});
+         }) == routers.end();
+}
+
 NodeId EpochRoutes::get_initial_next_hop(NodeId router, NodeId target) const {
   const PortIndex port = plan_.routes.get_next_port(router, plan_.routes.columns[target]);
   return port == kNoPort ? kNoNode : plan_.get_ports(router)[port].neighbor;

@@ -19,6 +19,8 @@ class EpochRoutes {
 
   /// By the last routes that were planned at or before `time_ns`. kNoNode if there is none.
   NodeId get_next_hop(NodeId router, NodeId target, TimeNs time_ns) const;
+  /// True if those routes avoid no link between consecutive `routers`.
+  bool are_links_up(std::span<const NodeId> routers, TimeNs time_ns) const;
 
  private:
   /// By router. A detour may weigh more than a Weight holds.

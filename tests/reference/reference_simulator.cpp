@@ -123,6 +123,7 @@ class Simulator {
 
   void create_packet(FlowId flow, PacketId id, std::uint16_t size_bytes) {
     ++created_count_;
+    network_.add_created_bytes(flow, id, size_bytes);
     route_packet({{.packet = id,
                    .created_ns = now_ns_,
                    .flow = flow,

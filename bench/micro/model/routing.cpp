@@ -44,9 +44,10 @@ std::vector<std::pair<NodeId, NodeId>> draw_hops(const Scenario& scenario, const
   std::mt19937 random(plan.epoch);
   std::vector<std::pair<NodeId, NodeId>> hops;
   for (int packet = 0; packet < kPacketCount; ++packet) {
-    const Flow& flow = scenario.flows.at(flow_distribution(random));
+    const FlowId id = flow_distribution(random);
+    const Flow& flow = scenario.flows.at(id);
     const NodeId target = get_access_router(plan, flow.destination);
-    walk_route(plan, flow.source, flow.destination,
+    walk_route(plan, id, flow.source, flow.destination,
                [&](NodeId router, const Port&) { hops.emplace_back(router, target); });
   }
   std::ranges::shuffle(hops, random);

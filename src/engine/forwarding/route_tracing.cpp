@@ -9,14 +9,12 @@ namespace orbitwarp {
 namespace {
 
 struct Trace : RouteCursor {
-  std::uint16_t hop;
   PortIndex port;
   Event* packet;
 
-  bool is_full() const { return hop >= packet->get_route_word_count() * kRouteCodesPerWord; }
-  void append_code(std::uint32_t code) {
-    if (!is_full()) packet->set_route_code(hop, code);
-    ++hop;
+  bool is_full() const { return hop_count >= packet->get_route_word_count() * kRouteCodesPerWord; }
+  void set_code(std::uint32_t code) {
+    if (!is_full()) packet->set_route_code(hop_count, code);
   }
 };
 
@@ -25,20 +23,20 @@ struct Trace : RouteCursor {
 bool extend_route(const EpochPlan& plan, bool has_forwarder, Trace& trace) {
   const bool has_revisions = !has_forwarder && !plan.revisions.is_empty();
   if (!trace.is_at_target()) {
-    if (trace.port == kNoPort || trace.hop >= kMaxHopCount ||
+    if (trace.port == kNoPort || trace.hop_count >= kMaxHopCount ||
         (has_revisions &&
          plan.revisions.is_port_revised(plan.first_port[trace.router] + trace.port))) {
       if (has_revisions) trace.packet->has_source_route = false;
       return false;
     }
-    // A server can have hundreds of ports. The route table gives such a hop, but only without a
+    // A server can have hundreds of ports. The plan gives such a hop, but only without a
     // forwarder can validate_arrival check the codes after it.
     if (trace.port >= kDownlinkCode && has_forwarder) return false;
-    trace.append_code(trace.port < kDownlinkCode ? trace.port : kEndCode);
+    trace.set_code(trace.port < kDownlinkCode ? trace.port : kEndCode);
     trace.follow_port(plan, trace.port);
     if (!trace.is_at_target()) return !trace.is_full() || has_revisions;
   }
-  if (trace.packet->get_destination() != trace.target) trace.append_code(kDownlinkCode);
+  if (trace.packet->get_destination() != trace.target) trace.set_code(kDownlinkCode);
   return false;
 }
 
@@ -51,7 +49,9 @@ void apply_forwarder(const EpochPlan& plan, const Forwarder& forwarder, std::spa
     trace.port = forwarder.choose_port(plan, {.router = trace.router,
                                               .target = trace.target,
                                               .flow = trace.packet->get_flow(),
-                                              .queue_delays_ns = idle_queues});
+                                              .packet = trace.endpoint % 2,
+                                              .queue_delays_ns = idle_queues,
+                                              .hop_count = trace.hop_count});
   }
 }
 
@@ -62,18 +62,20 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
   if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
   std::vector<Trace> traces;
   traces.reserve(packets.size());
-  for (const Event* packet : packets)
+  for (const Event* packet : packets) {
     prefetch_access_router(plan, plan.routes.router_count, packet->get_destination());
+    prefetch_weighted_path(plan, get_sending_endpoint(packet->get_flow(), packet->get_packet()));
+  }
   for (Event* packet : packets) {
-    const NodeId router = get_access_router(plan, packet->node);
-    const NodeId target = get_access_router(plan, packet->get_destination());
+    const std::optional start = RouteCursor::start_route(
+        plan, get_sending_endpoint(packet->get_flow(), packet->get_packet()), packet->node,
+        packet->get_destination());
     packet->has_source_route = false;
-    if (router == kNoNode || target == kNoNode) continue;
+    if (!start) continue;
     packet->reset_route();
     // A terminal's uplink is its port 0.
-    const std::uint16_t hop = router == packet->node ? 0 : 1;
-    if (hop == 1) packet->set_route_code(0, 0);
-    traces.push_back({{router, target, plan.routes.columns[target]}, hop, kNoPort, packet});
+    if (start->hop_count == 1) packet->set_route_code(0, 0);
+    traces.push_back({*start, kNoPort, packet});
   }
   // All routes advance by one hop at a time, so that their cache misses overlap.
   for (bool is_first_hop = true; !traces.empty(); is_first_hop = false) {

@@ -31,6 +31,14 @@ inline Event& EndpointDriver::create_packet(const PacketTemplate& fields, TimeNs
   return packet;
 }
 
+[[gnu::noinline]] void EndpointDriver::measure_demand(const Responder& responder) const {
+  if (!records_output_) return;
+  for (const TcpPacket& segment : tcp_output_.packets) {
+    recorder_.get_demand_meter()->add_bytes(responder.packets.get_flow(), responder.get_direction(),
+                                            segment.size_bytes);
+  }
+}
+
 inline void EndpointDriver::create_segments(Responder& responder) {
   const TimeNs send_ns = tcp_output_.send_ns;
   if (send_ns >= state_.end_ns) return;
@@ -46,6 +54,9 @@ inline void EndpointDriver::create_segments(Responder& responder) {
     fields.key += 2;
   }
   responder.packets.key = fields.key;
+  if (recorder_.get_demand_meter() != nullptr) [[unlikely]] {
+    measure_demand(responder);
+  }
 }
 
 [[gnu::noinline]] void EndpointDriver::consume_rare_output(Responder& responder) {

@@ -52,6 +52,7 @@ class EndpointDriver {
   void consume_output(Responder& responder, bool is_inner_segment);
   void consume_rare_output(Responder& responder);
   void create_segments(Responder& responder);
+  void measure_demand(const Responder& responder) const;
   /// Counts the packets that `responder` is about to create, and gives it its route.
   void prepare_packets(Responder& responder, std::size_t count) const;
   void trace_route(Responder& responder) const;

@@ -1,6 +1,7 @@
 #include "engine/partition/arrival_validation.h"
 
 #include "base/errors.h"
+#include "model/plan/routes/path_lookup.h"
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
@@ -22,7 +23,9 @@ void validate_source_route(const EpochPlan& plan, const Event& packet) {
     check_index("relaying node", node, plan.routes.router_count);
     if (code == kEndCode) {
       check_index("target", target, plan.routes.router_count);
-      const PortIndex port = plan.routes.get_next_port(node, plan.routes.columns[target]);
+      const PortIndex port = apply_weighted_path(
+          plan, {node, target, get_sending_endpoint(packet.get_flow(), packet.get_packet()), hop},
+          plan.routes.get_next_port(node, plan.routes.columns[target]));
       check_index("planned port", port, plan.get_ports(node).size());
       node = plan.get_ports(node)[port].neighbor;
     } else if (code == kDownlinkCode && node != packet.get_destination() && node == target) {

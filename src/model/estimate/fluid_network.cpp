@@ -136,9 +136,10 @@ FluidFlow FluidNetwork::trace_flow(FlowId id, std::vector<std::uint32_t>& paths)
   if (flow.source >= router_count && get_access_router(plan_, flow.source) != kNoNode &&
       target != kNoNode)
     add_hop(get_uplink(flow.source), plan_.terminal_links[flow.source - router_count]);
-  fluid.is_routed = walk_route(plan_, flow.source, flow.destination, [&](NodeId, const Port& port) {
-                      add_hop(&port - plan_.ports.data(), port.link);
-                    }) == RouteEnd::kTarget;
+  fluid.is_routed =
+      walk_route(plan_, id, flow.source, flow.destination, [&](NodeId, const Port& port) {
+        add_hop(&port - plan_.ports.data(), port.link);
+      }) == RouteEnd::kTarget;
   if (!fluid.is_routed) return fluid;
   if (flow.destination >= router_count) {
     const LinkIndex link = plan_.terminal_links[flow.destination - router_count];

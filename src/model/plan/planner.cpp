@@ -24,6 +24,12 @@ bool needs_link_counters(const Scenario& scenario) {
          needs_counters(SchemeKind::kTopology, scenario.lasers.topology);
 }
 
+bool needs_demand(const Scenario& scenario) {
+  return SchemeRegistry(scenario.plugins)
+      .find_scheme(SchemeKind::kRouting, scenario.routing.scheme)
+      .description.needs_demand;
+}
+
 struct Planner::Implementation {
   Implementation(const Scenario& scenario, const Ephemeris& ephemeris, unsigned thread_count)
       : registry(scenario.plugins),
@@ -45,6 +51,8 @@ bool Planner::needs_counters() const {
          implementation_->route_planner.needs_counters();
 }
 
+bool Planner::needs_demand() const { return implementation_->route_planner.needs_demand(); }
+
 const Forwarder* Planner::get_forwarder() const {
   return implementation_->route_planner.get_forwarder();
 }
@@ -57,8 +65,9 @@ void Planner::disable_terminal_steady_start() {
   implementation_->link_planner.disable_terminal_steady_start();
 }
 
-EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
-  return plan_routes(plan_next_links(arena, counters), arena, counters);
+EpochPlan Planner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters,
+                                   CreatedBytes created_bytes) {
+  return plan_routes(plan_next_links(arena, counters), arena, counters, created_bytes);
 }
 
 LinkPlan Planner::plan_next_links(Arena& arena, std::span<const LinkCounters> counters) {
@@ -66,14 +75,16 @@ LinkPlan Planner::plan_next_links(Arena& arena, std::span<const LinkCounters> co
 }
 
 EpochPlan Planner::plan_routes(const LinkPlan& links, Arena& arena,
-                               std::span<const LinkCounters> counters) {
-  const auto [routes, revisions] =
-      implementation_->route_planner.plan_routes(links, arena, counters);
-  EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash)};
+                               std::span<const LinkCounters> counters, CreatedBytes created_bytes) {
+  const auto [routes, revisions, paths, planned_bytes] =
+      implementation_->route_planner.plan_routes(links, arena, counters, created_bytes);
+  EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash ^ paths.hash)};
   // Flooding and saving one byte of state costs about one event: journal/router-agents.md.
   if (const DistributedScheme* scheme = get_distributed_scheme())
     plan.agent_events = scheme->estimate_state_bytes(routes.router_count);
   plan.revisions = revisions;
+  plan.paths = paths;
+  plan.planned_bytes = planned_bytes;
   return plan;
 }
 

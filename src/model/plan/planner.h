@@ -6,6 +6,7 @@
 #include "base/arena.h"
 #include "base/bytes.h"
 #include "model/plan/epoch_plan.h"
+#include "model/plan/routes/demand_matrix.h"
 #include "model/plan/routes/forwarder.h"
 
 namespace orbitwarp {
@@ -17,6 +18,8 @@ void validate_schemes(const Scenario& scenario);
 
 /// True if a scheme of `scenario` reads link counters.
 bool needs_link_counters(const Scenario& scenario);
+/// True if the routing scheme of `scenario` reads the demand.
+bool needs_demand(const Scenario& scenario);
 
 /// Computes the plans of consecutive epochs. The plans do not depend on `thread_count`. No thread
 /// outlives a call, and worker processes are forked after construction, before the first plan.
@@ -27,6 +30,7 @@ class Planner {
 
   /// needs_link_counters of the scenario.
   bool needs_counters() const;
+  bool needs_demand() const;
 
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* get_forwarder() const;
@@ -38,15 +42,17 @@ class Planner {
 
   /// Plans the next epoch `k` into `arena`, and keeps no pointer into it. If needs_counters() and
   /// k >= 2, `counters` are those of epoch k - 2, two per link of that epoch; otherwise empty.
+  /// The same holds for needs_demand() and `created_bytes`.
   /// Throws Error with the scheme's name, the epoch and the nodes if a scheme's answer is invalid.
-  EpochPlan plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters);
+  EpochPlan plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters,
+                            CreatedBytes created_bytes = {});
   // The two halves of plan_next_epoch. With built-in schemes they may run at the same time, for
   // different epochs and arenas.
   LinkPlan plan_next_links(Arena& arena, std::span<const LinkCounters> counters);
-  EpochPlan plan_routes(const LinkPlan& links, Arena& arena,
-                        std::span<const LinkCounters> counters);
+  EpochPlan plan_routes(const LinkPlan& links, Arena& arena, std::span<const LinkCounters> counters,
+                        CreatedBytes created_bytes = {});
 
-  // These two require that no scheme needs counters. They may reset and use `scratch`.
+  // These two require that no scheme needs counters or demand. They may reset and use `scratch`.
   /// Has the effect of plan_next_epoch on the state.
   void skip_epoch(Arena& scratch);
   /// Gives a new planner the state before `epoch`. If the choice of links seems to forget its past,

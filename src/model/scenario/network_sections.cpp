@@ -95,15 +95,18 @@ std::pair<TimeNs, TimeNs> read_route_lag(const TableReader& table, const std::st
 }
 
 void read_routing(const TableReader& table, TimeNs epoch_ns, RoutingSettings& routing) {
-  routing.options =
-      table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms",
-                                 "boundary_delay_ms", "boundary_jitter_ms", "replan"});
+  routing.options = table.read_scheme_options({"scheme", "update_delay_ms", "update_jitter_ms",
+                                               "boundary_delay_ms", "boundary_jitter_ms", "replan",
+                                               "demand_age"});
   routing.scheme = table.read_string("scheme", routing.scheme.value);
   std::tie(routing.update_delay_ns, routing.update_jitter_ns) =
       read_route_lag(table, "update", epoch_ns);
   std::tie(routing.boundary_delay_ns, routing.boundary_jitter_ns) =
       read_route_lag(table, "boundary", epoch_ns);
   routing.replan = table.read_boolean("replan", routing.replan);
+  // Epoch k is planned while epoch k - 1 runs. Checkpoints hold the demand of every epoch of the
+  // age.
+  routing.demand_age = table.read_integer("demand_age", {2, 32}, routing.demand_age);
 }
 
 void read_handover(const TableReader& table, Scenario& scenario) {

@@ -147,6 +147,8 @@ struct RoutingSettings {
   TimeNs boundary_jitter_ns = 0;
   /// Whether routes are revised within an epoch when a failure is detected or ends.
   bool replan = true;
+  /// A scheme plans epoch `k` with the demand of epoch `k - demand_age`.
+  Epoch demand_age = 2;
 
   /// How long before its boundary an epoch is planned, so that its routes tell no router of a
   /// failure sooner than a revision would.

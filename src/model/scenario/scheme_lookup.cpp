@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "model/plugin_loader/plugin_loader.h"
@@ -10,6 +11,8 @@
 
 namespace orbitwarp {
 namespace {
+
+thread_local const SchemeRegistration* scheme_under_construction = nullptr;
 
 std::string_view get_table_name(SchemeKind kind) {
   if (kind == SchemeKind::kTopology) return "lasers";
@@ -55,6 +58,21 @@ std::optional<SchemeRegistration> find_registration(
   return std::nullopt;
 }
 
+std::unique_ptr<Scheme> call_scheme_constructor(const SchemeRegistration& registration,
+                                                const SchemeOptions& options) {
+  const SchemeRegistration* const outer = std::exchange(scheme_under_construction, &registration);
+  try {
+    std::unique_ptr<Scheme> scheme = registration.create_scheme(options);
+    scheme_under_construction = outer;
+    return scheme;
+  } catch (...) {
+    scheme_under_construction = outer;
+    throw;
+  }
+}
+
+const SchemeRegistration* get_scheme_under_construction() { return scheme_under_construction; }
+
 std::unique_ptr<Scheme> try_create_routing_scheme(
     const RoutingSettings& routing, std::span<const SchemeRegistration> plugin_schemes) {
   const std::optional scheme =
@@ -62,7 +80,8 @@ std::unique_ptr<Scheme> try_create_routing_scheme(
   if (!scheme) return nullptr;
   const auto table = routing.options.find(routing.scheme.value);
   try {
-    return scheme->create_scheme(
+    return call_scheme_constructor(
+        *scheme,
         resolve_options(scheme->describe_scheme(),
                         table == routing.options.end() ? OptionTable() : table->second.value));
   } catch (...) {

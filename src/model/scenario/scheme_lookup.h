@@ -21,6 +21,12 @@ std::optional<SchemeRegistration> find_registration(
     SchemeKind kind, const std::string& name,
     std::span<const SchemeRegistration> plugin_schemes = {});
 
+/// Calls the constructor of a scheme, and passes on its exceptions.
+std::unique_ptr<Scheme> call_scheme_constructor(const SchemeRegistration& registration,
+                                                const SchemeOptions& options);
+/// Null unless this thread is in call_scheme_constructor.
+const SchemeRegistration* get_scheme_under_construction();
+
 /// Constructs the selected routing scheme with its options. Null if find_registration does not find
 /// it, or if its options or its constructor fail, which validate_schemes reports.
 std::unique_ptr<Scheme> try_create_routing_scheme(

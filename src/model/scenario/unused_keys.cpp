@@ -42,6 +42,11 @@ void warn_about_routing_keys(const TableReader& table, const Scenario& scenario,
     table.warn_unused({"update_delay_ms", "update_jitter_ms"},
                       "without [[failures]]; boundary_delay_ms delays the routes of each epoch");
   }
+  if (const std::optional selected =
+          find_registration(SchemeKind::kRouting, routing.scheme.value, plugin_schemes);
+      selected && !selected->describe_scheme().needs_demand) {
+    table.warn_unused({"demand_age"}, "with this routing.scheme");
+  }
   if (!table.has_key("boundary_delay_ms") && !table.has_key("boundary_jitter_ms") &&
       !table.has_key("replan"))
     return;

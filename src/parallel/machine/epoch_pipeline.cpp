@@ -76,7 +76,7 @@ void EpochPipeline::prepare_first_epoch() {
   if (epoch > 0) {
     Arena& arena = slots.get_arena(epoch - 1);
     const bool needs_previous_plan =
-        slots.get_previous_plan(epoch) != nullptr || plans_.needs_counters();
+        slots.get_previous_plan(epoch) != nullptr || plans_.needs_measurements();
     if (checkpoints.empty())
       machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
     if (needs_previous_plan) {
@@ -107,6 +107,8 @@ void EpochPipeline::prepare_epoch(Epoch epoch) {
   if (exchange_) exchange_->broadcast_value(FrameKind::kCheckpointDecision, epoch, ends_segment);
   placer_.place_epoch(context, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
+  context.created_bytes =
+      arena.construct<std::uint64_t>(plans_.needs_demand() ? 2 * scenario_.flows.size() : 0);
   context.is_checkpointed = ends_segment && has_successor;
   outputs_[epoch].profile.planning_s = stopwatch.get_elapsed_s();
 
@@ -141,7 +143,11 @@ void EpochPipeline::retire_epoch(Epoch epoch) {
   }
 
   const EpochContext& context = machine_.slots.get_context(epoch);
-  if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
+  if (plans_.needs_counters())
+    plans_.add_counters(epoch, gather_counters(FrameKind::kLinkCounters, epoch, context.counters));
+  if (plans_.needs_demand())
+    plans_.add_created_bytes(
+        epoch, gather_counters(FrameKind::kCreatedBytes, epoch, context.created_bytes));
   placer_.measure_epoch(context);
   MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
   output.profile.migrated_satellites = context.placement.migrated_satellites;
@@ -176,13 +182,14 @@ void EpochPipeline::send_output(const EpochContext& context, MachineEpochOutput 
   collector_.add_machine_output(epoch, std::move(output));
 }
 
-std::vector<LinkCounters> EpochPipeline::gather_counters(
-    Epoch epoch, std::span<const LinkCounters> local_counters) {
-  std::vector<LinkCounters> totals(local_counters.begin(), local_counters.end());
+template <typename Counter>
+std::vector<Counter> EpochPipeline::gather_counters(FrameKind kind, Epoch epoch,
+                                                    std::span<Counter> local_counters) {
+  std::vector<Counter> totals(local_counters.begin(), local_counters.end());
   if (relay_ == nullptr) return totals;
-  // Only the owner of a link's sender has counters other than 0.
+  // Only the owner of a link's sender, or of an endpoint, has counters other than 0.
   for (const auto& counters :
-       exchange_->share_values(FrameKind::kLinkCounters, epoch, SparseVector(local_counters)))
+       exchange_->share_values(kind, epoch, SparseVector<Counter>(local_counters)))
     counters.copy_to(totals);
   return totals;
 }

@@ -31,8 +31,9 @@ class EpochPipeline {
   /// Reads nothing of the slot of `context`, which the next plan overwrites meanwhile.
   void send_output(const EpochContext& context, MachineEpochOutput output,
                    const Bytes& planner_state) const;
-  std::vector<LinkCounters> gather_counters(Epoch epoch,
-                                            std::span<const LinkCounters> local_counters);
+  template <typename Counter>
+  std::vector<Counter> gather_counters(FrameKind kind, Epoch epoch,
+                                       std::span<Counter> local_counters);
 
   MachineContext& machine_;
   const MachineJob& job_;

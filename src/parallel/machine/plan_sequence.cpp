@@ -24,7 +24,8 @@ PlanSequence::PlanSequence(MachineContext& machine)
       // The schemes of a plugin may share data without a lock.
       plans_links_ahead_(!needs_counters() && !machine.settings.job.is_episode() &&
                          machine.scenario.plugins.empty()),
-      plans_routes_ahead_(plans_links_ahead_ && machine.scenario.epoch_ns <= kMaxShortEpochNs) {
+      plans_routes_ahead_(plans_links_ahead_ && !needs_demand() &&
+                          machine.scenario.epoch_ns <= kMaxShortEpochNs) {
   if (plans_routes_ahead_) slots_.add_arena(machine.scenario);
   while (link_arenas_.size() < (plans_routes_ahead_ ? 5 : 4)) {
     link_arenas_.emplace_back(get_link_capacity_bytes(machine.scenario),
@@ -40,6 +41,16 @@ void PlanSequence::add_counters(Epoch epoch, std::vector<LinkCounters> counters)
 std::span<const LinkCounters> PlanSequence::get_counters(Epoch epoch) const {
   if (!needs_counters() || epoch < 2) return {};
   return counters_.at(epoch - 2);
+}
+
+void PlanSequence::add_created_bytes(Epoch epoch, std::vector<std::uint64_t> created_bytes) {
+  created_bytes_[epoch] = std::move(created_bytes);
+  if (epoch >= 3) created_bytes_.erase(epoch - 3);
+}
+
+CreatedBytes PlanSequence::get_created_bytes(Epoch epoch) const {
+  if (!needs_demand() || epoch < 2) return {};
+  return created_bytes_.at(epoch - 2);
 }
 
 PlanSequence::PlannedLinks PlanSequence::plan_links(Epoch epoch, bool keep_state) {
@@ -60,7 +71,7 @@ PlanSequence::PlannedEpoch PlanSequence::plan_routes(Epoch epoch, bool keep_stat
   Arena& arena = slots_.get_arena(epoch);
   arena.reset();
   return {keep_state ? planner_.save_state(links.previous_state) : Bytes(),
-          planner_.plan_routes(links.plan, arena, get_counters(epoch))};
+          planner_.plan_routes(links.plan, arena, get_counters(epoch), get_created_bytes(epoch))};
 }
 
 EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
@@ -72,12 +83,17 @@ EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
 }
 
 Bytes PlanSequence::take_checkpoint(Epoch epoch) {
-  return serialize_values(kept_states_.extract(epoch).mapped(), counters_);
+  return serialize_values(kept_states_.extract(epoch).mapped(), counters_) +
+         (needs_demand() ? serialize_values(created_bytes_) : Bytes());
 }
 
 void PlanSequence::restore_checkpoint(ByteView checkpoint) {
   Bytes planner_state;
-  deserialize_values(checkpoint, planner_state, counters_);
+  if (needs_demand()) {
+    deserialize_values(checkpoint, planner_state, counters_, created_bytes_);
+  } else {
+    deserialize_values(checkpoint, planner_state, counters_);
+  }
   planner_.restore_state(planner_state);
 }
 

@@ -10,9 +10,9 @@
 
 namespace orbitwarp {
 
-/// Feeds a Planner its delayed link counters, and checkpoints both. If no plan depends on results,
-/// the links of the next epoch are planned on another thread, beside the routes of this one.
-/// With short epochs, a third thread keeps both one epoch ahead of the placement.
+/// Feeds a Planner its delayed link counters and demand, and checkpoints them. If no plan depends
+/// on results, the links of the next epoch are planned on another thread, beside the routes of this
+/// one. With short epochs, a third thread keeps both one epoch ahead of the placement.
 ///
 /// The checkpoint after epoch `k` holds the planner as it was before epoch `k`, and the counters of
 /// epochs `k - 2` to `k`. A restart plans epoch `k` again, because routers may still use its
@@ -23,9 +23,13 @@ class PlanSequence {
   explicit PlanSequence(MachineContext& machine);
 
   bool needs_counters() const { return planner_.needs_counters(); }
+  bool needs_demand() const { return planner_.needs_demand(); }
+  bool needs_measurements() const { return needs_counters() || needs_demand(); }
 
   /// `counters` are the sums over all machines. Needed only if needs_counters().
   void add_counters(Epoch epoch, std::vector<LinkCounters> counters);
+  /// The same for needs_demand().
+  void add_created_bytes(Epoch epoch, std::vector<std::uint64_t> created_bytes);
 
   /// Epochs are planned in order. The routes overwrite the arena of the epoch's slot. `keep_state`
   /// allows take_checkpoint(epoch).
@@ -52,6 +56,7 @@ class PlanSequence {
   };
 
   std::span<const LinkCounters> get_counters(Epoch epoch) const;
+  CreatedBytes get_created_bytes(Epoch epoch) const;
   PlannedLinks plan_links(Epoch epoch, bool keep_state);
   PlannedEpoch plan_routes(Epoch epoch, bool keep_state);
 
@@ -62,6 +67,7 @@ class PlanSequence {
   bool plans_routes_ahead_;
   std::deque<Arena> link_arenas_;
   std::map<Epoch, std::vector<LinkCounters>> counters_;
+  std::map<Epoch, std::vector<std::uint64_t>> created_bytes_;
   /// By epoch: the planner's state before it.
   std::map<Epoch, Bytes> kept_states_;
   std::future<PlannedLinks> next_links_;

@@ -31,6 +31,7 @@ constexpr EndCosts kTwoWayEndCosts{4, 3};
 
 /// A copy of what the passes need, since the samples are scattered over Scenario::flows.
 struct SampledFlow {
+  FlowId id;
   NodeId source;
   NodeId destination;
   float packet_bytes;
@@ -86,18 +87,19 @@ std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan&
       kSamplesPerPart * part_count, total_pps / (per_epoch_ns * kSecond) / kPacketsPerSample);
   const double stride_pps = total_pps / std::min<double>(sample_count, kMaxSampleCount);
   std::vector<SampledFlow> samples;
-  const auto add_sample = [&](const Flow& flow, float rate_pps) {
+  const auto add_sample = [&](FlowId id, float rate_pps) {
+    const Flow& flow = scenario.flows[id];
     const TrafficTable& table = scenario.traffic[flow.table];
-    samples.push_back({flow.source, flow.destination, static_cast<float>(flow.packet_bytes),
+    samples.push_back({id, flow.source, flow.destination, static_cast<float>(flow.packet_bytes),
                        get_reply_share(table), table.protocol == Protocol::kTcp, rate_pps});
   };
   double unsampled_pps = 0;
   for (FlowId id = 0; id < rates_pps.size() && stride_pps > 0; ++id) {
     if (rates_pps[id] >= stride_pps) {
-      add_sample(scenario.flows[id], rates_pps[id]);
+      add_sample(id, rates_pps[id]);
     } else if (unsampled_pps += rates_pps[id]; unsampled_pps >= stride_pps) {
       unsampled_pps -= stride_pps;
-      add_sample(scenario.flows[id], static_cast<float>(stride_pps));
+      add_sample(id, static_cast<float>(stride_pps));
     }
   }
   return samples;
@@ -126,8 +128,8 @@ void append_path(const EpochPlan& plan, const SampledFlow& flow, std::vector<Ste
     add_step(link, 2 * link + 1, first_router, first_router);
   }
   const std::size_t first_routed_step = steps.size();
-  const RouteEnd end =
-      walk_route(plan, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
+  const RouteEnd end = walk_route(
+      plan, flow.id, flow.source, flow.destination, [&](NodeId sender, const Port& port) {
         add_step(port.link, 2 * port.link + (sender < port.neighbor ? 0 : 1), sender,
                  port.neighbor);
       });

@@ -32,6 +32,7 @@ enum class FrameKind : std::uint16_t {
   kWorkerMap,
   kWorkerLookahead,
   kLinkCounters,
+  kCreatedBytes,
   kFlowPacketCounts,
   kSpeed,
   kPing,

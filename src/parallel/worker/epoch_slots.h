@@ -21,6 +21,8 @@ struct EpochContext {
   Placement placement;
   /// Two per link, initially zero. Owners fill in their link directions at the end of the epoch.
   std::span<LinkCounters> counters;
+  /// See CreatedBytes. Filled in like `counters`, but empty unless the scheme reads the demand.
+  std::span<std::uint64_t> created_bytes;
   // Owners fill in these two at the same time.
   std::span<WorkerLoad> owner_loads;
   /// By flow: the packets that its TCP sender created. Empty if placement does not need them.

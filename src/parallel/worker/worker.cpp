@@ -28,7 +28,9 @@ class Worker {
               bus_.send_to_collector(index_, {FrameKind::kTraceBlock, epoch_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        process_(machine, index, recorder_) {}
+        process_(machine, index, recorder_) {
+    if (is_owner_ && machine.planner.needs_demand()) recorder_.enable_demand_meter();
+  }
 
   void run_epochs() {
     for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
@@ -108,6 +110,8 @@ class Worker {
   void record_totals(const EpochContext& context) {
     recorder_.set_tcp_packet_counts(context.flow_packet_counts);
     simulator_.record_totals(context.counters);
+    if (DemandMeter* const meter = recorder_.get_demand_meter())
+      meter->flush_bytes(context.created_bytes);
     context.owner_loads[index_] = {profile_.executed_events, profile_.events_s};
   }
 

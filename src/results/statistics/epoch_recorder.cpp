@@ -232,6 +232,8 @@ void EpochRecorder::record_creations(FlowId flow, std::uint16_t table, unsigned 
                               .unmeasured_goodput_bytes = is_warmup_ ? tcp_goodput_bytes : 0});
   totals_.packets_created += packet_count;
   const Protocol protocol = tables_[table].protocol;
+  if (demand_meter_ != nullptr && protocol != Protocol::kTcp)
+    demand_meter_->add_bytes(flow, direction, packet_count * scenario_.flows[flow].packet_bytes);
   if (is_ack(protocol, direction)) {
     tables_[table].statistics.counts.acks_created += packet_count;
   } else if (protocol == Protocol::kTcp && !tcp_packet_counts_.empty()) {

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "model/scenario/scenario.h"
+#include "results/statistics/demand_meter.h"
 #include "results/statistics/flow_receiver.h"
 #include "results/statistics/statistics_codec.h"
 #include "results/trace/record_hash.h"
@@ -113,6 +114,14 @@ class EpochRecorder {
   /// Unless it is empty, record_creations stores the packets of each TCP sender in it, by flow.
   void set_tcp_packet_counts(std::span<std::uint32_t> counts) { tcp_packet_counts_ = counts; }
 
+  /// After this call, record_creations passes the bytes of UDP and ping packets to the meter. TCP
+  /// packets differ in size, so their creator must add them.
+  void enable_demand_meter() {
+    demand_meter_ = std::make_unique<DemandMeter>(scenario_.flows.size());
+  }
+  /// Null unless it is enabled.
+  DemandMeter* get_demand_meter() const { return demand_meter_.get(); }
+
   void record_control_packet(std::size_t size_bytes) {
     ++totals_.control_packets;
     totals_.control_bytes += size_bytes;
@@ -203,6 +212,7 @@ class EpochRecorder {
   std::vector<Table> tables_;
   tsl::robin_map<FlowId, FlowLosses, FlowHash> losses_by_flow_;
   std::span<std::uint32_t> tcp_packet_counts_;
+  std::unique_ptr<DemandMeter> demand_meter_;
   std::vector<std::unique_ptr<EpochRecorder>> shards_;
   StatisticsEncoder statistics_;
   RowSorter<PacketEnd> packet_sorter_;

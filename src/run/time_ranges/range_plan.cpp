@@ -72,6 +72,8 @@ std::optional<std::string> find_time_range_obstacle(const Scenario& scenario) {
     return "traffic '" + tcp_table->name + "' uses TCP, whose state depends on the whole past";
   if (needs_link_counters(scenario))
     return "a scheme reads link counters, so its plans depend on the whole past";
+  if (needs_demand(scenario))
+    return "the routing scheme reads the demand, which is measured in earlier epochs";
   return std::nullopt;
 }
 

@@ -49,7 +49,7 @@ ScenarioTraits get_scenario_traits(const Scenario& scenario) {
     traits.schemes[key] = name;
     for (const RegisteredScheme& scheme : registry.get_schemes()) {
       if (scheme.registration.kind == kind && scheme.description.name == name &&
-          scheme.description.needs_link_counters) {
+          (scheme.description.needs_link_counters || scheme.description.needs_demand)) {
         traits.load_aware_schemes[key] = name;
       }
     }

@@ -91,6 +91,13 @@ struct LinkPlan {
     return is_standby ? links[link].node_a : kNoNode;
   }
 
+  /// The router through which packets reach or leave `node`: the node itself, or a terminal's
+  /// primary satellite. kNoNode for a terminal without a link.
+  NodeId get_access_router(NodeId node) const {
+    const NodeId router_count = first_port.size() - 1;
+    return node < router_count ? node : primary_satellites[node - router_count];
+  }
+
   std::span<const Port> get_ports(NodeId router) const {
     return ports.subspan(first_port[router], first_port[router + 1] - first_port[router]);
   }

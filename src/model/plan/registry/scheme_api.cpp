@@ -2,7 +2,10 @@
 
 #include "base/errors.h"
 #include "base/random.h"
+#include "model/plan/registry/scheme_registry.h"
 #include "model/plugin_loader/plugin_loader.h"
+#include "model/scenario/scheme_lookup.h"
+#include "model/scenario/scheme_options.h"
 #include "orbitwarp/scheme.h"
 
 namespace orbitwarp {
@@ -18,7 +21,33 @@ const Value& get_option(const SchemeOptions::Values& values, std::string_view na
   return std::get<Value>(option->second);
 }
 
+/// Without a flag of `inner`, that scheme would silently read zeros.
+void check_declared_needs(const SchemeDescription& outer, const SchemeDescription& inner) {
+  for (const auto& [flag, flag_name] :
+       {std::pair(&SchemeDescription::needs_link_counters, "needs_link_counters"),
+        std::pair(&SchemeDescription::needs_planes, "needs_planes"),
+        std::pair(&SchemeDescription::needs_demand, "needs_demand")}) {
+    if (inner.*flag && !(outer.*flag))
+      throw Error("describe_scheme must set {}, as the built-in scheme '{}' does", flag_name,
+                  inner.name);
+  }
+}
+
 }  // namespace
+
+std::unique_ptr<Scheme> create_built_in_scheme_of_kind(SchemeKind kind, std::string_view name,
+                                                       const SchemeOptions::Values& options) {
+  const std::string location = "create_built_in_scheme";
+  const SchemeRegistration* const outer = get_scheme_under_construction();
+  if (outer == nullptr) throw Error("{} must be called in the constructor of a scheme", location);
+  const SchemeRegistry registry;
+  const RegisteredScheme& scheme = registry.find_scheme(kind, {std::string(name), location});
+  check_declared_needs(outer->describe_scheme(), scheme.description);
+  OptionTable table;
+  for (const auto& [key, value] : options)
+    table[key] = {value, fmt::format("{}: option {}", location, key)};
+  return scheme.registration.create_scheme(resolve_options(scheme.description, table));
+}
 
 bool SchemeOptions::get_boolean(std::string_view name) const {
   return get_option<bool>(values_, name, "boolean");

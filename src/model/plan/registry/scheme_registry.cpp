@@ -10,6 +10,7 @@
 #include "base/current_exception.h"
 #include "base/suggestion.h"
 #include "model/plugin_loader/plugin_loader.h"
+#include "model/scenario/scheme_lookup.h"
 #include "model/scenario/scheme_options.h"
 
 namespace orbitwarp {
@@ -106,7 +107,7 @@ std::unique_ptr<Scheme> SchemeRegistry::construct_scheme(const RegisteredScheme&
   const SchemeOptions options = resolve_options(
       scheme.description, table == tables.end() ? OptionTable() : table->second.value);
   try {
-    return scheme.registration.create_scheme(options);
+    return call_scheme_constructor(scheme.registration, options);
   } catch (...) {
     throw InputError("{}: cannot construct scheme '{}': {}", name.location, name.value,
                      describe_current_exception());

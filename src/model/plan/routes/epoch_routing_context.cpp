@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "model/orbit/epoch_link_class.h"
 #include "model/plan/routes/route_revisions.h"
@@ -37,6 +38,12 @@ Vector3 EpochRoutingContext::get_position(NodeId router, TimeNs time_ns) const {
 RandomStream EpochRoutingContext::create_random_stream(std::uint32_t subject) const {
   return {inputs_.scenario.seed, static_cast<std::uint32_t>(RandomPurpose::kRouting), get_epoch(),
           subject};
+}
+
+void EpochRoutingContext::run_in_parallel(std::size_t task_count,
+                                          const std::function<void(std::size_t)>& task) const {
+  orbitwarp::run_in_parallel(task_count, inputs_.thread_count,
+                             [&](std::size_t index, unsigned) { task(index); });
 }
 
 void EpochRoutingContext::plan_shortest_paths(
@@ -86,6 +93,27 @@ void EpochRoutingContext::set_next_hop(NodeId router, NodeId target, NodeId next
   routes.set_next_port(router, column, port);
   has_shortest_paths_ = false;
   routes.table.hash = hash_bytes(view_bytes(std::array{router, target, port}), routes.table.hash);
+}
+
+void EpochRoutingContext::add_path(std::span<const NodeId> routers, double weight) {
+  if (!inputs_.allows_paths) throw Error("the engine does not follow weighted paths");
+  paths_.add_path(routers, weight);
+}
+
+PathTable EpochRoutingContext::build_path_table() const {
+  if (!paths_.is_empty() && !routes_)
+    throw Error("add_path also needs next hops; call plan_shortest_paths or set_next_hop");
+  return paths_.build_table(arena_, inputs_.thread_count);
+}
+
+void EpochRoutingContext::set_planned_bytes(std::span<const std::byte> bytes) {
+  if (bytes.size() > kMaxPlannedDataBytes) {
+    throw Error("the planned data has {} bytes; the limit is {}", bytes.size(),
+                kMaxPlannedDataBytes);
+  }
+  if (std::exchange(has_planned_bytes_, true))
+    throw Error("set_planned_data may be called once in an epoch");
+  planned_bytes_ = arena_.copy(bytes);
 }
 
 void EpochRoutingContext::validate_router(NodeId router) const {

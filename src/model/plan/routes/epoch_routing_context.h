@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "model/plan/links/link_plan.h"
+#include "model/plan/routes/path_table_builder.h"
 #include "model/plan/routes/revision_list.h"
 #include "model/plan/routes/shortest_paths.h"
 
@@ -20,6 +21,8 @@ class EpochRoutingContext final : public RoutingContext {
     std::span<const LinkCounters> counters;
     /// By link of epoch k - 1: its index in epoch k - 2. Read only if there are counters.
     std::span<const LinkIndex> counted_links;
+    std::span<const Demand> demands;
+    bool allows_paths = true;
     bool needs_distances = false;
     unsigned thread_count = 1;
     /// May be null.
@@ -32,6 +35,9 @@ class EpochRoutingContext final : public RoutingContext {
   const RouteTable& get_route_table() { return get_or_create_routes().table; }
   /// The revisions of those routes.
   RevisionList plan_revisions();
+  /// Throws Error if the scheme has added paths, but planned no next hops.
+  PathTable build_path_table() const;
+  std::span<const std::byte> get_planned_bytes() const { return planned_bytes_; }
 
   Epoch get_epoch() const override { return inputs_.links.epoch; }
   TimeNs get_start_ns() const override { return inputs_.links.start_ns; }
@@ -43,9 +49,17 @@ class EpochRoutingContext final : public RoutingContext {
   std::vector<DirectedLink> get_links(NodeId router) const override;
   Vector3 get_position(NodeId router, TimeNs time_ns) const override;
   RandomStream create_random_stream(std::uint32_t subject) const override;
+  void run_in_parallel(std::size_t task_count,
+                       const std::function<void(std::size_t)>& task) const override;
+  std::span<const NodeId> get_terminal_satellites() const override {
+    return inputs_.links.primary_satellites;
+  }
+  std::span<const Demand> get_demands() const override { return inputs_.demands; }
   void plan_shortest_paths(const std::function<Weight(const DirectedLink&)>& get_weight) override;
   NodeId get_next_hop(NodeId router, NodeId target) const override;
   void set_next_hop(NodeId router, NodeId target, NodeId next_hop) override;
+  void add_path(std::span<const NodeId> routers, double weight) override;
+  void set_planned_bytes(std::span<const std::byte> bytes) override;
 
  private:
   void validate_router(NodeId router) const;
@@ -62,6 +76,9 @@ class EpochRoutingContext final : public RoutingContext {
   std::optional<MutableRouteTable> routes_;
   /// True if `routes_` is the unmodified result of plan_shortest_paths.
   bool has_shortest_paths_ = false;
+  PathTableBuilder paths_{inputs_.scenario, inputs_.links};
+  std::span<const std::byte> planned_bytes_;
+  bool has_planned_bytes_ = false;
 };
 
 }  // namespace orbitwarp

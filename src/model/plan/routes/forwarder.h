@@ -21,6 +21,7 @@ struct ForwardingRequest {
   std::span<std::byte> node_state;
   /// The revision of the routes that `router` has.
   std::uint32_t revision = 0;
+  std::uint32_t hop_count = 0;
 };
 
 /// The engine's view of the per-packet half of a routing scheme. Runs in worker processes.
@@ -29,7 +30,8 @@ class Forwarder {
   virtual ~Forwarder() = default;
 
   virtual std::size_t get_node_state_bytes() const = 0;
-  /// True if choose_port depends only on the plan, `router`, `target` and `flow`.
+  /// True if choose_port depends only on the plan, `router`, `target`, `flow` and the planned
+  /// port.
   virtual bool is_constant_per_flow() const = 0;
   /// True if choose_port need not be called while the queue delay of the planned port is 0.
   virtual bool keeps_idle_planned_port() const = 0;

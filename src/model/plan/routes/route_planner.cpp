@@ -61,9 +61,21 @@ bool RoutePlanner::needs_revisions() const {
   return scenario_.routing.replan && uses_route_revisions(*instance_.scheme);
 }
 
+std::vector<Demand> RoutePlanner::delay_demand(const LinkPlan& links, CreatedBytes created_bytes) {
+  if (!needs_demand()) return {};
+  recent_bytes_.emplace_back(created_bytes.begin(), created_bytes.end());
+  // `created_bytes` is already two epochs old.
+  if (recent_bytes_.size() + 1 < scenario_.routing.demand_age) return {};
+  std::vector<Demand> demands = aggregate_demands(scenario_, links, recent_bytes_.front());
+  recent_bytes_.erase(recent_bytes_.begin());
+  return demands;
+}
+
 PlannedRoutes RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
-                                        std::span<const LinkCounters> counters) {
+                                        std::span<const LinkCounters> counters,
+                                        CreatedBytes created_bytes) {
   const std::vector<NodeId> targets = find_targets(links);
+  const std::vector<Demand> demands = delay_demand(links, created_bytes);
   EpochRoutingContext context(
       {.scenario = scenario_,
        .ephemeris = ephemeris_,
@@ -71,16 +83,22 @@ PlannedRoutes RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
        .targets = targets,
        .counters = needs_counters() ? counters : counters.first(0),
        .counted_links = counted_links_,
+       .demands = demands,
+       .allows_paths = false,
        .needs_distances = needs_distances(),
        .thread_count = thread_count_,
        .history = scenario_.epoch_ns <= kMaxShortEpochNs ? &history_ : nullptr},
       arena);
-  instance_.call_with_error_context(links.epoch, [&] { instance_.scheme->plan_routes(context); });
+  const PathTable paths = instance_.call_with_error_context(links.epoch, [&] {
+    instance_.scheme->plan_routes(context);
+    return context.build_path_table();
+  });
   if (needs_counters()) {
     counted_links_.resize(links.links.size());
     std::ranges::transform(links.links, counted_links_.begin(), &Link::previous_index);
   }
-  return {context.get_route_table(), needs_revisions() ? context.plan_revisions() : RevisionList()};
+  return {context.get_route_table(), needs_revisions() ? context.plan_revisions() : RevisionList(),
+          paths, context.get_planned_bytes()};
 }
 
 std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {
@@ -103,12 +121,17 @@ std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {
 }
 
 Bytes RoutePlanner::save_state() const {
-  return serialize_values(counted_links_, instance_.save_state());
+  return serialize_values(counted_links_, instance_.save_state()) +
+         (needs_demand() ? serialize_values(recent_bytes_) : Bytes());
 }
 
 void RoutePlanner::restore_state(ByteView state) {
   Bytes scheme_state;
-  deserialize_values(state, counted_links_, scheme_state);
+  if (needs_demand()) {
+    deserialize_values(state, counted_links_, scheme_state, recent_bytes_);
+  } else {
+    deserialize_values(state, counted_links_, scheme_state);
+  }
   instance_.restore_state(scheme_state);
 }
 

@@ -6,6 +6,7 @@
 #include "base/arena.h"
 #include "base/bytes.h"
 #include "model/plan/registry/scheme_registry.h"
+#include "model/plan/routes/demand_matrix.h"
 #include "model/plan/routes/forwarder.h"
 #include "model/plan/routes/search_history.h"
 #include "orbitwarp/distributed.h"
@@ -15,6 +16,8 @@ namespace orbitwarp {
 struct PlannedRoutes {
   RouteTable table;
   RevisionList revisions;
+  PathTable paths;
+  std::span<const std::byte> planned_bytes;
 };
 
 /// The route half of the Planner: runs the routing scheme on the links of consecutive epochs. The
@@ -26,6 +29,7 @@ class RoutePlanner {
 
   bool has_scheme_state() const { return !instance_.save_state().empty(); }
   bool needs_counters() const { return instance_.description.needs_link_counters; }
+  bool needs_demand() const { return instance_.description.needs_demand; }
 
   /// Null if the routing scheme has no per-packet half.
   const Forwarder* get_forwarder() const { return forwarder_.get(); }
@@ -33,9 +37,11 @@ class RoutePlanner {
   const DistributedScheme* get_distributed_scheme() const { return distributed_scheme_.get(); }
 
   /// Plans the routes of `links`, and their hash, into `arena`. Keeps no pointer into either.
-  /// `counters` are those of epoch `links.epoch - 2`, two per link of that epoch, or empty.
+  /// `counters` are those of epoch `links.epoch - 2`, two per link of that epoch, or empty. So are
+  /// `created_bytes`.
   PlannedRoutes plan_routes(const LinkPlan& links, Arena& arena,
-                            std::span<const LinkCounters> counters);
+                            std::span<const LinkCounters> counters,
+                            CreatedBytes created_bytes = {});
 
   /// All that later routes depend on.
   Bytes save_state() const;
@@ -43,6 +49,7 @@ class RoutePlanner {
 
  private:
   std::vector<NodeId> find_targets(const LinkPlan& links) const;
+  std::vector<Demand> delay_demand(const LinkPlan& links, CreatedBytes created_bytes);
   bool needs_distances() const;
   bool needs_revisions() const;
 
@@ -55,6 +62,8 @@ class RoutePlanner {
   std::unique_ptr<const DistributedScheme> distributed_scheme_;
   /// By link of the last planned epoch: its previous_index. Empty unless needs_counters().
   std::vector<LinkIndex> counted_links_;
+  /// The CreatedBytes that have not yet reached `routing.demand_age`, from the oldest on.
+  std::vector<std::vector<std::uint64_t>> recent_bytes_;
   SearchHistory history_;
 };
 

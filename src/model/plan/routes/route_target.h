@@ -5,11 +5,8 @@
 
 namespace orbitwarp {
 
-/// The router through which packets reach or leave `node`: the node itself, or a terminal's
-/// primary satellite. kNoNode for a terminal without a link.
 inline NodeId get_access_router(const EpochPlan& plan, NodeId node) {
-  const NodeId router_count = plan.routes.router_count;
-  return node < router_count ? node : plan.primary_satellites[node - router_count];
+  return plan.get_access_router(node);
 }
 
 /// Starts loading what get_access_router will read.

@@ -2,6 +2,7 @@
 
 #include "base/current_exception.h"
 #include "model/plan/routes/downstream_cache.h"
+#include "model/plan/routes/path_lookup.h"
 #include "model/plan/routes/revised_routes.h"
 
 namespace orbitwarp {
@@ -52,6 +53,12 @@ class SchemeForwarder final : public Forwarder {
     context.distances = routes_.get_distances(request.revision, request.target);
     load_route(plan, request.revision, context);
     if (context.planned_port == kNoPort) return kNoPort;
+    context.planned_port =
+        apply_weighted_path(plan,
+                            {request.router, request.target,
+                             get_sending_endpoint(request.flow, request.packet), request.hop_count},
+                            context.planned_port, request.revision);
+    context.planned_bytes = plan.planned_bytes;
     return instance_.call_with_error_context(plan.epoch, [&] {
       const PortIndex port = call_scheme(context, request.node_state);
       // Reading the port is often a cache miss, and needless if every router relays.
