@@ -56,3 +56,15 @@ def test_maximum_matching_serves_as_many_terminals_as_scipy(scenario, tmp_path, 
         expected_counts.append((maximum_bipartite_matching(graph) >= 0).sum())
     assert matched.groupby("epoch").size().tolist() == expected_counts
     assert len(matched) > len(greedy)
+
+
+def test_two_paths_changes_routes_once_it_has_a_demand(scenario, tmp_path):
+    setting = "--set=routing.scheme=two_paths"
+    assert "identical" in run_orbitwarp("plugin", "test", scenario, setting).stdout
+    tables = []
+    for scheme in ("two_paths", "shortest_delay"):
+        output = tmp_path / scheme
+        run_orbitwarp("run", scenario, "--output", output, f"--set=routing.scheme={scheme}")
+        tables.append(export_table(output, "links"))
+    differing_epochs = tables[0].epoch[(tables[0] != tables[1]).any(axis=1)]
+    assert set(differing_epochs) == {2, 3, 4, 5}

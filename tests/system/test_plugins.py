@@ -30,7 +30,8 @@ def test_schemes_lists_built_in_schemes_with_options():
     listing = run_orbitwarp("schemes").stdout
     assert re.findall(r"^routing (\w+)", listing, re.MULTILINE) == [
         "elb", "fast_reroute", "gateway_spread", "geographic", "link_state",
-        "load_aware", "min_hop", "multipath", "queue_aware", "replay", "shortest_delay"
+        "load_aware", "min_hop", "min_max_utilization", "multipath", "queue_aware", "replay",
+        "shortest_delay"
     ]
     assert "handover hysteresis (version 1, built-in)" in listing
     assert "topology grid" in listing

@@ -59,7 +59,7 @@ NextHop NextHopSelector::select_next_hop(Event& packet) {
   const std::optional<StaleRoute> stale = find_stale_route(packet);
   if (!stale) return follow_current_routes(packet);
   if (stale->target == node) return leave_old_target(packet);
-  return stale->uses_previous_routes ? follow_previous_routes(node, stale->target, packet.time_ns)
+  return stale->uses_previous_routes ? follow_previous_routes(packet, stale->target)
                                      : follow_route(packet, stale->target);
 }
 
@@ -153,23 +153,28 @@ NextHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
   if (!is_in_transit(packet, target)) return {get_planned_transmitter(packet, target)};
   if (model_.forwarder != nullptr) return {call_forwarder(packet, target)};
   const std::uint32_t revision = get_router_revision(packet.node, packet.time_ns);
-  const PortIndex port = revision == 0
-                             ? local_routes_.get_next_port(packet.node, routes_.columns[target])
-                             : revised_routes_.get_next_port(revision, packet.node, target);
+  const PortIndex table_port =
+      revision == 0 ? local_routes_.get_next_port(packet.node, routes_.columns[target])
+                    : revised_routes_.get_next_port(revision, packet.node, target);
+  const PortIndex port =
+      apply_weighted_path(*plan_, get_packet_position(packet, target), table_port, revision);
   return {.transmitter = port == kNoPort ? nullptr : transmitters_.get_first(packet.node) + port,
           .agent_target = model_.distributed_scheme != nullptr ? target : kNoNode};
 }
 
-NextHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
+NextHop NextHopSelector::follow_previous_routes(const Event& packet, NodeId target) {
   if (target == kNoNode) return {};
+  const NodeId router = packet.node;
   const RevisionList& revisions = previous_plan_->revisions;
   const std::uint32_t revision =
       revisions.is_empty()
           ? 0
-          : revisions.find_revision(time_ns -
+          : revisions.find_revision(packet.time_ns -
                                     draw_route_lags(router, previous_plan_->epoch).update_ns);
   previous_routes_.select_plan(*previous_plan_);
-  const PortIndex port = previous_routes_.get_next_port(revision, router, target);
+  const PortIndex port =
+      apply_weighted_path(*previous_plan_, get_packet_position(packet, target),
+                          previous_routes_.get_next_port(revision, router, target), revision);
   if (port == kNoPort) return {};
   const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
   const std::span<const Port> ports = plan_->get_ports(router);
@@ -212,7 +217,8 @@ Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target)
                .time_ns = packet.time_ns,
                .queue_delays_ns = std::span(queue_delays_ns_).first(port_count),
                .node_state = get_forwarding_state(router),
-               .revision = get_router_revision(router, packet.time_ns)});
+               .revision = get_router_revision(router, packet.time_ns),
+               .hop_count = packet.hop_count});
   return port == kNoPort ? nullptr : first + port;
 }
 

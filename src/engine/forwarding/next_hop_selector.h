@@ -8,6 +8,7 @@
 #include "engine/core/event.h"
 #include "engine/forwarding/local_routes.h"
 #include "engine/link/transmitter_table.h"
+#include "model/plan/routes/path_lookup.h"
 #include "model/plan/routes/revised_routes.h"
 #include "model/plan/routes/route_target.h"
 #include "results/trace/records.h"
@@ -21,6 +22,11 @@ struct NextHop {
   /// The packet's target if the agent of the router decides. `transmitter` is then the planned one.
   NodeId agent_target = kNoNode;
 };
+
+inline PacketPosition get_packet_position(const Event& packet, NodeId target) {
+  return {packet.node, target, get_sending_endpoint(packet.get_flow(), packet.get_packet()),
+          packet.hop_count};
+}
 
 /// Implements "Next hop" of docs/packet-rules.md for the nodes of one worker.
 class NextHopSelector {
@@ -59,6 +65,7 @@ class NextHopSelector {
 
   void prefetch_target(const Event& packet) const {
     prefetch_access_router(*plan_, routes_.router_count, packet.get_destination());
+    prefetch_weighted_path(*plan_, get_sending_endpoint(packet.get_flow(), packet.get_packet()));
   }
 
   /// True at a router other than `target`.
@@ -72,7 +79,9 @@ class NextHopSelector {
     Transmitter* const first = transmitters_.get_first(packet.node);
     if (packet.node >= routes_.router_count)
       return has_route(get_access_router(*plan_, packet.node), target) ? first : nullptr;
-    const PortIndex port = local_routes_.get_next_port(packet.node, routes_.columns[target]);
+    const PortIndex port =
+        apply_weighted_path(*plan_, get_packet_position(packet, target),
+                            local_routes_.get_next_port(packet.node, routes_.columns[target]));
     return port == kNoPort ? nullptr : first + port;
   }
 
@@ -135,7 +144,7 @@ class NextHopSelector {
   NextHop follow_current_routes(Event& packet);
   NextHop follow_serving_links(Event& packet);
   NextHop follow_route(const Event& packet, NodeId target);
-  NextHop follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns);
+  NextHop follow_previous_routes(const Event& packet, NodeId target);
   NextHop leave_old_target(Event& packet);
   std::span<std::byte> get_forwarding_state(NodeId router) const;
 

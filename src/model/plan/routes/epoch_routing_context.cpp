@@ -96,7 +96,7 @@ void EpochRoutingContext::set_next_hop(NodeId router, NodeId target, NodeId next
 }
 
 void EpochRoutingContext::add_path(std::span<const NodeId> routers, double weight) {
-  if (!inputs_.allows_paths) throw Error("the engine does not follow weighted paths");
+  if (!inputs_.allows_paths) throw Error("a DistributedScheme cannot call add_path");
   paths_.add_path(routers, weight);
 }
 

@@ -1,5 +1,7 @@
 #include "unit/model/schemes/routing_test_network.h"
 
+#include "model/plan/routes/route_walk.h"
+
 namespace orbitwarp {
 
 RoutingTestNetwork::RoutingTestNetwork(const std::string& scheme, NodeId satellite_count,
@@ -22,7 +24,8 @@ void RoutingTestNetwork::set_option(const std::string& name, const OptionValue& 
 void RoutingTestNetwork::plan_next_epoch(LinkDelays delays) {
   if (!planner_) {
     ephemeris_ = std::make_unique<Ephemeris>(scenario);
-    planner_ = std::make_unique<RoutePlanner>(scenario, *ephemeris_, SchemeRegistry(), 1);
+    planner_ =
+        std::make_unique<RoutePlanner>(scenario, *ephemeris_, SchemeRegistry(), thread_count);
   }
   for (NodeId satellite = 0; satellite < scenario.get_satellite_count(); ++satellite) {
     delays[{satellite, scenario.get_router_count() + satellite}] = kMillisecond;
@@ -34,7 +37,12 @@ void RoutingTestNetwork::plan_next_epoch(LinkDelays delays) {
       plan_.epoch >= 2 ? counters_by_epoch_[plan_.epoch - 2] : std::vector<LinkCounters>();
   plan_.start_ns = plan_.epoch * scenario.epoch_ns;
   plan_.end_ns = plan_.start_ns + scenario.epoch_ns;
-  const PlannedRoutes routes = planner_->plan_routes(plan_, arena_, counters);
+  created_bytes_by_epoch_.emplace_back(2 * scenario.flows.size());
+  const PlannedRoutes routes = planner_->plan_routes(
+      plan_, arena_, counters,
+      plan_.epoch >= 2 ? created_bytes_by_epoch_[plan_.epoch - 2] : CreatedBytes());
+  plan_.paths = routes.paths;
+  plan_.planned_bytes = routes.planned_bytes;
   plan_.routes = routes.table;
   plan_.revisions = routes.revisions;
 }
@@ -46,12 +54,19 @@ void RoutingTestNetwork::set_sent_bytes(NodeId from, NodeId to, std::uint64_t by
 
 void RoutingTestNetwork::restart_planner() {
   const Bytes state = planner_->save_state();
-  planner_ = std::make_unique<RoutePlanner>(scenario, *ephemeris_, SchemeRegistry(), 1);
+  planner_ = std::make_unique<RoutePlanner>(scenario, *ephemeris_, SchemeRegistry(), thread_count);
   planner_->restore_state(state);
 }
 
 NodeId RoutingTestNetwork::get_next_hop(NodeId router, NodeId target) const {
   return get_neighbor(router, plan_.routes.get_next_port(router, plan_.routes.columns[target]));
+}
+
+std::vector<NodeId> RoutingTestNetwork::list_hops(FlowId flow) const {
+  std::vector<NodeId> routers;
+  walk_route(plan_, flow, scenario.flows[flow].source, scenario.flows[flow].destination,
+             [&](NodeId, const Port& port) { routers.push_back(port.neighbor); });
+  return routers;
 }
 
 NodeId RoutingTestNetwork::forward_packet(ForwardingRequest request,
