@@ -18,7 +18,7 @@ void add_episode_command(CLI::App& app) {
   add_run_arguments(command, *arguments);
   command.add_option("--control", request->control)
       ->required()
-      ->check(CLI::IsMember({"handover", "routing"}));
+      ->check(CLI::IsMember({"handover", "routing", "paths"}));
   command.add_option("--output", request->output_directory);
   command.add_option("--policy", request->policy_name);
   command.add_option("--input-hash", request->input_hash);

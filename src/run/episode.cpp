@@ -12,6 +12,7 @@
 #include "model/scenario/document.h"
 #include "model/scenario/input_files.h"
 #include "model/scenario/limits.h"
+#include "parallel/policy/demand_observation.h"
 #include "parallel/policy/handover_observation.h"
 #include "parallel/policy/policy_schemes.h"
 #include "parallel/policy/policy_socket.h"
@@ -24,11 +25,18 @@ namespace {
 
 constexpr const char* kActionFileName = "actions.bin";
 
+/// The table of the scheme that the policy replaces.
+std::string get_controlled_table(const EpisodeRequest& request) {
+  return request.control == "handover" ? "handover" : "routing";
+}
+
 /// Without `has_output`, the run keeps no rows, and measures the delays of every epoch.
 LoadedScenario load_episode_scenario(const EpisodeRequest& request, bool has_output) {
   register_policy_schemes();
   std::vector<std::string> overrides = request.overrides;
-  overrides.push_back(fmt::format("{}.scheme={}", request.control, kPolicySchemeName));
+  overrides.push_back(
+      fmt::format("{}.scheme={}", get_controlled_table(request),
+                  request.control == "paths" ? kPathPolicySchemeName : kPolicySchemeName));
   if (!has_output) {
     overrides.insert(overrides.end(), {"output.packet_sample=0", "output.hop_sample=0",
                                        "output.series_flows=0", "output.warmup_s=0"});
@@ -45,13 +53,14 @@ std::string hash_input_files(const InputBundle& bundle) {
   return std::to_string(hash);
 }
 
-void check_action_file_size(const LoadedScenario& loaded, std::size_t bytes_per_action) {
+/// Returns the bytes that remain for paths.
+std::size_t check_action_file_size(const LoadedScenario& loaded, std::size_t bytes_per_action) {
   const std::size_t action_bytes =
       sizeof(ActionFileHeader) +
       (sizeof(ActionHeader) + bytes_per_action) * loaded.scenario.get_epoch_count();
   std::size_t input_bytes = action_bytes;
   for (const auto& [name, content] : loaded.bundle) input_bytes += content.size();
-  if (input_bytes <= kMaxInputBytes) return;
+  if (input_bytes <= kMaxInputBytes) return kMaxInputBytes - input_bytes;
   throw InputError(
       "with {} bytes of actions, the inputs of the run would exceed the limit of {} bytes; reduce "
       "duration_s, or save no output",
@@ -62,15 +71,16 @@ void check_action_file_size(const LoadedScenario& loaded, std::size_t bytes_per_
 LoadedScenario load_replay(const EpisodeRequest& request,
                            const std::filesystem::path& input_directory,
                            const std::filesystem::path& action_file) {
-  const std::string key = request.control + ".replay.actions";
+  const std::string table = get_controlled_table(request);
+  const std::string key = table + ".replay.actions";
   InputBundle bundle;
   std::filesystem::rename(action_file,
                           InputFiles(input_directory, InputFiles::Layout::kBundled, bundle)
                               .get_source_path(kActionFileName, key));
   return load_input_directory(
       input_directory,
-      {request.control + ".scheme=replay", fmt::format("{}={}", key, kActionFileName),
-       fmt::format("{}.replay.policy={}", request.control, quote_string(request.policy_name))});
+      {table + ".scheme=replay", fmt::format("{}={}", key, kActionFileName),
+       fmt::format("{}.replay.policy={}", table, quote_string(request.policy_name))});
 }
 
 void replace_inputs(const std::filesystem::path& run_directory, const LoadedScenario& loaded) {
@@ -127,9 +137,10 @@ std::string describe_episode(const EpisodeRequest& request) {
   const std::size_t terminal_count = scenario.terminals.sites.size();
   if (is_handover && terminal_count == 0)
     throw InputError("{} has no terminals to hand over", request.scenario_file.string());
+  std::size_t max_path_bytes = INT64_MAX;
   if (!request.output_directory.empty()) {
     check_output_replaceable(request.output_directory);
-    check_action_file_size(
+    max_path_bytes = check_action_file_size(
         loaded, is_handover ? sizeof(NodeId) * terminal_count * scenario.terminals.antennas
                             : sizeof(Weight) * count_max_directed_links(scenario));
   }
@@ -145,6 +156,8 @@ std::string describe_episode(const EpisodeRequest& request) {
                        scenario.handover.max_terminals_per_satellite.value_or(terminal_count)},
                       {"max_candidates", estimate_max_candidate_count(scenario)},
                       {"max_links", count_max_directed_links(scenario)},
+                      {"max_demands", count_max_demands(scenario)},
+                      {"max_path_bytes", max_path_bytes},
                       {"warnings", loaded.warnings}});
 }
 
@@ -170,7 +183,9 @@ void run_episode(const EpisodeRequest& request, const std::function<bool()>& is_
   if (is_saved) {
     const std::uint32_t value_bytes =
         request.control == "handover" ? sizeof(NodeId) : sizeof(Weight);
-    write_file_durably(run.action_file, view_bytes(ActionFileHeader{.value_bytes = value_bytes}));
+    ActionFileHeader header{.value_bytes = value_bytes};
+    if (request.control == "paths") header.format_version = ActionFileHeader::kPathVersion;
+    write_file_durably(run.action_file, view_bytes(header));
   }
   const auto check_status = [&](const RunStatus& status) {
     // A restart would ask the policy again for actions that it has already given.

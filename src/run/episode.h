@@ -14,7 +14,7 @@ namespace orbitwarp {
 struct EpisodeRequest {
   std::filesystem::path scenario_file;
   std::vector<std::string> overrides;
-  /// "handover" or "routing".
+  /// "handover", "routing", or "paths" for routing with weighted paths.
   std::string control;
   /// If not empty, a finished episode is saved here, as a run of the scheme `replay`. A suffix
   /// such as "-2" is appended if the name is taken.

@@ -90,6 +90,7 @@ def list_descendants(pid):
         ("handover", SOFT_HANDOVER | {"handover.max_terminals_per_satellite": 2}, {}),
         ("handover", SOFT_HANDOVER, {"wrap_actions": True}),
         ("routing", {}, {}),
+        ("paths", {}, {}),
     ],
 )
 def test_gymnasium_accepts_the_environment(control, settings, options):
@@ -165,6 +166,7 @@ def test_warmup_changes_no_step_and_applies_to_the_saved_run(tmp_path):
         ("handover", SOFT_HANDOVER, choose_two_highest),
         ("routing", {}, lambda observation: observation["delay_ms"]),
         ("routing", LASER_FAILURE, lambda observation: observation["delay_ms"]),
+        ("paths", {}, lambda observation: {}),
     ],
 )
 def test_policy_gives_the_results_of_the_built_in_scheme(tmp_path, control, settings, policy):
@@ -340,7 +342,7 @@ def test_replay_refuses_actions_that_do_not_fit(tmp_path):
     actions = next(tmp_path.glob("run/input/*actions.bin")).read_bytes()
     for control, content, message in [
         ("handover", actions[:-1], "truncated"),
-        ("handover", actions[:8] + b"\2" + actions[9:], "unknown format version 2"),
+        ("handover", actions[:8] + b"\3" + actions[9:], "unknown format version 3"),
         ("routing", actions, "not an action file for this kind of scheme"),
     ]:
         (tmp_path / "actions").write_bytes(content)

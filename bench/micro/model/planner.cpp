@@ -11,6 +11,7 @@
 #include <ctime>
 
 #include "base/hash.h"
+#include "model/estimate/estimate.h"
 #include "model/plan/plan_capacity.h"
 #include "model/scenario/loader.h"
 
@@ -57,6 +58,23 @@ TimeNs sum_min_delays(const LinkPlan& plan, const Ephemeris& ephemeris) {
   return sum_ns;
 }
 
+/// An estimate of what the flows that are active in the last epoch create.
+std::vector<std::uint64_t> estimate_created_bytes(const Scenario& scenario) {
+  constexpr double kAckBytesPerSegment = 26;
+  std::vector<std::uint64_t> created_bytes;
+  for (const Flow& flow : scenario.flows) {
+    const bool is_active =
+        flow.start_ns < scenario.duration_ns && flow.stop_ns >= scenario.duration_ns;
+    const double packet_count =
+        is_active ? estimate_packet_rate(scenario, flow) * scenario.epoch_ns / kSecond : 0;
+    const Protocol protocol = scenario.traffic[flow.table].protocol;
+    const double reply_bytes = protocol == Protocol::kTcp ? kAckBytesPerSegment : flow.packet_bytes;
+    created_bytes.push_back(packet_count * flow.packet_bytes);
+    created_bytes.push_back(protocol == Protocol::kUdp ? 0 : packet_count * reply_bytes);
+  }
+  return created_bytes;
+}
+
 void run_benchmark(const Scenario& scenario, unsigned thread_count) {
   const Ephemeris ephemeris(scenario);
   Planner planner(scenario, ephemeris, thread_count);
@@ -67,6 +85,8 @@ void run_benchmark(const Scenario& scenario, unsigned thread_count) {
   Timings bound_timings;
   // By parity of the epoch, so that each is passed to the planner two epochs after it is sized.
   std::array<std::vector<LinkCounters>, 2> counters;
+  const std::vector created_bytes =
+      planner.needs_demand() ? estimate_created_bytes(scenario) : std::vector<std::uint64_t>();
   std::size_t link_count = 0;
   std::size_t unfitted_count = 0;
   std::uint64_t hash = 0;
@@ -75,7 +95,7 @@ void run_benchmark(const Scenario& scenario, unsigned thread_count) {
     const LinkPlan links = link_timings.measure_call(
         [&] { return planner.plan_next_links(arena, counters[epoch % 2]); });
     const EpochPlan plan = route_timings.measure_call(
-        [&] { return planner.plan_routes(links, arena, counters[epoch % 2]); });
+        [&] { return planner.plan_routes(links, arena, counters[epoch % 2], created_bytes); });
     const Bytes state = save_timings.measure_call([&] { return planner.save_state(); });
     if (planner.needs_counters())
       counters[epoch % 2].assign(2 * plan.links.size(), {.bytes = 1200});

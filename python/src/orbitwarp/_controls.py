@@ -42,7 +42,7 @@ def _convert_to_array(action: ArrayLike) -> NDArray[Any]:
         raise InputError(f"invalid action: {error}") from error
 
 
-def _convert_action(action: ArrayLike, shape: tuple[int, ...], dtype_kinds: str) -> NDArray[Any]:
+def convert_action(action: ArrayLike, shape: tuple[int, ...], dtype_kinds: str) -> NDArray[Any]:
     values = _convert_to_array(action)
     if values.shape != shape or values.dtype.kind not in dtype_kinds:
         element_name = "numbers" if "f" in dtype_kinds else "integers"
@@ -112,7 +112,7 @@ class HandoverControl:
         values = _convert_to_array(action)
         is_flat = values.shape == (math.prod(self.action_shape),)
         shape = values.shape if is_flat else self.action_shape
-        columns = _convert_action(values, shape, "iu").reshape(len(candidates), -1)
+        columns = convert_action(values, shape, "iu").reshape(len(candidates), -1)
         if self.wrap_actions:
             self._check_range(columns, 0, np.full_like(counts, self.padded_length), "columns")
             is_optional = np.full(columns.shape, True)
@@ -197,7 +197,7 @@ class RoutingControl:
     ) -> NDArray[Any]:
         """Returns the integer weight of each link. Raises InputError if ``action`` is invalid."""
         from_nodes, to_nodes = identifiers["from_node"], identifiers["to_node"]
-        weights = _convert_action(action, self.action_shape, "iuf")[from_nodes >= 0]
+        weights = convert_action(action, self.action_shape, "iuf")[from_nodes >= 0]
         units: NDArray[Any] = np.rint(weights.astype(np.float64) * _UNITS_PER_WEIGHT)
         for row in np.flatnonzero(~((units >= 1) & (weights <= MAX_WEIGHT))):
             raise InputError(

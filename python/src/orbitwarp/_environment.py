@@ -12,12 +12,12 @@ from pathlib import Path
 from typing import Any, Final, Literal
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from orbitwarp import _controls
 from orbitwarp._controls import ArrayFormat, HandoverControl, RoutingControl
 from orbitwarp._episode import Arrays, Episode
 from orbitwarp._observation_memory import ObservationMemory
+from orbitwarp._path_control import PathControl
 from orbitwarp._program import (
     InputError,
     OrbitWarpError,
@@ -56,7 +56,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
     def __init__(
         self,
         scenario: PathLike,
-        control: Literal["handover", "routing"] = "handover",
+        control: Literal["handover", "routing", "paths"] = "handover",
         output: PathLike | None = None,
         settings: Settings | None = None,
         *,
@@ -96,11 +96,11 @@ class Environment(_BaseClass):  # type: ignore[misc]
         self._arguments += format_options(input_hash=description["input_hash"])
         for warning in description["warnings"]:
             warnings.warn(warning, stacklevel=2)
-        self._control: HandoverControl | RoutingControl = (
-            HandoverControl(description, max_candidates, wrap_actions)
-            if control == "handover"
-            else RoutingControl(description)
-        )
+        self._control: HandoverControl | RoutingControl
+        if control == "handover":
+            self._control = HandoverControl(description, max_candidates, wrap_actions)
+        else:
+            self._control = (PathControl if control == "paths" else RoutingControl)(description)
         self.epoch_count: int = description["epoch_count"]
         self.first_terminal: int = description["first_terminal"]
         self.runs: list[Run] = []
@@ -149,6 +149,8 @@ class Environment(_BaseClass):  # type: ignore[misc]
             self._first_seed = None
         # Its own stream, so that the seeds of later episodes do not depend on the actions.
         self._action_generator = np.random.default_rng([seed, 1])
+        if isinstance(self._control, PathControl):
+            self._control.begin_episode()
         if self._memory.is_forked:
             self._memory = ObservationMemory(self._control.shared_bytes)
         arguments = [*format_settings({"seed": seed}), *format_options(output=self._output)]
@@ -159,7 +161,7 @@ class Environment(_BaseClass):  # type: ignore[misc]
             observation, info = self._receive_observation(self._episode, self.epoch_count)
         return observation, {"seed": seed, **info}
 
-    def step(self, action: ArrayLike) -> tuple[Arrays, float, bool, bool, dict[str, Any]]:
+    def step(self, action: Any) -> tuple[Arrays, float, bool, bool, dict[str, Any]]:
         """Simulates one epoch. An invalid action raises InputError, and can be corrected."""
         if self._episode is None:
             raise OrbitWarpError("no episode is in progress; call reset before step")

@@ -19,6 +19,7 @@ from orbitwarp._controls import (
     HandoverControl,
     RoutingControl,
 )
+from orbitwarp._path_control import ACTION_KEYS, PathControl
 
 
 class CandidateSpace(spaces.MultiDiscrete):  # type: ignore[misc]
@@ -53,6 +54,17 @@ def _batch_candidate_space(space: CandidateSpace, n: int = 1) -> CandidateSpace:
 batch_space.register(CandidateSpace, _batch_candidate_space)
 
 
+class PathActionSpace(spaces.Dict):  # type: ignore[misc]
+    """Which paths are valid depends on the epoch, so a sample has only link weights."""
+
+    def contains(self, action: Any) -> bool:
+        return (
+            isinstance(action, Mapping)
+            and set(action) <= set(ACTION_KEYS)
+            and all(action[key] in space for key, space in self.spaces.items() if key in action)
+        )
+
+
 def create_observation_space(formats: Mapping[str, ArrayFormat]) -> Any:
     return spaces.Dict(
         {
@@ -65,7 +77,9 @@ def create_observation_space(formats: Mapping[str, ArrayFormat]) -> Any:
 def create_action_space(control: HandoverControl | RoutingControl) -> Any:
     shape = control.action_shape
     if isinstance(control, RoutingControl):
-        return spaces.Box(MIN_WEIGHT, MAX_WEIGHT, shape, np.float64)
+        weights = spaces.Box(MIN_WEIGHT, MAX_WEIGHT, shape, np.float64)
+        has_paths = isinstance(control, PathControl)
+        return PathActionSpace({"link_weights": weights}) if has_paths else weights
     if control.wrap_actions:
         # stable-baselines3 accepts only one dimension.
         return spaces.MultiDiscrete(np.full(math.prod(shape), control.padded_length))

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <stdexcept>
 #include <string>
@@ -13,10 +14,12 @@
 namespace orbitwarp {
 
 struct ActionFileHeader {
-  static constexpr std::uint32_t kFormatVersion = 1;
+  static constexpr std::uint32_t kFirstVersion = 1;
+  /// Routing actions may have weighted paths.
+  static constexpr std::uint32_t kPathVersion = 2;
 
   std::array<char, 8> magic = {'O', 'W', 'A', 'C', 'T', 'I', 'O', 'N'};
-  std::uint32_t format_version = kFormatVersion;
+  std::uint32_t format_version = kFirstVersion;
   /// That of a NodeId for handover, and of a Weight for routing.
   std::uint32_t value_bytes = 0;
 };
@@ -45,6 +48,25 @@ inline std::uint64_t compute_link_fingerprint(const std::vector<DirectedLink>& l
   return fingerprint;
 }
 
+/// `values` has a weight for each of `link_count` links. Each path follows as the number of its
+/// routers, the bits of its weight, and its routers.
+inline void apply_routing_action(RoutingContext& context, std::size_t link_count,
+                                 std::span<const Weight> values) {
+  if (values.size() < link_count)
+    throw std::runtime_error("the action does not have one weight per link");
+  auto weight = values.begin();
+  context.plan_shortest_paths([&](const DirectedLink& /*link*/) { return *weight++; });
+  for (values = values.subspan(link_count); !values.empty();) {
+    const auto router_count = static_cast<std::size_t>(values[0]);
+    if (values.size() < 2 || router_count > values.size() - 2)
+      throw std::runtime_error("a path of the action is truncated");
+    const std::span routers = values.subspan(2, router_count);
+    context.add_path(std::vector<NodeId>(routers.begin(), routers.end()),
+                     std::bit_cast<double>(values[1]));
+    values = values.subspan(2 + router_count);
+  }
+}
+
 inline SchemeDescription describe_replay_scheme() {
   return {.name = "replay",
           .help = "Repeats the actions that a policy chose in orbitwarp.Environment.",
@@ -60,7 +82,8 @@ class ActionFile {
     const auto header = read_values<ActionFileHeader>(content, 1).front();
     if (header.magic != ActionFileHeader().magic || header.value_bytes != sizeof(Value))
       throw std::runtime_error("actions is not an action file for this kind of scheme");
-    if (header.format_version != ActionFileHeader::kFormatVersion) {
+    if (header.format_version < ActionFileHeader::kFirstVersion ||
+        header.format_version > ActionFileHeader::kPathVersion) {
       throw std::runtime_error("the action file has the unknown format version " +
                                std::to_string(header.format_version));
     }

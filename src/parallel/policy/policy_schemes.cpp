@@ -1,6 +1,7 @@
 #include "parallel/policy/policy_schemes.h"
 
 #include "model/schemes/handover/assigned_handover.h"
+#include "parallel/policy/demand_observation.h"
 #include "parallel/policy/handover_observation.h"
 #include "parallel/policy/routing_observation.h"
 
@@ -35,10 +36,33 @@ class PolicyRouting : public RoutingScheme {
     // These arrays are small enough for the socket.
     session.receive_observation_memory();
     const RoutingObservation observation(links, session);
-    const std::vector<Weight> weights = session.request_action<Weight>(
-        observation.create_message(), {compute_link_fingerprint(links), links.size()});
-    auto weight = weights.begin();
-    context.plan_shortest_paths([&](const DirectedLink& /*link*/) { return *weight++; });
+    apply_routing_action(context, links.size(),
+                         request_action(context, observation.create_message(),
+                                        {compute_link_fingerprint(links), links.size()}));
+  }
+
+ private:
+  /// `message` and `header` cover the links.
+  virtual std::vector<Weight> request_action(const RoutingContext& /*context*/,
+                                             PolicyMessage&& message,
+                                             const ActionHeader& header) const {
+    return PolicySession::get_current().request_action<Weight>(message, header);
+  }
+};
+
+class PolicyPaths : public PolicyRouting {
+ public:
+  static SchemeDescription describe_scheme() {
+    return {.name = kPathPolicySchemeName, .needs_demand = true};
+  }
+
+ private:
+  std::vector<Weight> request_action(const RoutingContext& context, PolicyMessage&& message,
+                                     const ActionHeader& header) const override {
+    PolicySession& session = PolicySession::get_current();
+    const DemandObservation observation(context, count_max_demands(session.get_scenario()));
+    observation.add_arrays(message);
+    return session.request_sized_action<Weight>(message, header.fingerprint);
   }
 };
 
@@ -47,6 +71,7 @@ class PolicyRouting : public RoutingScheme {
 void register_policy_schemes() {
   ORBITWARP_REGISTER_SCHEME(PolicyHandover);
   ORBITWARP_REGISTER_SCHEME(PolicyRouting);
+  ORBITWARP_REGISTER_SCHEME(PolicyPaths);
 }
 
 }  // namespace orbitwarp

@@ -4,6 +4,8 @@ namespace orbitwarp {
 
 /// The name of the handover scheme and the routing scheme that ask the current PolicySession.
 inline constexpr const char* kPolicySchemeName = "orbitwarp.Environment";
+/// The routing scheme of a policy that also observes the demand, and adds weighted paths.
+inline constexpr const char* kPathPolicySchemeName = "orbitwarp.Environment.paths";
 
 /// Only the processes of an episode call this, once, so no other run can select these schemes.
 void register_policy_schemes();

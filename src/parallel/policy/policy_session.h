@@ -48,11 +48,16 @@ class PolicySession {
   template <typename Value>
   std::vector<Value> request_action(const PolicyMessage& observation, const ActionHeader& header) {
     observation.send_message();
-    std::vector<Value> values(header.value_count);
-    receive_policy_bytes(values.data(), values.size() * sizeof(Value));
-    record_bytes(view_bytes(header));
-    record_bytes(view_range_bytes(values));
-    return values;
+    return receive_action<Value>(header);
+  }
+  /// The same for an answer that starts with the number of its values.
+  template <typename Value>
+  std::vector<Value> request_sized_action(const PolicyMessage& observation,
+                                          std::uint64_t fingerprint) {
+    observation.send_message();
+    ActionHeader header{fingerprint};
+    receive_policy_bytes(&header.value_count, sizeof header.value_count);
+    return receive_action<Value>(header);
   }
 
   /// Sends the results of the epoch of `plan`. `statistics` cover only that epoch.
@@ -60,6 +65,14 @@ class PolicySession {
                     const Statistics& statistics);
 
  private:
+  template <typename Value>
+  std::vector<Value> receive_action(const ActionHeader& header) {
+    std::vector<Value> values(header.value_count);
+    receive_policy_bytes(values.data(), values.size() * sizeof(Value));
+    record_bytes(view_bytes(header));
+    record_bytes(view_range_bytes(values));
+    return values;
+  }
   void record_bytes(ByteView bytes) const;
 
   const Scenario& scenario_;

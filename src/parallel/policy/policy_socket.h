@@ -4,8 +4,8 @@
 // The policy first sends the padded length of its arrays, with the descriptor of a shared memory
 // file, and then its `load_age`. In each epoch it sends the offset in that file at which the
 // largest arrays may be written, receives an observation, sends the bytes of an action, and
-// receives the results of the epoch. Once an episode is saved, it receives the suffix of the
-// directory's name.
+// receives the results of the epoch. An action with paths starts with the number of its values.
+// Once an episode is saved, it receives the suffix of the directory's name.
 #pragma once
 
 #include <unistd.h>

@@ -11,12 +11,8 @@ class ReplayRouting : public RoutingScheme {
 
   void plan_routes(RoutingContext& context) override {
     const std::vector<DirectedLink> links = list_directed_links(context);
-    const std::vector<Weight>& weights =
-        actions_.get_action(context.get_epoch(), compute_link_fingerprint(links));
-    if (weights.size() != links.size())
-      throw std::runtime_error("the action does not have one weight per link");
-    auto weight = weights.begin();
-    context.plan_shortest_paths([&](const DirectedLink& /*link*/) { return *weight++; });
+    apply_routing_action(context, links.size(),
+                         actions_.get_action(context.get_epoch(), compute_link_fingerprint(links)));
   }
 
  private:
