@@ -8,6 +8,7 @@ from pathlib import Path
 
 from plugin_comparison import build_arbitrary_library
 from reference_comparison import compare_random_scenario, main
+from unit_comparison import allow_divisions, draw_scattered_layout
 
 PATH_SCHEMES = [
     "arbitrary_paths",
@@ -27,8 +28,23 @@ def select_path_scheme(library, scheme, seed, settings):
     }
 
 
+def compare_scattered_paths(library, scheme, directory, seed, *arguments, **features):
+    """Gives the units of each router to random workers."""
+
+    def edit_settings(settings):
+        allow_divisions(settings)
+        select_path_scheme(library, scheme, seed, settings)
+
+    options = {"edit_settings": edit_settings, "choose_layout": draw_scattered_layout}
+    compare_random_scenario(directory, seed, *arguments, **options, **features)
+
+
 def compare_with_paths(library, directory, seed, *arguments, **features):
-    scheme = random.Random(f"paths {seed}").choices(PATH_SCHEMES, [4, 1, 1, 1, 2])[0]
+    generator = random.Random(f"paths {seed}")
+    scheme = generator.choices(PATH_SCHEMES, [4, 1, 1, 1, 2])[0]
+    if generator.random() < 0.4:
+        compare_scattered_paths(library, scheme, directory, seed, *arguments, **features)
+        return
     select_scheme = partial(select_path_scheme, library, scheme, seed)
     compare_random_scenario(directory, seed, *arguments, edit_settings=select_scheme, **features)
 

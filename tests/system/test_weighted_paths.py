@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 from loopback_cluster import FailpointCluster
-from path_comparison import PATH_SCHEMES, select_path_scheme
+from path_comparison import PATH_SCHEMES, compare_scattered_paths, select_path_scheme
 from plugin_comparison import build_arbitrary_library
 from program import SCENARIOS, run_orbitwarp
 from reference_comparison import compare_random_scenario
@@ -43,6 +43,12 @@ def test_engine_agrees_with_reference_simulator(tmp_path_factory, library, schem
         select_scheme = partial(select_path_scheme, library, scheme, seed)
         directory = tmp_path_factory.mktemp(f"seed{seed}-")
         compare_random_scenario(directory, seed, edit_settings=select_scheme, **features)
+
+
+def test_scattered_units_agree_with_reference_simulator(tmp_path_factory, library):
+    for seed in range(6):
+        directory = tmp_path_factory.mktemp(f"seed{seed}-")
+        compare_scattered_paths(library, "arbitrary_paths", directory, seed, has_servers=seed > 3)
 
 
 def test_cluster_agrees_with_reference_simulator(tmp_path_factory, library):
