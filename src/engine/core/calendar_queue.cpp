@@ -97,80 +97,89 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
   if (const std::size_t capacity = count + HopBatch::kCapacity; capacity > keys_.size()) {
     events_.resize(capacity);
     keys_.resize(capacity);
-    steps_.resize(capacity);
-    unrouted_indices_.resize(capacity);
-    positions_.resize(capacity);
-    call_ids_.resize(capacity);
+    for (auto* column : {&step_nodes_, &step_offsets_, &endpoint_ids_, &unrouted_indices_,
+                         &call_indices_, &positions_}) {
+      column->resize(capacity);
+    }
     sorted_calls_.resize(capacity);
     sorted_events_.resize(capacity, &padding_event_);
   }
-  IndexCursor cursor{events_.data(), keys_.data(),     steps_.data(), unrouted_indices_.data(), 0,
-                     node_table,     call_ids_.data(), endpoint_table};
+  index_mask_ = std::bit_ceil(std::max(count, VectorKernel::kPadding)) - 1;
+  BucketIndex index{.events = events_.data(),
+                    .keys = keys_.data(),
+                    .step_nodes = step_nodes_.data(),
+                    .step_offsets = step_offsets_.data(),
+                    .endpoint_ids = endpoint_ids_.data(),
+                    .call_end = call_indices_.data(),
+                    .unrouted_end = unrouted_indices_.data(),
+                    .node_table = node_table,
+                    .endpoint_table = endpoint_table,
+                    .bucket_bits = bucket_bits_,
+                    .call_bit = index_mask_ + 1};
   ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
-    kernel_.index_events(chunk, next_chunk, bucket_bits_, cursor);
+    kernel_.index_events(chunk, next_chunk, index);
   });
-  has_calls_ = cursor.call != call_ids_.data();
+  call_count_ = index.call_end - call_indices_.data();
   later_chunks_.clear();
   ring_.for_each_chunk(next_bucket_ & ring_mask_, [&](std::span<Event> chunk, const Event*) {
     if (chunk.size() > Lists::kChunkLength / 4) later_chunks_.push_back(chunk.data());
   });
   sorted_ = {std::span(sorted_events_).first(count)};
   return {std::span(events_).first(count),
-          std::span(steps_).first(count),
-          {unrouted_indices_.data(), cursor.unrouted_index},
-          {call_ids_.data(), cursor.call}};
+          step_nodes_.data(),
+          step_offsets_.data(),
+          endpoint_ids_.data(),
+          {call_indices_.data(), index.call_end},
+          {unrouted_indices_.data(), index.unrouted_end}};
 }
 
 void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
                                 Transmitter** sorted_transmitters) {
   std::uint32_t* const keys = keys_.data();
   const std::size_t count = sorted_.events.size();
-  const std::uint32_t index_mask = std::bit_ceil(std::max(count, VectorKernel::kPadding)) - 1;
-  if (kernel_.sort_keys(keys, count, index_mask, transmitters)) order_ties(index_mask);
+  const std::uint32_t index_mask = index_mask_;
+  if (kernel_.sort_keys(keys, count, index_mask, transmitters)) order_ties();
+  const std::size_t call_count = call_count_;
+  std::uint32_t* const call_keys = call_indices_.data();
+  std::uint32_t* const call_positions = positions_.data();
+  if (call_count > 0)
+    kernel_.separate_calls(keys, count, index_mask + 1, call_keys, call_positions);
   Event* const* const events = events_.data();
   Event** const sorted_events = sorted_events_.data();
-  if (!has_calls_) {
 #pragma GCC unroll 4
-    for (std::size_t position = 0; position < count; ++position) {
-      const std::uint32_t index = keys[position] & index_mask;
-      sorted_events[position] = events[index];
-      sorted_transmitters[position] = transmitters[index];
-    }
-    return;
-  }
-  SortedCall* const calls = sorted_calls_.data();
-  std::uint32_t* const call_positions = positions_.data();
-  std::size_t call_count = 0;
-#pragma GCC unroll 4
-  for (std::size_t position = 0; position < count; ++position) {
+  for (std::size_t position = 0; position < count - call_count; ++position) {
     const std::uint32_t index = keys[position] & index_mask;
-    Transmitter* const transmitter = transmitters[index];
-    sorted_events[position - call_count] = events[index];
-    sorted_transmitters[position - call_count] = transmitter;
-    call_positions[call_count] = position;
-    call_count += reinterpret_cast<std::uintptr_t>(transmitter) % 2;
+    sorted_events[position] = events[index];
+    sorted_transmitters[position] = transmitters[index];
   }
+  if (call_count == 0) return;
+  SortedCall* const calls = sorted_calls_.data();
+  const std::uint32_t* const endpoint_ids = endpoint_ids_.data();
+#pragma GCC unroll 2
   for (std::size_t ordinal = 0; ordinal < call_count; ++ordinal) {
-    const std::uint32_t index = keys[call_positions[ordinal]] & index_mask;
+    const std::uint32_t index = call_keys[ordinal] & index_mask;
     calls[ordinal].event = events[index];
-    calls[ordinal].endpoint = reinterpret_cast<char*>(transmitters[index]) - 1;
+    calls[ordinal].endpoint = transmitters[index];
     calls[ordinal].hop_position = call_positions[ordinal] - ordinal;
+    calls[ordinal].endpoint_id = endpoint_ids[index];
   }
   calls[call_count] = SortedEvents::kNoCall;
   sorted_ = {sorted_.events.first(count - call_count), 0, {calls, call_count}, calls};
 }
 
-void CalendarQueue::order_ties(std::uint32_t index_mask) {
+void CalendarQueue::order_ties() {
+  const std::uint32_t index_mask = index_mask_;
+  const std::uint32_t tie_mask = 2 * index_mask + 1;
   const std::span keys(keys_.data(), sorted_.events.size());
   const auto is_tie = [=](std::size_t position) {
-    return (keys[position - 1] ^ keys[position]) <= index_mask;
+    return (keys[position - 1] ^ keys[position]) <= tie_mask;
   };
   const auto is_key_before = [=, events = events_.data()](std::uint32_t left, std::uint32_t right) {
     return is_before(*events[left & index_mask], *events[right & index_mask]);
   };
   // Ties are unpredictable, but most are bursts of one sender, which are already in order.
   std::uint32_t* tie_end = positions_.data();
-  const __m128i mask = _mm_set1_epi32(~index_mask);
+  const __m128i mask = _mm_set1_epi32(~tie_mask);
   const auto compare_keys = [&](std::size_t first) {
     const auto load = [&](std::size_t position) {
       return _mm_loadu_si128(reinterpret_cast<const __m128i*>(keys.data() + position));

@@ -20,28 +20,29 @@ namespace orbitwarp {
 /// The events of a bucket before sorting. The *index* of an event is its position here.
 struct UnsortedEvents {
   std::span<Event* const> events;
-  std::span<const RouteStep> steps;
-  /// The indices of the events with kEndCode.
+  /// See BucketIndex.
+  const std::uint32_t* step_nodes;
+  const std::uint32_t* step_offsets;
+  const std::uint32_t* endpoint_ids;
+  std::span<const std::uint32_t> call_indices;
+  /// The indices of the other events with kEndCode.
   std::span<const std::uint32_t> unrouted_indices;
-  /// Their indices are not among `unrouted_indices`.
-  std::span<const CallId> calls;
 };
 
 /// A *call* is a TCP delivery or timer. In the array of transmitters that sort_bucket takes, it has
-/// the address of its endpoint instead, marked by the lowest bit.
-inline Transmitter* tag_endpoint(void* endpoint) {
-  return reinterpret_cast<Transmitter*>(static_cast<char*>(endpoint) + 1);
-}
+/// the address of its endpoint instead.
+inline Transmitter* cast_endpoint(void* endpoint) { return static_cast<Transmitter*>(endpoint); }
 
 /// A call of the open bucket.
 struct SortedCall {
   Event* event = nullptr;
-  /// The argument of tag_endpoint.
+  /// The argument of cast_endpoint.
   void* endpoint = nullptr;
   /// The number of SortedEvents::events that precede it.
   std::uint32_t hop_position = UINT32_MAX;
-  // CallPrefetcher sets these two.
-  bool is_at_receiver = false;
+  /// See get_tcp_endpoint_id.
+  std::uint32_t endpoint_id = 0;
+  /// CallPrefetcher sets this.
   std::uint64_t jitter_bits = 0;
 };
 
@@ -130,11 +131,11 @@ class CalendarQueue {
   /// Closes the open bucket, which must have no event left. Selects the next one that has an event,
   /// or that of `limit_ns` if it is earlier, and returns its end.
   TimeNs select_next_bucket(TimeNs limit_ns);
-  /// Opens the selected bucket. The tables are those of IndexCursor.
+  /// Opens the selected bucket. The tables are those of BucketIndex.
   UnsortedEvents open_bucket(const std::uint32_t* node_table, const std::uint32_t* endpoint_table);
   /// Follows open_bucket. Also prefetches `transmitters`, which are by index and followed by
   /// VectorKernel::kPadding more, and writes those of all but the calls to `sorted_transmitters` in
-  /// order. It may overwrite one more element.
+  /// order.
   void sort_bucket(Transmitter* const* transmitters, Transmitter** sorted_transmitters);
 
   /// The chunk of the next bucket to prefetch during a HopBatch of the open one, or null.
@@ -172,8 +173,8 @@ class CalendarQueue {
   std::size_t get_open_list() const { return (next_bucket_ - 1) & ring_mask_; }
   Event& allocate_outside_ring(TimeNs time_ns);
   void move_distant_events();
-  /// Orders the sorted keys that differ only in the bits of their index.
-  void order_ties(std::uint32_t index_mask);
+  /// Orders the sorted keys that differ only in their index and their call bit.
+  void order_ties();
   void order_late_events();
   static bool is_after(const LateEntry& left, const LateEntry& right);
   [[noreturn]] void throw_causality_violation(TimeNs time_ns) const;
@@ -191,10 +192,15 @@ class CalendarQueue {
   // The open bucket.
   LargeVector<Event*> events_;
   LargeVector<std::uint32_t> keys_;
-  LargeVector<RouteStep> steps_;
+  std::vector<std::uint32_t> step_nodes_;
+  std::vector<std::uint32_t> step_offsets_;
+  std::vector<std::uint32_t> endpoint_ids_;
   std::vector<std::uint32_t> unrouted_indices_;
-  std::vector<CallId> call_ids_;
-  bool has_calls_ = false;
+  /// Until sort_bucket, which replaces them by the sorted keys of the calls.
+  std::vector<std::uint32_t> call_indices_;
+  std::size_t call_count_ = 0;
+  /// The bits of a sorted key that hold its index.
+  std::uint32_t index_mask_ = 0;
   /// Scratch space of order_ties and sort_bucket.
   std::vector<std::uint32_t> positions_;
   std::vector<Event*> sorted_events_;

@@ -81,7 +81,11 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }
   /// How long a packet offered to this queue at `now_ns` waits.
-  TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
+  TimeNs get_wait_ns(TimeNs now_ns) const {
+    return (busy_until_ns - now_ns) & get_busy_mask(now_ns);
+  }
+  /// All ones if a packet offered at `now_ns` waits. GCC 12 would turn a comparison into a branch.
+  TimeNs get_busy_mask(TimeNs now_ns) const { return (now_ns - busy_until_ns) >> 63; }
 
   /// Takes the wait of each accepted packet.
   void record_wait(TimeNs wait_ns) {
@@ -92,11 +96,11 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   /// Queues a packet at `now_ns`, and returns its `send_ns`. Free of branches.
   TimeNs append_packet(TimeNs now_ns, SerializationTime time) {
-    const std::uint64_t busy_mask = (now_ns - busy_until_ns) >> 63;
-    const std::uint64_t excess = (busy_excess & busy_mask) + time.excess;
+    const TimeNs start_ns = now_ns + get_wait_ns(now_ns);
+    const std::uint64_t excess = (busy_excess & get_busy_mask(now_ns)) + time.excess;
     busy_excess = static_cast<std::uint32_t>(excess);
-    return busy_until_ns = std::max(busy_until_ns, now_ns) + time.rounded_ns -
-                           static_cast<TimeNs>(excess >> kTimeFractionBits);
+    return busy_until_ns =
+               start_ns + time.rounded_ns - static_cast<TimeNs>(excess >> kTimeFractionBits);
   }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);

@@ -55,12 +55,14 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
   for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);
 }
 
-void BucketRouter::find_tcp_endpoints(std::span<const CallId> calls) {
+void BucketRouter::find_tcp_endpoints(const UnsortedEvents& bucket) {
   FlowEndpoints& endpoints = state_.endpoints;
   endpoints.move_endpoints();
   Transmitter** const transmitters = transmitters_.data();
-  for (const auto [index, id] : calls)
-    transmitters[index] = tag_endpoint(&endpoints.find_tcp_responder(id));
+  const std::uint32_t* const ids = bucket.endpoint_ids;
+  const FlowEndpoints::TcpTable table = endpoints.get_tcp_table();
+  for (const std::uint32_t index : bucket.call_indices)
+    transmitters[index] = cast_endpoint(&table.find_responder(ids[index]));
 }
 
 void BucketRouter::list_likely_late_calls() {
@@ -131,18 +133,22 @@ void BucketRouter::prefetch_decisions() {
   }
 }
 
-void BucketRouter::follow_steps(std::span<const RouteStep> steps) {
+void BucketRouter::follow_steps(const UnsortedEvents& bucket) {
   Transmitter* const array = state_.transmitters.get_array();
   const std::uint32_t* const first_indices = state_.transmitters.get_first_indices();
-  Transmitter** transmitter = transmitters_.data();
-#pragma GCC unroll 4
-  for (const RouteStep& step : steps)
-    *transmitter++ = array + (first_indices[step.node] + step.offset);
+  Transmitter** const transmitters = transmitters_.data();
+  const std::uint32_t* const nodes = bucket.step_nodes;
+  const std::uint32_t* const offsets = bucket.step_offsets;
+#pragma GCC unroll 8
+  for (std::size_t index = 0, count = bucket.events.size(); index < count; ++index)
+    transmitters[index] = array + (first_indices[nodes[index]] + offsets[index]);
 }
 
 void BucketRouter::open_bucket() {
-  auto [events, steps, unrouted_indices, calls] = state_.queue.open_bucket(
-      state_.transmitters.get_first_indices(), state_.endpoints.get_tcp_indices());
+  const UnsortedEvents bucket = state_.queue.open_bucket(state_.transmitters.get_first_indices(),
+                                                         state_.endpoints.get_tcp_indices());
+  const std::span events = bucket.events;
+  std::span unrouted_indices = bucket.unrouted_indices;
   likely_decisions_ = {};
   likely_late_calls_.clear();
   if (events.empty()) return;
@@ -152,7 +158,7 @@ void BucketRouter::open_bucket() {
     selected_indices_.resize(events.size());
     while (all_indices_.size() < events.size()) all_indices_.push_back(all_indices_.size());
   }
-  follow_steps(steps);
+  follow_steps(bucket);
   const TimeNs end_ns = state_.queue.get_bucket_end_ns();
   if (!state_.next_hops.follows_source_routes(end_ns - state_.queue.get_bucket_ns()) ||
       !state_.next_hops.follows_source_routes(end_ns - 1)) {
@@ -160,7 +166,7 @@ void BucketRouter::open_bucket() {
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
   if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
-  find_tcp_endpoints(calls);
+  find_tcp_endpoints(bucket);
   state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
   sorted_transmitters_[state_.queue.get_sorted_events().events.size()] = &unplanned_;
   if (has_tcp_ && state_.transmitters.has_short_links()) list_likely_late_calls();

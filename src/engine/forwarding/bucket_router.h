@@ -38,10 +38,10 @@ class BucketRouter {
   void prefetch_decisions();
 
  private:
-  void follow_steps(std::span<const RouteStep> steps);
+  void follow_steps(const UnsortedEvents& bucket);
   void look_up_routes(std::span<Event* const> events, std::span<const std::uint32_t> indices);
   Transmitter& look_up_route(const Event& event);
-  void find_tcp_endpoints(std::span<const CallId> calls);
+  void find_tcp_endpoints(const UnsortedEvents& bucket);
   void list_likely_late_calls();
   void list_likely_decisions();
 

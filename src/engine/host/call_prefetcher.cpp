@@ -14,9 +14,8 @@ ORBITWARP_HOT_LOOP void CallPrefetcher::draw_jitter(std::span<SortedCall> calls)
       SortedCall& call = lanes[lane];
       // The sort has prefetched the first line.
       prefetch_lines<1, sizeof(Responder) / kCacheLineBytes>(call.endpoint);
-      const std::uint32_t id = get_tcp_endpoint_id(*call.event);
+      const std::uint32_t id = call.endpoint_id;
       jitter_draws_.set_counter(lane, id, call.event->time_ns, 0);
-      call.is_at_receiver = id % 2 == 1;
       sender->responder = *receiver = &get_responder(call);
       sender += 1 - id % 2;
       receiver += id % 2;

@@ -21,7 +21,7 @@ class CallPrefetcher {
   CallPrefetcher(std::uint64_t seed, FlowEndpoints& endpoints)
       : seed_(seed), endpoints_(endpoints) {}
 
-  /// Also sets `jitter_bits` and `is_at_receiver` of each call. `late_ids` are the endpoints that
+  /// Also sets `jitter_bits` of each call. `late_ids` are the endpoints that
   /// will probably get other calls in this bucket.
   void prepare_calls(std::span<SortedCall> calls, std::span<const std::uint32_t> late_ids);
 

@@ -146,7 +146,7 @@ ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bo
   Responder& responder = get_responder(call);
   const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
   const bool is_packet = event.kind == EventKind::kTcpPacket;
-  if (call.is_at_receiver) {
+  if (call.endpoint_id % 2 == 1) {
     if (is_packet) [[likely]] {
       return deliver_segment<TcpReceiver>(responder, event, tcp_call);
     }
@@ -166,7 +166,7 @@ void EndpointDriver::execute_late_call(Event& event) {
   dispatch_call(
       {.event = &event,
        .endpoint = &state_.endpoints.find_tcp_responder(id),
-       .is_at_receiver = id % 2 == 1,
+       .endpoint_id = id,
        .jitter_bits = SendJitter::draw_bits(state_.model.scenario.seed, id, event.time_ns)},
       false);
 }

@@ -209,12 +209,13 @@ void LinkPropagator::propagate_packets() {
   if (copy_count_ > 0) propagate_copies();
 }
 
-void LinkPropagator::load_sorted_batch(std::span<Event* const> events,
-                                       Transmitter* const* transmitters, std::uint32_t stop_flags) {
+HopMask LinkPropagator::load_sorted_batch(std::span<Event* const> events,
+                                          Transmitter* const* transmitters,
+                                          std::uint32_t stop_flags) {
   if (sorted_batch_.accepted != 0) propagate_batch(sorted_batch_);
   sorted_batch_.packets = events.data();
   sorted_batch_.transmitters = transmitters;
-  kernel_.load_hops(sorted_batch_, events.size(), stop_flags);
+  return kernel_.load_hops(sorted_batch_, events.size(), stop_flags);
 }
 
 void LinkPropagator::resume_propagation(const Event& packet, const Transmission& transmission) {

@@ -35,8 +35,9 @@ class LinkPropagator {
   void send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns);
 
   /// Propagates the *sorted batch*, and replaces it by consecutive events of the open bucket.
-  void load_sorted_batch(std::span<Event* const> events, Transmitter* const* transmitters,
-                         std::uint32_t stop_flags);
+  /// Returns the result of VectorKernel::load_hops.
+  HopMask load_sorted_batch(std::span<Event* const> events, Transmitter* const* transmitters,
+                            std::uint32_t stop_flags);
   /// The caller may accept its packets of flows whose transmitters lack kNeedsChecks, and must
   /// count their bytes.
   HopBatch& get_sorted_batch() { return sorted_batch_; }

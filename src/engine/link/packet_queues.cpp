@@ -85,49 +85,62 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
 }
 
 template <bool kHasBypassLimits>
-inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
-                                             TimeNs limit_ns) {
+inline std::size_t PacketQueues::execute_batch(std::size_t batch_start, std::size_t hop,
+                                               std::size_t end_hop, TimeNs& limit_ns) {
   HopBatch& batch = propagator_.get_sorted_batch();
-  Transmitter* const* const transmitters = batch.transmitters;
-  TransmitterTable& table = state_.transmitters;
-  TimeNs clock_ns = state_.queue.get_clock_ns();
-  for (; hop < end_hop; ++hop) {
-    const TimeNs now_ns = batch.enqueue_ns[hop];
-    Transmitter& queue = *batch.queues[hop];
-    Transmitter& transmitter = *transmitters[hop];
-    const QueueParameters& parameters = *batch.parameters[hop];
-    const TimeNs wait_ns = queue.get_wait_ns(now_ns);
-    if (now_ns >= limit_ns || now_ns < clock_ns || wait_ns > parameters.safe_wait_ns ||
-        (kHasBypassLimits && wait_ns > table.get_bypass_limit_ns(transmitter))) [[unlikely]] {
-      break;
+  CalendarQueue& queue = state_.queue;
+  const SortedCall* call = queue.get_sorted_events().next_call;
+  for (TimeNs clock_ns = queue.get_clock_ns();;) {
+    const std::size_t call_hop = call->hop_position - batch_start;
+    const TimeNs end_ns = limit_ns;
+    Transmitter* const* const transmitters = batch.transmitters;
+    for (const std::size_t stop_hop = std::min(call_hop, end_hop); hop < stop_hop; ++hop) {
+      const TimeNs now_ns = batch.enqueue_ns[hop];
+      if (now_ns >= end_ns || now_ns < clock_ns) [[unlikely]] {
+        break;
+      }
+      Transmitter& shared = *batch.queues[hop];
+      Transmitter& transmitter = *transmitters[hop];
+      const QueueParameters& parameters = *batch.parameters[hop];
+      const TimeNs wait_ns = shared.get_wait_ns(now_ns);
+      if (kHasBypassLimits && wait_ns > state_.transmitters.get_bypass_limit_ns(transmitter)) break;
+      // An earlier packet that waited as long has fitted the queue.
+      const bool is_longest = wait_ns > static_cast<TimeNs>(transmitter.max_queue_ns);
+      if (is_longest && wait_ns > parameters.safe_wait_ns) [[unlikely]] {
+        break;
+      }
+      clock_ns = now_ns;
+      batch.send_ns[hop] = shared.append_packet(now_ns, parameters.get_time());
+      if (is_longest) [[unlikely]] {
+        transmitter.max_queue_ns = wait_ns;
+      }
+      state_.transmitters.add_sent_bytes(transmitter,
+                                         (batch.positions[hop] & kSizeMask) >> kSizeShift);
     }
-    clock_ns = now_ns;
-    batch.send_ns[hop] = queue.append_packet(now_ns, parameters.get_time());
-    transmitter.record_wait(wait_ns);
-    table.add_sent_bytes(transmitter, (batch.positions[hop] & kSizeMask) >> kSizeShift);
+    if (hop != call_hop || call->event->time_ns >= end_ns || call->event->time_ns < clock_ns)
+        [[unlikely]] {
+      queue.advance_clock(clock_ns);
+      if (hop == call_hop) queue.check_causality(call->event->time_ns);
+      queue.get_sorted_events().next_call = call;
+      return hop;
+    }
+    queue.advance_clock(call->event->time_ns);
+    driver_.execute_call(*call++);
+    clock_ns = queue.get_clock_ns();
+    if (driver_.has_responses() || queue.get_late_time_ns() < limit_ns) [[unlikely]] {
+      limit_ns = driver_.has_responses() ? 0 : queue.get_late_time_ns();
+    }
   }
-  state_.queue.advance_clock(clock_ns);
-  return hop;
 }
 
 ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t batch_start,
                                                                     std::size_t hop,
                                                                     std::size_t end_hop,
                                                                     TimeNs& limit_ns) {
-  CalendarQueue& queue = state_.queue;
-  const SortedCall*& call = queue.get_sorted_events().next_call;
-  for (;;) {
-    const std::size_t call_hop = call->hop_position - batch_start;
-    const std::size_t stop_hop = std::min(call_hop, end_hop);
-    hop = state_.model.has_packet_decisions ? accept_hops<true>(hop, stop_hop, limit_ns)
-                                            : accept_hops<false>(hop, stop_hop, limit_ns);
-    if (hop != call_hop || call->event->time_ns >= limit_ns) [[unlikely]] {
-      return hop;
-    }
-    queue.advance_clock(call->event->time_ns);
-    driver_.execute_call(*call++);
-    limit_ns = driver_.has_responses() ? 0 : std::min(limit_ns, queue.get_late_time_ns());
-  }
+  end_hop = std::min<std::size_t>(end_hop, hop + std::countr_zero(stopped_hops_ >> hop));
+  return state_.model.has_packet_decisions
+             ? execute_batch<true>(batch_start, hop, end_hop, limit_ns)
+             : execute_batch<false>(batch_start, hop, end_hop, limit_ns);
 }
 
 bool PacketQueues::fill_batches(TimeNs limit_ns) {
@@ -138,8 +151,9 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
     const std::size_t batch_start = sorted.position - first_hop;
     if (sorted.position >= batch_end_ && sorted.position < sorted.events.size()) {
       batch_end_ = std::min(batch_start + HopBatch::kCapacity, sorted.events.size());
-      propagator_.load_sorted_batch(sorted.events.subspan(batch_start, batch_end_ - batch_start),
-                                    transmitters_ + batch_start, stop_flags_);
+      stopped_hops_ = propagator_.load_sorted_batch(
+          sorted.events.subspan(batch_start, batch_end_ - batch_start), transmitters_ + batch_start,
+          stop_flags_);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }

@@ -48,10 +48,11 @@ class PacketQueues {
 
  private:
   /// Accepts the hops of the sorted batch from `hop` on, and returns the first one that it does
-  /// not.
+  /// not. It also executes the calls between them, whose late events and responses lower
+  /// `limit_ns`.
   template <bool kHasBypassLimits>
-  std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
-  /// Also executes the calls between them, whose late events and responses lower `limit_ns`.
+  std::size_t execute_batch(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
+                            TimeNs& limit_ns);
   std::size_t execute_hops_and_calls(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
                                      TimeNs& limit_ns);
   bool fill_batches(TimeNs limit_ns);
@@ -71,6 +72,8 @@ class PacketQueues {
   std::uint32_t stop_flags_ = 0;
   /// The position after the last event in the sorted batch.
   std::size_t batch_end_ = 0;
+  /// Its hops with one of `stop_flags_`.
+  HopMask stopped_hops_ = 0;
   /// Orders the held control packets of a router. It reaches no snapshot and no other partition.
   PacketId held_packet_count_ = 0;
 };

@@ -1,6 +1,6 @@
 #include <immintrin.h>
 
-#define ORBITWARP_KERNEL [[gnu::target("avx2,bmi,bmi2")]]
+#define ORBITWARP_KERNEL [[gnu::target("avx2,bmi,bmi2,popcnt")]]
 #include "engine/core/kernel/biased_conversions.h"
 #include "engine/core/kernel/hop_kernel.h"
 
@@ -9,6 +9,16 @@ namespace {
 
 using WordVector = std::uint64_t __attribute__((vector_size(32)));
 using DoubleVector = double __attribute__((vector_size(32)));
+
+/// By a mask of eight bits: the indices of those that are set.
+constexpr auto kSelectedLanes = [] {
+  std::array<std::array<std::uint8_t, 8>, 256> lanes{};
+  for (unsigned mask = 0; mask < lanes.size(); ++mask) {
+    for (unsigned rest = mask, count = 0; rest != 0; rest &= rest - 1)
+      lanes[mask][count++] = std::countr_zero(rest);
+  }
+  return lanes;
+}();
 
 /// sse2.cpp describes the members.
 struct Lanes : BiasedConversions<WordVector, DoubleVector> {
@@ -20,6 +30,17 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   ORBITWARP_KERNEL static Words load_pairs(Record* const* records, int pair) {
     return Words(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(records[2]) + pair,
                                      reinterpret_cast<const __m128i*>(records[0]) + pair));
+  }
+  ORBITWARP_KERNEL static Keys load_quads(const Event* events, int quad) {
+    return Keys(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(events + 4) + quad,
+                                    reinterpret_cast<const __m128i*>(events) + quad));
+  }
+  ORBITWARP_KERNEL static unsigned get_sign_bits(Keys keys) {
+    return _mm256_movemask_ps(__m256(keys));
+  }
+  ORBITWARP_KERNEL static Keys compress_keys(Keys keys, unsigned mask) {
+    return Keys(_mm256_permutevar8x32_epi32(
+        __m256i(keys), _mm256_cvtepu8_epi32(_mm_loadu_si64(&kSelectedLanes[mask]))));
   }
   ORBITWARP_KERNEL static std::array<Words, 2> unzip_pairs(Words even, Words odd) {
     return {__builtin_shufflevector(even, odd, 0, 4, 2, 6),
@@ -40,6 +61,12 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   }
   ORBITWARP_KERNEL static unsigned get_equal_bits(Words a, Words b) {
     return _mm256_movemask_pd(__m256d(a == b));
+  }
+  ORBITWARP_KERNEL static unsigned get_sign_bits(Words words) {
+    return _mm256_movemask_pd(__m256d(words));
+  }
+  ORBITWARP_KERNEL static Words join_halves(Words low, Words high) {
+    return Words(_mm256_blend_epi32(__m256i(low), __m256i(high), 0xaa));
   }
   ORBITWARP_KERNEL static Words multiply_low_halves(Words a, Words b) {
     return Words(_mm256_mul_epu32(__m256i(a), __m256i(b)));

@@ -1,9 +1,11 @@
-// The steps of a hop that change no state: decoding its route, its delay, its digest and its
-// arrival. Each is a short loop, so that the processor overlaps several vectors. The includer
+// The steps of a hop that change no state: its delay, its digest and its arrival.
+// Each is a short loop, so that the processor overlaps several vectors. The includer
 // defines ORBITWARP_KERNEL as the target attribute of its instruction set.
 #pragma once
 
+#include "base/hidden_value.h"
 #include "engine/core/calendar_queue.h"
+#include "engine/core/kernel/event_indexer.h"
 #include "engine/core/kernel/key_sort.h"
 #include "engine/core/kernel/vector_kernel.h"
 #include "results/trace/record_hash.h"
@@ -15,7 +17,8 @@ template <typename Lanes>
 class HopKernel {
  public:
   static constexpr VectorKernel make_kernel() {
-    return {&index_events, &KeySort<Lanes>::sort_keys, &load_hops, &complete_hops};
+    return {&EventIndexer<Lanes>::index_events, &KeySort<Lanes>::sort_keys,
+            &KeySort<Lanes>::separate_calls, &load_hops, &complete_hops};
   }
 
  private:
@@ -50,6 +53,10 @@ class HopKernel {
   ORBITWARP_KERNEL static HopMask get_zero_bits(Words words) {
     return Lanes::get_equal_bits(words, Words{});
   }
+  /// The lanes in which `bit` is set.
+  ORBITWARP_KERNEL static HopMask get_bit_mask(Words words, int bit) {
+    return Lanes::get_sign_bits(words << (63 - bit));
+  }
   /// Has arbitrary bits above the node.
   ORBITWARP_KERNEL static Words get_destinations(Words position, Words origin) {
     return position >> kDestinationShift | origin << (64 - kDestinationShift);
@@ -60,79 +67,18 @@ class HopKernel {
     return {std::countr_zero(hops) / kLaneCount * kLaneCount, std::bit_width(hops)};
   }
 
-  [[gnu::flatten]] ORBITWARP_KERNEL static void index_events(std::span<Event> chunk,
-                                                             const Event* next_chunk,
-                                                             int bucket_bits, IndexCursor& cursor) {
-    IndexCursor output = cursor;
-    HopMask unrouted = 0;
-    HopMask calls = 0;
-    for (std::size_t first = 0; first < chunk.size(); first += kLaneCount) {
-      std::array<const Event*, kLaneCount> events;
-#pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-        events[lane] = chunk.data() + first + lane;
-        prefetch(next_chunk + first + lane);
-      }
-      const auto [time_ns, position] = load_columns(events.data(), 0);
-      const Words origin = load_columns(events.data(), 1)[0];
-      const auto [first_route, second_route] = load_columns(events.data(), 2);
-      const Words third_route = load_columns(events.data(), 3)[0];
-
-      // Event::get_route_code in each lane.
-      const Words word = (position & kHopMask) / (kOneHop * kRouteCodesPerWord);
-      const Words later_route = word == 1 ? second_route : third_route;
-      const Words route = word == 0 ? first_route : later_route;
-      const Words word_count =
-          (kMaxRouteWordCount ^ (position >> kKindShift & 2)) & -(position >> kHasRouteShift & 1);
-      const Words code = word < word_count ? route >> (position / (kOneHop / 4) & 60) & kEndCode
-                                           : Words{} + kEndCode;
-      unrouted |= get_zero_bits(code ^ kEndCode) << first;
-
-      const Words node = position & kNodeMask;
-      const Words kind = (position & kKindMask) >> kKindShift;
-      const Words delivery = (kind ^ static_cast<std::uint64_t>(EventKind::kTcpPacket)) |
-                             ((get_destinations(position, origin) ^ position) & kNodeMask);
-      calls |= (get_zero_bits(delivery) |
-                get_zero_bits(kind ^ static_cast<std::uint64_t>(EventKind::kTcpTimer)))
-               << first;
-      const Words downlink_step = (get_destinations(position, origin) & kNodeMask) |
-                                  std::uint64_t{Transmitter::kDownlinkOffset} << 32;
-      const Words port_step = code == kEndCode ? Words{} : node | code << 32;
-      store_words(output.step + first, code == kDownlinkCode ? downlink_step : port_step);
-      store_words(
-          static_cast<void*>(output.event + first),
-          load_words(&kLaneIndices) * sizeof(Event) + reinterpret_cast<std::uintptr_t>(events[0]));
-      const Words hash = Lanes::multiply_low_halves(node, Words{} + kNodeHashFactor) & UINT32_MAX;
-      const auto keys = Lanes::get_low_halves((time_ns << 32 | hash) >> bucket_bits);
-      std::memcpy(output.key + first, &keys, sizeof keys);
-#pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
-        prefetch(output.node_table + output.step[first + lane].node);
-    }
-    const HopMask valid = ~HopMask{0} >> (HopBatch::kCapacity - chunk.size());
-    for_each_hop(calls & valid, [&](std::size_t index) {
-      const std::uint32_t id = get_tcp_endpoint_id(chunk[index]);
-      prefetch(output.endpoint_table + id);
-      *output.call++ = {static_cast<std::uint32_t>(output.index + index), id};
-    });
-    for_each_hop(unrouted & ~calls & valid,
-                 [&](std::size_t index) { *output.unrouted_index++ = output.index + index; });
-    const std::uint32_t count = chunk.size();
-    cursor = {output.event + count, output.key + count, output.step + count, output.unrouted_index,
-              output.index + count, output.node_table,  output.call,         output.endpoint_table};
-  }
-
   ORBITWARP_KERNEL static Words broadcast_address(const void* address) {
     return Words{} + reinterpret_cast<std::uintptr_t>(address);
   }
 
-  [[gnu::flatten]] ORBITWARP_KERNEL static void load_hops(HopBatch& batch, std::size_t count,
-                                                          std::uint32_t stop_flags) {
+  [[gnu::flatten]] ORBITWARP_KERNEL static HopMask load_hops(HopBatch& batch, std::size_t count,
+                                                             std::uint32_t stop_flags) {
     const Event* const* const packets = batch.packets;
     Transmitter* const* const transmitters = batch.transmitters;
     const Words transmitter_array = broadcast_address(batch.transmitter_array);
     const Words queue_table = broadcast_address(batch.queue_table);
     HopMask cell_hops = 0;
+    HopMask plain_hops = 0;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
       const Words link = load_columns(transmitters + first, 3)[1];
@@ -144,30 +90,28 @@ class HopKernel {
       const Words size_bytes = (position & kSizeMask) >> kSizeShift;
       const Words parameters =
           queue_table + ((link >> 24 & 255) << kSizeBits | size_bytes) * sizeof(QueueParameters);
-      cell_hops |=
-          get_zero_bits((link & (stop_flags | std::uint64_t{LinkEnd::kHasCellRate}) << kFlagShift) ^
-                        std::uint64_t{LinkEnd::kHasCellRate} << kFlagShift)
-          << first;
-      store_words(static_cast<void*>(&batch.parameters[first]),
-                  (link & std::uint64_t{stop_flags} << kFlagShift) == 0
-                      ? parameters
-                      : broadcast_address(&HopBatch::kStopParameters));
+      store_words(static_cast<void*>(&batch.parameters[first]), parameters);
+      cell_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasCellRate))
+                   << first;
+      plain_hops |= get_zero_bits(link & std::uint64_t{stop_flags} << kFlagShift) << first;
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
     }
-    for_each_hop(cell_hops, [&](std::size_t hop) {
+    for_each_hop(cell_hops & plain_hops, [&](std::size_t hop) {
       batch.parameters[hop] =
           &(batch.cell_parameters[hop] = transmitters[hop]->compute_cell_parameters(
                 (batch.positions[hop] & kSizeMask) >> kSizeShift));
     });
+    return ~plain_hops;
   }
 
   [[gnu::flatten]] ORBITWARP_KERNEL static HopResults complete_hops(HopBatch& batch,
                                                                     bool computes_digest,
                                                                     CalendarQueue& queue) {
     compute_arrivals(batch);
-    const HopResults results =
-        computes_digest ? classify_hops<true>(batch) : classify_hops<false>(batch);
+    HopResults results = classify_hops(batch);
+    if (computes_digest && results.packet_events != 0)
+      results.digest = compute_digest(batch, results.packet_events);
     schedule_arrivals(batch, results.arrived & ~results.exported & ~results.delivered, queue);
     return results;
   }
@@ -203,74 +147,80 @@ class HopKernel {
     const Words second = Lanes::multiply_low_halves(a, b >> 32) + (first & UINT32_MAX);
     const Words high =
         Lanes::multiply_low_halves(a >> 32, b >> 32) + (first >> 32) + (second >> 32);
-    return high ^ (second << 32) ^ (low & UINT32_MAX);
+    return high ^ Lanes::join_halves(low, second << 32);
   }
 
-  /// hash_words in each lane.
-  ORBITWARP_KERNEL static Words hash_lanes(const std::array<Words, 6>& words) {
-    const Words first = fold_products(words[0] ^ kHashConstants[0], words[1] ^ kHashConstants[1]);
-    const Words second = fold_products(words[2] ^ kHashConstants[2], words[3] ^ kHashConstants[3]);
-    const Words third = fold_products(words[4] ^ kHashConstants[4], words[5] ^ kHashConstants[5]);
-    return fold_products(first + third, second ^ third);
-  }
-
-  template <bool kComputesDigest>
-  ORBITWARP_KERNEL static HopResults classify_hops(HopBatch& batch) {
-    const std::uint64_t end_ns = batch.end_ns;
-    const HopMask accepted = batch.accepted;
+  /// The sum of hash_record over `hops`, which must not be empty.
+  ORBITWARP_KERNEL static std::uint64_t compute_digest(const HopBatch& batch, HopMask hops) {
+    static constexpr std::array<Words, 9> kConstants = {
+        Words{} + kHashConstants[0], Words{} + kHashConstants[1], Words{} + kHashConstants[2],
+        Words{} + kHashConstants[3], Words{} + kHashConstants[4], Words{} + kHashConstants[5],
+        Words{} + kNodeMask,         Words{} + kSizeMask,         Words{} + kHopMask};
+    const auto& [c0, c1, c2, c3, c4, c5, node_mask, size_mask, hop_mask] = hide_value(kConstants);
     const Event* const later_events = batch.later_events;
+    auto [first, end] = get_bounds(hops);
+    Words hop_bits = (Words{} + (hops >> first)) >> load_words(&kLaneIndices);
     Words digests{};
-    HopMask arrived = 0;
-    HopMask control = 0;
-    HopMask unsampled = 0;
-    HopMask exported = 0;
-    HopMask delivered = 0;
-    for (auto [first, end] = get_bounds(accepted); first < end; first += kLaneCount) {
+    for (; first < end; first += kLaneCount, hop_bits >>= kLaneCount) {
 #pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-        prefetch(batch.transmitters[HopBatch::kCapacity + first + lane]);
-        prefetch(later_events + first + lane);
-      }
-      const auto [origin, key] = load_columns(&batch.packets[first], 1);
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(later_events + first + lane);
+      const Words key = load_words(&batch.keys[first]);
       const Words position = load_words(&batch.positions[first]);
-      const Words link = load_words(&batch.links[first]);
-      const Words send_ns = load_words(&batch.send_ns[first]);
-      const Words arrive_ns = load_words(&batch.arrive_ns[first]);
-      const Words receiver = link & kNodeMask;
-      const Words kind_difference = (position & kKindMask) ^ kControlKind;
-      // 1 or 0, from the signs of differences.
-      const Words has_arrived = ((send_ns - end_ns) & (arrive_ns - end_ns)) >> 63 &
-                                (accepted >> first) >> load_words(&kLaneIndices);
-
-      const auto arrivals =
-          Lanes::zip_words(arrive_ns, ((position & ~kNodeMask) | receiver) + kOneHop);
-      store_words(&batch.arrival_words[first], arrivals[0]);
-      store_words(&batch.arrival_words[first + kLaneCount / 2], arrivals[1]);
-      arrived |= get_zero_bits(has_arrived ^ 1) << first;
-      control |= get_zero_bits(kind_difference) << first;
-      unsampled |= get_zero_bits(position & kSampledBit) << first;
-      exported |= get_zero_bits(link & std::uint64_t{LinkEnd::kIsLocal} << kFlagShift) << first;
-      delivered |= get_zero_bits(((link ^ get_destinations(position, origin)) & kNodeMask) |
-                                 (position & kKindMask))
-                   << first;
-      if constexpr (kComputesDigest) {
-        const Words is_packet_event = has_arrived & -kind_difference >> 63;
-        digests += -is_packet_event &
-                   hash_lanes({key & kTimerPacketId, load_words(&batch.enqueue_ns[first]),
-                               key >> kPacketIdBits | (position & kNodeMask) << 32, send_ns,
-                               receiver | (position & kSizeMask) | (position & kHopMask) << 24,
-                               arrive_ns});
-      }
+      const Words receiver = load_words(&batch.links[first]) & node_mask;
+      // hash_words in each lane.
+      const Words a =
+          fold_products((key & kTimerPacketId) ^ c0, load_words(&batch.enqueue_ns[first]) ^ c1);
+      const Words b = fold_products((key >> kPacketIdBits | (position & node_mask) << 32) ^ c2,
+                                    load_words(&batch.send_ns[first]) ^ c3);
+      const Words c =
+          fold_products((receiver | (position & size_mask) | (position & hop_mask) << 24) ^ c4,
+                        load_words(&batch.arrive_ns[first]) ^ c5);
+      digests += -(hop_bits & 1) & fold_products(a + c, b ^ c);
     }
     std::uint64_t digest = 0;
 #pragma GCC unroll 8
     for (std::size_t lane = 0; lane < kLaneCount; ++lane) digest += digests[lane];
+    return digest;
+  }
+
+  ORBITWARP_KERNEL static HopResults classify_hops(HopBatch& batch) {
+    const std::uint64_t end_ns = batch.end_ns;
+    const Event* const* const packets = batch.packets;
+    const Transmitter* const* const later_transmitters = batch.transmitters + HopBatch::kCapacity;
+    HopMask arrived = 0;
+    HopMask control = 0;
+    HopMask sampled = 0;
+    HopMask local = 0;
+    HopMask delivered = 0;
+    for (auto [first, end] = get_bounds(batch.accepted); first < end; first += kLaneCount) {
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane)
+        prefetch(later_transmitters[first + lane]);
+      const auto [origin, key] = load_columns(packets + first, 1);
+      const Words position = load_words(&batch.positions[first]);
+      const Words link = load_words(&batch.links[first]);
+      const Words arrive_ns = load_words(&batch.arrive_ns[first]);
+      const Words kind = position & kKindMask;
+      const auto arrivals =
+          Lanes::zip_words(arrive_ns, (position ^ ((position ^ link) & kNodeMask)) + kOneHop);
+      store_words(&batch.keys[first], key);
+      store_words(&batch.arrival_words[first], arrivals[0]);
+      store_words(&batch.arrival_words[first + kLaneCount / 2], arrivals[1]);
+      arrived |=
+          get_bit_mask((load_words(&batch.send_ns[first]) - end_ns) & (arrive_ns - end_ns), 63)
+          << first;
+      control |= HopMask{Lanes::get_equal_bits(kind, Words{} + kControlKind)} << first;
+      sampled |= get_bit_mask(position, std::countr_zero(kSampledBit)) << first;
+      local |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kIsLocal)) << first;
+      delivered |= get_zero_bits(((link ^ get_destinations(position, origin)) & kNodeMask) | kind)
+                   << first;
+    }
+    arrived &= batch.accepted;
     return {.arrived = arrived,
             .packet_events = arrived & ~control,
-            .digest = digest,
-            .sampled = arrived & ~unsampled,
-            .exported = arrived & exported,
-            .delivered = arrived & delivered & ~exported};
+            .sampled = arrived & sampled,
+            .exported = arrived & ~local,
+            .delivered = arrived & delivered & local};
   }
 
   template <bool kBypassesCache>

@@ -2,22 +2,17 @@
 // ORBITWARP_KERNEL as the target attribute of its instruction set.
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <cstring>
-#include <utility>
+#include <bit>
 
-#include "base/prefetch.h"
-#include "engine/core/kernel/vector_kernel.h"
+#include "engine/core/kernel/key_lanes.h"
 
 namespace orbitwarp {
 
-template <typename Lanes, typename Indices = std::make_integer_sequence<
-                              std::uint32_t, sizeof(typename Lanes::Keys) / sizeof(std::uint32_t)>>
+template <typename Lanes, typename Indices = KeyLaneIndices<Lanes>>
 class KeySort;
 
 template <typename Lanes, std::uint32_t... kLane>
-class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
+class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> : KeyLanes<Lanes> {
  public:
   /// See VectorKernel.
   [[gnu::flatten]] ORBITWARP_KERNEL static bool sort_keys(std::uint32_t* keys, std::size_t count,
@@ -60,26 +55,41 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
       least_differences =
           get_minima(least_differences, load_keys(keys + first) ^ load_keys(keys + first + 1));
     }
-    using Words = typename Lanes::Words;
-    return Lanes::get_equal_bits(Words(least_differences <= index_mask), Words{}) !=
-           (1U << kLaneCount / 2) - 1;
+    return Lanes::get_sign_bits(Keys(least_differences / 2 <= index_mask)) != 0;
+  }
+
+  /// See VectorKernel. It relies on the padding of sort_keys.
+  [[gnu::flatten]] ORBITWARP_KERNEL static void separate_calls(std::uint32_t* keys,
+                                                               std::size_t count,
+                                                               std::uint32_t call_bit,
+                                                               std::uint32_t* call_keys,
+                                                               std::uint32_t* call_positions) {
+    const int shift = std::countl_zero(call_bit);
+    Keys positions{kLane...};
+    std::size_t call_count = 0;
+    for (std::size_t first = 0; first < count; first += kLaneCount, positions += kLaneCount) {
+      const Keys vector = load_keys(keys + first);
+      const unsigned calls = Lanes::get_sign_bits(vector << shift);
+      const Keys selected_keys = Lanes::compress_keys(vector, calls);
+      const Keys selected_positions = Lanes::compress_keys(positions, calls);
+      store_keys(keys + first - call_count,
+                 Lanes::compress_keys(vector, calls ^ ((1U << kLaneCount) - 1)));
+      store_keys(call_keys + call_count, selected_keys);
+      store_keys(call_positions + call_count, selected_positions);
+      call_count += std::popcount(calls);
+    }
   }
 
  private:
   using Keys = typename Lanes::Keys;
-  static constexpr std::uint32_t kLaneCount = sizeof...(kLane);
+  using Base = KeyLanes<Lanes>;
+  using Base::kLaneCount;
+  using Base::load_keys;
+  using Base::store_keys;
   /// The steps within a block run in registers.
   using Block = std::array<Keys, 4>;
   static constexpr std::size_t kBlockLength = sizeof(Block) / sizeof(std::uint32_t);
 
-  ORBITWARP_KERNEL static Keys load_keys(const std::uint32_t* first) {
-    Keys keys;
-    std::memcpy(&keys, first, sizeof keys);
-    return keys;
-  }
-  ORBITWARP_KERNEL static void store_keys(std::uint32_t* first, Keys keys) {
-    std::memcpy(first, &keys, sizeof keys);
-  }
   ORBITWARP_KERNEL static Keys get_minima(Keys a, Keys b) { return a < b ? a : b; }
   ORBITWARP_KERNEL static Keys get_maxima(Keys a, Keys b) { return a < b ? b : a; }
 
@@ -132,9 +142,29 @@ class KeySort<Lanes, std::integer_sequence<std::uint32_t, kLane...>> {
     order_vectors(low, high);
     high = swap_lanes<kLaneCount - 1>(high);
   }
-  ORBITWARP_KERNEL static void merge_vectors(Block& block) {
+  /// Sorts two bitonic vectors. Each zip brings the keys of one step into equal lanes of the two
+  /// vectors, so that no lane of a minimum or maximum is wasted, and the last one restores the
+  /// layout. AVX2 zips only within the halves of a vector.
+  ORBITWARP_KERNEL static void merge_vector_pair(Keys& a, Keys& b) {
+    constexpr std::uint32_t kZipSize = kLaneCount == 8 ? 4 : kLaneCount;
+    std::array pair = {a, b};
+    if constexpr (kZipSize < kLaneCount) {
+      pair = Base::zip_halves(a, b);
+      order_vectors(pair[0], pair[1]);
+    }
 #pragma GCC unroll 4
-    for (Keys& keys : block) keys = merge_groups<kLaneCount>(keys);
+    for (std::uint32_t size = kZipSize; size > 1; size /= 2) {
+      pair = Base::template zip_groups<kZipSize>(pair[0], pair[1]);
+      order_vectors(pair[0], pair[1]);
+    }
+    pair = Base::template zip_groups<kZipSize>(pair[0], pair[1]);
+    if constexpr (kZipSize < kLaneCount) pair = Base::zip_halves(pair[0], pair[1]);
+    a = pair[0];
+    b = pair[1];
+  }
+  ORBITWARP_KERNEL static void merge_vectors(Block& block) {
+    merge_vector_pair(block[0], block[1]);
+    merge_vector_pair(block[2], block[3]);
   }
   /// Sorts each half of a block, which must be bitonic.
   ORBITWARP_KERNEL static void merge_halves(Block& block) {

@@ -20,6 +20,18 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   static Words load_pairs(Record* const* records, int pair) {
     return Words(_mm_load_si128(reinterpret_cast<const __m128i*>(records[0]) + pair));
   }
+  /// Bytes `16 * quad` to `16 * quad + 15` of every fourth event.
+  static Keys load_quads(const Event* events, int quad) {
+    return Keys(_mm_load_si128(reinterpret_cast<const __m128i*>(events) + quad));
+  }
+  static unsigned get_sign_bits(Keys keys) { return _mm_movemask_ps(__m128(keys)); }
+  /// The lanes whose bits are set in `mask`, followed by arbitrary ones.
+  static Keys compress_keys(Keys keys, unsigned mask) {
+    Keys selected{};
+    for (unsigned lane = 0, count = 0; lane < 4; count += mask >> lane++ & 1)
+      selected[count] = keys[lane];
+    return selected;
+  }
   /// The first and the second words of the pairs of the even and the odd records.
   static std::array<Words, 2> unzip_pairs(Words even, Words odd) {
     return {Words{even[0], odd[0]}, Words{even[1], odd[1]}};
@@ -42,6 +54,9 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
     const __m128i halves = _mm_cmpeq_epi32(__m128i(a), __m128i(b));
     return _mm_movemask_pd(__m128d(halves & _mm_slli_epi64(halves, 32)));
   }
+  static unsigned get_sign_bits(Words words) { return _mm_movemask_pd(__m128d(words)); }
+  /// The low halves of `low` and the high halves of `high`, whose low halves are 0.
+  static Words join_halves(Words low, Words high) { return (low & UINT32_MAX) | high; }
   static Words multiply_low_halves(Words a, Words b) {
     return Words(_mm_mul_epu32(__m128i(a), __m128i(b)));
   }

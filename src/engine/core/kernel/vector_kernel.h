@@ -1,4 +1,4 @@
-// The vector code of the engine. It is written once, in key_sort.h and hop_kernel.h, and compiled
+// The vector code of the engine. It is written once, in the headers of this directory, and compiled
 // for each instruction set. All give the same bits.
 #pragma once
 
@@ -13,34 +13,28 @@ namespace orbitwarp {
 
 class CalendarQueue;
 
-/// The transmitter that a route code selects: the first one of `node`, plus `offset`. kEndCode
-/// gives zeros, which cause no cache miss.
-struct RouteStep {
-  NodeId node;
-  std::uint32_t offset;
-};
-
-/// A TCP delivery or timer.
-struct CallId {
-  std::uint32_t index;
-  /// `2 * flow + direction`.
-  std::uint32_t endpoint_id;
-};
-
-/// Where index_events writes its results for the next event.
-struct IndexCursor {
-  Event** event;
-  /// The time within the bucket, followed by a prefix of hash_node.
-  std::uint32_t* key;
-  RouteStep* step;
-  /// A list of the events with kEndCode, other than calls.
-  std::uint32_t* unrouted_index;
-  std::uint32_t index;
-  /// By node. The element of each step's node is prefetched.
+/// The arrays into which index_events decodes the events of a bucket, by their index.
+struct BucketIndex {
+  Event** events;
+  /// The time within the bucket, followed by a prefix of hash_node, in which `call_bit` marks a TCP
+  /// delivery or timer.
+  std::uint32_t* keys;
+  /// The transmitter that the route code selects is the first one of a node, plus an offset.
+  /// kEndCode gives zeros, which cause no cache miss.
+  std::uint32_t* step_nodes;
+  std::uint32_t* step_offsets;
+  /// get_tcp_endpoint_id of a call.
+  std::uint32_t* endpoint_ids;
+  /// The ends of two lists of indices: the calls, and the other events with kEndCode.
+  std::uint32_t* call_end;
+  std::uint32_t* unrouted_end;
+  /// By node and by endpoint id. The elements that the steps and the calls select are prefetched.
   const std::uint32_t* node_table;
-  CallId* call;
-  /// By endpoint. The element of each call is prefetched.
   const std::uint32_t* endpoint_table;
+  int bucket_bits;
+  std::uint32_t call_bit;
+  /// The events that have been decoded.
+  std::uint32_t count = 0;
 };
 
 /// A set of the hops of a HopBatch, with one bit for each.
@@ -60,9 +54,6 @@ struct alignas(kCacheLineBytes) HopBatch {
   template <typename Value>
   using Column = std::array<Value, kCapacity>;
 
-  /// No packet waits as little as this allows.
-  static constexpr QueueParameters kStopParameters{.safe_wait_ns = -1};
-
   // The results of load_hops.
   Column<TimeNs> enqueue_ns;
   /// Word 1 of the packet.
@@ -70,7 +61,7 @@ struct alignas(kCacheLineBytes) HopBatch {
   Column<LinkEnd> links;
   /// The transmitter whose `busy_until_ns` applies. It is prefetched.
   Column<Transmitter*> queues;
-  /// In `queue_table` or `cell_parameters`, or kStopParameters for one of the stop flags.
+  /// In `queue_table` or `cell_parameters`.
   Column<const QueueParameters*> parameters;
   Column<QueueParameters> cell_parameters;
 
@@ -78,6 +69,7 @@ struct alignas(kCacheLineBytes) HopBatch {
 
   // The results of complete_hops. `arrive_ns` is its input for `known_arrivals`.
   Column<TimeNs> arrive_ns;
+  Column<std::uint64_t> keys;
   /// The first two words of the packet at its receiver.
   Column<std::array<std::uint64_t, 2>> arrival_words;
 
@@ -117,19 +109,22 @@ struct HopResults {
 };
 
 struct VectorKernel {
-  /// index_events and sort_keys overwrite up to this many elements after the last one.
+  /// The functions on keys overwrite up to this many elements after the last one.
   static constexpr std::size_t kPadding = 64;
 
   /// Takes a chunk of a calendar bucket, and prefetches the next one.
-  void (*index_events)(std::span<Event> chunk, const Event* next_chunk, int bucket_bits,
-                       IndexCursor& cursor);
+  void (*index_events)(std::span<Event> chunk, const Event* next_chunk, BucketIndex& index);
   /// Replaces the `index_mask` bits of each key by its index, and sorts the keys. Returns true if
-  /// two of them may be equal in all other bits. Meanwhile it prefetches `transmitters`, which has
-  /// one element for each key and kPadding more.
+  /// two of them may be equal above the next bit, which is BucketIndex::call_bit. Meanwhile it
+  /// prefetches `transmitters`, which has one element for each key and kPadding more.
   bool (*sort_keys)(std::uint32_t* keys, std::size_t count, std::uint32_t index_mask,
                     const Transmitter* const* transmitters);
-  /// Transposes what the queue rule reads of the first `count` hops.
-  void (*load_hops)(HopBatch& batch, std::size_t count, std::uint32_t stop_flags);
+  /// Moves the sorted keys with `call_bit` to `call_keys`, and lists the positions that they had.
+  void (*separate_calls)(std::uint32_t* keys, std::size_t count, std::uint32_t call_bit,
+                         std::uint32_t* call_keys, std::uint32_t* call_positions);
+  /// Transposes what the queue rule reads of the first `count` hops, and returns those whose
+  /// transmitters have one of `stop_flags`.
+  HopMask (*load_hops)(HopBatch& batch, std::size_t count, std::uint32_t stop_flags);
   /// Completes the accepted hops, and schedules the arrivals within the epoch that are neither
   /// exported nor delivered. The digest is 0 unless `computes_digest`.
   HopResults (*complete_hops)(HopBatch& batch, bool computes_digest, CalendarQueue& queue);

@@ -27,8 +27,8 @@ void execute_until(CalendarQueue& queue, TimeNs bound_ns, auto execute) {
     queue.select_next_bucket(bound_ns - 1);
     const UnsortedEvents unsorted = queue.open_bucket(nullptr, nullptr);
     std::vector<Transmitter*> transmitters(unsorted.events.size() + VectorKernel::kPadding);
-    for (const CallId call : unsorted.calls)
-      transmitters[call.index] = tag_endpoint(unsorted.events[call.index]);
+    for (const std::uint32_t index : unsorted.call_indices)
+      transmitters[index] = cast_endpoint(unsorted.events[index]);
     std::vector<Transmitter*> sorted_transmitters(transmitters.size());
     queue.sort_bucket(transmitters.data(), sorted_transmitters.data());
   }

@@ -63,28 +63,34 @@ RC_GTEST_PROP(HopKernel, DecodesRoutesAsTheEventDoes, (std::uint32_t seed)) {
     CalendarQueue queue(*kernel);
     for (std::size_t count = 1 + random() % 100; count > 0; --count) {
       Event event = draw_packet(random, random() % queue.get_bucket_ns());
-      if (random() % 8 == 0) event.kind = EventKind::kTcpTimer;
+      if (random() % 4 == 0) event.set_destination(event.node);
+      if (random() % 8 == 0) {
+        event.kind = EventKind::kTcpTimer;
+        event.has_source_route = false;
+      }
       queue.schedule(event);
     }
     queue.select_next_bucket(0);
-    const auto [events, steps, unrouted_indices, calls] = queue.open_bucket(nullptr, nullptr);
-    std::vector<CallId> expected_calls;
+    const UnsortedEvents bucket = queue.open_bucket(nullptr, nullptr);
+    std::vector<std::uint32_t> expected_calls;
     std::vector<std::uint32_t> expected_indices;
-    for (std::uint32_t index = 0; index < events.size(); ++index) {
-      const Event& event = *events[index];
+    for (std::uint32_t index = 0; index < bucket.events.size(); ++index) {
+      const Event& event = *bucket.events[index];
       const std::uint32_t code = event.get_route_code(event.hop_count);
-      RouteStep expected{event.node, code};
-      if (code == kEndCode) expected = {};
-      if (code == kDownlinkCode) expected = {event.get_destination(), Transmitter::kDownlinkOffset};
+      std::pair<NodeId, std::uint32_t> expected_step{NodeId{event.node}, code};
+      if (code == kEndCode) expected_step = {};
+      if (code == kDownlinkCode)
+        expected_step = {event.get_destination(), Transmitter::kDownlinkOffset};
       if (event.is_tcp_call()) {
-        expected_calls.push_back({index, get_tcp_endpoint_id(event)});
+        expected_calls.push_back(index);
+        RC_ASSERT(bucket.endpoint_ids[index] == get_tcp_endpoint_id(event));
       } else if (code == kEndCode) {
         expected_indices.push_back(index);
       }
-      RC_ASSERT(view_bytes(steps[index]) == view_bytes(expected));
+      RC_ASSERT(std::pair(bucket.step_nodes[index], bucket.step_offsets[index]) == expected_step);
     }
-    RC_ASSERT(std::ranges::equal(unrouted_indices, expected_indices));
-    RC_ASSERT(std::ranges::equal(std::as_bytes(calls), std::as_bytes(std::span(expected_calls))));
+    RC_ASSERT(std::ranges::equal(bucket.unrouted_indices, expected_indices));
+    RC_ASSERT(std::ranges::equal(bucket.call_indices, expected_calls));
   }
 }
 
@@ -163,7 +169,7 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
       expected_cell_parameters[hop] =
           make_queue_parameters(hops.packets[hop].size_bytes, rate_bps, max_wait_ns);
     }
-    kernel->load_hops(batch, HopBatch::kCapacity, LinkEnd::kHasSetup);
+    const HopMask stopped_hops = kernel->load_hops(batch, HopBatch::kCapacity, LinkEnd::kHasSetup);
     // Both arrays are null, so an address is an offset.
     const auto get_index = [](const auto* element) {
       return reinterpret_cast<std::uintptr_t>(element) / sizeof *element;
@@ -172,9 +178,9 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
       const Transmitter& transmitter = hops.transmitters[hop];
       const QueueParameters* const parameters = batch.parameters[hop];
       RC_ASSERT(get_index(batch.queues[hop]) == std::size_t{transmitter.link.queue_index});
-      if (transmitter.has_flag(LinkEnd::kHasSetup)) {
-        RC_ASSERT(parameters->safe_wait_ns < 0);
-      } else if (transmitter.has_flag(LinkEnd::kHasCellRate)) {
+      RC_ASSERT((stopped_hops >> hop & 1) == (transmitter.has_flag(LinkEnd::kHasSetup) ? 1U : 0U));
+      if (transmitter.has_flag(LinkEnd::kHasSetup)) continue;
+      if (transmitter.has_flag(LinkEnd::kHasCellRate)) {
         RC_ASSERT(view_bytes(*parameters) == view_bytes(expected_cell_parameters[hop]));
       } else {
         RC_ASSERT(get_index(parameters) == get_queue_table_index(transmitter, hops.packets[hop]));
