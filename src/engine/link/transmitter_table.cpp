@@ -93,7 +93,7 @@ Transmitter& TransmitterTable::add_transmitter(NodeId sender, LinkIndex link_ind
   const bool has_setup = link.previous_index == kNoLink && plan_->epoch > 0 &&
                          model_.link_classes[link_class].setup_ns > 0;
   const bool is_long = is_long_link(link, receivers.includes_sender);
-  has_short_links_ |= !is_long;
+  has_short_links_ |= !is_long && link.node_b >= model_.scenario.get_satellite_count();
   if (!receivers.is_local()) {
     receiver_rows_.resize(transmitters_.size() + 1);
     receiver_rows_.back() = receivers;

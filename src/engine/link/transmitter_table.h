@@ -58,7 +58,7 @@ class TransmitterTable {
     return planned.get_wait_ns(now_ns) > get_bypass_limit_ns(planned);
   }
 
-  /// True if a packet may arrive within the calendar bucket in which it is sent.
+  /// True if a packet may reach a site within the calendar bucket in which it is sent.
   bool has_short_links() const { return has_short_links_; }
 
   /// Null if there is no such link.
