@@ -63,7 +63,7 @@ inline PlannedHop NextHopSelector::find_planned_hop(Event& packet) {
   const std::optional<StaleRoute> stale = find_stale_route(packet);
   if (!stale) return follow_current_routes(packet);
   if (stale->target == node) return leave_old_target(packet);
-  return stale->uses_previous_routes ? follow_previous_routes(node, stale->target, packet.time_ns)
+  return stale->uses_previous_routes ? follow_previous_routes(packet, stale->target)
                                      : follow_route(packet, stale->target);
 }
 
@@ -159,22 +159,27 @@ PlannedHop NextHopSelector::follow_route(const Event& packet, NodeId target) {
     return {has_route(get_access_router(*plan_, packet.node), target) ? PortIndex{0} : kNoPort};
   if (model_.forwarder != nullptr) return {.decision_target = target};
   const std::uint32_t revision = get_router_revision(packet.node, packet.time_ns);
-  const PortIndex port = revision == 0
-                             ? local_routes_.get_next_port(packet.node, routes_.columns[target])
-                             : revised_routes_.get_next_port(revision, packet.node, target);
+  const PortIndex table_port =
+      revision == 0 ? local_routes_.get_next_port(packet.node, routes_.columns[target])
+                    : revised_routes_.get_next_port(revision, packet.node, target);
+  const PortIndex port =
+      apply_weighted_path(*plan_, get_packet_position(packet, target), table_port, revision);
   return {.port = port, .decision_target = model_.distributed_scheme != nullptr ? target : kNoNode};
 }
 
-PlannedHop NextHopSelector::follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns) {
+PlannedHop NextHopSelector::follow_previous_routes(const Event& packet, NodeId target) {
   if (target == kNoNode) return {};
+  const NodeId router = packet.node;
   const RevisionList& revisions = previous_plan_->revisions;
   const std::uint32_t revision =
       revisions.is_empty()
           ? 0
-          : revisions.find_revision(time_ns -
+          : revisions.find_revision(packet.time_ns -
                                     draw_route_lags(router, previous_plan_->epoch).update_ns);
   previous_routes_.select_plan(*previous_plan_);
-  const PortIndex port = previous_routes_.get_next_port(revision, router, target);
+  const PortIndex port =
+      apply_weighted_path(*previous_plan_, get_packet_position(packet, target),
+                          previous_routes_.get_next_port(revision, router, target), revision);
   if (port == kNoPort) return {};
   const NodeId neighbor = previous_plan_->get_ports(router)[port].neighbor;
   const std::span<const Port> ports = plan_->get_ports(router);
@@ -210,7 +215,8 @@ inline PortIndex NextHopSelector::choose_port(const Event& packet, NodeId target
        .time_ns = packet.time_ns,
        .queue_delays_ns = std::span(queue_delays_ns_).first(plan_->get_ports(router).size()),
        .node_state = get_forwarding_state(router),
-       .revision = get_router_revision(router, packet.time_ns)});
+       .revision = get_router_revision(router, packet.time_ns),
+       .hop_count = packet.hop_count});
 }
 
 Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target) {

@@ -45,6 +45,14 @@ inline Event& EndpointDriver::create_packet(const PacketTemplate& fields, TimeNs
     allocate_packet(packet.time_ns) = packet;
 }
 
+[[gnu::noinline]] void EndpointDriver::measure_demand(const Responder& responder) const {
+  if (!records_output_) return;
+  for (const TcpPacket& segment : tcp_output_.packets) {
+    recorder_.get_demand_meter()->add_bytes(responder.packets.get_flow(), responder.get_direction(),
+                                            segment.size_bytes);
+  }
+}
+
 inline void EndpointDriver::create_segments(Responder& responder) {
   const TimeNs send_ns = tcp_output_.send_ns;
   if (send_ns >= state_.end_ns) return;
@@ -65,6 +73,9 @@ inline void EndpointDriver::create_segments(Responder& responder) {
     fields.key += 2;
   }
   responder.packets.key = fields.key;
+  if (recorder_.get_demand_meter() != nullptr) [[unlikely]] {
+    measure_demand(responder);
+  }
 }
 
 [[gnu::noinline]] void EndpointDriver::consume_rare_output(Responder& responder) {
@@ -166,7 +177,7 @@ ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bo
   Responder& responder = get_responder(call);
   const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
   const bool is_packet = event.kind == EventKind::kTcpPacket;
-  if (call.is_at_receiver) {
+  if (call.endpoint_id % 2 == 1) {
     if (is_packet) [[likely]] {
       return deliver_segment<TcpReceiver>(responder, event, tcp_call);
     }
@@ -186,7 +197,7 @@ void EndpointDriver::execute_late_call(Event& event) {
   dispatch_call(
       {.event = &event,
        .endpoint = &state_.endpoints.find_tcp_responder(id),
-       .is_at_receiver = id % 2 == 1,
+       .endpoint_id = id,
        .jitter_bits = SendJitter::draw_bits(state_.model.scenario.seed, id, event.time_ns)},
       false);
 }

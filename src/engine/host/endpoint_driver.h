@@ -52,6 +52,7 @@ class EndpointDriver {
   void consume_output(Responder& responder, bool is_inner_segment);
   void consume_rare_output(Responder& responder);
   void create_segments(Responder& responder);
+  void measure_demand(const Responder& responder) const;
   /// Replaces create_packet for a segment whose first hop another partition needs.
   void export_segment(const PacketTemplate& fields, const TcpHeader& header,
                       std::uint16_t export_index);

@@ -4,12 +4,14 @@
 
 #include "engine/core/event.h"
 #include "engine/forwarding/route_transitions.h"
+#include "model/plan/routes/path_lookup.h"
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
 namespace {
 
-/// True if the route table gives every next hop from the start of the epoch to `until_ns`.
+/// True if the route table and the weighted paths give every next hop from the start of the epoch
+/// to `until_ns`.
 bool has_fixed_routes(const NetworkModel& model, const EpochPlan& plan, TimeNs until_ns) {
   const RouteTransitions transitions(model.scenario, plan);
   return transitions.is_converged(plan.start_ns) && transitions.is_converged(until_ns);
@@ -85,10 +87,11 @@ void assign_endpoints(const NetworkModel& model, const EpochPlan& plan, const Gr
     for (const std::span endpoints : {model.sources[site], model.receivers[site]}) {
       for (const EndpointInfo& endpoint : endpoints) {
         const bool is_sink = endpoint.protocol == Protocol::kUdp && endpoint.direction == 1;
-        UnitSlot slot = is_sink ? 0 : find_first_hop_slot(map, plan, site, endpoint.peer);
+        const EndpointId id = get_sending_endpoint(endpoint.flow, endpoint.direction);
+        UnitSlot slot = is_sink ? 0 : find_first_hop_slot(map, plan, id, site, endpoint.peer);
         if (is_sink || endpoint.protocol == Protocol::kTcp)
           slot = groups.choose_slot(map.get_unit(site, slot), slot, endpoint.flow);
-        slots[2 * endpoint.flow + endpoint.direction] = slot;
+        slots[id] = slot;
       }
     }
   }
@@ -174,10 +177,12 @@ UnitMap divide_routers(const NetworkModel& model, const EpochPlan& plan,
   return map;
 }
 
-UnitSlot find_first_hop_slot(const UnitMap& map, const EpochPlan& plan, NodeId site, NodeId peer) {
+UnitSlot find_first_hop_slot(const UnitMap& map, const EpochPlan& plan, EndpointId endpoint,
+                             NodeId site, NodeId peer) {
   const NodeId target = get_access_router(plan, peer);
   if (map.routers[site].port_count == 0 || target == kNoNode) return 0;
-  const PortIndex port = plan.routes.get_next_port(site, plan.routes.columns[target]);
+  const PortIndex port = apply_weighted_path(
+      plan, {site, target, endpoint}, plan.routes.get_next_port(site, plan.routes.columns[target]));
   return port == kNoPort ? 0 : 1 + port;
 }
 
