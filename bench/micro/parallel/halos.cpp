@@ -1,5 +1,6 @@
 // Plans the halos of consecutive epochs without executing them, for machines with 8 cores and 7
-// owners, and prints their predicted cost as means over the epochs.
+// owners, and prints their predicted cost as means over the epochs. A depth may be `auto`. The
+// routing scheme must not read link counters.
 //
 //   bench_halos SCENARIO EPOCH_COUNT MACHINE_COUNT DEPTH_MS[,DEPTH_MS]... [KEY=VALUE]...
 
@@ -17,13 +18,14 @@ namespace orbitwarp {
 namespace {
 
 constexpr std::size_t kArenaBytes = std::size_t{8} << 30;
+constexpr double kRoundTripS = 1.65e-3;
 constexpr MachineCapacity kCapacity{7, 6, 8, true};
-constexpr std::array kColumnNames = {"lookahead ms", "mean work", "most work", "slowdown",
+constexpr std::array kColumnNames = {"lookahead ms", "mean work",   "most work", "slowdown",
                                      "most owned",   "idle owners", "most Mpps", "planning ms"};
 using Figures = std::array<double, kColumnNames.size()>;
 
 struct DepthTrial {
-  TimeNs depth_ns;
+  std::string name;
   MachineAssigner assigner;
   HaloPlanner planner;
   Figures sums{};
@@ -65,11 +67,14 @@ void run_benchmark(const Scenario& scenario, Epoch epoch_count, std::uint32_t ma
   std::vector<DepthTrial> trials;
   std::istringstream stream(depths_ms);
   for (std::string depth_ms; std::getline(stream, depth_ms, ',');) {
-    const auto depth_ns = static_cast<TimeNs>(std::stod(depth_ms) * kMillisecond);
+    std::optional<TimeNs> depth_ns;
+    if (depth_ms != "auto") depth_ns = std::stod(depth_ms) * kMillisecond;
     trials.push_back(
-        {depth_ns,
+        {depth_ms,
          {PartitionMode::kDynamic, std::vector(machine_count, kCapacity.owner_count), false, {}},
-         {std::vector(machine_count, kCapacity), depth_ns, {}}});
+         {std::vector(machine_count, kCapacity),
+          depth_ns,
+          {0, machine_count, kCapacity.core_count, kRoundTripS}}});
   }
   const Ephemeris ephemeris(scenario);
   Planner planner(scenario, ephemeris, count_available_cores());
@@ -85,7 +90,7 @@ void run_benchmark(const Scenario& scenario, Epoch epoch_count, std::uint32_t ma
   fmt::print("depth ms");
   for (const char* name : kColumnNames) fmt::print("{:>14}", name);
   for (const DepthTrial& trial : trials) {
-    fmt::print("\n{:8.1f}", static_cast<double>(trial.depth_ns) / kMillisecond);
+    fmt::print("\n{:>8}", trial.name);
     for (const double sum : trial.sums) fmt::print("{:14.2f}", sum / epoch_count);
   }
   fmt::print("\n");
@@ -96,9 +101,10 @@ void run_benchmark(const Scenario& scenario, Epoch epoch_count, std::uint32_t ma
 
 int main(int argc, char** argv) {
   if (argc < 5) {
-    fmt::print(stderr,
-               "usage: {} SCENARIO EPOCH_COUNT MACHINE_COUNT DEPTH_MS[,DEPTH_MS]... [KEY=VALUE]...\n",
-               argv[0]);
+    fmt::print(
+        stderr,
+        "usage: {} SCENARIO EPOCH_COUNT MACHINE_COUNT DEPTH_MS[,DEPTH_MS]... [KEY=VALUE]...\n",
+        argv[0]);
     return 2;
   }
   orbitwarp::run_benchmark(orbitwarp::load_scenario(argv[1], {argv + 5, argv + argc}).scenario,

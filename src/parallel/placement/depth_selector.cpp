@@ -6,10 +6,10 @@
 namespace orbitwarp {
 namespace {
 
-/// The noise of shared machines changes within minutes, so a depth that lost is tried again after
+/// The noise of shared machines changes within minutes, so a level that lost is tried again after
 /// this many epochs, if the present one's times favor it.
 constexpr std::uint64_t kMaxMeasurementAge = 24;
-/// Another depth moves satellites between workers, so it must be this much faster.
+/// Another level moves satellites between workers, so it must be this much faster.
 constexpr double kMinSpeedup = 1.05;
 /// About 10 bytes at 165 MB/s.
 constexpr double kPacketTransferS = 60e-9;
@@ -28,7 +28,7 @@ double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
   double waiting_s = model.predict_waiting_s();
   if (!measurements_.empty()) {
     const Measurement& measurement = measurements_.at(
-        measurements_.contains(estimate.depth_ns) ? estimate.depth_ns : last_measured_depth_ns_);
+        measurements_.contains(estimate.level) ? estimate.level : last_measured_level_);
     computing_s = measurement.event_s * estimate.event_rate;
     waiting_s = measurement.round_s * count_rounds_per_second(estimate);
   }
@@ -36,21 +36,21 @@ double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
          waiting_s;
 }
 
-void DepthSelector::select_depth(std::span<const DepthEstimate> estimates) {
+void DepthSelector::select_level(std::span<const DepthEstimate> estimates) {
   const auto best = std::ranges::min_element(estimates, {}, [&](const DepthEstimate& estimate) {
-    return predict_time_s(estimate) * (estimate.depth_ns == selected_depth_ns_ ? 1 : kMinSpeedup);
+    return predict_time_s(estimate) * (estimate.level == selected_level_ ? 1 : kMinSpeedup);
   });
-  selected_depth_ns_ = best->depth_ns;
+  selected_level_ = best->level;
 }
 
 void DepthSelector::add_timing(const DepthEstimate& estimate, const EpochTiming& timing) {
   const Measurement latest{timing.computing_s / estimate.slowdown / estimate.event_rate,
                            timing.waiting_s / count_rounds_per_second(estimate),
                            ++measurement_count_};
-  Measurement& mean = measurements_.try_emplace(estimate.depth_ns, latest).first->second;
+  Measurement& mean = measurements_.try_emplace(estimate.level, latest).first->second;
   mean = {std::midpoint(mean.event_s, latest.event_s), std::midpoint(mean.round_s, latest.round_s),
           latest.ordinal};
-  last_measured_depth_ns_ = estimate.depth_ns;
+  last_measured_level_ = estimate.level;
   std::erase_if(measurements_, [&](const auto& entry) {
     return entry.second.ordinal + kMaxMeasurementAge < measurement_count_;
   });

@@ -9,10 +9,11 @@
 
 namespace orbitwarp {
 
-/// What the halos of one depth would cost and gain.
+/// What a halo on each machine would cost and gain.
 struct DepthEstimate {
-  TimeNs depth_ns = 0;
-  /// The least of any machine.
+  /// Identifies how the depths were chosen. 0 means no halos.
+  std::size_t level = 0;
+  /// Between the least and the mean of the machines.
   TimeNs lookahead_ns = kTypicalLookaheadNs;
   /// The greatest result of divide_cores.
   double slowdown = 1;
@@ -40,9 +41,9 @@ class DepthSelector {
   /// `model` predicts the times until one is measured.
   explicit DepthSelector(const ExecutionModel& model) : model_(model) {}
 
-  /// Among depths that are equally fast, selects the first of `estimates`.
-  void select_depth(std::span<const DepthEstimate> estimates);
-  TimeNs get_depth_ns() const { return selected_depth_ns_; }
+  /// Among levels that are equally fast, selects the first of `estimates`.
+  void select_level(std::span<const DepthEstimate> estimates);
+  std::size_t get_level() const { return selected_level_; }
   /// `estimate` is the one with which the epoch ran.
   void add_timing(const DepthEstimate& estimate, const EpochTiming& timing);
 
@@ -58,11 +59,11 @@ class DepthSelector {
   double predict_time_s(const DepthEstimate& estimate) const;
 
   ExecutionModel model_;
-  /// By depth: the recent ones.
-  std::map<TimeNs, Measurement> measurements_;
+  /// By level: the recent ones.
+  std::map<std::size_t, Measurement> measurements_;
   std::uint64_t measurement_count_ = 0;
-  TimeNs last_measured_depth_ns_ = 0;
-  TimeNs selected_depth_ns_ = 0;
+  std::size_t last_measured_level_ = 0;
+  std::size_t selected_level_ = 0;
 };
 
 }  // namespace orbitwarp

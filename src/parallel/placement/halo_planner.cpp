@@ -5,30 +5,40 @@
 namespace orbitwarp {
 namespace {
 
-constexpr std::array kCandidateDepthsMs = {0, 3, 4, 5, 6, 8};
+constexpr std::array kCandidateDepthsMs = {0.0,  2.0, 2.5, 3.0, 3.25, 3.5, 3.75, 4.0,
+                                           4.25, 4.5, 5.0, 5.5, 6.0,  7.0, 8.0};
+/// By DepthEstimate::level: the slowdown up to which each machine deepens its halo. Halos of equal
+/// depth differ by several times in their work, and the machine with the most would delay all.
+constexpr std::array kMaxSlowdowns = {0.0, 1.01, 1.1, 1.2, 1.45, 1.8, 2.5, 4.0, 8.0};
 /// Loads and stalls change too little in a shorter time.
 constexpr TimeNs kSelectionIntervalNs = 5 * kSecond;
 constexpr std::size_t kArenaBytes = std::size_t{4} << 30;
 
-/// The halos of one depth.
+/// One machine's halo of one depth.
 struct Candidate {
-  DepthEstimate estimate;
-  std::vector<Halo> halos;
+  TimeNs depth_ns = 0;
+  Halo halo;
+  // See DepthEstimate.
+  double slowdown = 1;
+  double input_rate_pps = 0;
 };
 
-/// Adds to `assignment` a division of each router that some halo of `depth_ns` would otherwise
-/// copy whole.
+/// Adds to `assignment` a division of each router that a halo would otherwise copy whole.
+/// `depths_ns` is indexed by machine.
 void divide_border_routers(const RouterGraph& graph, std::span<const MachineCapacity> capacities,
-                           TimeNs depth_ns, Arena& arena, MachineAssignment& assignment) {
-  if (!graph.allows_divisions() || depth_ns == 0) return;
+                           std::span<const TimeNs> depths_ns, Arena& arena,
+                           MachineAssignment& assignment) {
+  if (!graph.allows_divisions() || std::ranges::max(depths_ns) == 0) return;
   const UnitMap routers = graph.divide_routers({}, arena);
-  const HaloFinder finder(routers, list_unit_edges(graph, routers), std::span(assignment.owners).first(routers.router_count),
+  const HaloFinder finder(routers, list_unit_edges(graph, routers),
+                          std::span(assignment.owners).first(routers.router_count),
                           capacities.size());
   std::vector<bool> is_divided(routers.router_count);
   for (const RouterDivision& division : assignment.divisions) is_divided[division.router] = true;
   const UnitMap old_units = graph.number_units(assignment.divisions);
   for (MachineIndex machine = 0; machine < capacities.size(); ++machine) {
-    const Halo halo = finder.find_halo(machine, depth_ns, capacities[machine].replica_count);
+    const Halo halo =
+        finder.find_halo(machine, depths_ns[machine], capacities[machine].replica_count);
     for (const HaloLayer& layer : halo.layers) {
       for (const NodeId router : layer.units) {
         if (!is_divided[router]) assignment.divisions.push_back({router});
@@ -65,26 +75,19 @@ class CandidateBuilder {
     }
   }
 
-  Candidate build_candidate(TimeNs depth_ns) const {
-    Candidate candidate{{depth_ns, kInfiniteTime, 1, 0, load_.event_rate}};
-    DepthEstimate& estimate = candidate.estimate;
-    for (MachineIndex machine = 0; machine < capacities_.size(); ++machine) {
-      Halo halo = finder_.find_halo(machine, depth_ns, capacities_[machine].replica_count);
-      std::vector<double> layer_shares;
-      double input_rate_pps = cut_rates_pps_[machine];
-      for (const HaloLayer& layer : halo.layers) {
-        double& share = layer_shares.emplace_back();
-        for (const UnitId unit : layer.units) {
-          share += unit_loads_[unit] / owned_loads_[machine];
-          input_rate_pps += output_rates_pps_[unit];
-        }
+  Candidate build_candidate(MachineIndex machine, TimeNs depth_ns) const {
+    Candidate candidate{depth_ns,
+                        finder_.find_halo(machine, depth_ns, capacities_[machine].replica_count), 1,
+                        cut_rates_pps_[machine]};
+    std::vector<double> layer_shares;
+    for (const HaloLayer& layer : candidate.halo.layers) {
+      double& share = layer_shares.emplace_back();
+      for (const UnitId unit : layer.units) {
+        share += unit_loads_[unit] / owned_loads_[machine];
+        candidate.input_rate_pps += output_rates_pps_[unit];
       }
-      estimate.lookahead_ns = std::min(estimate.lookahead_ns, halo.lookahead_ns);
-      estimate.slowdown =
-          std::max(estimate.slowdown, divide_cores(capacities_[machine], layer_shares, halo));
-      estimate.input_rate_pps = std::max(estimate.input_rate_pps, input_rate_pps);
-      candidate.halos.push_back(std::move(halo));
     }
+    candidate.slowdown = divide_cores(capacities_[machine], layer_shares, candidate.halo);
     return candidate;
   }
 
@@ -104,35 +107,75 @@ class CandidateBuilder {
   std::vector<double> cut_rates_pps_;
 };
 
+/// `candidates` is indexed by machine.
+DepthEstimate combine_candidates(const RouterGraph& graph, std::size_t level,
+                                 std::span<const Candidate> candidates) {
+  // Machines hardly wait with a greater one, and it may be infinite.
+  constexpr TimeNs kMaxLookaheadNs = 100 * kMillisecond;
+  DepthEstimate estimate{level, kMaxLookaheadNs, 1, 0, graph.get_load().event_rate};
+  TimeNs lookahead_sum_ns = 0;
+  for (const Candidate& candidate : candidates) {
+    lookahead_sum_ns += std::min(candidate.halo.lookahead_ns, kMaxLookaheadNs);
+    estimate.lookahead_ns = std::min(estimate.lookahead_ns, candidate.halo.lookahead_ns);
+    estimate.slowdown = std::max(estimate.slowdown, candidate.slowdown);
+    estimate.input_rate_pps = std::max(estimate.input_rate_pps, candidate.input_rate_pps);
+  }
+  estimate.lookahead_ns =
+      std::midpoint(estimate.lookahead_ns, lookahead_sum_ns / std::ssize(candidates));
+  return estimate;
+}
+
 }  // namespace
 
-TimeNs HaloPlanner::choose_depth_ns(const RouterGraph& graph, MachineAssignment assignment) {
-  if (forced_depth_ns_) return *forced_depth_ns_;
-  const EpochPlan& plan = graph.get_plan();
-  if (is_failpoint_active("cycle_halo_depth"))
-    return get_cycled_depth_ns(plan.epoch) % kCompleteHaloNs;
-  if (plan.start_ns < next_selection_ns_) return selector_.get_depth_ns();
-  next_selection_ns_ = plan.start_ns + kSelectionIntervalNs;
+void HaloPlanner::select_depths(const RouterGraph& graph, MachineAssignment assignment) {
+  const auto convert_to_ns = [](double depth_ms) -> TimeNs { return depth_ms * kMillisecond; };
   Arena arena(kArenaBytes);
-  divide_border_routers(graph, capacities_, kCandidateDepthsMs.back() * kMillisecond, arena,
-                        assignment);
+  std::ranges::fill(depths_ns_, convert_to_ns(kCandidateDepthsMs.back()));
+  divide_border_routers(graph, capacities_, depths_ns_, arena, assignment);
   const CandidateBuilder builder(graph, assignment, capacities_, arena);
-  std::vector<DepthEstimate> estimates(kCandidateDepthsMs.size());
-  std::ranges::transform(kCandidateDepthsMs, estimates.begin(), [&](TimeNs depth_ms) {
-    return builder.build_candidate(depth_ms * kMillisecond).estimate;
-  });
-  selector_.select_depth(estimates);
-  return selector_.get_depth_ns();
+  // By level and machine: the deepest candidate that fits.
+  std::vector levels(kMaxSlowdowns.size(), std::vector<Candidate>(capacities_.size()));
+  for (MachineIndex machine = 0; machine < capacities_.size(); ++machine) {
+    for (const double depth_ms : kCandidateDepthsMs) {
+      Candidate candidate = builder.build_candidate(machine, convert_to_ns(depth_ms));
+      if (candidate.slowdown > kMaxSlowdowns.back()) break;
+      candidate.halo.layers.clear();
+      for (std::size_t level = 0; level < levels.size(); ++level) {
+        if (depth_ms == 0 || candidate.slowdown <= kMaxSlowdowns[level])
+          levels[level][machine] = candidate;
+      }
+    }
+  }
+  std::vector<DepthEstimate> estimates(levels.size());
+  for (std::size_t level = 0; level < levels.size(); ++level)
+    estimates[level] = combine_candidates(graph, level, levels[level]);
+  selector_.select_level(estimates);
+  std::ranges::transform(levels[selector_.get_level()], depths_ns_.begin(), &Candidate::depth_ns);
 }
 
 DepthEstimate HaloPlanner::add_halos(const RouterGraph& graph, MachineAssignment& assignment) {
-  const TimeNs depth_ns = choose_depth_ns(graph, assignment);
+  const EpochPlan& plan = graph.get_plan();
+  if (forced_depth_ns_) {
+    std::ranges::fill(depths_ns_, *forced_depth_ns_);
+  } else if (is_failpoint_active("cycle_halo_depth")) {
+    // The first machine's halo is deeper than the others.
+    std::ranges::fill(depths_ns_, get_cycled_depth_ns(plan.epoch) % kCompleteHaloNs);
+    depths_ns_.front() *= 2;
+  } else if (plan.start_ns >= next_selection_ns_) {
+    next_selection_ns_ = plan.start_ns + kSelectionIntervalNs;
+    select_depths(graph, assignment);
+  }
   Arena arena(kArenaBytes);
-  divide_border_routers(graph, capacities_, depth_ns, arena, assignment);
-  Candidate candidate =
-      CandidateBuilder(graph, assignment, capacities_, arena).build_candidate(depth_ns);
-  assignment.halos = std::move(candidate.halos);
-  return estimates_[graph.get_plan().epoch] = candidate.estimate;
+  divide_border_routers(graph, capacities_, depths_ns_, arena, assignment);
+  const CandidateBuilder builder(graph, assignment, capacities_, arena);
+  std::vector<Candidate> candidates(capacities_.size());
+  for (MachineIndex machine = 0; machine < candidates.size(); ++machine) {
+    candidates[machine] = builder.build_candidate(machine, depths_ns_[machine]);
+    assignment.halos.push_back(candidates[machine].halo);
+  }
+  const DepthEstimate estimate = combine_candidates(graph, selector_.get_level(), candidates);
+  if (!forced_depth_ns_) estimates_[plan.epoch] = estimate;
+  return estimate;
 }
 
 void HaloPlanner::add_timing(Epoch epoch, const EpochTiming& timing) {

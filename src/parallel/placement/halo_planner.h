@@ -23,11 +23,14 @@ class HaloPlanner {
   void add_timing(Epoch epoch, const EpochTiming& timing);
 
  private:
-  TimeNs choose_depth_ns(const RouterGraph& graph, MachineAssignment assignment);
+  /// Sets `depths_ns_`.
+  void select_depths(const RouterGraph& graph, MachineAssignment assignment);
 
   std::vector<MachineCapacity> capacities_;
   std::optional<TimeNs> forced_depth_ns_;
   DepthSelector selector_;
+  /// By machine.
+  std::vector<TimeNs> depths_ns_ = std::vector<TimeNs>(capacities_.size());
   TimeNs next_selection_ns_ = 0;
   /// Of the epochs that have no timing yet.
   std::map<Epoch, DepthEstimate> estimates_;

@@ -102,31 +102,31 @@ TEST(HaloCores, IdlesOwnersInProportionToTheHalo) {
 }
 
 constexpr double kEventRate = 1e9;
-constexpr std::array kEstimates = {
-    DepthEstimate{0, 2 * kMillisecond, 1, 0, kEventRate},
-    DepthEstimate{4 * kMillisecond, 4 * kMillisecond, 1.2, 0, kEventRate},
-    DepthEstimate{8 * kMillisecond, 8 * kMillisecond, 3, 0, kEventRate}};
+constexpr std::array kEstimates = {DepthEstimate{0, 2 * kMillisecond, 1, 0, kEventRate},
+                                   DepthEstimate{1, 4 * kMillisecond, 1.2, 0, kEventRate},
+                                   DepthEstimate{2, 8 * kMillisecond, 3, 0, kEventRate}};
 
 TEST(DepthSelector, DeepensTheHaloWithTheMeasuredWaiting) {
-  for (const auto& [waiting_s, index] : {std::pair(0.2, 0), std::pair(2.0, 1), std::pair(20.0, 2)}) {
+  for (const auto& [waiting_s, index] :
+       {std::pair(0.2, 0), std::pair(2.0, 1), std::pair(20.0, 2)}) {
     DepthSelector selector({});
     selector.add_timing(kEstimates[0], {1, waiting_s});
-    selector.select_depth(kEstimates);
-    EXPECT_EQ(selector.get_depth_ns(), kEstimates[index].depth_ns) << waiting_s;
+    selector.select_level(kEstimates);
+    EXPECT_EQ(selector.get_level(), kEstimates[index].level) << waiting_s;
   }
 }
 
 TEST(DepthSelector, AvoidsADepthThatWasSlowerForAWhile) {
   DepthSelector selector({});
   selector.add_timing(kEstimates[1], {1.2, 3});
-  std::vector<TimeNs> depths_ns;
+  std::vector<std::size_t> levels;
   for (int epoch = 0; epoch < 30; ++epoch) {
     selector.add_timing(kEstimates[0], {1, 2});
-    selector.select_depth(kEstimates);
-    depths_ns.push_back(selector.get_depth_ns());
+    selector.select_level(kEstimates);
+    levels.push_back(selector.get_level());
   }
-  EXPECT_EQ(depths_ns[10], 0);
-  EXPECT_EQ(depths_ns.back(), kEstimates[1].depth_ns);
+  EXPECT_EQ(levels[10], 0);
+  EXPECT_EQ(levels.back(), kEstimates[1].level);
 }
 
 TEST(DepthSelector, AvoidsAHaloWhosePacketsSaturateTheNetwork) {
@@ -134,8 +134,8 @@ TEST(DepthSelector, AvoidsAHaloWhosePacketsSaturateTheNetwork) {
   estimates[1].input_rate_pps = 1e8;
   DepthSelector selector({});
   selector.add_timing(estimates[0], {1, 2});
-  selector.select_depth(estimates);
-  EXPECT_EQ(selector.get_depth_ns(), 0);
+  selector.select_level(estimates);
+  EXPECT_EQ(selector.get_level(), 0);
 }
 
 }  // namespace
