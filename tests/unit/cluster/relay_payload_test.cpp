@@ -45,7 +45,7 @@ bool exchange_snapshots(Relay& relay, const MachineBus& bus) {
   static constexpr std::array<PartitionIndex, 3> kWorkers = {0, kNoPartition, 0};
   const MachineIndex machine = bus.get_layout().machine;
   const NodeMap node_map{.layout = bus.get_layout(),
-                         .host_routers = kIndices,
+                         .units = {2, kIndices},
                          .workers = std::span(kWorkers).subspan(machine, 2),
                          .owner_machines = kIndices};
   SnapshotAssembler assembler;
@@ -60,11 +60,10 @@ bool exchange_snapshots(Relay& relay, const MachineBus& bus) {
   if (machine == 0) relay.add_epoch(1, {node_map});
   SnapshotSender sender(bus, SnapshotSender::Source::kOwner, receive_frames);
   SnapshotWriter writer(
-      [&](NodeId node, ByteView record) { sender.send_record(1, node_map, node, record); });
+      [&](NodeId /*node*/, ByteView record) { sender.send_records(1, node_map, record); });
   const std::vector<std::uint64_t> values = generate_values(machine);
   writer.write_record(1 - machine, SnapshotKind::kFlowEndpoints,
                       [&](Bytes& record) { record += view_range_bytes(values); });
-  sender.flush(1);
   if (machine == 1) relay.add_epoch(1, {node_map});
   for (; !payload; std::this_thread::sleep_for(1ms)) receive_frames();
   const std::vector<std::uint64_t> expected_values = generate_values(1 - machine);
