@@ -13,6 +13,7 @@
 #include "model/estimate/route_profile.h"
 #include "model/plan/registry/scheme_registry.h"
 #include "model/scenario/loader.h"
+#include "run/local_layout.h"
 
 namespace orbitwarp {
 namespace {
@@ -65,8 +66,12 @@ void check_scenario(const RunArguments& arguments, bool is_json) {
   print_time_range_advice(scenario, arguments.options);
   const auto [route_profile, connectivity] = summarize_first_epoch(scenario);
   const RunEstimate estimate = estimate_run(scenario, route_profile);
-  const std::uint32_t process_count = arguments.options.process_count.value_or(
-      std::min(count_available_cores(), count_useful_processes(scenario, estimate)));
+  // More processes than one machine may have are valid on a cluster.
+  const std::uint32_t process_count =
+      arguments.options.process_count
+          ? *arguments.options.process_count
+          : choose_local_layout(scenario, arguments.options, estimate_run(scenario))
+                .machine.process_count;
   const std::uint64_t memory_bytes = estimate.get_memory_bytes(process_count);
 
   nlohmann::ordered_json sizes = {

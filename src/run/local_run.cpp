@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/available_memory.h"
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "base/parallel.h"
@@ -10,6 +9,7 @@
 #include "model/scenario/model_changes.h"
 #include "run/disk_check.h"
 #include "run/local_generation.h"
+#include "run/local_layout.h"
 #include "run/profile/run_profiler.h"
 #include "run/run_directory.h"
 #include "run/time_ranges/local_range_host.h"
@@ -21,42 +21,9 @@ namespace {
 constexpr Milliseconds kPollInterval = 100ms;
 constexpr Milliseconds kProfileInterval = 1s;
 
-struct LocalLayout {
-  MachineInfo machine;
-  /// With a resolved range count.
-  std::optional<TimeRangePlan> time_ranges;
-};
-
-LocalLayout choose_local_layout(const Scenario& scenario, const RunOptions& options) {
+LocalLayout choose_valid_layout(const Scenario& scenario, const RunOptions& options) {
   validate_run(scenario, options);
-  MachineInfo machine{.name = "localhost", .core_count = count_available_cores()};
-  const RunEstimate estimate = estimate_run(scenario);
-  std::optional<TimeRangePlan> time_ranges = resolve_time_ranges(scenario, options);
-  if (time_ranges) {
-    const std::uint32_t core_count =
-        std::min(machine.core_count, options.process_count.value_or(machine.core_count));
-    time_ranges->range_count =
-        choose_range_count(*time_ranges, 1, core_count,
-                           get_available_memory_bytes() / estimate.get_memory_bytes(core_count));
-    if (time_ranges->range_count == 1) time_ranges.reset();
-  }
-  const std::uint64_t useful_count = std::uint64_t{count_useful_processes(scenario, estimate)} *
-                                     (time_ranges ? time_ranges->range_count : 1);
-  // Without spare cores, the planner of each range stalls the lockstep of the others. Light runs
-  // are also slower on all cores of a large machine: see journal/large-machine.md.
-  const bool needs_spare_cores =
-      time_ranges
-          ? machine.core_count >= 16
-          : machine.core_count >= 32 && useful_count < 2 * std::uint64_t{machine.core_count};
-  const std::uint32_t spare_count = needs_spare_cores ? machine.core_count / 4 : 0;
-  machine.process_count = options.process_count.value_or(
-      std::min<std::uint64_t>(machine.core_count - spare_count, useful_count));
-  if (machine.process_count > kMaxProcessesPerMachine) {
-    throw InputError("--processes {} exceeds the limit of {} on one machine", machine.process_count,
-                     kMaxProcessesPerMachine);
-  }
-  machine.core_count = std::min(machine.core_count, machine.process_count);
-  return {machine, time_ranges};
+  return choose_local_layout(scenario, options, estimate_run(scenario));
 }
 
 void check_resumable(const RunDirectory& directory, const Manifest& saved,
@@ -104,7 +71,7 @@ class LocalRun {
         retains_agents_(request.retains_agents),
         observer_(observer),
         end_epoch_(request.end_epoch.value_or(scenario_.get_epoch_count())),
-        layout_(choose_local_layout(loaded.scenario, request.options)),
+        layout_(choose_valid_layout(loaded.scenario, request.options)),
         directory_(request.output_directory),
         manifest_(create_initial_manifest(loaded)) {
     if (const std::optional<Manifest> saved = directory_.find_manifest()) {

@@ -71,4 +71,14 @@ std::uint32_t count_useful_processes(const Scenario& scenario, const RunEstimate
                    static_cast<double>(scenario.get_satellite_count())});
 }
 
+std::uint32_t choose_local_process_count(std::uint32_t useful_count, std::uint32_t core_count,
+                                         std::uint32_t range_count) {
+  // Without spare cores, the planner of each range stalls the lockstep of the others. Light runs
+  // are also slower on all cores of a large machine: see journal/large-machine.md.
+  const bool needs_spare_cores =
+      range_count > 1 ? core_count >= 16 : core_count >= 32 && useful_count / 2 < core_count;
+  return std::min<std::uint64_t>(core_count - (needs_spare_cores ? core_count / 4 : 0),
+                                 std::uint64_t{useful_count} * range_count);
+}
+
 }  // namespace orbitwarp

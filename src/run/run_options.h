@@ -42,4 +42,9 @@ std::optional<std::string> advise_on_time_ranges(const Scenario& scenario,
 /// more than parallelism gains.
 std::uint32_t count_useful_processes(const Scenario& scenario, const RunEstimate& estimate);
 
+/// The default number of worker processes of a local run on `core_count` cores. `useful_count` is
+/// the result of count_useful_processes.
+std::uint32_t choose_local_process_count(std::uint32_t useful_count, std::uint32_t core_count,
+                                         std::uint32_t range_count);
+
 }  // namespace orbitwarp
