@@ -1,6 +1,7 @@
 #include "engine/forwarding/local_routes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace orbitwarp {
 
@@ -12,8 +13,9 @@ void LocalRoutes::begin_epoch(const RouteTable& routes, std::span<const NodeId> 
   escapes.fill(kEscapeCode | kEscapeCode << 4);
   batches_.assign(routes.low_bytes.size() / routes.router_count / RouteTable::kBatchColumns,
                   escapes);
-  constexpr std::uint64_t kBatchesPerLookup = 4;
-  copy_threshold_ = 1 + routers_.size() * batches_.size() / kBatchesPerLookup;
+  constexpr std::uint64_t kLookupsPerBatch = 2;
+  copy_threshold_ = 1 + routers_.size() * batches_.size() * kLookupsPerBatch;
+  if (std::exchange(lookup_count_, 0) >= copy_threshold_) copy_threshold_ = 1;
 }
 
 void LocalRoutes::copy_rows() {

@@ -22,8 +22,10 @@ class LocalRoutes {
   /// arguments must outlive the epoch.
   void begin_epoch(const RouteTable& routes, std::span<const NodeId> nodes);
 
-  /// Makes the copy once `lookup_count` lookups in this epoch have cost about as much.
+  /// Makes the copy once `lookup_count` lookups in this epoch have cost several times as much,
+  /// since it stalls all workers. If the last epoch had that many, all workers make theirs at once.
   void copy_rows_if_due(std::uint64_t lookup_count) {
+    lookup_count_ = lookup_count;
     if (lookup_count >= copy_threshold_) copy_rows();
   }
 
@@ -58,6 +60,7 @@ class LocalRoutes {
   const RouteTable* routes_ = nullptr;
   std::vector<NodeId> routers_;
   std::uint64_t copy_threshold_ = 0;
+  std::uint64_t lookup_count_ = 0;
   /// By router. The row at 0 has only kEscapeCode.
   std::vector<std::uint32_t> first_batches_;
   LargeVector<std::array<std::uint8_t, kHalfBatch>> batches_;

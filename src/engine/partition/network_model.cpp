@@ -1,5 +1,7 @@
 #include "engine/partition/network_model.h"
 
+#include "base/parallel.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -43,16 +45,20 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
       link_classes(make_link_classes(scenario)),
       queue_table(make_queue_table(scenario)),
       failures(scenario),
-      sources(group_endpoints(scenario, is_source)),
-      receivers(group_endpoints(scenario, is_receiver)),
       receiver_ordinals(2 * scenario.flows.size()) {
+  constexpr std::size_t kFlowCostNs = 100;
+  const ThreadBudget threads;
+  threads.run_tasks(2, scenario.flows.size() * kFlowCostNs, [&](std::size_t task) {
+    (task == 0 ? sources : receivers) =
+        group_endpoints(scenario, task == 0 ? is_source : is_receiver);
+  });
   for (const Flow& flow : scenario.flows) total_source_rate_pps += flow.rate_pps;
-  for (NodeId node = 0; node < scenario.get_node_count(); ++node) {
+  run_in_chunks(scenario.get_node_count(), [&](NodeId node) {
     std::uint32_t ordinal = 0;
     for (const EndpointInfo& endpoint : receivers[node]) {
       receiver_ordinals[2 * endpoint.flow + endpoint.direction] = ordinal++;
     }
-  }
+  });
 }
 
 }  // namespace orbitwarp

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "model/scenario/scenario.h"
 #include "results/statistics/demand_meter.h"
+#include "results/statistics/flow_hash.h"
 #include "results/statistics/flow_receiver.h"
 #include "results/statistics/statistics_codec.h"
 #include "results/trace/record_hash.h"
@@ -180,11 +181,6 @@ class EpochRecorder {
       ++unmeasured_count;
       unmeasured_delay_sum_ns += delay_ns;
     }
-  };
-
-  /// The identity would put evenly spaced flows into the same few slots.
-  struct FlowHash {
-    std::size_t operator()(FlowId flow) const { return fold_product(flow, 0x9E3779B97F4A7C15); }
   };
 
   void count_drop(Table& table, const PacketEnd& packet);

@@ -2,13 +2,15 @@
 // their defaults, and those words.
 #include "results/statistics/statistics_codec.h"
 
+#include <tsl/robin_map.h>
+
 #include <mutex>
 #include <ranges>
-#include <unordered_map>
 
 #include "base/byte_stream.h"
 #include "base/parallel.h"
 #include "base/prefetch.h"
+#include "results/statistics/flow_hash.h"
 
 namespace orbitwarp {
 namespace {
@@ -187,23 +189,35 @@ void StatisticsEncoder::add_profile(Epoch epoch, const EpochProfile& profile) {
 
 void StatisticsEncoder::add_flow(FlowId flow, const FlowStatistics& statistics) {
   append_row(sections_[kFlows], flow, statistics);
-  if (++flow_row_count_ >= max_flow_row_count_) coalesce_flow_rows();
+  if (flow >= has_flow_row_.size()) has_flow_row_.resize(std::bit_ceil(std::size_t{flow} + 1));
+  distinct_flow_count_ += has_flow_row_[flow] ? 0 : 1;
+  has_flow_row_[flow] = true;
+  constexpr std::size_t kMinRowCount = 1 << 16;
+  constexpr std::size_t kMaxRowsPerFlow = 8;
+  if (++flow_row_count_ >= std::max(kMinRowCount, kMaxRowsPerFlow * distinct_flow_count_))
+    coalesce_flow_rows();
 }
 
 void StatisticsEncoder::coalesce_flow_rows() {
-  constexpr std::size_t kMaxRowsPerFlow = 4;
   Bytes page;
   sections_[kFlows].finish_page(page);
   ColumnDecoder rows(std::move(page), kFirstWordColumn + kWordCounts[kFlows]);
-  std::unordered_map<std::size_t, FlowStatistics> sums;
+  tsl::robin_map<FlowId, std::uint32_t, FlowHash> sum_indices;
+  sum_indices.reserve(distinct_flow_count_);
+  std::vector<std::pair<FlowId, FlowStatistics>> sums;
+  sums.reserve(distinct_flow_count_);
   while (rows.count_remaining_values(kIndexColumn) > 0) {
     FlowStatistics row;
     const std::size_t flow = read_row(rows, kWordCounts[kFlows], SIZE_MAX, row);
-    sums[flow].merge(row);
+    const auto [entry, is_new] = sum_indices.try_emplace(flow, sums.size());
+    if (is_new) {
+      sums.emplace_back(flow, row);
+    } else {
+      sums[entry->second].second.merge(row);
+    }
   }
   for (const auto& [flow, sum] : sums) append_row(sections_[kFlows], flow, sum);
   flow_row_count_ = sums.size();
-  max_flow_row_count_ = std::max(max_flow_row_count_, kMaxRowsPerFlow * sums.size());
 }
 
 void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& statistics) {
@@ -225,7 +239,8 @@ void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends)
 }
 
 Bytes StatisticsEncoder::finish_object() {
-  flow_row_count_ = 0;
+  flow_row_count_ = distinct_flow_count_ = 0;
+  has_flow_row_.clear();
   Bytes encoded;
   append_value(encoded, kMagic);
   append_value(encoded, kFormatVersion);

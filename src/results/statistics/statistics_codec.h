@@ -30,7 +30,9 @@ class StatisticsEncoder {
 
   std::vector<ColumnEncoder> sections_;
   std::size_t flow_row_count_ = 0;
-  std::size_t max_flow_row_count_ = 1 << 16;
+  /// By flow: whether it has a row.
+  std::vector<bool> has_flow_row_;
+  std::size_t distinct_flow_count_ = 0;
 };
 
 /// `encoded` is one or more results of finish_object, in the order of time. Throws Error if it is
