@@ -59,7 +59,9 @@ target_link_libraries(test_simulation PRIVATE orbitwarp_cluster GTest::gmock_mai
 add_test_shards(simulation 24)
 add_dependencies(test_programs test_simulation)
 
-add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_agents.cpp
+add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_access.cpp
+                                                    reference/reference_agents.cpp
+                                                    reference/reference_conditions.cpp
                                                     reference/reference_network.cpp
                                                     reference/reference_routes.cpp
                                                     reference/reference_simulator.cpp)

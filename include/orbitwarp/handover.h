@@ -64,10 +64,11 @@ class HandoverContext : public LinkContext {
   virtual double get_elevation_deg(NodeId site, NodeId satellite, TimeNs time_ns) const = 0;
   /// The rates that a link between `site` and `satellite` would have in this epoch, toward the
   /// satellite and from it. They differ between satellites only with `rate_by_elevation`. With
-  /// `[beams]`, a terminal's downlink rate is that of a whole beam.
+  /// `[beams]`, a terminal's downlink rate is that of a whole beam. They include the site's rate
+  /// factor, fades and traces, as a mean over the epoch.
   virtual std::int64_t get_uplink_bps(NodeId site, NodeId satellite) const = 0;
   virtual std::int64_t get_downlink_bps(NodeId site, NodeId satellite) const = 0;
-  /// False without `rate_by_elevation`, when all links of the sites have the same two rates.
+  /// If false, all links of the sites have the same two rates.
   virtual bool has_elevation_rates() const = 0;
   /// True if the elevation and range conditions hold at `time_ns`.
   virtual bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const = 0;

@@ -32,7 +32,7 @@ struct DirectedLink {
   /// `needs_link_counters`.
   LinkCounters counters;
   /// The rate in the epoch of `counters`, or `rate_bps` if they hold no bytes. The two can differ
-  /// under `rate_by_elevation`.
+  /// under `rate_by_elevation`, `rate_quantiles` and `[[fades]]`. Each is a mean over its epoch.
   std::int64_t counted_rate_bps = 0;
 };
 

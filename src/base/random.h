@@ -33,6 +33,10 @@ enum class RandomPurpose : std::uint32_t {
   kControlLoss = 21,
   kRouterAgents = 22,
   kTimingNoise = 23,
+  kInterruption = 40,
+  kInterruptionLoss = 41,
+  kRateFactor = 42,
+  kBurstLoss = 43,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

@@ -142,7 +142,7 @@ void Agents::transmit_message(const Message& message, TimeNs enqueue_ns, TimeNs 
                                      send_ns + (rounding_step_count << 59), to);
   if (!network_.has_link_since(from, to, enqueue_ns) ||
       network_.has_link_failed(from, to, enqueue_ns, send_ns) ||
-      to_unit_interval(bits[0]) < network_.get_link_settings(from, to).loss_probability) {
+      to_unit_interval(bits[0]) < network_.get_loss_probability(from, to, send_ns)) {
     return;
   }
   network_.get_counters(from, to).bytes += kControlHeaderBytes + message.content.size();

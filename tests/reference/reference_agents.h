@@ -11,8 +11,9 @@ namespace orbitwarp::reference {
 
 /// Orders the events of one nanosecond. That of a flow's packet is its FlowId.
 using EventRank = std::int64_t;
-inline constexpr EventRank kStatusRank = -2;
-inline constexpr EventRank kHeldPacketRank = -1;
+inline constexpr EventRank kStatusRank = -3;
+inline constexpr EventRank kHeldPacketRank = -2;
+inline constexpr EventRank kDequeueRank = -1;
 
 struct ControlTotals {
   std::uint64_t packets = 0;

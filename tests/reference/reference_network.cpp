@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "model/orbit/cell_grid.h"
+#include "model/orbit/site_conditions.h"
 
 namespace orbitwarp::reference {
 
@@ -25,6 +26,7 @@ void Network::start_next_epoch() {
   state.counters.resize(2 * state.links.size());
   epochs_.push_back(std::move(state));
   divide_beams();
+  restart_access_links();
 }
 
 EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
@@ -117,15 +119,14 @@ LinkSettings Network::get_link_settings(NodeId from, NodeId to) const {
 
 TimeNs Network::get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const {
   const EpochPlan& plan = epochs_.back().plan;
-  return plan.get_delay_ns(ephemeris_, plan.links[find_link(from, to)->index], send_ns);
+  return apply_delay_trace(scenario_, from, to, send_ns, plan.get_delay_ns(ephemeris_, plan.links[find_link(from, to)->index], send_ns));
 }
 
 TimeNs Network::get_setup_end_ns(NodeId from, NodeId to) const {
-  const NodeId site = std::max(from, to);
-  const Epoch first_epoch = find_link(from, to)->first_epoch;
-  if (site < scenario_.get_satellite_count() || first_epoch == 0) return 0;
-  if (std::min(from, to) >= scenario_.get_satellite_count()) return 0;
-  return first_epoch * scenario_.epoch_ns + scenario_.get_site_table(site).setup_ns;
+  if (!is_ground_link(from, to)) return 0;
+  const bool is_new = find_link(from, to)->first_epoch == get_epoch();
+  return get_epoch() * scenario_.epoch_ns +
+         draw_setup_lengths(scenario_, std::max(from, to), get_epoch(), is_new)[get_direction(from, to)];
 }
 
 NodeId Network::get_target(NodeId site, Epoch epoch) const {
@@ -151,7 +152,8 @@ NodeId Network::get_standby_satellite(NodeId site) const {
 NodeId Network::get_serving_target(NodeId site, TimeNs now_ns) const {
   const NodeId primary = get_target(site, get_epoch());
   const NodeId standby = get_standby_satellite(site);
-  return standby != kNoNode && now_ns < get_setup_end_ns(site, primary) ? standby : primary;
+  if (standby == kNoNode || find_link(site, primary)->first_epoch < get_epoch()) return primary;
+  return now_ns < std::max(get_setup_end_ns(site, primary), get_setup_end_ns(primary, site)) ? standby : primary;
 }
 
 bool Network::has_failed(NodeId node, TimeNs time_ns) const {
@@ -242,31 +244,42 @@ std::int64_t Network::scale_by_elevation(__int128_t value, NodeId from, NodeId t
   return value * rate_ppm.value_or(1'000'000) / 1'000'000;
 }
 
-Network::LinkRate Network::get_link_rate(NodeId from, NodeId to) const {
+Network::LinkRate Network::get_link_rate(NodeId from, NodeId to, std::optional<TimeNs> time_ns) const {
   const LinkSettings settings = get_link_settings(from, to);
-  std::int64_t rate_bps = settings.rate_bps;
-  std::optional<std::int64_t> queue_bytes = settings.queue_bytes;
-  queue_bytes = queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
-  rate_bps = scale_by_elevation(rate_bps, from, to);
-  if (is_terminal(to)) queue_bytes = scale_by_elevation(*queue_bytes, from, to);
-  return {rate_bps, *queue_bytes};
+  const bool has_trace = find_rate_trace(from, to) != nullptr;
+  __int128_t rate_bps = has_trace ? scenario_.terminals.get_rate_bps(get_direction(from, to)) : settings.rate_bps;
+  __int128_t queue_bytes = settings.queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
+  const std::uint32_t condition_ppm = get_condition_ppm(from, to, time_ns);
+  if (!has_trace) rate_bps = std::max<std::int64_t>(1, scale_by_elevation(rate_bps, from, to));
+  if (is_terminal(to) && !has_trace)
+    queue_bytes = __int128_t{scale_by_elevation(queue_bytes, from, to)} * condition_ppm / 1'000'000;
+  return {std::max<std::int64_t>(1, rate_bps * condition_ppm / 1'000'000), static_cast<std::int64_t>(queue_bytes)};
+}
+
+TimeNs Network::serve_packet(FineTime& busy_until, TimeNs start_ns, int size_bytes, std::int64_t rate_bps) {
+  const FineTime duration =
+      std::max(static_cast<FineTime>(std::ldexp(8e9 * size_bytes / rate_bps, 32)),
+               (LinkRate{rate_bps, 0}.get_serialization_ns(size_bytes) - 1) * kFineUnitsPerNs + 1);
+  busy_until = std::max(busy_until, start_ns * kFineUnitsPerNs) + duration;
+  return round_up(busy_until);
+}
+
+void Network::record_wait(NodeId from, NodeId to, TimeNs wait_ns) {
+  TimeNs& max_queue_ns = get_counters(from, to).max_queue_ns;
+  max_queue_ns = std::max(max_queue_ns, wait_ns);
 }
 
 std::optional<TimeNs> Network::enqueue_packet(NodeId from, NodeId to, int size_bytes,
                                               TimeNs now_ns) {
-  const LinkRate rate = get_link_rate(from, to);
+  if (find_rate_trace(from, to) != nullptr) return replay_trace(from, to, size_bytes, now_ns);
+  const LinkRate rate = get_link_rate(from, to, now_ns);
   const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
   if (queue_ns > rate.get_serialization_ns(rate.queue_bytes)) return std::nullopt;
-  TimeNs& max_queue_ns = get_counters(from, to).max_queue_ns;
-  max_queue_ns = std::max(max_queue_ns, queue_ns);
-  const FineTime duration =
-      std::max(static_cast<FineTime>(std::ldexp(8e9 * size_bytes / rate.rate_bps, 32)),
-               (rate.get_serialization_ns(size_bytes) - 1) * kFineUnitsPerNs + 1);
+  record_wait(from, to, queue_ns);
   Transmitter& transmitter = get_transmitter(from, to);
   transmitter.last_enqueue_ns = now_ns;
-  if (queue_ns == 0) transmitter.busy_until = now_ns * kFineUnitsPerNs;
-  transmitter.busy_until += duration;
-  return transmitter.get_busy_until_ns();
+  if (queue_ns == 0) transmitter.busy_until = 0;
+  return serve_packet(transmitter.busy_until, now_ns, size_bytes, rate.rate_bps);
 }
 
 std::uint64_t Network::count_rounding_steps(NodeId from, NodeId to) {
@@ -292,16 +305,12 @@ Network::SetupBacklog& Network::open_backlog(NodeId from, NodeId to, TimeNs star
 
 void Network::add_held_packet(const Packet& packet, NodeId to) {
   const NodeId from = packet.last_node;
-  open_backlog(from, to, get_setup_end_ns(from, to),
-               scenario_.get_site_table(std::max(from, to)).setup_ns)
+  const TimeNs end_ns = get_setup_end_ns(from, to);
+  open_backlog(from, to, end_ns, end_ns % scenario_.epoch_ns)
       .size_bytes += packet.size_bytes;
 }
 
 bool Network::is_site_in_setup(NodeId site, TimeNs time_ns) const {
-  if (is_terminal(site)) {
-    const NodeId satellite = get_serving_target(site, time_ns);
-    return satellite != kNoNode && time_ns < get_setup_end_ns(site, satellite);
-  }
   return std::ranges::any_of(epochs_.back().plan.get_ports(site), [&](const Port& port) {
     return port.neighbor < scenario_.get_satellite_count() &&
            time_ns < get_setup_end_ns(site, port.neighbor);
@@ -311,13 +320,19 @@ bool Network::is_site_in_setup(NodeId site, TimeNs time_ns) const {
 std::optional<TimeNs> Network::find_earlier_setup_ns(const Packet& packet, TimeNs now_ns) const {
   const TimeNs boundary_ns = get_epoch() * scenario_.epoch_ns;
   const auto has_held = [&](NodeId site) {
-    if (site < scenario_.get_satellite_count()) return false;
+    if (site < scenario_.get_satellite_count() || is_terminal(site)) return false;
     const SiteTable& sites = scenario_.get_site_table(site);
     return sites.hold_during_setup && now_ns >= boundary_ns + sites.setup_ns &&
            is_site_in_setup(site, std::max(packet.created_ns, boundary_ns));
   };
   const NodeId source = get_packet_source(scenario_.flows[packet.flow], packet.packet);
   if (packet.created_ns >= boundary_ns) {
+    if (is_terminal(source) && scenario_.terminals.hold_during_setup) {
+      const NodeId standby = get_standby_satellite(source);
+      const NodeId satellite = standby != kNoNode ? standby : get_target(source, get_epoch());
+      const TimeNs end_ns = satellite == kNoNode ? 0 : get_setup_end_ns(source, satellite);
+      if (packet.created_ns < end_ns && end_ns <= now_ns) return end_ns - boundary_ns;
+    }
     if (has_held(source)) return scenario_.get_site_table(source).setup_ns;
     if (packet.hop_count > 0 && !is_terminal(source) &&
         std::ranges::any_of(epochs_.back().plan.get_ports(source), has_held, &Port::neighbor))
@@ -380,7 +395,7 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
   const NodeId destination = get_packet_destination(scenario_.flows[packet.flow], packet.packet);
   NodeId target = get_serving_target(destination, now_ns);
   if (node == get_standby_satellite(destination) &&
-      now_ns < epoch * scenario_.epoch_ns + scenario_.terminals.setup_ns + kSecond) {
+      now_ns < epoch * scenario_.epoch_ns + scenario_.terminals.get_max_setup_ns() + kSecond) {
     return destination;
   }
   if (is_terminal(node)) {

@@ -97,6 +97,26 @@ class Network {
   std::variant<NodeId, Outcome> choose_next_hop(
       Packet& packet, TimeNs now_ns, const std::function<NodeId(NodeId target)>& ask_agent);
 
+  struct LinkRate {
+    std::int64_t rate_bps;
+    std::int64_t queue_bytes;
+
+    TimeNs get_serialization_ns(__int128_t bytes) const {
+      return std::min<__int128_t>((8 * bytes * kSecond + rate_bps - 1) / rate_bps, kInfiniteTime);
+    }
+  };
+
+  /// Without `time_ns`, the mean of the epoch.
+  LinkRate get_link_rate(NodeId from, NodeId to, std::optional<TimeNs> time_ns = {}) const;
+  double get_loss_probability(NodeId from, NodeId to, TimeNs send_ns) const;
+  const DirectionSettings& get_direction_settings(NodeId from, NodeId to) const;
+  std::optional<FrameSchedule> find_schedule(NodeId from, NodeId to) const;
+  /// True if each boundary takes back the link's packets.
+  bool restarts_link(NodeId from, NodeId to) const;
+  /// Returns `send_ns`, or nothing if the packet must wait for a later frame.
+  std::optional<TimeNs> request_grant(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns,
+                                      TimeNs now_ns);
+
  private:
   /// A time in units of 2^-32 ns.
   using FineTime = __int128_t;
@@ -114,20 +134,31 @@ class Network {
     FineTime busy_until = 0;
     SetupBacklog backlog;
 
-    TimeNs get_busy_until_ns() const {
-      return (busy_until + kFineUnitsPerNs - 1) / kFineUnitsPerNs;
-    }
+    TimeNs get_busy_until_ns() const { return round_up(busy_until); }
   };
 
-  struct LinkRate {
-    std::int64_t rate_bps;
-    std::int64_t queue_bytes;
-
-    TimeNs get_serialization_ns(__int128_t bytes) const {
-      return std::min<__int128_t>((8 * bytes * kSecond + rate_bps - 1) / rate_bps, kInfiniteTime);
-    }
+  /// The state of a direction with frames or a rate trace.
+  struct AccessLink {
+    TimeNs grant_ns = 0;
+    TimeNs last_send_ns = 0;
+    /// When the shared capacity or the peak rate has served the last packet.
+    FineTime limit_busy_until = 0;
+    __int128_t busy_work = 0;
   };
 
+  static TimeNs round_up(FineTime time) { return (time + kFineUnitsPerNs - 1) / kFineUnitsPerNs; }
+  /// Returns when the packet is served, rounded up.
+  static TimeNs serve_packet(FineTime& busy_until, TimeNs start_ns, int size_bytes,
+                             std::int64_t rate_bps);
+  void record_wait(NodeId from, NodeId to, TimeNs wait_ns);
+  bool is_ground_link(NodeId from, NodeId to) const {
+    return (from < scenario_.get_satellite_count()) != (to < scenario_.get_satellite_count());
+  }
+  const RateTrace* find_rate_trace(NodeId from, NodeId to) const;
+  std::uint32_t get_condition_ppm(NodeId from, NodeId to, std::optional<TimeNs> time_ns) const;
+  void restart_access_links();
+  FineTime& get_shared_uplink(NodeId terminal, NodeId satellite);
+  std::optional<TimeNs> replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
   std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
   CellId get_cell(NodeId terminal) const;
@@ -138,7 +169,6 @@ class Network {
   bool is_site_in_setup(NodeId site, TimeNs time_ns) const;
   std::optional<TimeNs> find_earlier_setup_ns(const Packet& packet, TimeNs now_ns) const;
   TimeNs draw_route_lag_ns(NodeId router, Epoch epoch, TimeNs delay_ns, TimeNs jitter_ns) const;
-  LinkRate get_link_rate(NodeId from, NodeId to) const;
   bool includes_link(const Downtime& failure, NodeId from, NodeId to) const;
   /// The other satellite of a terminal with a handover if that link is from an earlier epoch, or
   /// kNoNode.
@@ -158,6 +188,10 @@ class Network {
   std::map<std::tuple<NodeId, NodeId, Epoch>, Transmitter> transmitters_;
   /// By satellite, cell and first epoch of the downlink.
   std::map<std::tuple<NodeId, CellId, Epoch>, Transmitter> cell_transmitters_;
+  /// By sender and receiver.
+  std::map<std::pair<NodeId, NodeId>, AccessLink> access_links_;
+  /// By satellite and cell: until when the capacity is granted.
+  std::map<std::pair<NodeId, CellId>, FineTime> shared_uplinks_;
   std::map<NodeId, std::vector<std::byte>> node_states_;
 };
 

@@ -8,10 +8,11 @@
 #include <functional>
 
 #include "base/random.h"
+#include "engine/core/event.h"
 #include "engine/host/tcp/tcp_endpoint.h"
 #include "model/scenario/arrivals.h"
 #include "model/scenario/loader.h"
-#include "reference_agents.h"
+#include "reference_access.h"
 
 namespace orbitwarp::reference {
 namespace {
@@ -35,7 +36,9 @@ class Simulator {
   void run_simulation() {
     for (Epoch epoch = 0; epoch < scenario_.get_epoch_count(); ++epoch) {
       network_.start_next_epoch();
+      now_ns_ = scenario_.get_boundary_ns(epoch);
       agents_.start_epoch();
+      access_queues_.start_epoch();
       while (!events_.empty() &&
              std::get<0>(events_.begin()->first) < scenario_.get_boundary_ns(epoch + 1)) {
         const auto event = events_.extract(events_.begin());
@@ -79,9 +82,15 @@ class Simulator {
     return scenario_.traffic[scenario_.flows[flow].table].protocol;
   }
 
-  void schedule_event(TimeNs time_ns, EventRank rank, PacketId packet,
+  NodeId get_node(const TcpSite& site) const {
+    return get_packet_source(scenario_.flows[site.flow], site.next_packet);
+  }
+
+  /// The order of the nodes matters only to terminals that share an uplink.
+  void schedule_event(TimeNs time_ns, NodeId node, EventRank rank, PacketId packet,
                       std::function<void()> action) {
-    events_.emplace(std::tuple(time_ns, rank, packet), std::move(action));
+    const std::uint32_t node_rank = node < scenario_.get_router_count() ? 0 : hash_node(node);
+    events_.emplace(std::tuple(time_ns, node_rank, rank, packet), std::move(action));
   }
 
   void add_row(const std::string& table, const Packet& packet, std::string row) {
@@ -90,7 +99,7 @@ class Simulator {
   }
 
   void schedule_creation(ArrivalState state) {
-    schedule_event(state.next_ns, state.flow, 2 * state.packet_count, [this, state]() mutable {
+    schedule_event(state.next_ns, scenario_.flows[state.flow].source, state.flow, 2 * state.packet_count, [this, state]() mutable {
       create_packet(state.flow, 2 * state.packet_count, scenario_.flows[state.flow].packet_bytes);
       advance_arrivals(scenario_, state);
       schedule_creation(state);
@@ -98,7 +107,7 @@ class Simulator {
   }
 
   void schedule_timer(TcpSite& site) {
-    schedule_event(site.endpoint.get_timer_ns(), site.flow, UINT64_MAX, [this, &site] {
+    schedule_event(site.endpoint.get_timer_ns(), get_node(site), site.flow, UINT64_MAX, [this, &site] {
       if (site.endpoint.get_timer_ns() != now_ns_) return;
       TcpOutput output;
       site.endpoint.expire_timer(now_ns_, output);
@@ -114,7 +123,7 @@ class Simulator {
       if (output.send_ns == now_ns_) {
         send_packet();
       } else {
-        schedule_event(output.send_ns, site.flow, site.next_packet, send_packet);
+        schedule_event(output.send_ns, get_node(site), site.flow, site.next_packet, send_packet);
       }
       site.next_packet += 2;
     }
@@ -145,26 +154,21 @@ class Simulator {
     const NodeId next_hop = std::get<NodeId>(choice);
     const TimeNs setup_end_ns = network_.get_setup_end_ns(node, next_hop);
     if (now_ns_ < setup_end_ns) {
-      if (!scenario_.get_site_table(std::max(node, next_hop)).hold_during_setup) {
+      if (!scenario_.get_site_table(std::max(node, next_hop)).hold_during_setup || !access_queues_.admit_held_packet(packet, next_hop)) {
         return end_packet(packet, Outcome::kLinkSetup);
       }
       network_.add_held_packet(packet, next_hop);
-      // Events with equal keys run in the order of their scheduling.
-      return hold_packet(packet, setup_end_ns, {kHeldPacketRank, 0},
-                         [=, this] { route_packet(packet); });
+      return hold_packet(packet, setup_end_ns);
     }
-    const auto send_ns = network_.enqueue_packet(node, next_hop, packet.size_bytes, now_ns_);
-    if (!send_ns) return end_packet(packet, network_.count_overflow(packet, next_hop, now_ns_));
-    hold_packet(packet, *send_ns, {packet.flow, packet.packet},
-                [=, this, enqueue_ns = now_ns_] { send_packet(packet, next_hop, enqueue_ns); });
+    access_queues_.offer_packet(packet, next_hop);
   }
 
-  /// Runs `action` at `until_ns`, unless the packet's node fails first.
-  void hold_packet(const Packet& packet, TimeNs until_ns, std::pair<EventRank, PacketId> order,
-                   std::function<void()> action) {
+  /// Routes `packet` again at `until_ns`, unless its node fails first.
+  void hold_packet(const Packet& packet, TimeNs until_ns) {
     const TimeNs failure_ns = network_.get_next_failure_ns(packet.last_node, now_ns_);
-    if (failure_ns <= until_ns) action = [=, this] { end_packet(packet, Outcome::kNodeFailed); };
-    schedule_event(std::min(failure_ns, until_ns), order.first, order.second, std::move(action));
+    // Events with equal keys run in the order of their scheduling.
+    schedule_event(std::min(failure_ns, until_ns), packet.last_node, kHeldPacketRank, 0,
+                   [=, this] { route_packet(packet); });
   }
 
   void send_packet(Packet packet, NodeId to, TimeNs enqueue_ns) {
@@ -180,7 +184,7 @@ class Simulator {
     if (network_.has_link_failed(from, to, enqueue_ns, now_ns_)) {
       return end_packet(packet, Outcome::kLinkDown);
     }
-    const double loss_probability = network_.get_link_settings(from, to).loss_probability;
+    const double loss_probability = network_.get_loss_probability(from, to, now_ns_);
     const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kLinkLoss, packet.flow,
                                        packet.packet, packet.hop_count);
     if (to_unit_interval(bits[0]) < loss_probability) {
@@ -194,7 +198,7 @@ class Simulator {
                     from, to, packet.size_bytes, enqueue_ns, now_ns_, arrive_ns);
     packet.last_node = to;
     ++packet.hop_count;
-    schedule_event(arrive_ns, packet.flow, packet.packet, [=, this] {
+    schedule_event(arrive_ns, to, packet.flow, packet.packet, [=, this] {
       add_row("hops", packet, row);
       route_packet(packet);
     });
@@ -233,8 +237,11 @@ class Simulator {
   const Scenario& scenario_;
   Network network_;
   TimeNs now_ns_ = 0;
-  std::multimap<std::tuple<TimeNs, EventRank, PacketId>, std::function<void()>> events_;
-  Agents agents_{scenario_, network_, std::bind_front(&Simulator::schedule_event, this)};
+  std::multimap<std::tuple<TimeNs, std::uint32_t, EventRank, PacketId>, std::function<void()>> events_;
+  Agents agents_{scenario_, network_, [this](TimeNs time_ns, EventRank rank, PacketId packet, std::function<void()> action) { schedule_event(time_ns, 0, rank, packet, std::move(action)); }};
+  AccessQueues access_queues_{scenario_, network_, now_ns_,
+      {std::bind_front(&Simulator::schedule_event, this), std::bind_front(&Simulator::route_packet, this),
+       std::bind_front(&Simulator::send_packet, this), std::bind_front(&Simulator::end_packet, this)}};
   /// By flow and direction.
   std::map<std::pair<FlowId, unsigned>, TcpSite> tcp_sites_;
   std::map<PacketKey, TcpPacket> tcp_packets_;

@@ -3,6 +3,8 @@
 import json
 import random
 
+from random_access_links import add_access_link
+
 ROUTING_SCHEMES = ["shortest_delay", "min_hop", "multipath", "queue_aware", "load_aware"]
 HANDOVER_SCHEMES = "highest_elevation nearest longest_visibility hysteresis least_loaded".split()
 # Epochs are short, so most handovers come from `random`.
@@ -343,6 +345,7 @@ def write_random_scenario(
     avoids_gso=False,
     has_beams=False,
     revises_routes=False,
+    has_access_link=False,
     edit_settings=lambda settings: None,
 ):
     """Returns the path of the scenario and its settings."""
@@ -361,6 +364,8 @@ def write_random_scenario(
         add_beams(scenario, random.Random(f"beams {seed}"))
     if revises_routes:
         add_route_revisions(scenario, random.Random(f"revisions {seed}"))
+    if has_access_link:
+        add_access_link(scenario, generator.files, random.Random(f"access {seed}"))
     edit_settings(scenario)
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")

@@ -31,6 +31,8 @@ enum class NodeTimer : std::uint16_t {
   kAgentWakeup,
   /// The node fails, which empties its transmitters, or else a set-up of its links ends.
   kTransmitterChange,
+  /// The transmitter from the node to the event's destination may take packets out of a PacketStore.
+  kDequeue,
 };
 
 constexpr EventKind get_packet_kind(Protocol protocol) { return static_cast<EventKind>(protocol); }
@@ -185,11 +187,11 @@ inline constexpr std::uint32_t kNodeHashFactor = 0x9E3779B1;
 constexpr std::uint32_t hash_node(NodeId node) { return node * kNodeHashFactor; }
 
 /// The execution order. It depends only on the content of the events. Simultaneous events of
-/// different nodes are independent, so they take the order that is cheapest to sort. With key 0, a
-/// node timer precedes all packets.
+/// different nodes take the order that is cheapest to sort, which matters only to terminals that
+/// share an uplink. With key 0, a node timer precedes all packets.
 inline bool is_before(const Event& left, const Event& right) {
   const auto get_rank = [](const Event& event) {
-    return event.kind == EventKind::kNodeTimer ? event.size_bytes : UINT32_MAX;
+    return event.kind == EventKind::kNodeTimer ? std::uint32_t{event.size_bytes} << 24 | event.get_destination() : UINT32_MAX;
   };
   return std::tuple(left.time_ns, hash_node(left.node), left.key, get_rank(left)) <
          std::tuple(right.time_ns, hash_node(right.node), right.key, get_rank(right));

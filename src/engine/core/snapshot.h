@@ -23,6 +23,7 @@ enum class SnapshotKind : std::uint8_t {
   kRouterAgent,
   /// A SnapshotPartHeader, and a part of the payload of a larger record.
   kPart,
+  kAccessLink = 16,
 };
 
 struct SnapshotHeader {

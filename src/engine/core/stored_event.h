@@ -54,6 +54,8 @@ enum class PacketPhase : std::uint32_t {
   kQueuedOnRemovedLink,
   /// Its event is its arrival.
   kPropagating,
+  /// It waits for a grant. `send_ns` is its index among the packets that its link has stored.
+  kStored,
 };
 
 /// Follows the StoredEvent in a snapshot record of kind kPacket, and precedes its attachment.

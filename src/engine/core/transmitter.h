@@ -18,6 +18,8 @@ struct LinkEnd {
   static constexpr std::uint32_t kNeedsChecks = 4;
   /// The rate and the queue limit are those of a cell, not those of `link_class`.
   static constexpr std::uint32_t kHasCellRate = 8;
+  /// AccessLinks has the rate and the queue limit.
+  static constexpr std::uint32_t kHasAccessRules = 16;
 
   static constexpr int kFlagBits = 6;
   static constexpr int kIndexBits = 32 - kFlagBits;
@@ -92,11 +94,7 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   /// Queues a packet at `now_ns`, and returns its `send_ns`. Free of branches.
   TimeNs append_packet(TimeNs now_ns, SerializationTime time) {
-    const std::uint64_t busy_mask = (now_ns - busy_until_ns) >> 63;
-    const std::uint64_t excess = (busy_excess & busy_mask) + time.excess;
-    busy_excess = static_cast<std::uint32_t>(excess);
-    return busy_until_ns = std::max(busy_until_ns, now_ns) + time.rounded_ns -
-                           static_cast<TimeNs>(excess >> kTimeFractionBits);
+    return append_serialization_time(busy_until_ns, busy_excess, now_ns, time);
   }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);

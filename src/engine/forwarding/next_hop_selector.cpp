@@ -34,7 +34,7 @@ void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previo
                                         model_.scenario.handover.location_update_ns);
   standby_end_ns_ = plan.epoch == 0 || plan.secondary_links.empty()
                         ? 0
-                        : plan.start_ns + model_.scenario.terminals.setup_ns + kStandbyDrainNs;
+                        : plan.start_ns + model_.scenario.terminals.get_max_setup_ns() + kStandbyDrainNs;
   const bool has_transition = plan.epoch > 0 && transition_ns > 0;
   convergence_ns_ = std::max(has_transition ? plan.start_ns + transition_ns : 0, standby_end_ns_);
   first_revision_ns_ = plan.revisions.is_empty()
@@ -125,10 +125,10 @@ NodeId NextHopSelector::get_standby_satellite(NodeId node) const {
 
 NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
   const NodeId standby_satellite = get_standby_satellite(node);
+  if (standby_satellite == kNoNode) return get_access_router(*plan_, node);
+  const LinkIndex link = plan_->terminal_links[node - routes_.router_count];
   const bool is_in_setup =
-      standby_satellite != kNoNode &&
-      time_ns < plan_->start_ns + model_.scenario.terminals.setup_ns &&
-      plan_->links[plan_->terminal_links[node - routes_.router_count]].previous_index == kNoLink;
+      plan_->links[link].previous_index == kNoLink && time_ns < plan_->get_setup_end_ns(link);
   return is_in_setup ? standby_satellite : get_access_router(*plan_, node);
 }
 

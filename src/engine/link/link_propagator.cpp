@@ -71,12 +71,15 @@ void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, 
 
 void LinkPropagator::drop_lost_packets(HopBatch& batch) {
   const std::uint64_t seed = state_.model.scenario.seed;
-  for_each_hop(batch.accepted, [&](std::size_t hop) {
+  HopBatch::Column<double> probabilities;
+  const HopMask lossy_hops = state_.access_links.find_lossy_hops(batch, probabilities);
+  if (lossy_hops == 0) return;
+  for_each_hop(lossy_hops, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
     loss_draws_.set_counter(hop, packet.get_flow(), packet.get_packet(), packet.hop_count);
   });
-  loss_draws_.draw_bits(seed, RandomPurpose::kLinkLoss, std::bit_width(batch.accepted));
-  for_each_hop(batch.accepted, [&](std::size_t hop) {
+  loss_draws_.draw_bits(seed, RandomPurpose::kLinkLoss, std::bit_width(lossy_hops));
+  for_each_hop(lossy_hops, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
     Transmitter& transmitter = *batch.transmitters[hop];
     const TimeNs send_ns = batch.send_ns[hop];
@@ -85,9 +88,7 @@ void LinkPropagator::drop_lost_packets(HopBatch& batch) {
                                 : draw_random_bits(seed, RandomPurpose::kControlLoss, packet.node,
                                                    get_control_loss_index(packet, send_ns),
                                                    transmitter.link.receiver)[0];
-    if (to_unit_interval(bits) >=
-            state_.model.link_classes[batch.links[hop].link_class].loss_probability ||
-        send_ns >= state_.end_ns) [[likely]] {
+    if (to_unit_interval(bits) >= probabilities[hop] || send_ns >= state_.end_ns) [[likely]] {
       return;
     }
     if (packet.is_flow_packet()) state_.transmitters.count_drop(transmitter);

@@ -27,7 +27,9 @@ class LinkPropagator {
         outbox_(outbox),
         has_link_loss_(std::ranges::any_of(
             state.model.link_classes,
-            [](const LinkClass& link_class) { return link_class.loss_probability > 0; })) {}
+            [](const LinkClass& link_class) { return link_class.loss_probability > 0; }) ||
+                       state.model.scenario.gateways.access.has_burst_loss() ||
+                       state.model.scenario.terminals.access.has_burst_loss()) {}
 
   void begin_epoch();
 

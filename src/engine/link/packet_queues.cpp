@@ -18,14 +18,13 @@ namespace {
 
 }  // namespace
 
-void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter) {
+void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter, TimeNs setup_end_ns) {
   const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
-  const TimeNs setup_end_ns = state_.start_ns + link_class.setup_ns;
   // Only the end of the run can precede that of a set-up.
-  if (!link_class.hold_during_setup || (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns))
+  if (!link_class.hold_during_setup || (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns) || !state_.access_links.admit_held_packet(packet, transmitter))
     return scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kLinkSetup);
   if (packet.is_flow_packet())
-    setup_backlogs_.add_held_packet(packet, transmitter, link_class.setup_ns);
+    setup_backlogs_.add_held_packet(packet, transmitter, setup_end_ns - state_.start_ns);
   if (scheduler_.drop_at_failure(packet, setup_end_ns)) return;
   packet.time_ns = setup_end_ns;
   if (!packet.is_flow_packet()) packet.key = make_control_key(packet.node, held_packet_count_++);
@@ -64,10 +63,15 @@ inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmi
 }
 
 void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
-  const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
-  if (packet.time_ns < state_.start_ns + link_class.setup_ns &&
+  const AccessLinks& access_links = state_.access_links;
+  if (packet.time_ns < access_links.get_last_setup_end_ns() &&
       transmitter.has_flag(LinkEnd::kHasSetup)) {
-    return hold_packet(packet, transmitter);
+    const TimeNs setup_end_ns = access_links.get_setup_end_ns(transmitter);
+    if (packet.time_ns < setup_end_ns) return hold_packet(packet, transmitter, setup_end_ns);
+  }
+  if (transmitter.has_flag(LinkEnd::kHasAccessRules)) {
+    if (!access_queues_.offer_packet(packet, transmitter)) drop_at_full_queue(packet, transmitter);
+    return;
   }
   Transmitter& queue = state_.transmitters.get_queue(transmitter);
   if (!admit_packet(packet, transmitter, queue.get_wait_ns(packet.time_ns))) return;
@@ -84,7 +88,7 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   propagator_.send_packet(packet, transmitter, send_ns);
 }
 
-template <bool kHasBypassLimits>
+template <bool kHasBypassLimits, bool kHasAccessRules>
 inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_hop,
                                              TimeNs limit_ns) {
   HopBatch& batch = propagator_.get_sorted_batch();
@@ -96,6 +100,20 @@ inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_ho
     Transmitter& queue = *batch.queues[hop];
     Transmitter& transmitter = *transmitters[hop];
     const QueueParameters& parameters = *batch.parameters[hop];
+    const std::uint32_t size_bytes = (batch.positions[hop] & kSizeMask) >> kSizeShift;
+    if (kHasAccessRules && (batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0) {
+      if (now_ns >= limit_ns || now_ns < clock_ns || &parameters == &HopBatch::kStopParameters ||
+          (kHasBypassLimits && table.needs_decision(transmitter, now_ns))) [[unlikely]] {
+        break;
+      }
+      batch.send_ns[hop] = state_.access_links.try_queue_packet(transmitter, now_ns, size_bytes);
+      if (batch.send_ns[hop] == AccessLinks::kRefused) [[unlikely]] {
+        break;
+      }
+      clock_ns = now_ns;
+      table.add_sent_bytes(transmitter, size_bytes);
+      continue;
+    }
     const TimeNs wait_ns = queue.get_wait_ns(now_ns);
     if (now_ns >= limit_ns || now_ns < clock_ns || wait_ns > parameters.safe_wait_ns ||
         (kHasBypassLimits && wait_ns > table.get_bypass_limit_ns(transmitter))) [[unlikely]] {
@@ -104,12 +122,13 @@ inline std::size_t PacketQueues::accept_hops(std::size_t hop, std::size_t end_ho
     clock_ns = now_ns;
     batch.send_ns[hop] = queue.append_packet(now_ns, parameters.get_time());
     transmitter.record_wait(wait_ns);
-    table.add_sent_bytes(transmitter, (batch.positions[hop] & kSizeMask) >> kSizeShift);
+    table.add_sent_bytes(transmitter, size_bytes);
   }
   state_.queue.advance_clock(clock_ns);
   return hop;
 }
 
+template <bool kHasAccessRules>
 ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t batch_start,
                                                                     std::size_t hop,
                                                                     std::size_t end_hop,
@@ -119,8 +138,8 @@ ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t 
   for (;;) {
     const std::size_t call_hop = call->hop_position - batch_start;
     const std::size_t stop_hop = std::min(call_hop, end_hop);
-    hop = state_.model.has_packet_decisions ? accept_hops<true>(hop, stop_hop, limit_ns)
-                                            : accept_hops<false>(hop, stop_hop, limit_ns);
+    hop = state_.model.has_packet_decisions ? accept_hops<true, kHasAccessRules>(hop, stop_hop, limit_ns)
+                                            : accept_hops<false, kHasAccessRules>(hop, stop_hop, limit_ns);
     if (hop != call_hop || call->event->time_ns >= limit_ns) [[unlikely]] {
       return hop;
     }
@@ -133,6 +152,7 @@ ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t 
 bool PacketQueues::fill_batches(TimeNs limit_ns) {
   SortedEvents& sorted = state_.queue.get_sorted_events();
   HopBatch& batch = propagator_.get_sorted_batch();
+  const bool has_access_rules = state_.access_links.is_used();
   while (!sorted.is_empty()) {
     const std::size_t first_hop = sorted.position % HopBatch::kCapacity;
     const std::size_t batch_start = sorted.position - first_hop;
@@ -140,11 +160,12 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       batch_end_ = std::min(batch_start + HopBatch::kCapacity, sorted.events.size());
       propagator_.load_sorted_batch(sorted.events.subspan(batch_start, batch_end_ - batch_start),
                                     transmitters_ + batch_start, stop_flags_);
+      if (has_access_rules) state_.access_links.prefetch_links(batch, batch_end_ - batch_start);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }
     const std::size_t end_hop = std::max(batch_end_, sorted.position) - batch_start;
-    const std::size_t hop = execute_hops_and_calls(batch_start, first_hop, end_hop, limit_ns);
+    const std::size_t hop = has_access_rules ? execute_hops_and_calls<true>(batch_start, first_hop, end_hop, limit_ns) : execute_hops_and_calls<false>(batch_start, first_hop, end_hop, limit_ns);
     if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);
     sorted.position = batch_start + hop;
     if (sorted.is_call_next() || driver_.has_responses()) return false;
@@ -153,7 +174,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
     const Event& packet = sorted.get_next_event();
     Transmitter& transmitter = *batch.transmitters[hop];
     if (packet.time_ns >= limit_ns) return false;
-    if (transmitter.has_flag(stop_flags_) ||
+    if (transmitter.has_flag(stop_flags_ | LinkEnd::kHasAccessRules) ||
         state_.transmitters.needs_decision(transmitter, packet.time_ns)) {
       return true;
     }

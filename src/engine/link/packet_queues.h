@@ -3,7 +3,7 @@
 #include <map>
 
 #include "engine/host/endpoint_driver.h"
-#include "engine/link/link_propagator.h"
+#include "engine/link/access_queues.h"
 #include "engine/link/setup_backlogs.h"
 
 namespace orbitwarp {
@@ -25,6 +25,8 @@ class PacketQueues {
     return std::move(held_packets_.extract({time_ns, node}).mapped());
   }
 
+  AccessQueues& get_access_queues() { return access_queues_; }
+
   /// `transmitters` is that of BucketRouter.
   void begin_bucket(Transmitter* const* transmitters, std::uint32_t stop_flags) {
     transmitters_ = transmitters;
@@ -35,7 +37,7 @@ class PacketQueues {
   /// Offers the sorted events before `limit_ns`, of which there must be one, to their transmitters,
   /// executes the calls among them, and advances the clock. It stops after a call with responses.
   /// Returns true if it stopped at an event that needs more than the queue rule: for one of the
-  /// `stop_flags`, for a decision of the routing scheme, or for a wait above `safe_wait_ns`.
+  /// `stop_flags`, for AccessQueues, for a decision of the routing scheme, or for a wait above `safe_wait_ns`.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
     if (sorted.is_call_next()) return fill_batches(limit_ns);
@@ -49,21 +51,23 @@ class PacketQueues {
  private:
   /// Accepts the hops of the sorted batch from `hop` on, and returns the first one that it does
   /// not.
-  template <bool kHasBypassLimits>
+  template <bool kHasBypassLimits, bool kHasAccessRules>
   std::size_t accept_hops(std::size_t hop, std::size_t end_hop, TimeNs limit_ns);
   /// Also executes the calls between them, whose late events and responses lower `limit_ns`.
+  template <bool kHasAccessRules>
   std::size_t execute_hops_and_calls(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
                                      TimeNs& limit_ns);
   bool fill_batches(TimeNs limit_ns);
   /// Returns false, having dropped the packet, if the queue is full.
   bool admit_packet(const Event& packet, Transmitter& transmitter, TimeNs wait_ns);
-  void hold_packet(Event& packet, const Transmitter& transmitter);
+  void hold_packet(Event& packet, const Transmitter& transmitter, TimeNs setup_end_ns);
   void drop_at_full_queue(const Event& packet, const Transmitter& transmitter);
 
   PartitionState& state_;
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
   EndpointDriver& driver_;
+  AccessQueues access_queues_{state_, scheduler_, propagator_};
   SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
   /// By the end of the set-up and the node. Each entry has a NodeTimer::kTransmitterChange.
   std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;

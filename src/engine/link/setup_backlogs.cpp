@@ -11,7 +11,8 @@ SetupBacklogs::Backlog& SetupBacklogs::open_backlog(const Transmitter& transmitt
                                                     TimeNs setup_ns) {
   Backlog& backlog = backlogs_[transmitter.link.queue_index];
   backlog.start_ns = start_ns;
-  backlog.end_ns = start_ns + setup_ns + transmitters_.get_max_wait_ns(transmitter);
+  const LinkParameters parameters = transmitters_.get_parameters(transmitter);
+  backlog.end_ns = start_ns + setup_ns + get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   latest_end_ns_ = std::max(latest_end_ns_, backlog.end_ns);
   return backlog;
 }
@@ -22,22 +23,25 @@ void SetupBacklogs::add_held_packet(const Event& packet, const Transmitter& tran
   open_backlog(transmitter, setup_end_ns, setup_ns).size_bytes += packet.size_bytes;
 }
 
+TimeNs SetupBacklogs::get_uplink_setup_ns(NodeId terminal) const {
+  const EpochPlan& plan = transmitters_.get_plan();
+  const NodeId index = terminal - scenario_.get_router_count();
+  const LinkIndex link = plan.get_standby_satellite(index) == kNoNode
+                             ? plan.terminal_links[index]
+                             : plan.secondary_links[index];
+  return link == kNoLink ? 0 : plan.get_setup_ns(link, terminal);
+}
+
 bool SetupBacklogs::has_link_setup(NodeId site) const {
   const EpochPlan& plan = transmitters_.get_plan();
-  const auto is_new = [&](LinkIndex link) { return plan.links[link].previous_index == kNoLink; };
-  if (site >= scenario_.get_router_count()) {
-    const NodeId index = site - scenario_.get_router_count();
-    return plan.terminal_links[index] != kNoLink && is_new(plan.terminal_links[index]) &&
-           plan.get_standby_satellite(index) == kNoNode;
-  }
   return std::ranges::any_of(plan.get_ports(site), [&](const Port& port) {
-    return port.neighbor < scenario_.get_satellite_count() && is_new(port.link);
+    return port.neighbor < scenario_.get_satellite_count() &&
+           plan.links[port.link].previous_index == kNoLink;
   });
 }
 
 bool SetupBacklogs::has_neighbor_with_setup(NodeId site) const {
-  return site < scenario_.get_router_count() &&
-         std::ranges::any_of(transmitters_.get_plan().get_ports(site), [&](const Port& port) {
+  return std::ranges::any_of(transmitters_.get_plan().get_ports(site), [&](const Port& port) {
            return port.neighbor >= scenario_.get_satellite_count() && has_link_setup(port.neighbor);
          });
 }
@@ -47,25 +51,28 @@ TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
   const TimeNs created_offset_ns = static_cast<TimeNs>(packet.created_ns) - plan.start_ns;
   // This test spares most drops the cache miss at their flow.
   if (plan.epoch == 0 ||
-      created_offset_ns >= std::max(scenario_.gateways.setup_ns, scenario_.terminals.setup_ns)) {
+      created_offset_ns >= std::max(scenario_.gateways.setup_ns, scenario_.terminals.get_max_setup_ns())) {
     return 0;
   }
-  const auto spans_setup = [&](const SiteTable& sites) {
-    return sites.hold_during_setup && sites.setup_ns > 0 && created_offset_ns < sites.setup_ns &&
-           packet.time_ns >= plan.start_ns + sites.setup_ns;
+  const auto spans_setup = [&](const SiteTable& sites, TimeNs setup_ns) {
+    return sites.hold_during_setup && setup_ns > 0 && created_offset_ns < setup_ns &&
+           packet.time_ns >= plan.start_ns + setup_ns;
   };
+  const bool spans_gateway_setup = spans_setup(scenario_.gateways, scenario_.gateways.setup_ns);
   if (created_offset_ns >= 0) {
     const NodeId source =
         get_packet_source(scenario_.flows[packet.get_flow()], packet.get_packet());
-    const SiteTable& sites = scenario_.get_site_table(source);
-    if (spans_setup(sites) &&
+    if (source >= scenario_.get_router_count()) {
+      const TimeNs setup_ns = get_uplink_setup_ns(source);
+      if (spans_setup(scenario_.terminals, setup_ns)) return setup_ns;
+    } else if (spans_gateway_setup &&
         (has_link_setup(source) || (packet.hop_count > 0 && has_neighbor_with_setup(source)))) {
-      return sites.setup_ns;
+      return scenario_.gateways.setup_ns;
     }
   }
   // A packet that a satellite has sent to a gateway has made two hops at least.
   const bool is_at_relay = packet.hop_count >= 2 && packet.node >= scenario_.get_satellite_count();
-  return is_at_relay && spans_setup(scenario_.gateways) && has_link_setup(packet.node)
+  return is_at_relay && spans_gateway_setup && has_link_setup(packet.node)
              ? scenario_.gateways.setup_ns
              : 0;
 }
@@ -74,7 +81,7 @@ Outcome SetupBacklogs::attribute_drop(const Event& packet, const Transmitter& tr
   if (const TimeNs setup_ns = find_earlier_setup_ns(packet); setup_ns > 0) {
     Backlog& backlog = open_backlog(transmitter, packet.time_ns, setup_ns);
     backlog.size_bytes = std::max<std::int64_t>(backlog.size_bytes - packet.size_bytes,
-                                                transmitters_.get_queue_bytes(transmitter));
+                                                transmitters_.get_parameters(transmitter).queue_bytes);
     return Outcome::kSetupOverflow;
   }
   if (packet.time_ns > latest_end_ns_) return Outcome::kQueueFull;

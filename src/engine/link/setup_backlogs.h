@@ -32,6 +32,9 @@ class SetupBacklogs {
   Backlog& open_backlog(const Transmitter& transmitter, TimeNs start_ns, TimeNs setup_ns);
   /// The length of a finished set-up that may have held `packet` on an earlier link, or 0.
   TimeNs find_earlier_setup_ns(const Event& packet) const;
+  /// That of its standby link if it has one.
+  TimeNs get_uplink_setup_ns(NodeId terminal) const;
+  /// `site` is a router.
   bool has_link_setup(NodeId site) const;
   /// Whether a terrestrial link leads from `site` to a gateway with a set-up.
   bool has_neighbor_with_setup(NodeId site) const;

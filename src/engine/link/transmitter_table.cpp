@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "model/orbit/site_conditions.h"
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
@@ -134,7 +135,7 @@ void TransmitterTable::attach_downlink(LinkIndex link) {
   const CellId cell = plan_->cell_downlinks[plan_->get_downlink_index(link)].cell;
   link_end.queue_index = find_cell_queue(satellite, cell) - transmitters_.data();
   link_end.flags |= LinkEnd::kHasCellRate;
-  const LinkParameters parameters = plan_->get_parameters(link, satellite);
+  const LinkParameters parameters = plan_->get_class_parameters(link, satellite);
   cell_max_waits_ns_.resize(transmitters_.size());
   cell_max_waits_ns_.back() = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   transmitters_.back().store_cell_rate(parameters.rate_bps, cell_max_waits_ns_.back());
@@ -187,13 +188,9 @@ Transmitter* TransmitterTable::find_transmitter(NodeId sender, NodeId receiver) 
 TimeNs TransmitterTable::get_delay_ns(const Transmitter& transmitter, TimeNs send_ns) const {
   if (transmitter.curve.is_fitted())
     return transmitter.curve.get_delay_ns(send_ns - plan_->start_ns);
-  const LinkIndex link = details_[&transmitter - transmitters_.data()].counter_index / 2;
-  return plan_->get_delay_ns(model_.ephemeris, plan_->links[link], send_ns);
-}
-
-std::int64_t TransmitterTable::get_queue_bytes(const Transmitter& transmitter) const {
-  const Details& details = details_[&transmitter - transmitters_.data()];
-  return plan_->get_parameters(details.counter_index / 2, details.sender).queue_bytes;
+  const Link& link = plan_->links[get_link_index(transmitter)];
+  return apply_delay_trace(model_.scenario, get_sender(transmitter), transmitter.link.receiver,
+                           send_ns, plan_->get_delay_ns(model_.ephemeris, link, send_ns));
 }
 
 void TransmitterTable::clear_queues(NodeId node) {

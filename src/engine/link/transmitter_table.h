@@ -58,6 +58,15 @@ class TransmitterTable {
 
   /// The array that Transmitter::queue_index and get_first_indices refer to.
   Transmitter* get_array() { return transmitters_.data(); }
+  std::span<Transmitter> get_transmitters() { return transmitters_; }
+  NodeId get_sender(const Transmitter& transmitter) const {
+    return details_[&transmitter - transmitters_.data()].sender;
+  }
+  /// kNoLink for the queue of a shared downlink.
+  LinkIndex get_link_index(const Transmitter& transmitter) const {
+    const std::uint32_t index = details_[&transmitter - transmitters_.data()].counter_index;
+    return index == kNoCounter ? kNoLink : index / 2;
+  }
   /// By node.
   const std::uint32_t* get_first_indices() const { return first_indices_.data(); }
 
@@ -94,7 +103,9 @@ class TransmitterTable {
                ? cell_max_waits_ns_[&transmitter - transmitters_.data()]
                : model_.link_classes[transmitter.link.link_class].max_wait_ns;
   }
-  std::int64_t get_queue_bytes(const Transmitter& transmitter) const;
+  LinkParameters get_parameters(const Transmitter& transmitter) const {
+    return plan_->get_parameters(get_link_index(transmitter), get_sender(transmitter));
+  }
 
   void count_drop(const Transmitter& transmitter) { ++get_details(transmitter).drops; }
 

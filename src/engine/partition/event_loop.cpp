@@ -5,8 +5,7 @@ namespace orbitwarp {
 void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
   router_.begin_epoch();
   queues_.begin_epoch();
-  setup_end_ns_ = state_.start_ns +
-                  std::ranges::max_element(model_.link_classes, {}, &LinkClass::setup_ns)->setup_ns;
+  state_.access_links.begin_epoch(state_.queue.get_clock_ns());
   if (model_.failures.has_failure_during(state_.start_ns, state_.end_ns)) schedule_failures(nodes);
 }
 
@@ -30,7 +29,7 @@ void EventLoop::execute_until(TimeNs bound_ns) {
     driver_.prepare_calls(queue.get_sorted_events().calls, router_.get_likely_late_calls());
     queues_.begin_bucket(
         router_.get_transmitters(),
-        LinkEnd::kNeedsChecks | (queue.get_clock_ns() < setup_end_ns_ ? LinkEnd::kHasSetup : 0));
+        LinkEnd::kNeedsChecks | (queue.get_clock_ns() < state_.access_links.get_last_setup_end_ns() ? LinkEnd::kHasSetup : 0));
   }
   queue.advance_clock(std::max(bound_ns, queue.get_clock_ns()));
 }
@@ -83,8 +82,7 @@ void EventLoop::dispatch_event(Event& event) {
     return route_responses();
   }
   if (event.is_flow_packet()) return process_packet(event);
-  if (event.kind == EventKind::kNodeTimer &&
-      event.get_node_timer() == NodeTimer::kTransmitterChange)
+  if (event.kind == EventKind::kNodeTimer && event.get_node_timer() != NodeTimer::kAgentWakeup)
     return expire_transmitter_timer(event);
   if (agents_ == nullptr)
     throw Error("node {} has a control packet but no agent", NodeId{event.node});
@@ -92,9 +90,11 @@ void EventLoop::dispatch_event(Event& event) {
 }
 
 void EventLoop::expire_transmitter_timer(const Event& timer) {
-  if (model_.failures.is_failed(timer.node, timer.time_ns))
+  const bool is_dequeue = timer.get_node_timer() == NodeTimer::kDequeue;
+  if (!is_dequeue && model_.failures.is_failed(timer.node, timer.time_ns))
     return state_.transmitters.clear_queues(timer.node);
-  for (Event& packet : queues_.take_held_packets(timer.node, timer.time_ns))
+  for (Event& packet : is_dequeue ? queues_.get_access_queues().expire_timer(timer)
+                                  : queues_.take_held_packets(timer.node, timer.time_ns))
     execute_event(packet, router_.find_transmitter(packet));
 }
 

@@ -45,8 +45,6 @@ class EventLoop {
   PacketEndBuffer& packet_ends_;
   EndpointDriver& driver_;
   RouterAgents* agents_;
-  /// From this time on, no link is in set-up.
-  TimeNs setup_end_ns_ = 0;
 };
 
 }  // namespace orbitwarp

@@ -81,6 +81,8 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
       return state_.endpoints.restore_snapshot(node, payload);
     case SnapshotKind::kTransmitter:
       return state_.transmitters.restore_snapshot(node, payload);
+    case SnapshotKind::kAccessLink:
+      return state_.access_links.restore_snapshot(payload);
     case SnapshotKind::kForwardingState:
       return state_.next_hops.restore_snapshot(node, payload);
     case SnapshotKind::kRouterAgent:
@@ -101,7 +103,7 @@ void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
     scheduler_.schedule_packet(packet);
   } else if (transmission.phase == PacketPhase::kPropagating) {
     propagator_.resume_propagation(packet, transmission);
-  } else {
+  } else if (!queues_.get_access_queues().restore_packet(packet, transmission)) {
     resume_queued_packet(packet, transmission);
   }
 }
@@ -133,6 +135,7 @@ std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
 std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
                                                  const KeepsSite& keeps_site) {
   packet_ends_.record_packets(state_.end_ns);
+  queues_.get_access_queues().save_snapshots(writer, state_.end_ns);
   state_.transmitters.save_snapshots(writer);
   state_.next_hops.save_snapshots(epoch_.nodes, writer);
   state_.sources.save_snapshots(writer, keeps_site);

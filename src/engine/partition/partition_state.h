@@ -4,6 +4,7 @@
 #include "engine/forwarding/next_hop_selector.h"
 #include "engine/host/flow_endpoints.h"
 #include "engine/host/packet_sources.h"
+#include "engine/link/access_links.h"
 #include "engine/partition/attachment_table.h"
 #include "engine/partition/load_sampler.h"
 
@@ -31,6 +32,7 @@ struct PartitionState {
 
   CalendarQueue queue;
   TransmitterTable transmitters;
+  AccessLinks access_links{model, transmitters};
   NextHopSelector next_hops;
   PacketSources sources;
   FlowEndpoints endpoints;

@@ -36,6 +36,10 @@ inline constexpr TimeNs kMaxEpochNs = 86'400 * kSecond;
 inline constexpr TimeNs kMaxShortEpochNs = kSecond;
 /// For `access_delay_ms`, and `delay_ms` of a terrestrial link.
 inline constexpr TimeNs kMaxFixedDelayNs = 10 * kSecond;
+/// An epoch has fewer than 2^32 frames.
+inline constexpr TimeNs kMinFrameNs = 50 * kMicrosecond;
+/// What one line of a trace in Mahimahi's format can deliver.
+inline constexpr std::int64_t kMahimahiPacketBytes = 1500;
 /// For `start_s`, `stop_s` and the serialization time of a full queue.
 inline constexpr TimeNs kMaxTimeNs = 1'000'000'000 * kSecond;
 static_assert(2 * (kMaxTimeNs + kMaxDurationNs) < kInfiniteTime);

@@ -97,6 +97,10 @@ LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeI
       .second;
 }
 
+LinkClassIndex get_terminal_class(LinkDirectionIndex direction) {
+  return direction == kUplink ? kTerminalUplink : kTerminalDownlink;
+}
+
 LinkClassIndex find_rate_step_class(const Scenario& scenario, LinkClassIndex nominal_class,
                                     std::size_t step) {
   return count_nominal_classes(scenario) + kGroundClassCount * step + nominal_class -

@@ -22,6 +22,18 @@ struct LinkParameters {
   std::uint32_t rate_ppm = kNominalRatePpm;
 };
 
+/// The properties of one ground link in one epoch that its classes do not give.
+struct LinkConditions {
+  ByDirection<TimeNs> setup_ns{};
+  /// The mean over the epoch: relative to the class, or with a trace to the nominal rate.
+  ByDirection<std::uint32_t> rate_ppm{kNominalRatePpm, kNominalRatePpm};
+  ByDirection<bool> has_rate_trace{};
+  /// A fade starts or stops within the epoch.
+  bool has_rate_change = false;
+  /// Explicit, so that the hash of a plan covers no indeterminate bytes.
+  std::array<std::uint8_t, 5> padding{};
+};
+
 inline constexpr std::int64_t kMinDefaultQueueBytes = 150'000;
 
 /// `stated_bytes`, or by default the greater of kMinDefaultQueueBytes and 12 ms at `rate_bps`.
@@ -39,7 +51,7 @@ LinkClassIndex find_rate_step_class(const Scenario& scenario, LinkClassIndex nom
 
 /// Rounds down.
 inline std::int64_t scale_by_ppm(std::int64_t value, std::uint32_t rate_ppm) {
-  return static_cast<std::int64_t>(__int128_t{value} * rate_ppm / kNominalRatePpm);
+  return value / kNominalRatePpm * rate_ppm + value % kNominalRatePpm * rate_ppm / kNominalRatePpm;
 }
 
 /// The rate of a link whose transmitter has `nominal_bps`. At least 1.
@@ -51,6 +63,17 @@ inline std::int64_t scale_rate_bps(std::int64_t nominal_bps, std::uint32_t rate_
 /// `stated_bytes` is `terminals.queue_bytes`.
 LinkParameters apply_cell_rate(LinkParameters parameters, std::int64_t cell_bps,
                                std::optional<std::int64_t> stated_bytes);
+
+/// Slows `parameters` down to `rate_ppm`. On a downlink to a terminal, the queue shrinks too.
+inline LinkParameters apply_rate_factor(LinkParameters parameters, std::uint32_t rate_ppm,
+                                        bool is_to_terminal) {
+  parameters.rate_bps = scale_rate_bps(parameters.rate_bps, rate_ppm);
+  if (is_to_terminal) parameters.queue_bytes = scale_by_ppm(parameters.queue_bytes, rate_ppm);
+  return parameters;
+}
+
+/// The nominal class of a direction of the terminals' links.
+LinkClassIndex get_terminal_class(LinkDirectionIndex direction);
 
 /// One element of list_link_classes().
 LinkParameters get_link_parameters(const Scenario& scenario, std::size_t link_class);

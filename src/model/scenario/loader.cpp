@@ -146,6 +146,8 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
                    "traffic",
                    "outages",
                    "failures",
+                   "fades",
+                   "traces",
                    "output"});
   Scenario scenario;
   read_general_settings(root, arguments.scenario_file.stem(), scenario);
@@ -160,6 +162,7 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   const NodeId node_count = scenario.get_satellite_count() + count_sites(gateways) +
                             count_sites(servers) + count_sites(terminals);
   const SatelliteFractions fractions = read_downtimes(root, node_count, scenario);
+  read_fades(root, scenario);
   for (const FlowSource& source : flows) validate_flow_file(source, scenario);
 
   // Generation comes last, so that a scenario past a limit is refused before any large allocation.
@@ -167,6 +170,7 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   scenario.terminals.sites = generate_sites(terminals, scenario.seed);
   scenario.servers.sites = generate_sites(servers, scenario.seed);
   read_terrestrial_links(root, scenario);
+  read_traces(root, scenario);
   validate_link_class_count(root, scenario);
   validate_failed_links(root, scenario);
   draw_downtime_satellites(fractions, scenario);

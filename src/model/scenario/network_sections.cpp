@@ -228,10 +228,12 @@ SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& sce
                                    "antennas",          "gso_avoidance_deg"};
   if (is_gateway) keys.insert(keys.end(), {"relay", "handover"});
   if (!is_gateway) keys.emplace_back("access_delay_ms");
+  std::ranges::copy(list_access_keys(kind), std::back_inserter(keys));
   table.allow_keys(add_site_source_keys(keys));
 
   SiteTable& sites = is_gateway ? scenario.gateways : scenario.terminals;
   read_ground_links(table, scenario.epoch_ns, sites);
+  read_access_settings(table, kind, scenario.epoch_ns, sites);
   if (is_gateway) {
     sites.antennas = table.read_integer("antennas", {1, kMaxAntennas}, sites.antennas);
     sites.relay = table.read_boolean("relay", sites.relay);

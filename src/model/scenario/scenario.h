@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/scenario/access_settings.h"
 #include "orbitwarp/beams.h"
 #include "orbitwarp/option_value.h"
 #include "orbitwarp/shell.h"
@@ -112,6 +113,25 @@ struct SiteTable {
   bool relay = false;
   /// `gateways.handover`, or `handover.scheme` for terminals.
   Located<std::string> handover_scheme{"highest_elevation"};
+  AccessSettings access{};
+
+  std::int64_t get_rate_bps(LinkDirectionIndex direction) const {
+    return direction == kUplink ? uplink_bps : downlink_bps;
+  }
+  /// Without a failed handover.
+  TimeNs get_max_interruption_ns(LinkDirectionIndex direction) const {
+    const QuantileTable& lengths = access.directions[direction].interruption_lengths;
+    return lengths.is_empty() ? setup_ns : static_cast<TimeNs>(lengths.rows.back().value);
+  }
+  /// No link is unusable for longer after a boundary.
+  TimeNs get_max_setup_ns() const {
+    return std::max(get_max_interruption_ns(kUplink), get_max_interruption_ns(kDownlink)) +
+           access.handover_recovery_ns;
+  }
+  /// True if each boundary empties the transmitters of `direction`.
+  bool restarts_every_epoch(LinkDirectionIndex direction) const {
+    return access.interrupts_every_epoch && get_max_interruption_ns(direction) > 0;
+  }
 };
 
 struct ServerTable {
@@ -303,6 +323,9 @@ struct Scenario {
   std::vector<Flow> flows;
   std::vector<Downtime> outages;
   std::vector<Downtime> failures;
+  std::vector<Fade> fades;
+  /// Sorted by terminal.
+  std::vector<TerminalTraces> traces;
   OutputSettings output;
 
   NodeId get_satellite_count() const { return satellites.size(); }
@@ -356,6 +379,17 @@ struct Scenario {
     if (site < get_first_server()) return gateways.sites[site - get_satellite_count()];
     return site < get_router_count() ? servers.sites[site - get_first_server()]
                                      : terminals.sites[site - get_router_count()];
+  }
+
+  /// True if the links of some site have properties that their link classes do not give.
+  bool has_link_conditions() const {
+    return terminals.access.has_rules() || gateways.access.has_rules() || !fades.empty() ||
+           !traces.empty();
+  }
+  /// Null if `site` replays no trace.
+  const TerminalTraces* find_traces(NodeId site) const {
+    const auto entry = std::ranges::lower_bound(traces, site, {}, &TerminalTraces::terminal);
+    return entry != traces.end() && entry->terminal == site ? &*entry : nullptr;
   }
 
   /// What a link whose greater end is `node_b` adds to the light time.

@@ -30,6 +30,19 @@ void read_option_files(const TableReader& root, Scenario& scenario);
 /// `[gateways]` or `[terminals]`, without the sites. Needs the epoch length.
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario);
 
+/// The keys of `[gateways]` or `[terminals]` that read_access_settings() reads.
+std::vector<std::string> list_access_keys(NodeKind kind);
+/// `table` is that of the sites. Needs their other settings.
+void read_access_settings(const TableReader& table, NodeKind kind, TimeNs epoch_ns,
+                          SiteTable& sites);
+/// `[[fades]]`.
+void read_fades(const TableReader& root, Scenario& scenario);
+/// `[[traces]]`. Needs the sites.
+void read_traces(const TableReader& root, Scenario& scenario);
+
+/// `key` of `parent`, if it is present.
+std::optional<Located<SiteRegion>> read_region(const TableReader& parent, std::string_view key);
+
 /// `[servers]`, without the sites.
 SiteSource read_server_table(const TableReader& root, Scenario& scenario);
 

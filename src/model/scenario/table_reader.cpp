@@ -274,6 +274,13 @@ InputFiles::Layout TableReader::locate_file(const DocumentNode& node,
   return kBundled;
 }
 
+InputFile TableReader::read_file(std::string_view key) const {
+  const Located<std::string> path = read_string(key);
+  InputFile file = context_->files.add_file(path, "", locate_file(*find_value(key, false), path));
+  record_setting(key, describe_file(path.value, file));
+  return file;
+}
+
 std::vector<InputFile> TableReader::read_files(std::string_view key) const {
   std::vector<InputFile> files;
   std::vector<std::string> descriptions;

@@ -79,6 +79,7 @@ class TableReader {
   std::vector<std::string> read_strings(std::string_view key) const;
   /// Also reads the keys `columns` and `header_lines`.
   CsvFile read_csv_file(std::string_view key, const CsvSchema& schema) const;
+  InputFile read_file(std::string_view key) const;
   std::vector<InputFile> read_files(std::string_view key) const;
   /// For a string in a scheme's options: its file, if it is a file option. A bundle records that
   /// itself, so reading a stored run does not call `is_declared_as_file`, which loads plugins.

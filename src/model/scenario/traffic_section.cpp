@@ -58,18 +58,6 @@ TrafficTable read_traffic_table(const TableReader& table) {
   return traffic;
 }
 
-std::optional<Located<SiteRegion>> read_region(const TableReader& traffic_table,
-                                               std::string_view key) {
-  if (!traffic_table.read_presence(key)) return std::nullopt;
-  const TableReader table = traffic_table.read_table(key);
-  table.allow_keys({"latitude_deg", "longitude_deg", "radius_km"});
-  const double latitude_deg = table.read_number("latitude_deg", {-90, 90});
-  const double longitude_deg = table.read_number("longitude_deg", {-360, 360});
-  const SiteRegion region = {sphere::make_unit_vector(latitude_deg, longitude_deg),
-                             table.read_number("radius_km", {0, 1e6})};
-  return {{region, traffic_table.locate_key(key)}};
-}
-
 void read_matrix_file(const TableReader& table, Protocol protocol, FlowSource& source) {
   source.file = table.read_csv_file("file", get_matrix_schema(protocol));
   const CsvLayout& layout = source.file.layout;
@@ -144,6 +132,18 @@ FlowSource read_flow_source(const TableReader& table, Protocol protocol) {
 }
 
 }  // namespace
+
+std::optional<Located<SiteRegion>> read_region(const TableReader& parent,
+                                               std::string_view key) {
+  if (!parent.read_presence(key)) return std::nullopt;
+  const TableReader table = parent.read_table(key);
+  table.allow_keys({"latitude_deg", "longitude_deg", "radius_km"});
+  const double latitude_deg = table.read_number("latitude_deg", {-90, 90});
+  const double longitude_deg = table.read_number("longitude_deg", {-360, 360});
+  const SiteRegion region = {sphere::make_unit_vector(latitude_deg, longitude_deg),
+                             table.read_number("radius_km", {0, 1e6})};
+  return {{region, parent.locate_key(key)}};
+}
 
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario) {
   std::vector<FlowSource> sources;

@@ -76,7 +76,7 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
       {scenario.terminals.handover_scheme.value, scenario.gateways.handover_scheme.value});
   for (const auto& [key, sites] :
        {std::pair("gateways", &scenario.gateways), {"terminals", &scenario.terminals}}) {
-    if (sites->setup_ns == 0)
+    if (sites->get_max_setup_ns() == 0)
       root.read_table(key).warn_unused({"during_setup"}, "with setup_ms = 0");
   }
   // The last epoch is planned with its nominal length.

@@ -3,7 +3,7 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "parallel/worker/checkpoint_format.h"
-#include "results/trace/topology_blocks.h"
+#include "results/trace/link_attributes.h"
 
 namespace orbitwarp {
 namespace {
@@ -26,7 +26,7 @@ Bytes encode_links(const LinkPlan& plan) {
   attributes.reserve(plan.links.size());
   for (const Link& link : plan.links) {
     ends.push_back({link.node_a, link.node_b});
-    attributes.push_back({link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm});
+    attributes.push_back(make_link_attributes(plan, attributes.size()));
   }
   return encode_link_block(plan.epoch, ends) + encode_link_attribute_block(plan.epoch, attributes);
 }

@@ -7,6 +7,7 @@
 
 #include "results/summary/link_utilization.h"
 #include "results/summary/summary_files.h"
+#include "results/trace/link_attributes.h"
 
 namespace orbitwarp {
 namespace {
@@ -107,7 +108,7 @@ void PolicySession::report_epoch(const LinkPlan& plan, std::span<const LinkCount
     const Link& link = plan.links[index];
     loads.links.push_back({{link.node_a, link.node_b},
                            {counters[2 * index], counters[2 * index + 1]},
-                           {link.is_secondary, plan.link_classes[link.classes[0]].rate_ppm}});
+                           make_link_attributes(plan, index)});
   }
   if (scenario_.beams) add_cell_downlinks(TerminalCells(scenario_), plan.epoch, loads.links);
   loads.utilizations = compute_link_utilizations(scenario_, plan.epoch, loads.links);

@@ -26,7 +26,7 @@ struct CellHash {
 
 std::int64_t get_nominal_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
   if (sender == link.node_b) return get_link_rate_bps(catalog, sender, link.node_a);
-  return link.cell == kNoCell ? get_link_rate_bps(catalog, sender, link.node_b) : link.cell_bps;
+  return link.cell == kNoCell || link.attributes.has_rate_trace[kDownlink] ? get_link_rate_bps(catalog, sender, link.node_b) : link.cell_bps;
 }
 
 const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId node,
@@ -48,7 +48,6 @@ void add_cell_downlinks(const TerminalCells& cells, Epoch epoch, std::span<LinkR
 
 std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epoch,
                                               std::span<const LinkRecord> links) {
-  const NodeId first_terminal = catalog.get_router_count();
   const TimeNs end_ns = catalog.get_boundary_ns(epoch + 1);
   const TimeNs window_ns = std::max(end_ns - catalog.get_boundary_ns(epoch),
                                     std::min({kMinUtilizationWindowNs, catalog.epoch_ns, end_ns}));
@@ -70,12 +69,12 @@ std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epo
     const std::span node_links(std::exchange(begin, end), end);
     downlink_bytes.clear();
     for (const LinkRecord& link : node_links) {
-      if (link.node_b >= first_terminal)
+      if (has_shared_downlink(catalog, link))
         downlink_bytes[link.cell] += compute_nominal_bytes(link, 0);
     }
     for (const LinkRecord& link : node_links) {
       add_direction(link, link.node_a,
-                    link.node_b >= first_terminal ? downlink_bytes[link.cell]
+                    has_shared_downlink(catalog, link) ? downlink_bytes[link.cell]
                                                   : compute_nominal_bytes(link, 0));
       add_direction(link, link.node_b, compute_nominal_bytes(link, 1));
     }

@@ -12,11 +12,24 @@ namespace orbitwarp {
 
 /// The bytes that would occupy the transmitter equally long at its nominal rate.
 inline double compute_nominal_bytes(const LinkRecord& link, std::size_t direction) {
-  return link.counters[direction].bytes * (1.0 * kNominalRatePpm / link.attributes.rate_ppm);
+  const LinkAttributes& attributes = link.attributes;
+  return link.counters[direction].bytes *
+         (1.0 * kNominalRatePpm / attributes.get_elevation_ppm(direction)) *
+         (1.0 * kNominalRatePpm / attributes.condition_ppm[direction]);
 }
 
-/// The rate of `link` from `sender`, before any reduction by `rate_by_elevation`.
+/// True if the satellite sends over `link` with the downlink that its terminals share.
+inline bool has_shared_downlink(const Scenario& catalog, const LinkRecord& link) {
+  return link.node_b >= catalog.get_router_count() && !link.attributes.has_rate_trace[kDownlink];
+}
+
+/// The rate of `link` from `sender`, before any change by its LinkAttributes.
 std::int64_t get_nominal_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender);
+
+/// The same after those changes.
+inline std::int64_t get_mean_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
+  return link.attributes.scale_rate(get_nominal_rate_bps(catalog, link, sender), sender == link.node_a ? 0 : 1);
+}
 
 /// The link between two nodes in either order, or null. `links` are sorted.
 const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId node,

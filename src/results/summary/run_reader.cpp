@@ -112,6 +112,9 @@ std::vector<LinkRecord> RunReader::read_links_without_cells(Epoch epoch) const {
   for (const BlockLocation& block : list_blocks(BlockKind::kLinkAttributes, {epoch, epoch + 1})) {
     add_link_attribute_block(block, links);
   }
+  for (const BlockLocation& block : list_blocks(BlockKind::kLinkConditions, {epoch, epoch + 1})) {
+    add_link_condition_block(block, links);
+  }
   return links;
 }
 

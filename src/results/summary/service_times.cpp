@@ -29,7 +29,10 @@ class ServiceNetwork {
       }
       while (previous != previous_links.end() && *previous < link) ++previous;
       Terminal& terminal = terminals_[link.node_b - first_terminal_];
-      if (previous != previous_links.end() && *previous == link) terminal.has_old_link = true;
+      const bool is_old = previous != previous_links.end() && *previous == link;
+      const TimeNs drawn_ns = links[index].attributes.setup_ns;
+      const TimeNs setup_ns = drawn_ns >= 0 ? drawn_ns : is_old ? 0 : catalog.terminals.setup_ns;
+      terminal.setup_ns = std::min(terminal.setup_ns, setup_ns);
       if (links[index].attributes.is_secondary) continue;
       terminal.primary_link = index;
       terminal.satellite = link.node_a;
@@ -54,21 +57,24 @@ class ServiceNetwork {
     }
   }
 
-  /// Adds an interval with the current failures, of which set-ups last for `setup_ns`.
-  void add_interval(TimeNs length_ns, TimeNs setup_ns, ServiceTimes& times) const {
+  /// Adds an interval with the current failures, which starts `offset_ns` after the boundary.
+  void add_interval(TimeNs offset_ns, TimeNs length_ns, ServiceTimes& times) const {
     const std::vector<bool> is_served = list_served_terminals();
-    std::int64_t setup_count = 0;
-    for (std::size_t index = 0; index < terminals_.size(); ++index)
-      setup_count += is_served[index] && !terminals_[index].has_old_link ? 1 : 0;
+    __int128_t setup_ns = 0;
+    for (std::size_t index = 0; index < terminals_.size(); ++index) {
+      if (is_served[index])
+        setup_ns += std::clamp<TimeNs>(terminals_[index].setup_ns - offset_ns, 0, length_ns);
+    }
     times.unserved_ns += static_cast<double>(length_ns) * std::ranges::count(is_served, false);
-    times.setup_ns += static_cast<double>(setup_ns) * setup_count;
+    times.setup_ns += static_cast<double>(setup_ns);
   }
 
  private:
   struct Terminal {
     NodeId satellite = kNoNode;
     std::uint32_t primary_link = 0;
-    bool has_old_link = false;
+    /// The shortest of its links.
+    TimeNs setup_ns = kInfiniteTime;
   };
 
   bool is_working(std::uint32_t link, NodeId node_a, NodeId node_b) const {
@@ -89,7 +95,7 @@ class ServiceNetwork {
     const NodeId ground_set = sets.find_set(ground);
     std::vector<NodeId> components(terminals_.size(), kNoNode);
     for (std::size_t index = 0; index < terminals_.size(); ++index) {
-      const auto [satellite, link, has_old_link] = terminals_[index];
+      const auto [satellite, link, setup_ns] = terminals_[index];
       if (satellite == kNoNode || !is_working(link, satellite, first_terminal_ + index)) continue;
       const NodeId set = sets.find_set(satellite);
       components[index] = set == ground_set ? ground : set;
@@ -154,8 +160,7 @@ ServiceTimes compute_service_times(const Scenario& catalog, Epoch epoch,
   ServiceTimes times{.unlinked_terminal_count = network.count_unlinked_terminals()};
   TimeNs from_ns = start_ns;
   for (const auto& [to_ns, failures] : changes) {
-    const TimeNs setup_end_ns = std::clamp(start_ns + catalog.terminals.setup_ns, from_ns, to_ns);
-    if (to_ns > from_ns) network.add_interval(to_ns - from_ns, setup_end_ns - from_ns, times);
+    if (to_ns > from_ns) network.add_interval(from_ns - start_ns, to_ns - from_ns, times);
     for (const auto& [failure, change] : failures) network.apply_failure(*failure, change);
     from_ns = to_ns;
   }

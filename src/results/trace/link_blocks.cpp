@@ -5,6 +5,7 @@
 
 #include "base/arena.h"
 #include "base/errors.h"
+#include "model/scenario/limits.h"
 #include "results/trace/column_codec.h"
 #include "results/trace/topology_blocks.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 enum { kNodeA, kNodeB, kLinkColumnCount };
 enum { kIsSecondary, kRateReduction, kAttributeColumnCount };
+enum { kSetup, kRateTraces, kFirstConditionRate, kConditionColumnCount = kFirstConditionRate + 2 };
 /// Directions without any load are left out.
 enum { kSkippedDirections, kBytes, kDrops, kMaxQueue, kCounterColumnCount };
 
@@ -32,6 +34,18 @@ std::vector<LinkRecord> allocate_links(std::size_t count) {
     madvise(start, size_bytes / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
   links.resize(count);
   return links;
+}
+
+Bytes encode_link_condition_block(Epoch epoch, std::span<const LinkAttributes> links) {
+  if (links.empty() || links.front().setup_ns < 0) return {};
+  ColumnEncoder columns(kConditionColumnCount);
+  for (const LinkAttributes& link : links) {
+    columns.append_value(kSetup, link.setup_ns);
+    columns.append_value(kRateTraces, (link.has_rate_trace[0] ? 1 : 0) + (link.has_rate_trace[1] ? 2 : 0));
+    for (const std::size_t direction : {0, 1})
+      columns.code_difference(kFirstConditionRate + direction, link.condition_ppm[direction], kNominalRatePpm);
+  }
+  return encode_single_page_block(BlockKind::kLinkConditions, epoch, columns);
 }
 
 }  // namespace
@@ -64,13 +78,17 @@ std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scen
 }
 
 Bytes encode_link_attribute_block(Epoch epoch, std::span<const LinkAttributes> links) {
-  if (std::ranges::count(links, LinkAttributes()) == std::ssize(links)) return {};
+  Bytes condition_block = encode_link_condition_block(epoch, links);
+  const auto has_defaults = [](const LinkAttributes& link) {
+    return !link.is_secondary && link.rate_ppm == kNominalRatePpm;
+  };
+  if (std::ranges::all_of(links, has_defaults)) return condition_block;
   ColumnEncoder columns(kAttributeColumnCount);
   for (const LinkAttributes& link : links) {
     columns.append_value(kIsSecondary, link.is_secondary ? 1 : 0);
     columns.append_value(kRateReduction, kNominalRatePpm - link.rate_ppm);
   }
-  return encode_single_page_block(BlockKind::kLinkAttributes, epoch, columns);
+  return encode_single_page_block(BlockKind::kLinkAttributes, epoch, columns) + condition_block;
 }
 
 void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> links) {
@@ -83,6 +101,23 @@ void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> 
                   block.file->path.string(), link.node_a, link.node_b, block.header.epoch);
     }
     link.attributes.rate_ppm = kNominalRatePpm - reduction_ppm;
+  }
+}
+
+void add_link_condition_block(const BlockLocation& block, std::span<LinkRecord> links) {
+  ColumnDecoder columns(read_single_page(block), kConditionColumnCount);
+  for (LinkRecord& link : links) {
+    LinkAttributes& attributes = link.attributes;
+    columns.code_offset(kSetup, attributes.setup_ns);
+    const std::uint64_t trace_bits = columns.read_value(kRateTraces);
+    for (const std::size_t direction : {0, 1}) {
+      attributes.has_rate_trace[direction] = (trace_bits >> direction & 1) != 0;
+      columns.code_difference(kFirstConditionRate + direction, attributes.condition_ppm[direction], kNominalRatePpm);
+    }
+    if (attributes.setup_ns < 0 || attributes.setup_ns > kMaxEpochNs || std::ranges::min(attributes.condition_ppm) == 0) {
+      throw Error("{} has an invalid rate or set-up from node {} to node {} in epoch {}",
+                  block.file->path.string(), link.node_a, link.node_b, block.header.epoch);
+    }
   }
 }
 

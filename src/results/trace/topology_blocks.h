@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "model/scenario/scenario.h"
+#include "model/scenario/link_classes.h"
 #include "results/trace/trace_block.h"
 
 namespace orbitwarp {
@@ -23,8 +23,23 @@ struct LinkEnds {
 struct LinkAttributes {
   /// node_b is a terminal, and another link is its primary one.
   bool is_secondary = false;
-  /// The rates of both directions, relative to their nominal ones.
+  /// LinkConditions::has_rate_trace.
+  ByDirection<bool> has_rate_trace{};
+  /// The rates of both directions at the link's elevation, relative to their nominal ones.
   std::uint32_t rate_ppm = kNominalRatePpm;
+  /// LinkConditions::rate_ppm.
+  ByDirection<std::uint32_t> condition_ppm{kNominalRatePpm, kNominalRatePpm};
+  /// The longer set-up of the two directions, or -1 if the plan has no LinkConditions.
+  TimeNs setup_ns = -1;
+
+  /// The share of `nominal_bps` that `direction` has, as a mean over the epoch.
+  std::int64_t scale_rate(std::int64_t nominal_bps, std::size_t direction) const {
+    return scale_rate_bps(scale_rate_bps(nominal_bps, get_elevation_ppm(direction)),
+                          condition_ppm[direction]);
+  }
+  std::uint32_t get_elevation_ppm(std::size_t direction) const {
+    return has_rate_trace[direction] ? kNominalRatePpm : rate_ppm;
+  }
 
   bool operator==(const LinkAttributes&) const = default;
 };
@@ -44,7 +59,8 @@ Bytes encode_catalog_block(const Scenario& scenario);
 /// The links of `epoch`, sorted by (node_a, node_b). Written by one machine.
 Bytes encode_link_block(Epoch epoch, std::span<const LinkEnds> links);
 
-/// One element per link of `epoch`. Written with the links. Empty if all have their defaults.
+/// One element per link of `epoch`. Written with the links. The result has up to two blocks, and
+/// none if all links have their defaults.
 Bytes encode_link_attribute_block(Epoch epoch, std::span<const LinkAttributes> links);
 
 /// Two counters per link of `epoch`: from node_a, then from node_b. Every machine writes one, with
@@ -61,6 +77,7 @@ Scenario decode_catalog_block(const BlockLocation& block);
 std::vector<LinkRecord> decode_link_block(const BlockLocation& block, const Scenario& catalog);
 
 void add_link_attribute_block(const BlockLocation& block, std::span<LinkRecord> links);
+void add_link_condition_block(const BlockLocation& block, std::span<LinkRecord> links);
 void add_link_counter_block(const BlockLocation& block, std::span<LinkRecord> links);
 
 }  // namespace orbitwarp

@@ -29,6 +29,7 @@ enum class BlockKind : std::uint16_t {
   kTcpHeaders,
   kLinkAttributes,
   // Release 0.4.0 also wrote blocks of kind 11, which no reader needs.
+  kLinkConditions = 12,
 };
 
 /// The flows in [first, end).

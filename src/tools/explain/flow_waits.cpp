@@ -5,6 +5,7 @@
 #include <optional>
 #include <tuple>
 
+#include "model/orbit/site_conditions.h"
 #include "model/scenario/serialization_time.h"
 #include "results/summary/link_utilization.h"
 
@@ -17,7 +18,8 @@ class WaitAccumulator {
 
   /// `ready_ns` is when the packet was created at, or arrived at, the hop's sender.
   void add_hop(const HopRecord& hop, TimeNs ready_ns) {
-    const TimeNs serialization_ns = get_serialization_ns(hop.size_bytes, find_rate_bps(hop));
+    // Under a fade or a trace, a packet can be faster than the mean rate.
+    const TimeNs serialization_ns = std::min(hop.send_ns - hop.enqueue_ns, get_serialization_ns(hop.size_bytes, get_mean_rate_bps(catalog_, find_link(hop), hop.from_node)));
     ++result_.hop_count;
     if (hop.to_node == get_packet_destination(catalog_.flows[hop.flow], hop.packet)) {
       ++result_.delivery_count;
@@ -49,12 +51,6 @@ class WaitAccumulator {
     return entry->second;
   }
 
-  std::int64_t find_rate_bps(const HopRecord& hop) {
-    const LinkRecord link = find_link(hop);
-    return scale_rate_bps(get_nominal_rate_bps(catalog_, link, hop.from_node),
-                          link.attributes.rate_ppm);
-  }
-
   void add_wait(const HopRecord& hop, bool is_held, TimeNs start_ns, TimeNs end_ns) {
     const TimeNs wait_ns = end_ns - start_ns;
     if (wait_ns <= 0) return;
@@ -80,13 +76,6 @@ class WaitAccumulator {
   std::map<std::tuple<TransmitterId, bool, bool>, std::size_t> indices_;
 };
 
-/// True if a first hop was queued at the end of a set-up.
-bool is_queued_at_setup_end(const Scenario& scenario, const HopRecord& hop) {
-  const SiteTable& sites = scenario.get_site_table(hop.from_node);
-  return sites.hold_during_setup && sites.setup_ns > 0 && hop.enqueue_ns > scenario.epoch_ns &&
-         hop.enqueue_ns % scenario.epoch_ns == sites.setup_ns;
-}
-
 }  // namespace
 
 FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow) {
@@ -103,7 +92,7 @@ FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, Flow
       ready_ns = previous_hop->arrive_ns;
     } else if (hop.hop == 0 && packets.has_row() && packets.get_row().packet == hop.packet) {
       ready_ns = packets.get_row().created_ns;
-    } else if (hop.hop == 0 && is_queued_at_setup_end(scenario, hop)) {
+    } else if (hop.hop == 0 && is_setup_end(scenario, hop.from_node, kUplink, hop.enqueue_ns)) {
       ++unknown_hold_count;
     }
     accumulator.add_hop(hop, ready_ns);

@@ -11,7 +11,7 @@ RoutePeriods::RoutePeriods(const Scenario& scenario, TimeNs epoch_ns)
       boundary_lag_ns_(
           std::max({scenario.routing.boundary_delay_ns + scenario.routing.boundary_jitter_ns,
                     scenario.handover.location_update_ns,
-                    scenario.terminals.antennas > 1 ? scenario.terminals.setup_ns : 0})) {
+                    scenario.terminals.antennas > 1 ? scenario.terminals.get_max_setup_ns() : 0})) {
   for (const Downtime& failure : scenario.failures) {
     if (failure.get_detected_ns() < failure.stop_ns)
       revision_times_ns_.insert({failure.get_detected_ns(), failure.stop_ns});

@@ -32,11 +32,8 @@ void visit_link_directions(const Scenario& catalog, Epoch epoch, std::span<const
     if (counters.bytes == 0 && counters.drops == 0 && counters.max_queue_ns == 0) continue;
     const NodeId from_node = index % 2 == 0 ? link.node_a : link.node_b;
     const TransmitterId id = get_transmitter_id(catalog, link, from_node);
-    const std::uint32_t rate_ppm =
-        id.to_node == kNoNode ? kNominalRatePpm : link.attributes.rate_ppm;
-    visit(TransmitterRecord{
-        id, scale_rate_bps(get_nominal_rate_bps(catalog, link, from_node), rate_ppm), counters,
-        utilizations[index]});
+    const std::int64_t rate_bps = id.to_node == kNoNode ? get_nominal_rate_bps(catalog, link, from_node) : get_mean_rate_bps(catalog, link, from_node);
+    visit(TransmitterRecord{id, rate_bps, counters, utilizations[index]});
   }
 }
 
@@ -145,7 +142,7 @@ TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count,
 
 TransmitterId get_transmitter_id(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
   if (sender == link.node_b) return {sender, link.node_a};
-  if (link.node_b < catalog.get_router_count()) return {sender, link.node_b};
+  if (!has_shared_downlink(catalog, link)) return {sender, link.node_b};
   return {sender, kNoNode, link.cell};
 }
 

@@ -78,7 +78,7 @@ class DifferenceFinder {
   }
 
   void compare_link(Epoch epoch, const LinkRecord& first, const LinkRecord& second) {
-    if (first.attributes != second.attributes) {
+    if (first.attributes.is_secondary != second.attributes.is_secondary) {
       record_difference(catalog_.get_boundary_ns(epoch),
                         "node {}: satellite {} is its primary one in only one run", first.node_b,
                         first.node_a);

@@ -1,8 +1,10 @@
 #include "tools/verify/path_checker.h"
 
 #include "model/orbit/epoch_link_class.h"
+#include "model/scenario/link_traces.h"
 #include "results/summary/link_utilization.h"
 #include "results/trace/record_hash.h"
+#include "tools/verify/access_rules.h"
 
 namespace orbitwarp {
 namespace {
@@ -60,6 +62,10 @@ TimeNs compute_max_propagation_ns(const VerificationContext& context) {
   for (const TerrestrialLink& link : context.scenario.terrestrial_links) {
     max_ns = std::max(max_ns, link.delay_ns);
   }
+  for (const TerminalTraces& traces : context.scenario.traces) {
+    for (const auto& trace : traces.delays)
+      max_ns = std::max(max_ns, trace ? trace->get_max_delay_ns() : 0);
+  }
   return max_ns;
 }
 
@@ -78,22 +84,26 @@ void PathChecker::begin_epoch(Epoch epoch, bool checks_hops) {
   epoch_end_ns_ = scenario_.get_boundary_ns(epoch + 1);
 }
 
-bool PathChecker::is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) const {
+bool PathChecker::is_valid_enqueue_time(const HopRecord& hop, TimeNs ready_ns) const {
+  const TimeNs enqueue_ns = hop.enqueue_ns;
   if (enqueue_ns <= ready_ns) return enqueue_ns == ready_ns;
-  const auto ends_hold = [&](const SiteTable& sites) {
-    return sites.hold_during_setup && sites.setup_ns > 0 &&
-           enqueue_ns % scenario_.epoch_ns == sites.setup_ns;
-  };
-  return scenario_.handover.forward || ends_hold(scenario_.gateways) ||
-         ends_hold(scenario_.terminals);
+  // A held packet is routed again, perhaps onto another link.
+  const bool is_from_terminal = hop.from_node >= scenario_.get_router_count();
+  const NodeId site = is_from_terminal ? hop.from_node : get_packet_destination(scenario_.flows[hop.flow], hop.packet);
+  const SiteTable& gateways = scenario_.gateways;
+  const TimeNs offset_ns = enqueue_ns % scenario_.epoch_ns;
+  if (offset_ns == 0 && scenario_.has_link_conditions()) return true;
+  return scenario_.handover.forward ||
+         (gateways.hold_during_setup && offset_ns > 0 && offset_ns == gateways.setup_ns) ||
+         is_setup_end(scenario_, site, is_from_terminal ? kUplink : kDownlink, enqueue_ns);
 }
 
-std::int64_t PathChecker::find_cell_bps(const HopRecord& hop) {
+const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
   const auto [entry, is_new] = enqueue_links_.try_emplace(hop.enqueue_ns / scenario_.epoch_ns);
   if (is_new) entry->second = context_.reader.read_links_without_counters(entry->first);
   const LinkRecord* const link = find_link_record(entry->second, hop.from_node, hop.to_node);
   if (link == nullptr) reject_record(hop, "the link does not exist at enqueue_ns");
-  return link->cell_bps;
+  return *link;
 }
 
 [[gnu::noinline]] PathChecker::CachedLink PathChecker::describe_link(const HopRecord& hop) {
@@ -114,11 +124,21 @@ std::int64_t PathChecker::find_cell_bps(const HopRecord& hop) {
       scenario_, find_epoch_link_class(scenario_, context_.ephemeris, enqueue_epoch, hop.from_node,
                                        hop.to_node));
   if (scenario_.beams && hop.to_node >= scenario_.get_router_count())
-    parameters = apply_cell_rate(parameters, find_cell_bps(hop), scenario_.terminals.queue_bytes);
+    parameters = apply_cell_rate(parameters, find_enqueue_link(hop).cell_bps, scenario_.terminals.queue_bytes);
   link.terrestrial_link = scenario_.find_terrestrial_link(hop.from_node, hop.to_node);
   link.access_delay_ns = scenario_.get_access_delay_ns(std::max(hop.from_node, hop.to_node));
   link.rate_bps = parameters.rate_bps;
-  if (link.usable_ns > 0) link.usable_ns += parameters.setup_ns;
+  const auto [satellite, site] = std::minmax(hop.from_node, hop.to_node);
+  if (scenario_.has_link_conditions() && satellite < scenario_.get_satellite_count() &&
+      site >= scenario_.get_satellite_count()) {
+    const LinkDirectionIndex direction = get_direction(hop.from_node, hop.to_node);
+    link.access_parameters = parameters;
+    link.is_scheduled = scenario_.get_site_table(site).access.directions[direction].schedule &&
+                        (scenario_.terminals.antennas == 1 || !find_enqueue_link(hop).attributes.is_secondary);
+    link.usable_ns = std::max(link.usable_ns, link.enqueue_epoch_start_ns + draw_setup_lengths(scenario_, site, enqueue_epoch, enqueue_epoch == *first_epoch)[direction]);
+  } else if (link.usable_ns > 0) {
+    link.usable_ns += parameters.setup_ns;
+  }
   link.max_wait_ns = compute_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   return link;
 }
@@ -141,6 +161,12 @@ inline void PathChecker::check_propagation(const HopRecord& hop, CachedLink& lin
                "the propagation delay is not that of the terrestrial link");
     return;
   }
+  if (link.access_parameters) {
+    const TimeNs trace_ns = apply_delay_trace(scenario_, hop.from_node, hop.to_node, hop.send_ns, 0);
+    check_rule(hop.arrive_ns - hop.send_ns >= trace_ns, hop, "the delay is below that of the trace");
+    const double light_ns = trace_ns == 0 ? 0 : context_.ephemeris.get_distance_km(hop.from_node, hop.to_node, hop.send_ns) * kLightNsPerKm;
+    if (hop.arrive_ns - hop.send_ns == trace_ns && trace_ns > light_ns + link.access_delay_ns) return;
+  }
   if (++link.hop_count == kMinInterpolatedHopCount) {
     link.distance.emplace(context_.ephemeris, hop.from_node, hop.to_node, link.start_ns);
   }
@@ -157,6 +183,11 @@ inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& li
   check_rule(
       !link_failures_.is_failed_during(hop.from_node, hop.to_node, hop.enqueue_ns, hop.send_ns),
       hop, "the link is failed between enqueue_ns and send_ns");
+  if (link.access_parameters) {
+    const std::optional violation = find_access_violation(scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled);
+    if (violation) reject_record(hop, *violation);
+    return;
+  }
   if (std::exchange(link.size_bytes, hop.size_bytes) != hop.size_bytes) {
     link.serialization_ns = compute_serialization_ns(hop.size_bytes, link.rate_bps);
   }
@@ -181,11 +212,11 @@ inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& li
   if (hop.hop == 0) {
     check_rule(hop.from_node == get_packet_source(flow, hop.packet), hop,
                "the first hop does not start at the source");
-    path.first_enqueue_ns = hop.enqueue_ns;
+    path.first_hop = hop;
   } else {
     const HopRecord& previous = path.last_hop;
     check_rule(hop.from_node == previous.to_node && hop.size_bytes == previous.size_bytes &&
-                   is_valid_enqueue_time(previous.arrive_ns, hop.enqueue_ns),
+                   is_valid_enqueue_time(hop, previous.arrive_ns),
                hop, "from_node, size_bytes or enqueue_ns does not continue the previous hop");
     check_rule(
         hop.from_node < relay_count_ && hop.from_node != get_packet_destination(flow, hop.packet),
@@ -214,7 +245,7 @@ void PathChecker::check_path_end(const PacketRecord& packet, const PacketPath& p
     return;
   }
   const HopRecord& last_hop = path.last_hop;
-  check_rule(is_valid_enqueue_time(packet.created_ns, path.first_enqueue_ns), packet,
+  check_rule(is_valid_enqueue_time(path.first_hop, packet.created_ns), packet,
              "created_ns does not match the first hop");
   const bool is_end_time_valid = packet.outcome == Outcome::kDelivered
                                      ? packet.ended_ns == last_hop.arrive_ns

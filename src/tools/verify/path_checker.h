@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "model/orbit/site_conditions.h"
 #include "model/scenario/link_failures.h"
 #include "tools/explain/link_history.h"
 #include "tools/verify/distance_interpolator.h"
@@ -13,7 +14,7 @@ namespace orbitwarp {
 struct PacketPath {
   unsigned hop_count = 0;
   /// These two are meaningful once there is a hop.
-  TimeNs first_enqueue_ns = 0;
+  HopRecord first_hop;
   HopRecord last_hop;
 };
 
@@ -45,6 +46,9 @@ class PathChecker {
     TimeNs enqueue_epoch_start_ns = 0;
     std::int64_t rate_bps = 0;
     TimeNs max_wait_ns = 0;
+    /// Those of its class and cell, for a ground link of a scenario with link conditions.
+    std::optional<LinkParameters> access_parameters;
+    bool is_scheduled = false;
     /// Null for the link of a satellite.
     const TerrestrialLink* terrestrial_link = nullptr;
     TimeNs access_delay_ns = 0;
@@ -59,19 +63,20 @@ class PathChecker {
   /// Both reject `hop` if its link does not exist.
   CachedLink describe_link(const HopRecord& hop);
   CachedLink& find_link(const HopRecord& hop);
-  /// The rate of the cell's downlink in the epoch of `enqueue_ns`. `hop` ends at a terminal.
-  std::int64_t find_cell_bps(const HopRecord& hop);
+  /// The link in the epoch of `enqueue_ns`.
+  const LinkRecord& find_enqueue_link(const HopRecord& hop);
   void check_propagation(const HopRecord& hop, CachedLink& link) const;
   void check_transmission(const HopRecord& hop, CachedLink& link) const;
-  /// True if a packet that reaches a node at `ready_ns` can be queued there at `enqueue_ns`.
-  bool is_valid_enqueue_time(TimeNs ready_ns, TimeNs enqueue_ns) const;
+  /// True if a packet that is at the sender of `hop` from `ready_ns` on can be queued at
+  /// `enqueue_ns`.
+  bool is_valid_enqueue_time(const HopRecord& hop, TimeNs ready_ns) const;
 
   const VerificationContext& context_;
   const Scenario& scenario_;
   /// Only the nodes below this may relay.
   NodeId relay_count_;
   LinkHistory links_;
-  /// With `[beams]`: the links of each epoch in which a hop of the current one was enqueued.
+  /// The links of the epochs that find_enqueue_link has read.
   std::map<Epoch, std::vector<LinkRecord>> enqueue_links_;
   LinkFailures link_failures_{scenario_};
   /// Direct-mapped. The packets of a flow mostly repeat one path.

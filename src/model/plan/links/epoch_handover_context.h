@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "model/orbit/site_conditions.h"
 #include "model/plan/links/epoch_link_context.h"
 #include "model/plan/links/ground_conditions.h"
 #include "model/plan/links/site_assignment.h"
@@ -60,7 +61,8 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
     return get_rate_bps(validate_satellite(satellite), validate_site(site));
   }
   bool has_elevation_rates() const override {
-    return !get_scenario().get_site_table(get_first_site()).rate_steps.empty();
+    return !get_scenario().get_site_table(get_first_site()).rate_steps.empty() ||
+           get_scenario().has_link_conditions();
   }
   bool is_visible(NodeId site, NodeId satellite, TimeNs time_ns) const override;
   TimeNs predict_visibility_end_ns(NodeId site, NodeId satellite) const override;
@@ -76,6 +78,7 @@ class EpochHandoverContext final : public EpochLinkContext<HandoverContext> {
   /// By site index. Empty if no link was measured.
   std::vector<std::uint64_t> site_bytes_;
   std::vector<LinkParameters> link_classes_ = list_link_classes(get_scenario());
+  SiteConditions conditions_{get_scenario(), get_geometry().get_ephemeris(), get_epoch()};
   bool has_beams_ = get_beams().has_value();
   /// By satellite. Filled on first use.
   mutable std::vector<BeamUse> beam_uses_;

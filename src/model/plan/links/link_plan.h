@@ -53,6 +53,8 @@ struct LinkPlan {
   std::span<const Link> links;
   /// By LinkClassIndex. The same in every epoch.
   std::span<const LinkParameters> link_classes;
+  /// By link. Empty unless Scenario::has_link_conditions.
+  std::span<const LinkConditions> conditions;
   /// The ports of router r are [first_port[r], first_port[r + 1]), sorted by neighbor. A link to a
   /// terminal has no port.
   std::span<const std::uint32_t> first_port;
@@ -110,12 +112,36 @@ struct LinkPlan {
   }
 
   /// Those of the direction's class, with the rate and the queue of its cell if it has one.
-  LinkParameters get_parameters(LinkIndex link, NodeId sender) const {
+  LinkParameters get_class_parameters(LinkIndex link, NodeId sender) const {
     const LinkParameters& parameters = link_classes[links[link].get_class(sender)];
     if (cell_downlinks.empty() || sender != links[link].node_a || !has_terminal(links[link]))
       return parameters;
     return apply_cell_rate(parameters, cell_downlinks[downlink_indices[link]].rate_bps,
                            cell_queue_bytes);
+  }
+  /// The same under the link's conditions, with the mean rate of the epoch.
+  LinkParameters get_parameters(LinkIndex link, NodeId sender) const {
+    if (conditions.empty()) return get_class_parameters(link, sender);
+    const LinkDirectionIndex direction = get_direction(link, sender);
+    const bool has_trace = conditions[link].has_rate_trace[direction];
+    return apply_rate_factor(has_trace ? link_classes[get_terminal_class(direction)]
+                                       : get_class_parameters(link, sender),
+                             conditions[link].rate_ppm[direction],
+                             !has_trace && direction == kDownlink && has_terminal(links[link]));
+  }
+  LinkDirectionIndex get_direction(LinkIndex link, NodeId sender) const {
+    return sender == links[link].node_a ? kDownlink : kUplink;
+  }
+  /// How long the direction is unusable from the start of the epoch.
+  TimeNs get_setup_ns(LinkIndex link, NodeId sender) const {
+    if (!conditions.empty()) return conditions[link].setup_ns[get_direction(link, sender)];
+    const bool is_new = epoch > 0 && links[link].previous_index == kNoLink;
+    return is_new ? link_classes[links[link].get_class(sender)].setup_ns : 0;
+  }
+  /// From this time on, both directions are usable.
+  TimeNs get_setup_end_ns(LinkIndex link) const {
+    return start_ns + std::max(get_setup_ns(link, links[link].node_a),
+                               get_setup_ns(link, links[link].node_b));
   }
   std::int64_t get_rate_bps(LinkIndex link, NodeId sender) const {
     return get_parameters(link, sender).rate_bps;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "model/orbit/site_conditions.h"
 #include "model/plan/links/sorted_links.h"
 
 namespace orbitwarp {
@@ -66,6 +67,23 @@ struct LinkPlanBuilder {
     plan.links = links;
     plan.link_classes = arena.copy(list_link_classes(scenario));
     plan.link_hash = hash_bytes(view_range_bytes(chunk_hashes), plan.epoch);
+  }
+
+  void build_conditions() {
+    if (!scenario.has_link_conditions()) return;
+    constexpr std::size_t kLinkCostNs = 80;
+    const SiteConditions sites(scenario, geometry.get_ephemeris(), plan.epoch);
+    const auto conditions = arena.allocate<LinkConditions>(pairs.size());
+    geometry.get_threads().run_chunks(
+        pairs.size(), kLinkCostNs, [&](std::size_t begin, std::size_t end) {
+          for (std::size_t index = begin; index < end; ++index) {
+            const Link& link = plan.links[index];
+            conditions[index] =
+                sites.describe_link(link.node_a, link.node_b, link.previous_index == kNoLink);
+          }
+        });
+    plan.conditions = conditions;
+    plan.link_hash = hash_bytes(view_range_bytes(conditions), plan.link_hash);
   }
 
   /// Builds first_port and terminal_links, and returns the links between routers.
@@ -144,6 +162,7 @@ LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitte
                             .access_delay_ns = scenario.access_delay_ns};
   LinkPlanBuilder builder{geometry, scenario, previous_links, links, terminals, arena, empty_plan};
   builder.build_links(fitter);
+  builder.build_conditions();
   builder.build_ports(builder.index_links());
   builder.build_cell_downlinks();
   builder.count_handovers();

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "model/orbit/epoch_link_class.h"
+#include "model/orbit/site_conditions.h"
 #include "model/plan/routes/route_revisions.h"
 
 namespace orbitwarp {
@@ -102,17 +103,20 @@ LinkCounters EpochRoutingContext::get_counters(const Link& link, NodeId sender) 
 DirectedLink EpochRoutingContext::describe_link(NodeId router, const Port& port) const {
   const Link& link = inputs_.links.links[port.link];
   const LinkCounters counters = get_counters(link, router);
-  const LinkClassIndex counted_class =
-      counters.bytes == 0 ? link.get_class(router)
-                          : find_epoch_link_class(inputs_.scenario, inputs_.ephemeris,
-                                                  get_epoch() - 2, router, port.neighbor);
+  const std::int64_t rate_bps = inputs_.links.get_rate_bps(port.link, router);
+  const auto find_counted_rate_bps = [&] {
+    const LinkClassIndex link_class = find_epoch_link_class(
+        inputs_.scenario, inputs_.ephemeris, get_epoch() - 2, router, port.neighbor);
+    return SiteConditions(inputs_.scenario, inputs_.ephemeris, get_epoch() - 2)
+        .get_mean_rate_bps(inputs_.links.link_classes[link_class], router, port.neighbor);
+  };
   return {.from = router,
           .to = port.neighbor,
           .delay_ns = link.midpoint_delay_ns,
-          .rate_bps = inputs_.links.get_rate_bps(port.link, router),
+          .rate_bps = rate_bps,
           .is_new = link.previous_index == kNoLink,
           .counters = counters,
-          .counted_rate_bps = inputs_.links.link_classes[counted_class].rate_bps};
+          .counted_rate_bps = counters.bytes == 0 ? rate_bps : find_counted_rate_bps()};
 }
 
 std::uint32_t EpochRoutingContext::get_column(const RouteTable& table, NodeId target) const {

@@ -1,0 +1,209 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+
+#include "engine/core/kernel/vector_kernel.h"
+#include "engine/link/packet_store.h"
+#include "engine/link/transmitter_table.h"
+#include "model/orbit/site_conditions.h"
+#include "model/scenario/link_traces.h"
+
+namespace orbitwarp {
+
+/// The rates, frames, traces and loss bursts of the transmitters with LinkEnd::kHasAccessRules. See
+/// docs/access-link.md. It computes times, and AccessQueues moves the packets.
+class AccessLinks {
+ public:
+  /// The result for a packet that is not accepted.
+  static constexpr TimeNs kRefused = -1;
+
+  /// What a packet needs only off the batch path.
+  struct Details {
+    /// The packets that wait for a grant.
+    PacketStore::List stored_packets;
+    std::int64_t queue_bytes = 0;
+    /// The rates are those of the times before this one.
+    TimeNs rate_change_ns = kInfiniteTime;
+  };
+
+  AccessLinks(const NetworkModel& model, TransmitterTable& table);
+
+  /// Follows TransmitterTable::begin_epoch, and sets the flags of its ground links.
+  void begin_epoch(TimeNs now_ns);
+
+  bool is_used() const { return is_used_; }
+  /// From this time on, no link is in set-up.
+  TimeNs get_last_setup_end_ns() const { return last_setup_end_ns_; }
+  /// For a transmitter with LinkEnd::kHasSetup.
+  TimeNs get_setup_end_ns(const Transmitter& transmitter) const;
+
+  /// Returns false if a packet that is offered during a set-up is lost or finds the buffer full.
+  bool admit_held_packet(const Event& packet, const Transmitter& transmitter);
+
+  /// Starts loading what try_queue_packet will read for the first `count` hops.
+  void prefetch_links(const HopBatch& batch, std::size_t count) const {
+    for (std::size_t hop = 0; hop < count; ++hop) {
+      const bool has_rules = (batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0;
+      prefetch(links_.data() + (has_rules ? get_index(*batch.transmitters[hop]) : 0));
+    }
+  }
+
+  /// Queues a packet, and returns its `send_ns`, unless it needs queue_packet.
+  TimeNs try_queue_packet(Transmitter& transmitter, TimeNs now_ns, std::int32_t size_bytes) {
+    Link& link = get_link(transmitter);
+    if (link.needs_details) [[unlikely]] {
+      return kRefused;
+    }
+    return link.is_scheduled ? request_grant(transmitter, link, now_ns, now_ns, size_bytes)
+                             : append_packet(transmitter, link, now_ns, size_bytes);
+  }
+
+  /// Queues a packet that was offered at `packet.time_ns`, and returns its `send_ns`. A scheduled
+  /// link refuses it until a later frame, and any other if its queue is full.
+  TimeNs queue_packet(Transmitter& transmitter, const Event& packet, TimeNs now_ns);
+
+  bool is_scheduled(const Transmitter& transmitter) const {
+    return transmitter.has_flag(LinkEnd::kHasAccessRules) && get_link(transmitter).is_scheduled;
+  }
+  /// The start of the frame in which a scheduled link that has refused a packet accepts one.
+  TimeNs get_next_request_ns(const Transmitter& transmitter) const;
+  Details& get_details(const Transmitter& transmitter) { return details_[get_index(transmitter)]; }
+  /// Applies the fades that have started or stopped by `now_ns`.
+  void refresh_rates(const Transmitter& transmitter, TimeNs now_ns) {
+    if (now_ns >= get_details(transmitter).rate_change_ns) update_rates(transmitter, now_ns);
+  }
+  /// Must follow each change of whether Details::stored_packets is empty.
+  void update_path(const Transmitter& transmitter);
+
+  /// Returns the accepted hops that may be lost, and sets their `probabilities`.
+  HopMask find_lossy_hops(const HopBatch& batch, HopBatch::Column<double>& probabilities);
+
+  /// Precedes TransmitterTable::save_snapshots, whose transmitters a boundary may empty.
+  void save_snapshots(SnapshotWriter& writer, TimeNs time_ns);
+  void restore_snapshot(ByteReader& payload);
+
+ private:
+  /// What the batch path reads and writes of one direction of a link.
+  struct alignas(kCacheLineBytes) Link {
+    std::int64_t rate_bps = 0;
+    /// Only for a scheduled link: the rate of its second server, or 0 without one. That server is
+    /// the shared capacity of an uplink, or the peak rate of a downlink.
+    std::int64_t limit_bps = 0;
+    /// When that server finishes the last packet, in the form of Transmitter::busy_until_ns. The
+    /// element of a shared downlink's queue holds the server of its terminals' uplinks.
+    TimeNs limit_busy_until_ns = 0;
+    std::uint32_t limit_busy_excess = 0;
+    /// The index of the frame of the last request, modulo 2^32.
+    std::uint32_t request_frame = 0;
+    /// Only for a scheduled link.
+    TimeNs last_send_ns = 0;
+    /// Only for the others: the serialization time of a full queue.
+    TimeNs max_wait_ns = 0;
+    /// A part of a BurstPeriod.
+    TimeNs period_start_ns = 0;
+    std::uint32_t period_length_ns = 0;
+    /// For an uplink: LinkEnd::queue_index of the terminal's downlink.
+    std::uint32_t shared_index : LinkEnd::kIndexBits = 0;
+    std::uint32_t is_uplink : 1 = 0;
+    std::uint32_t is_scheduled : 1 = 0;
+    std::uint32_t is_burst : 1 = 0;
+    /// It has a trace or stored packets, or its rate changes later in the epoch.
+    std::uint32_t needs_details : 1 = 0;
+  };
+  static_assert(sizeof(Link) == kCacheLineBytes);
+
+  /// The frame of one direction that contains the clock.
+  struct Frame {
+    TimeNs end_ns = 0;
+    TimeNs grant_start_ns = 0;
+    TimeNs grant_end_ns = 0;
+    std::uint32_t index = 0;
+  };
+
+  struct TraceState {
+    const RateTrace* trace = nullptr;
+    /// RateTrace::get_work when the last queued bit leaves.
+    RateTrace::Work busy_work = 0;
+  };
+
+  std::size_t get_index(const Transmitter& transmitter) const { return &transmitter - array_; }
+  Link& get_link(const Transmitter& transmitter) { return links_[get_index(transmitter)]; }
+  const Link& get_link(const Transmitter& transmitter) const {
+    return links_[get_index(transmitter)];
+  }
+  NodeId get_site(const Transmitter& transmitter) const {
+    return std::max<NodeId>(table_.get_sender(transmitter), transmitter.link.receiver);
+  }
+  LinkDirectionIndex get_direction(const Transmitter& transmitter) const {
+    return orbitwarp::get_direction(table_.get_sender(transmitter), transmitter.link.receiver);
+  }
+  const DirectionSettings& get_settings(const Transmitter& transmitter) const {
+    return scenario_.get_site_table(get_site(transmitter))
+        .access.directions[get_direction(transmitter)];
+  }
+
+  TimeNs append_packet(Transmitter& transmitter, const Link& link, TimeNs now_ns,
+                       std::int32_t size_bytes) {
+    Transmitter& queue = table_.get_queue(transmitter);
+    const TimeNs wait_ns = queue.get_wait_ns(now_ns);
+    if (wait_ns > link.max_wait_ns) [[unlikely]] {
+      return kRefused;
+    }
+    transmitter.record_wait(wait_ns);
+    return queue.append_packet(now_ns, get_serialization_time(size_bytes, link.rate_bps));
+  }
+
+  TimeNs request_grant(Transmitter& transmitter, Link& link, TimeNs enqueue_ns, TimeNs now_ns,
+                       std::int32_t size_bytes) {
+    const Frame& frame = frames_[link.is_uplink];
+    if (now_ns >= frame.end_ns) [[unlikely]] {
+      advance_frame(link.is_uplink ? kUplink : kDownlink, now_ns);
+    }
+    Transmitter& queue = table_.get_queue(transmitter);
+    const TimeNs own_busy_until_ns = link.is_uplink ? queue.busy_until_ns : link.limit_busy_until_ns;
+    if ((link.request_frame == frame.index ? own_busy_until_ns : link.last_send_ns) >=
+        frame.grant_end_ns) {
+      return kRefused;
+    }
+    link.request_frame = frame.index;
+    const SerializationTime time = get_serialization_time(size_bytes, link.rate_bps);
+    TimeNs send_ns = queue.append_packet(frame.grant_start_ns, time);
+    if (link.limit_bps > 0) {
+      Link& server = link.is_uplink ? links_[link.shared_index] : link;
+      link.limit_busy_until_ns =
+          append_serialization_time(server.limit_busy_until_ns, server.limit_busy_excess,
+                                    frame.grant_start_ns,
+                                    get_serialization_time(size_bytes, link.limit_bps));
+      link.limit_busy_excess = server.limit_busy_excess;
+      send_ns = std::max(send_ns, link.limit_busy_until_ns);
+    }
+    link.last_send_ns = send_ns = std::max(send_ns, link.last_send_ns);
+    transmitter.record_wait(send_ns - enqueue_ns - time.rounded_ns);
+    return send_ns;
+  }
+
+  TimeNs replay_trace(Transmitter& transmitter, TraceState& state, TimeNs now_ns,
+                      std::int32_t size_bytes);
+  void advance_frame(LinkDirectionIndex direction, TimeNs now_ns);
+  void add_ground_link(Transmitter& transmitter, LinkIndex link_index, TimeNs now_ns);
+  void update_rates(const Transmitter& transmitter, TimeNs now_ns);
+  void update_burst_period(const Transmitter& transmitter, TimeNs time_ns);
+
+  const NetworkModel& model_;
+  const Scenario& scenario_ = model_.scenario;
+  TransmitterTable& table_;
+  bool is_used_ = scenario_.has_link_conditions();
+  const Transmitter* array_ = nullptr;
+  std::optional<SiteConditions> sites_;
+  TimeNs last_setup_end_ns_ = 0;
+  ByDirection<Frame> frames_;
+  // The remaining members are by the index of a transmitter.
+  LargeVector<Link> links_;
+  LargeVector<Details> details_;
+  std::unordered_map<std::size_t, TraceState> traces_;
+  /// What the transmitter has held in this epoch, if it has `interruption_buffer_bytes`.
+  std::unordered_map<std::size_t, std::int64_t> held_bytes_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,118 @@
+// The members of Network that implement docs/access-link.md.
+#include "model/orbit/site_conditions.h"
+#include "model/scenario/link_traces.h"
+#include "reference_network.h"
+
+namespace orbitwarp::reference {
+
+const DirectionSettings& Network::get_direction_settings(NodeId from, NodeId to) const {
+  static const DirectionSettings kDefaults;
+  if (!is_ground_link(from, to)) return kDefaults;
+  return scenario_.get_site_table(std::max(from, to)).access.directions[get_direction(from, to)];
+}
+
+const RateTrace* Network::find_rate_trace(NodeId from, NodeId to) const {
+  const TerminalTraces* const traces = scenario_.find_traces(std::max(from, to));
+  return traces == nullptr ? nullptr : traces->rates[get_direction(from, to)].get();
+}
+
+std::optional<FrameSchedule> Network::find_schedule(NodeId from, NodeId to) const {
+  const auto [satellite, site] = std::minmax(from, to);
+  if (get_target(site, get_epoch()) != satellite || find_rate_trace(from, to) != nullptr)
+    return std::nullopt;
+  return get_direction_settings(from, to).schedule;
+}
+
+bool Network::restarts_link(NodeId from, NodeId to) const {
+  const NodeId site = std::max(from, to);
+  return is_terminal(site) && scenario_.find_traces(site) == nullptr &&
+         scenario_.terminals.restarts_every_epoch(get_direction(from, to));
+}
+
+void Network::restart_access_links() {
+  const bool restarts_downlinks = scenario_.terminals.restarts_every_epoch(kDownlink);
+  for (auto& [key, transmitter] : transmitters_) {
+    const auto [from, to, first_epoch] = key;
+    if (to == kNoNode ? restarts_downlinks : restarts_link(from, to)) transmitter.busy_until = 0;
+  }
+  for (auto& [key, transmitter] : cell_transmitters_) {
+    if (restarts_downlinks) transmitter.busy_until = 0;
+  }
+  std::erase_if(access_links_, [&](const auto& entry) {
+    const auto [from, to] = entry.first;
+    return get_target(std::max(from, to), get_epoch()) != std::min(from, to) ||
+           restarts_link(from, to);
+  });
+  shared_uplinks_.clear();
+  for (const auto& [ends, link] : access_links_) {
+    if (!is_terminal(ends.first)) continue;
+    FineTime& busy_until = get_shared_uplink(ends.first, ends.second);
+    busy_until = std::max(busy_until, link.limit_busy_until);
+  }
+}
+
+Network::FineTime& Network::get_shared_uplink(NodeId terminal, NodeId satellite) {
+  return shared_uplinks_[{satellite, scenario_.beams ? get_cell(terminal) : kNoCell}];
+}
+
+std::uint32_t Network::get_condition_ppm(NodeId from, NodeId to,
+                                         std::optional<TimeNs> time_ns) const {
+  if (!is_ground_link(from, to)) return kNominalRatePpm;
+  const SiteConditions conditions(scenario_, ephemeris_, get_epoch());
+  const NodeId site = std::max(from, to);
+  return time_ns && find_rate_trace(from, to) == nullptr
+             ? conditions.get_rate_ppm(site, get_direction(from, to), *time_ns)
+             : conditions.describe_rates(site).rate_ppm[get_direction(from, to)];
+}
+
+double Network::get_loss_probability(NodeId from, NodeId to, TimeNs send_ns) const {
+  const std::optional<BurstLoss>& loss = get_direction_settings(from, to).burst_loss;
+  if (loss && find_burst_period(scenario_, std::max(from, to), get_direction(from, to), send_ns).is_burst)
+    return loss->loss_probability;
+  return get_link_settings(from, to).loss_probability;
+}
+
+std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_bytes,
+                                             TimeNs enqueue_ns, TimeNs now_ns) {
+  const FrameSchedule schedule = find_schedule(from, to).value();
+  const TimeNs grant_ns = now_ns - now_ns % schedule.frame_ns + schedule.frame_ns + schedule.grant_delay_ns;
+  const bool is_uplink = is_terminal(from);
+  AccessLink& link = access_links_[{from, to}];
+  Transmitter& transmitter = get_transmitter(from, to);
+  if (get_queue_delay_ns(from, to, now_ns) == 0) transmitter.busy_until = 0;
+  const TimeNs own_ns = round_up(is_uplink ? transmitter.busy_until : link.limit_busy_until);
+  if ((link.grant_ns == grant_ns ? own_ns : link.last_send_ns) >= grant_ns + schedule.frame_ns)
+    return std::nullopt;
+
+  const LinkRate rate = get_link_rate(from, to, now_ns);
+  link.grant_ns = grant_ns;
+  transmitter.last_enqueue_ns = now_ns;
+  link.last_send_ns = std::max(link.last_send_ns, serve_packet(transmitter.busy_until, grant_ns, size_bytes, rate.rate_bps));
+  if (schedule.limit_bps || !is_uplink) {
+    const std::int64_t beam_bps = scenario_.terminals.downlink_bps;
+    __int128_t limit_bps = schedule.limit_bps.value_or(beam_bps);
+    if (is_uplink) limit_bps = limit_bps * get_link_settings(to, from).rate_bps / beam_bps;
+    limit_bps = std::max<std::int64_t>(1, scale_by_elevation(limit_bps, from, to));
+    limit_bps = std::max<__int128_t>(1, limit_bps * get_condition_ppm(from, to, now_ns) / 1'000'000);
+    if (!is_uplink) limit_bps = std::min<__int128_t>(limit_bps, rate.rate_bps);
+    FineTime& busy_until = is_uplink ? get_shared_uplink(from, to) : link.limit_busy_until;
+    link.last_send_ns = std::max(link.last_send_ns, serve_packet(busy_until, grant_ns, size_bytes, limit_bps));
+    link.limit_busy_until = busy_until;
+  }
+  record_wait(from, to, link.last_send_ns - enqueue_ns - rate.get_serialization_ns(size_bytes));
+  return link.last_send_ns;
+}
+
+std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
+  const RateTrace& trace = *find_rate_trace(from, to);
+  const LinkRate rate = get_link_rate(from, to, now_ns);
+  __int128_t& busy_work = access_links_[{from, to}].busy_work;
+  const __int128_t backlog = std::max<__int128_t>(0, busy_work - trace.get_work(now_ns));
+  if (backlog > RateTrace::convert_to_work(rate.queue_bytes)) return std::nullopt;
+  busy_work = trace.get_work(now_ns) + backlog + RateTrace::convert_to_work(size_bytes);
+  const TimeNs send_ns = trace.find_time_ns(busy_work);
+  record_wait(from, to, send_ns - now_ns - rate.get_serialization_ns(size_bytes));
+  return send_ns;
+}
+
+}  // namespace orbitwarp::reference
