@@ -23,8 +23,8 @@ static_assert(sizeof(StoredAccessLink) == 64);
 
 }  // namespace
 
-AccessLinks::AccessLinks(const NetworkModel& model, TransmitterTable& table)
-    : model_(model), table_(table) {}
+AccessLinks::AccessLinks(const NetworkModel& model, TransmitterTable& table, const UnitTable& units)
+    : model_(model), table_(table), units_(units) {}
 
 void AccessLinks::begin_epoch(TimeNs now_ns) {
   const EpochPlan& plan = table_.get_plan();
@@ -259,9 +259,7 @@ void AccessLinks::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) {
     if (const auto held = held_bytes_.find(get_index(transmitter)); held != held_bytes_.end())
       stored.held_bytes = held->second;
     if (stored.last_send_ns == 0 && stored.busy_work == 0 && stored.held_bytes == 0) continue;
-    // A primary downlink runs with its terminal, whose satellite may be another in the next epoch.
-    const bool is_primary = get_access_router(plan, site) == std::min(stored.sender, stored.receiver);
-    writer.write_record(is_primary ? site : stored.sender, SnapshotKind::kAccessLink,
+    writer.write_record(stored.sender, SnapshotKind::kAccessLink,
                         [&](Bytes& payload) { append_value(payload, stored); });
   }
 }
@@ -270,6 +268,9 @@ void AccessLinks::restore_snapshot(ByteReader& payload) {
   const auto stored = payload.read_value<StoredAccessLink>();
   const auto [satellite, terminal] = std::minmax(stored.sender, stored.receiver);
   if (stored.held_bytes == 0 && get_access_router(table_.get_plan(), terminal) != satellite) return;
+  const UnitId unit =
+      units_.get_map().find_transmitter_unit(table_.get_plan(), stored.sender, stored.receiver);
+  if (!units_.is_local(unit)) return;
   const Transmitter& transmitter = *table_.find_transmitter(stored.sender, stored.receiver);
   if (stored.held_bytes > 0) held_bytes_[get_index(transmitter)] = stored.held_bytes;
   if (stored.busy_work > 0) traces_.at(get_index(transmitter)).busy_work = stored.busy_work;
@@ -281,7 +282,7 @@ void AccessLinks::restore_snapshot(ByteReader& payload) {
   link.request_frame = stored.request_frame;
   // The shared capacity is busy until the last grant of the terminals that still use it.
   Link& server = links_[link.shared_index];
-  if (link.is_uplink && std::pair(link.limit_busy_until_ns, server.limit_busy_excess) >
+  if (link.is_uplink && link.limit_bps > 0 && std::pair(link.limit_busy_until_ns, server.limit_busy_excess) >
                             std::pair(server.limit_busy_until_ns, link.limit_busy_excess)) {
     server.limit_busy_until_ns = link.limit_busy_until_ns;
     server.limit_busy_excess = link.limit_busy_excess;

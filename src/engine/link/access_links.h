@@ -27,7 +27,7 @@ class AccessLinks {
     TimeNs rate_change_ns = kInfiniteTime;
   };
 
-  AccessLinks(const NetworkModel& model, TransmitterTable& table);
+  AccessLinks(const NetworkModel& model, TransmitterTable& table, const UnitTable& units);
 
   /// Follows TransmitterTable::begin_epoch, and sets the flags of its ground links.
   void begin_epoch(TimeNs now_ns);
@@ -193,6 +193,7 @@ class AccessLinks {
   const NetworkModel& model_;
   const Scenario& scenario_ = model_.scenario;
   TransmitterTable& table_;
+  const UnitTable& units_;
   bool is_used_ = scenario_.has_link_conditions();
   const Transmitter* array_ = nullptr;
   std::optional<SiteConditions> sites_;

@@ -1,6 +1,7 @@
 #include "engine/link/access_queues.h"
 
 #include "engine/link/control_ordinal.h"
+#include "engine/link/link_search.h"
 
 namespace orbitwarp {
 
@@ -75,10 +76,9 @@ std::vector<Event> AccessQueues::expire_timer(const Event& timer) {
       return std::tuple(element.transmission.phase, element.transmission.send_ns,
                         element.packet.key);
     });
-    if (restored.front().is_routed_again) {
+    if (restored.front().is_recalled) {
       std::vector<Event> packets;
-      for (const RestoredPacket& element : restored)
-        packets.emplace_back(element.packet).time_ns = timer.time_ns;
+      std::ranges::transform(restored, std::back_inserter(packets), &RestoredPacket::packet);
       return packets;
     }
     for (const RestoredPacket& element : restored)
@@ -102,38 +102,36 @@ void AccessQueues::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) {
   links_.save_snapshots(writer, time_ns);
 }
 
-bool AccessQueues::restore_packet(Event& packet, const Transmission& transmission) {
-  if (!links_.is_used() || transmission.phase == PacketPhase::kQueuedOnRemovedLink) return false;
+bool AccessQueues::recall_packet(Event& packet, const Transmission& transmission) const {
   const Scenario& scenario = state_.model.scenario;
   const NodeId sender = packet.node;
-  const NodeId site = std::max(sender, transmission.peer);
-  if (site < scenario.get_router_count()) return false;
-
+  const auto [satellite, site] = std::minmax(sender, transmission.peer);
+  if (!links_.is_used() || site < scenario.get_router_count() ||
+      transmission.phase == PacketPhase::kQueuedOnRemovedLink) {
+    return false;
+  }
+  const EpochPlan& plan = state_.transmitters.get_plan();
+  const LinkIndex link = find_terminal_link(plan, satellite, site);
   const LinkDirectionIndex direction = get_direction(sender, transmission.peer);
-  const Transmitter* const transmitter =
-      state_.transmitters.find_transmitter(sender, transmission.peer);
   const bool is_stored = transmission.phase == PacketPhase::kStored;
   const bool has_traces = scenario.find_traces(site) != nullptr;
-  const TimeNs now_ns = state_.queue.get_clock_ns();
-  bool is_routed_again = false;
-  if (transmitter != nullptr) {
-    is_routed_again = (transmission.enqueue_ns < state_.start_ns && !has_traces &&
-                       scenario.terminals.restarts_every_epoch(direction)) ||
-                      (is_stored && !links_.is_scheduled(*transmitter));
-  } else if (is_stored && direction == kDownlink && !has_traces && !scenario.handover.forward) {
-    scheduler_.schedule_drop(packet, now_ns, Outcome::kLinkDown);
-    return true;
-  } else {
-    is_routed_again = is_stored || has_traces;
-    packet.is_forwarded = is_routed_again && direction == kDownlink;
-  }
-  if (!is_stored && !is_routed_again) return false;
-
-  packet.time_ns = transmission.enqueue_ns;
-  std::vector<RestoredPacket>& restored = restored_packets_[{sender, transmission.peer}];
-  if (restored.empty()) schedule_timer(now_ns, sender, transmission.peer);
-  restored.push_back({packet, transmission, is_routed_again});
+  const bool is_recalled =
+      link == kNoLink
+          ? has_traces || (is_stored && (direction == kUplink || scenario.handover.forward))
+          : (is_stored && plan.links[link].is_secondary) ||
+                (transmission.enqueue_ns < plan.start_ns && !has_traces &&
+                 scenario.terminals.restarts_every_epoch(direction));
+  if (!is_recalled) return false;
+  packet.time_ns = plan.start_ns;
+  packet.is_forwarded = link == kNoLink && direction == kDownlink;
   return true;
+}
+
+void AccessQueues::add_restored_packet(const Event& packet, const Transmission& transmission,
+                                       bool is_recalled) {
+  std::vector<RestoredPacket>& restored = restored_packets_[{NodeId{packet.node}, transmission.peer}];
+  if (restored.empty()) schedule_timer(state_.queue.get_clock_ns(), packet.node, transmission.peer);
+  restored.push_back({packet, transmission, is_recalled});
 }
 
 }  // namespace orbitwarp

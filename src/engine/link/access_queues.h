@@ -21,14 +21,17 @@ class AccessQueues {
 
   /// Passes the stored packets to PacketScheduler::defer_packet, and saves the links.
   void save_snapshots(SnapshotWriter& writer, TimeNs time_ns);
-  /// Takes a queued or stored packet of a snapshot. Returns false if it keeps its `send_ns`.
-  bool restore_packet(Event& packet, const Transmission& transmission);
+  /// Takes a queued or stored packet of a snapshot. Returns true, having set its time and its mark,
+  /// if the boundary takes it back from its link to be routed again.
+  bool recall_packet(Event& packet, const Transmission& transmission) const;
+  /// Takes a recalled packet, or one that stays stored, in any order.
+  void add_restored_packet(const Event& packet, const Transmission& transmission, bool is_recalled);
 
  private:
   struct RestoredPacket {
     Event packet;
     Transmission transmission;
-    bool is_routed_again = false;
+    bool is_recalled = false;
   };
 
   void send_packet(Event& packet, Transmitter& transmitter, TimeNs send_ns);
