@@ -46,8 +46,8 @@ class AccessLinkGenerator:
             "interruption_loss_probability": self.choose(None, 0.3),
         }
         if self.generator.random() < 0.6:
-            table["frame_ms"] = self.draw_epoch_part_ms(0.01, 0.1, 0.13, 1.5)
-            table["grant_delay_ms"] = self.draw_epoch_part_ms(0, 0.02, 0.3)
+            table["frame_ms"] = min(10000, self.draw_epoch_part_ms(0.01, 0.1, 0.13, 1.5))
+            table["grant_delay_ms"] = min(10000, self.draw_epoch_part_ms(0, 0.02, 0.3))
             table[limit_key] = self.choose(None, self.draw_rate_mbps(), self.draw_rate_mbps())
         return table
 

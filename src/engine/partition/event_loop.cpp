@@ -82,13 +82,13 @@ void EventLoop::dispatch_event(Event& event) {
     return route_responses();
   }
   if (event.is_flow_packet()) return process_packet(event);
-  if (event.kind == EventKind::kNodeTimer && event.get_node_timer() != NodeTimer::kAgentWakeup)
-    return expire_transmitter_timer(event);
   if (event.kind == EventKind::kNodeTimer && event.get_node_timer() == NodeTimer::kResponses) {
     for (Event& packet : exchange_.take_responses(event))
       execute_event(packet, router_.find_transmitter(packet));
     return;
   }
+  if (event.kind == EventKind::kNodeTimer && event.get_node_timer() != NodeTimer::kAgentWakeup)
+    return expire_transmitter_timer(event);
   if (agents_ == nullptr)
     throw Error("node {} has a control packet but no agent", NodeId{event.node});
   agents_->execute_event(event);
