@@ -33,6 +33,7 @@ enum class RandomPurpose : std::uint32_t {
   kControlLoss = 21,
   kRouterAgents = 22,
   kTimingNoise = 23,
+  kPathChoice = 40,
   kInterruption = 50,
   kInterruptionLoss = 51,
   kRateFactor = 52,

@@ -83,7 +83,11 @@ struct alignas(kCacheLineBytes) Transmitter {
 
   bool has_flag(std::uint32_t flag) const { return (link.flags & flag) != 0; }
   /// How long a packet offered to this queue at `now_ns` waits.
-  TimeNs get_wait_ns(TimeNs now_ns) const { return std::max(busy_until_ns, now_ns) - now_ns; }
+  TimeNs get_wait_ns(TimeNs now_ns) const {
+    return (busy_until_ns - now_ns) & get_busy_mask(now_ns);
+  }
+  /// All ones if a packet offered at `now_ns` waits. GCC 12 would turn a comparison into a branch.
+  TimeNs get_busy_mask(TimeNs now_ns) const { return (now_ns - busy_until_ns) >> 63; }
 
   /// Takes the wait of each accepted packet.
   void record_wait(TimeNs wait_ns) {

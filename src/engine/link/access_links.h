@@ -41,7 +41,7 @@ class AccessLinks {
   /// Returns false if a packet that is offered during a set-up is lost or finds the buffer full.
   bool admit_held_packet(const Event& packet, const Transmitter& transmitter);
 
-  /// Starts loading what try_queue_packet will read for the first `count` hops.
+  /// Starts loading what try_accept_hop will read for the first `count` hops.
   void prefetch_links(const HopBatch& batch, std::size_t count) const {
     for (std::size_t hop = 0; hop < count; ++hop) {
       const bool has_rules = (batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0;
@@ -49,14 +49,23 @@ class AccessLinks {
     }
   }
 
-  /// Queues a packet, and returns its `send_ns`, unless it needs queue_packet.
-  TimeNs try_queue_packet(Transmitter& transmitter, TimeNs now_ns, std::int32_t size_bytes) {
+  /// Sets the `send_ns` of a hop and counts its bytes, or returns false if it needs queue_packet.
+  bool try_accept_hop(HopBatch& batch, std::size_t hop) {
+    Transmitter& transmitter = *batch.transmitters[hop];
     Link& link = get_link(transmitter);
     if (link.needs_details) [[unlikely]] {
-      return kRefused;
+      return false;
     }
-    return link.is_scheduled ? request_grant(transmitter, link, now_ns, now_ns, size_bytes)
+    const TimeNs now_ns = batch.enqueue_ns[hop];
+    const std::int32_t size_bytes = (batch.positions[hop] & kSizeMask) >> kSizeShift;
+    batch.send_ns[hop] = link.is_scheduled
+                             ? request_grant(transmitter, link, now_ns, now_ns, size_bytes)
                              : append_packet(transmitter, link, now_ns, size_bytes);
+    if (batch.send_ns[hop] == kRefused) [[unlikely]] {
+      return false;
+    }
+    table_.add_sent_bytes(transmitter, size_bytes);
+    return true;
   }
 
   /// Queues a packet that was offered at `packet.time_ns`, and returns its `send_ns`. A scheduled
