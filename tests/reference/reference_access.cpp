@@ -14,8 +14,11 @@ void AccessQueues::start_epoch() {
     const auto [from, to] = link;
     if (std::max(from, to) < scenario_.get_router_count()) continue;
     std::erase_if(packets, [&, link = link](const auto& entry) {
-      const bool has_link = network_.has_link_since(link.first, link.second, std::get<3>(entry.first));
-      const bool is_recalled = has_traces(link) ? !has_link : has_link && network_.restarts_link(link.first, link.second);
+      const bool has_link =
+          network_.has_link_since(link.first, link.second, std::get<3>(entry.first));
+      const bool is_recalled = has_traces(link)
+                                   ? !has_link
+                                   : has_link && network_.restarts_link(link.first, link.second);
       if (is_recalled) recalled_packets[link].push_back(entry.second);
       return is_recalled;
     });
@@ -100,14 +103,16 @@ void AccessQueues::schedule_request(LinkId link, TimeNs time_ns) {
 void AccessQueues::queue_packet(const WaitingPacket& waiting, NodeId to, TimeNs send_ns) {
   const Packet& packet = waiting.packet;
   const NodeId from = packet.last_node;
-  if (const TimeNs failure_ns = network_.get_next_failure_ns(from, now_ns_); failure_ns <= send_ns) {
+  if (const TimeNs failure_ns = network_.get_next_failure_ns(from, now_ns_);
+      failure_ns <= send_ns) {
     return steps_.schedule_event(failure_ns, from, packet.flow, packet.packet,
                                  [=, this] { steps_.end_packet(packet, Outcome::kNodeFailed); });
   }
   const std::tuple key(send_ns, packet.flow, packet.packet, waiting.enqueue_ns);
   queued_packets_[{from, to}][key] = packet;
   steps_.schedule_event(send_ns, from, packet.flow, packet.packet, [=, this] {
-    if (queued_packets_[{from, to}].erase(key) > 0) steps_.send_packet(packet, to, std::get<3>(key));
+    if (queued_packets_[{from, to}].erase(key) > 0)
+      steps_.send_packet(packet, to, std::get<3>(key));
   });
 }
 

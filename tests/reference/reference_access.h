@@ -1,5 +1,5 @@
-// The packets on the links of terminals, as docs/access-link.md defines them: the ones that wait for
-// a grant, and the ones that a boundary takes back.
+// The packets on the links of terminals, as docs/access-link.md defines them: the ones that wait
+// for a grant, and the ones that a boundary takes back.
 #pragma once
 
 #include <deque>

@@ -67,7 +67,8 @@ std::uint32_t Network::get_condition_ppm(NodeId from, NodeId to,
 
 double Network::get_loss_probability(NodeId from, NodeId to, TimeNs send_ns) const {
   const std::optional<BurstLoss>& loss = get_direction_settings(from, to).burst_loss;
-  if (loss && find_burst_period(scenario_, std::max(from, to), get_direction(from, to), send_ns).is_burst)
+  if (loss &&
+      find_burst_period(scenario_, std::max(from, to), get_direction(from, to), send_ns).is_burst)
     return loss->loss_probability;
   return get_link_settings(from, to).loss_probability;
 }
@@ -75,7 +76,8 @@ double Network::get_loss_probability(NodeId from, NodeId to, TimeNs send_ns) con
 std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_bytes,
                                              TimeNs enqueue_ns, TimeNs now_ns) {
   const FrameSchedule schedule = find_schedule(from, to).value();
-  const TimeNs grant_ns = now_ns - now_ns % schedule.frame_ns + schedule.frame_ns + schedule.grant_delay_ns;
+  const TimeNs grant_ns =
+      now_ns - now_ns % schedule.frame_ns + schedule.frame_ns + schedule.grant_delay_ns;
   const bool is_uplink = is_terminal(from);
   AccessLink& link = access_links_[{from, to}];
   Transmitter& transmitter = get_transmitter(from, to);
@@ -87,16 +89,19 @@ std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_by
   const LinkRate rate = get_link_rate(from, to, now_ns);
   link.grant_ns = grant_ns;
   transmitter.last_enqueue_ns = now_ns;
-  link.last_send_ns = std::max(link.last_send_ns, serve_packet(transmitter.busy_until, grant_ns, size_bytes, rate.rate_bps));
+  link.last_send_ns = std::max(
+      link.last_send_ns, serve_packet(transmitter.busy_until, grant_ns, size_bytes, rate.rate_bps));
   if (schedule.limit_bps || !is_uplink) {
     const std::int64_t beam_bps = scenario_.terminals.downlink_bps;
     __int128_t limit_bps = schedule.limit_bps.value_or(beam_bps);
     if (is_uplink) limit_bps = limit_bps * get_link_settings(to, from).rate_bps / beam_bps;
     limit_bps = std::max<std::int64_t>(1, scale_by_elevation(limit_bps, from, to));
-    limit_bps = std::max<__int128_t>(1, limit_bps * get_condition_ppm(from, to, now_ns) / 1'000'000);
+    limit_bps =
+        std::max<__int128_t>(1, limit_bps * get_condition_ppm(from, to, now_ns) / 1'000'000);
     if (!is_uplink) limit_bps = std::min<__int128_t>(limit_bps, rate.rate_bps);
     FineTime& busy_until = is_uplink ? get_shared_uplink(from, to) : link.limit_busy_until;
-    link.last_send_ns = std::max(link.last_send_ns, serve_packet(busy_until, grant_ns, size_bytes, limit_bps));
+    link.last_send_ns =
+        std::max(link.last_send_ns, serve_packet(busy_until, grant_ns, size_bytes, limit_bps));
     link.limit_busy_until = busy_until;
   }
   record_wait(from, to, link.last_send_ns - enqueue_ns - rate.get_serialization_ns(size_bytes));

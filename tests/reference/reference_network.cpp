@@ -122,14 +122,17 @@ LinkSettings Network::get_link_settings(NodeId from, NodeId to) const {
 
 TimeNs Network::get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const {
   const EpochPlan& plan = epochs_.back().plan;
-  return apply_delay_trace(scenario_, from, to, send_ns, plan.get_delay_ns(ephemeris_, plan.links[find_link(from, to)->index], send_ns));
+  return apply_delay_trace(
+      scenario_, from, to, send_ns,
+      plan.get_delay_ns(ephemeris_, plan.links[find_link(from, to)->index], send_ns));
 }
 
 TimeNs Network::get_setup_end_ns(NodeId from, NodeId to) const {
   if (!is_ground_link(from, to)) return 0;
   const bool is_new = find_link(from, to)->first_epoch == get_epoch();
-  return get_epoch() * scenario_.epoch_ns +
-         draw_setup_lengths(scenario_, std::max(from, to), get_epoch(), is_new)[get_direction(from, to)];
+  return get_epoch() * scenario_.epoch_ns + draw_setup_lengths(scenario_, std::max(from, to),
+                                                               get_epoch(),
+                                                               is_new)[get_direction(from, to)];
 }
 
 NodeId Network::get_target(NodeId site, Epoch epoch) const {
@@ -156,7 +159,9 @@ NodeId Network::get_serving_target(NodeId site, TimeNs now_ns) const {
   const NodeId primary = get_target(site, get_epoch());
   const NodeId standby = get_standby_satellite(site);
   if (standby == kNoNode || find_link(site, primary)->first_epoch < get_epoch()) return primary;
-  return now_ns < std::max(get_setup_end_ns(site, primary), get_setup_end_ns(primary, site)) ? standby : primary;
+  return now_ns < std::max(get_setup_end_ns(site, primary), get_setup_end_ns(primary, site))
+             ? standby
+             : primary;
 }
 
 bool Network::has_failed(NodeId node, TimeNs time_ns) const {
@@ -247,19 +252,24 @@ std::int64_t Network::scale_by_elevation(__int128_t value, NodeId from, NodeId t
   return value * rate_ppm.value_or(1'000'000) / 1'000'000;
 }
 
-Network::LinkRate Network::get_link_rate(NodeId from, NodeId to, std::optional<TimeNs> time_ns) const {
+Network::LinkRate Network::get_link_rate(NodeId from, NodeId to,
+                                         std::optional<TimeNs> time_ns) const {
   const LinkSettings settings = get_link_settings(from, to);
   const bool has_trace = find_rate_trace(from, to) != nullptr;
-  __int128_t rate_bps = has_trace ? scenario_.terminals.get_rate_bps(get_direction(from, to)) : settings.rate_bps;
-  __int128_t queue_bytes = settings.queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
+  __int128_t rate_bps =
+      has_trace ? scenario_.terminals.get_rate_bps(get_direction(from, to)) : settings.rate_bps;
+  __int128_t queue_bytes =
+      settings.queue_bytes.value_or(std::max<std::int64_t>(150'000, rate_bps * 3 / 2000));
   const std::uint32_t condition_ppm = get_condition_ppm(from, to, time_ns);
   if (!has_trace) rate_bps = std::max<std::int64_t>(1, scale_by_elevation(rate_bps, from, to));
   if (is_terminal(to) && !has_trace)
     queue_bytes = __int128_t{scale_by_elevation(queue_bytes, from, to)} * condition_ppm / 1'000'000;
-  return {std::max<std::int64_t>(1, rate_bps * condition_ppm / 1'000'000), static_cast<std::int64_t>(queue_bytes)};
+  return {std::max<std::int64_t>(1, rate_bps * condition_ppm / 1'000'000),
+          static_cast<std::int64_t>(queue_bytes)};
 }
 
-TimeNs Network::serve_packet(FineTime& busy_until, TimeNs start_ns, int size_bytes, std::int64_t rate_bps) {
+TimeNs Network::serve_packet(FineTime& busy_until, TimeNs start_ns, int size_bytes,
+                             std::int64_t rate_bps) {
   const FineTime duration =
       std::max(static_cast<FineTime>(std::ldexp(8e9 * size_bytes / rate_bps, 32)),
                (LinkRate{rate_bps, 0}.get_serialization_ns(size_bytes) - 1) * kFineUnitsPerNs + 1);
@@ -309,8 +319,7 @@ Network::SetupBacklog& Network::open_backlog(NodeId from, NodeId to, TimeNs star
 void Network::add_held_packet(const Packet& packet, NodeId to) {
   const NodeId from = packet.last_node;
   const TimeNs end_ns = get_setup_end_ns(from, to);
-  open_backlog(from, to, end_ns, end_ns % scenario_.epoch_ns)
-      .size_bytes += packet.size_bytes;
+  open_backlog(from, to, end_ns, end_ns % scenario_.epoch_ns).size_bytes += packet.size_bytes;
 }
 
 bool Network::is_site_in_setup(NodeId site, TimeNs time_ns) const {

@@ -99,20 +99,23 @@ class Simulator {
   }
 
   void schedule_creation(ArrivalState state) {
-    schedule_event(state.next_ns, scenario_.flows[state.flow].source, state.flow, 2 * state.packet_count, [this, state]() mutable {
-      create_packet(state.flow, 2 * state.packet_count, scenario_.flows[state.flow].packet_bytes);
-      advance_arrivals(scenario_, state);
-      schedule_creation(state);
-    });
+    schedule_event(state.next_ns, scenario_.flows[state.flow].source, state.flow,
+                   2 * state.packet_count, [this, state]() mutable {
+                     create_packet(state.flow, 2 * state.packet_count,
+                                   scenario_.flows[state.flow].packet_bytes);
+                     advance_arrivals(scenario_, state);
+                     schedule_creation(state);
+                   });
   }
 
   void schedule_timer(TcpSite& site) {
-    schedule_event(site.endpoint.get_timer_ns(), get_node(site), site.flow, UINT64_MAX, [this, &site] {
-      if (site.endpoint.get_timer_ns() != now_ns_) return;
-      TcpOutput output;
-      site.endpoint.expire_timer(now_ns_, output);
-      send_tcp_output(site, output);
-    });
+    schedule_event(site.endpoint.get_timer_ns(), get_node(site), site.flow, UINT64_MAX,
+                   [this, &site] {
+                     if (site.endpoint.get_timer_ns() != now_ns_) return;
+                     TcpOutput output;
+                     site.endpoint.expire_timer(now_ns_, output);
+                     send_tcp_output(site, output);
+                   });
   }
 
   void send_tcp_output(TcpSite& site, const TcpOutput& output) {
@@ -155,7 +158,8 @@ class Simulator {
     const NodeId next_hop = std::get<NodeId>(choice);
     const TimeNs setup_end_ns = network_.get_setup_end_ns(node, next_hop);
     if (now_ns_ < setup_end_ns) {
-      if (!scenario_.get_site_table(std::max(node, next_hop)).hold_during_setup || !access_queues_.admit_held_packet(packet, next_hop)) {
+      if (!scenario_.get_site_table(std::max(node, next_hop)).hold_during_setup ||
+          !access_queues_.admit_held_packet(packet, next_hop)) {
         return end_packet(packet, Outcome::kLinkSetup);
       }
       network_.add_held_packet(packet, next_hop);
@@ -238,11 +242,20 @@ class Simulator {
   const Scenario& scenario_;
   Network network_;
   TimeNs now_ns_ = 0;
-  std::multimap<std::tuple<TimeNs, std::uint32_t, EventRank, PacketId>, std::function<void()>> events_;
-  Agents agents_{scenario_, network_, [this](TimeNs time_ns, EventRank rank, PacketId packet, std::function<void()> action) { schedule_event(time_ns, 0, rank, packet, std::move(action)); }};
-  AccessQueues access_queues_{scenario_, network_, now_ns_,
-      {std::bind_front(&Simulator::schedule_event, this), std::bind_front(&Simulator::route_packet, this),
-       std::bind_front(&Simulator::send_packet, this), std::bind_front(&Simulator::end_packet, this)}};
+  std::multimap<std::tuple<TimeNs, std::uint32_t, EventRank, PacketId>, std::function<void()>>
+      events_;
+  Agents agents_{
+      scenario_, network_,
+      [this](TimeNs time_ns, EventRank rank, PacketId packet, std::function<void()> action) {
+        schedule_event(time_ns, 0, rank, packet, std::move(action));
+      }};
+  AccessQueues access_queues_{scenario_,
+                              network_,
+                              now_ns_,
+                              {std::bind_front(&Simulator::schedule_event, this),
+                               std::bind_front(&Simulator::route_packet, this),
+                               std::bind_front(&Simulator::send_packet, this),
+                               std::bind_front(&Simulator::end_packet, this)}};
   /// By flow and direction.
   std::map<std::pair<FlowId, unsigned>, TcpSite> tcp_sites_;
   std::map<PacketKey, TcpPacket> tcp_packets_;

@@ -40,8 +40,10 @@ class AccessLinkGenerator:
 
     def draw_terminal_direction(self, limit_key):
         lengths_ms = [self.epoch_ms * share for share in (0, 0.01, 0.1, 0.5)]
-        table = self.draw_conditions() | {
-            "interruption_quantiles": self.choose(None, self.draw_quantiles("length_ms", lengths_ms)),
+        table = self.draw_conditions()
+        lengths = self.draw_quantiles("length_ms", lengths_ms)
+        table |= {
+            "interruption_quantiles": self.choose(None, lengths),
             "interruption_buffer_bytes": self.choose(None, None, 0, 2500),
             "interruption_loss_probability": self.choose(None, 0.3),
         }
@@ -52,12 +54,13 @@ class AccessLinkGenerator:
         return table
 
     def draw_fade(self):
-        start_s, stop_s = sorted(self.draw_epoch_part_ms(0, 0.5, 1, 1.3, 2, 3.7, 9) for _ in "ab")
+        shares = (0, 0.5, 1, 1.3, 2, 3.7, 9)
+        start_ms, stop_ms = sorted(self.draw_epoch_part_ms(*shares) for _ in range(2))
         region = {"latitude_deg": 0, "longitude_deg": 5, "radius_km": self.choose(1000, 4000)}
         return {
             "region": self.choose(None, region),
-            "start_s": start_s / 1000,
-            "stop_s": stop_s / 1000,
+            "start_s": start_ms / 1000,
+            "stop_s": stop_ms / 1000,
             "fraction": self.choose(0.02, 0.5),
             "uplink_fraction": self.choose(None, 0.3, 1),
         }
@@ -70,11 +73,13 @@ class AccessLinkGenerator:
         }
         delays_ms = [self.choose(0, 3, 25, 80) for _ in range(6)]
         if self.generator.random() < 0.5:
-            rates_mbps = [self.draw_rate_mbps()] + [self.choose(0, self.draw_rate_mbps()) for _ in "abcde"]
+            rates_mbps = [self.draw_rate_mbps()]
+            rates_mbps += [self.choose(0, self.draw_rate_mbps()) for _ in range(5)]
             rows = [("time_s", "rate_mbps", "delay_ms")]
             rows += zip([step * self.epoch_ms / 3000 for step in range(6)], rates_mbps, delays_ms)
             columns = self.choose([0, 1], [0, 2], [0, 1, 2])
-            self.files[f"trace{index}.csv"] = [",".join(str(row[i]) for i in columns) for row in rows]
+            lines = [",".join(str(row[column]) for column in columns) for row in rows]
+            self.files[f"trace{index}.csv"] = lines
             return table | {"file": f"trace{index}.csv"}
         times_ms = self.generator.choices(range(round(self.epoch_ms)), k=self.choose(3, 50))
         self.files[f"rates{index}.txt"] = map(str, [*sorted(times_ms), round(self.epoch_ms)])

@@ -41,6 +41,10 @@ def list_holds_ms(hops, epoch_ns=SECOND):
     return offsets_ns[1:] / MILLISECOND
 
 
+def get_refusal(setting):
+    return run_orbitwarp("check", SMALL_SCENARIO, "--set", setting, expected_status=2).stderr
+
+
 def count_sent_mbit(hops, start_s, stop_s):
     return hops[hops.send_ns.between(start_s * SECOND, stop_s * SECOND)].size_bytes.sum() * 8e-6
 
@@ -172,7 +176,8 @@ def test_fade_slows_its_region_for_its_exact_time(tmp_path):
 
 
 def test_csv_trace_gives_the_rate_and_the_delay_across_a_handover(tmp_path):
-    (tmp_path / "trace.csv").write_text("Time (s);Rate (Mbps);delay_ms\n5;80;30\n5,5;0;30\n6;2,5;45\n")
+    rows = "Time (s);Rate (Mbps);delay_ms\n5;80;30\n5,5;0;30\n6;2,5;45\n"
+    (tmp_path / "trace.csv").write_text(rows)
     trace = '[[traces]]\nterminal = "target"\nfile = "trace.csv"\npath_delay_ms = 5\n'
     settings = ["terminals.uplink_mbps=200", "terminals.setup_ms=300", "lasers.rate_mbps=1000"]
     run = run_ring(tmp_path, *settings, tables=trace, traffic=make_traffic(12000))
@@ -219,7 +224,7 @@ def test_mahimahi_trace_sends_at_its_opportunities(tmp_path):
     ],
 )
 def test_invalid_setting_is_refused(setting, message):
-    assert message in run_orbitwarp("check", SMALL_SCENARIO, "--set", setting, expected_status=2).stderr
+    assert message in get_refusal(setting)
 
 
 @pytest.mark.parametrize(
@@ -237,7 +242,7 @@ def test_invalid_setting_is_refused(setting, message):
 def test_invalid_trace_is_refused(tmp_path, key, content, message):
     (tmp_path / "trace").write_text(content)
     setting = f'traces=[{{terminal="terminal-0",{key}="{tmp_path}/trace"}}]'
-    assert message in run_orbitwarp("check", SMALL_SCENARIO, "--set", setting, expected_status=2).stderr
+    assert message in get_refusal(setting)
 
 
 @pytest.mark.parametrize("seed", [*range(7), 9, 10])

@@ -31,7 +31,8 @@ enum class NodeTimer : std::uint16_t {
   kAgentWakeup,
   /// The node fails, which empties its transmitters, or else a set-up of its links ends.
   kTransmitterChange,
-  /// The transmitter from the node to the event's destination may take packets out of a PacketStore.
+  /// The transmitter from the node to the event's destination may take packets out of a
+  /// PacketStore.
   kDequeue,
   /// An endpoint in another partition has responded at once to the event that had this key.
   kResponses,
@@ -199,7 +200,9 @@ constexpr std::uint32_t hash_node(NodeId node) { return node * kNodeHashFactor; 
 /// share an uplink. With key 0, a node timer precedes all packets.
 inline bool is_before(const Event& left, const Event& right) {
   const auto get_rank = [](const Event& event) {
-    return event.kind == EventKind::kNodeTimer ? std::uint32_t{event.size_bytes} << 24 | event.get_destination() : UINT32_MAX;
+    return event.kind == EventKind::kNodeTimer
+               ? std::uint32_t{event.size_bytes} << 24 | event.get_destination()
+               : UINT32_MAX;
   };
   return std::tuple(left.time_ns, hash_node(left.node), left.key, get_rank(left)) <
          std::tuple(right.time_ns, hash_node(right.node), right.key, get_rank(right));

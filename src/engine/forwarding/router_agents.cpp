@@ -51,11 +51,11 @@ void RouterAgents::begin_epoch(const EpochPlan& plan, std::span<const NodeId> no
     for (const Port& port : plan.get_ports(router)) {
       const Link& link = plan.links[port.link];
       const LinkParameters parameters = plan.get_parameters(port.link, router);
-      ports_.push_back(
-          {.neighbor = port.neighbor,
-           .delay_ns = link.midpoint_delay_ns,
-           .rate_bps = parameters.rate_bps,
-           .max_queue_delay_ns = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps)});
+      ports_.push_back({.neighbor = port.neighbor,
+                        .delay_ns = link.midpoint_delay_ns,
+                        .rate_bps = parameters.rate_bps,
+                        .max_queue_delay_ns =
+                            get_serialization_ns(parameters.queue_bytes, parameters.rate_bps)});
     }
     hosts_.push_back({.ports = std::span(ports_).subspan(first_port),
                       .transmitters = state_.transmitters.get_first(router),

@@ -66,7 +66,8 @@ void AccessLinks::add_ground_link(Transmitter& transmitter, LinkIndex link_index
   last_setup_end_ns_ = std::max(last_setup_end_ns_, plan.start_ns + conditions.setup_ns[direction]);
 
   if (const TerminalTraces* const traces = scenario_.find_traces(site)) {
-    if (traces->rates[direction]) traces_[get_index(transmitter)] = {traces->rates[direction].get()};
+    if (traces->rates[direction])
+      traces_[get_index(transmitter)] = {traces->rates[direction].get()};
     if (traces->delays[direction]) {
       // TransmitterTable::get_delay_ns then applies the trace.
       transmitter.curve = {};
@@ -149,7 +150,8 @@ TimeNs AccessLinks::get_next_request_ns(const Transmitter& transmitter) const {
   const Link& link = get_link(transmitter);
   const FrameSchedule& schedule =
       scenario_.terminals.access.directions[link.is_uplink].schedule.value();
-  return ((link.last_send_ns - schedule.grant_delay_ns) / schedule.frame_ns - 1) * schedule.frame_ns;
+  return ((link.last_send_ns - schedule.grant_delay_ns) / schedule.frame_ns - 1) *
+         schedule.frame_ns;
 }
 
 TimeNs AccessLinks::queue_packet(Transmitter& transmitter, const Event& packet, TimeNs now_ns) {
@@ -158,8 +160,9 @@ TimeNs AccessLinks::queue_packet(Transmitter& transmitter, const Event& packet, 
   if (link.is_scheduled)
     return request_grant(transmitter, link, packet.time_ns, now_ns, packet.size_bytes);
   const auto trace = traces_.find(get_index(transmitter));
-  return trace == traces_.end() ? append_packet(transmitter, link, now_ns, packet.size_bytes)
-                                : replay_trace(transmitter, trace->second, now_ns, packet.size_bytes);
+  return trace == traces_.end()
+             ? append_packet(transmitter, link, now_ns, packet.size_bytes)
+             : replay_trace(transmitter, trace->second, now_ns, packet.size_bytes);
 }
 
 TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, TimeNs now_ns,
@@ -169,7 +172,8 @@ TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, Ti
       RateTrace::convert_to_work(get_details(transmitter).queue_bytes)) {
     return kRefused;
   }
-  state.busy_work = std::max(state.busy_work, elapsed_work) + RateTrace::convert_to_work(size_bytes);
+  state.busy_work =
+      std::max(state.busy_work, elapsed_work) + RateTrace::convert_to_work(size_bytes);
   const TimeNs send_ns = state.trace->find_time_ns(state.busy_work);
   transmitter.record_wait(send_ns - now_ns -
                           get_serialization_ns(size_bytes, get_link(transmitter).rate_bps));
@@ -179,7 +183,8 @@ TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, Ti
 void AccessLinks::update_burst_period(const Transmitter& transmitter, TimeNs time_ns) {
   BurstPeriod period{.end_ns = kInfiniteTime};
   if (get_settings(transmitter).burst_loss)
-    period = find_burst_period(scenario_, get_site(transmitter), get_direction(transmitter), time_ns);
+    period =
+        find_burst_period(scenario_, get_site(transmitter), get_direction(transmitter), time_ns);
   Link& link = get_link(transmitter);
   link.period_start_ns = time_ns;
   link.period_length_ns = std::min<TimeNs>(period.end_ns - time_ns, UINT32_MAX);
@@ -211,10 +216,9 @@ HopMask AccessLinks::find_lossy_hops(const HopBatch& batch,
 
 TimeNs AccessLinks::get_setup_end_ns(const Transmitter& transmitter) const {
   const EpochPlan& plan = table_.get_plan();
-  return plan.start_ns +
-         (is_used_ ? plan.conditions[table_.get_link_index(transmitter)]
-                         .setup_ns[get_direction(transmitter)]
-                   : model_.link_classes[transmitter.link.link_class].setup_ns);
+  return plan.start_ns + (is_used_ ? plan.conditions[table_.get_link_index(transmitter)]
+                                         .setup_ns[get_direction(transmitter)]
+                                   : model_.link_classes[transmitter.link.link_class].setup_ns);
 }
 
 bool AccessLinks::admit_held_packet(const Event& packet, const Transmitter& transmitter) {
@@ -282,8 +286,9 @@ void AccessLinks::restore_snapshot(ByteReader& payload) {
   link.request_frame = stored.request_frame;
   // The shared capacity is busy until the last grant of the terminals that still use it.
   Link& server = links_[link.shared_index];
-  if (link.is_uplink && link.limit_bps > 0 && std::pair(link.limit_busy_until_ns, server.limit_busy_excess) >
-                            std::pair(server.limit_busy_until_ns, link.limit_busy_excess)) {
+  if (link.is_uplink && link.limit_bps > 0 &&
+      std::pair(link.limit_busy_until_ns, server.limit_busy_excess) >
+          std::pair(server.limit_busy_until_ns, link.limit_busy_excess)) {
     server.limit_busy_until_ns = link.limit_busy_until_ns;
     server.limit_busy_excess = link.limit_busy_excess;
   }

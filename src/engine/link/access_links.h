@@ -170,7 +170,8 @@ class AccessLinks {
       advance_frame(link.is_uplink ? kUplink : kDownlink, now_ns);
     }
     Transmitter& queue = table_.get_queue(transmitter);
-    const TimeNs own_busy_until_ns = link.is_uplink ? queue.busy_until_ns : link.limit_busy_until_ns;
+    const TimeNs own_busy_until_ns =
+        link.is_uplink ? queue.busy_until_ns : link.limit_busy_until_ns;
     if ((link.request_frame == frame.index ? own_busy_until_ns : link.last_send_ns) >=
         frame.grant_end_ns) {
       return kRefused;
@@ -180,10 +181,9 @@ class AccessLinks {
     TimeNs send_ns = queue.append_packet(frame.grant_start_ns, time);
     if (link.limit_bps > 0) {
       Link& server = link.is_uplink ? links_[link.shared_index] : link;
-      link.limit_busy_until_ns =
-          append_serialization_time(server.limit_busy_until_ns, server.limit_busy_excess,
-                                    frame.grant_start_ns,
-                                    get_serialization_time(size_bytes, link.limit_bps));
+      link.limit_busy_until_ns = append_serialization_time(
+          server.limit_busy_until_ns, server.limit_busy_excess, frame.grant_start_ns,
+          get_serialization_time(size_bytes, link.limit_bps));
       link.limit_busy_excess = server.limit_busy_excess;
       send_ns = std::max(send_ns, link.limit_busy_until_ns);
     }

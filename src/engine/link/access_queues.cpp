@@ -56,7 +56,8 @@ void AccessQueues::dequeue_packets(Transmitter& transmitter, NodeId sender, Time
       scheduler_.schedule_drop(store_.take_packet(packets), now_ns, Outcome::kNodeFailed);
       continue;
     }
-    const TimeNs send_ns = links_.queue_packet(transmitter, store_.get_first_packet(packets), now_ns);
+    const TimeNs send_ns =
+        links_.queue_packet(transmitter, store_.get_first_packet(packets), now_ns);
     if (send_ns == AccessLinks::kRefused) return schedule_next_request(transmitter, sender, now_ns);
     Event packet = store_.take_packet(packets);
     send_packet(packet, transmitter, send_ns);
@@ -129,7 +130,8 @@ bool AccessQueues::recall_packet(Event& packet, const Transmission& transmission
 
 void AccessQueues::add_restored_packet(const Event& packet, const Transmission& transmission,
                                        bool is_recalled) {
-  std::vector<RestoredPacket>& restored = restored_packets_[{NodeId{packet.node}, transmission.peer}];
+  std::vector<RestoredPacket>& restored =
+      restored_packets_[{NodeId{packet.node}, transmission.peer}];
   if (restored.empty()) schedule_timer(state_.queue.get_clock_ns(), packet.node, transmission.peer);
   restored.push_back({packet, transmission, is_recalled});
 }

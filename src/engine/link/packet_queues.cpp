@@ -21,7 +21,9 @@ namespace {
 void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter, TimeNs setup_end_ns) {
   const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
   // Only the end of the run can precede that of a set-up.
-  if (!link_class.hold_during_setup || (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns) || !state_.access_links.admit_held_packet(packet, transmitter))
+  if (!link_class.hold_during_setup ||
+      (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns) ||
+      !state_.access_links.admit_held_packet(packet, transmitter))
     return scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kLinkSetup);
   if (packet.is_flow_packet())
     setup_backlogs_.add_held_packet(packet, transmitter, setup_end_ns - state_.start_ns);
@@ -170,7 +172,8 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       stopped_hops_ = propagator_.load_sorted_batch(
           sorted.events.subspan(batch_start, batch_end_ - batch_start), transmitters_ + batch_start,
           stop_flags_);
-      if (state_.access_links.is_used()) state_.access_links.prefetch_links(batch, batch_end_ - batch_start);
+      if (state_.access_links.is_used())
+        state_.access_links.prefetch_links(batch, batch_end_ - batch_start);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }

@@ -37,7 +37,8 @@ class PacketQueues {
   /// Offers the sorted events before `limit_ns`, of which there must be one, to their transmitters,
   /// executes the calls among them, and advances the clock. It stops after a call with responses.
   /// Returns true if it stopped at an event that needs more than the queue rule: for one of the
-  /// `stop_flags`, for AccessQueues, for a decision of the routing scheme, or for a wait above `safe_wait_ns`.
+  /// `stop_flags`, for AccessQueues, for a decision of the routing scheme, or for a wait above
+  /// `safe_wait_ns`.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
     if (sorted.is_call_next()) return fill_batches(limit_ns);

@@ -12,7 +12,8 @@ SetupBacklogs::Backlog& SetupBacklogs::open_backlog(const Transmitter& transmitt
   Backlog& backlog = backlogs_[transmitter.link.queue_index];
   backlog.start_ns = start_ns;
   const LinkParameters parameters = transmitters_.get_parameters(transmitter);
-  backlog.end_ns = start_ns + setup_ns + get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
+  backlog.end_ns =
+      start_ns + setup_ns + get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   latest_end_ns_ = std::max(latest_end_ns_, backlog.end_ns);
   return backlog;
 }
@@ -26,9 +27,8 @@ void SetupBacklogs::add_held_packet(const Event& packet, const Transmitter& tran
 TimeNs SetupBacklogs::get_uplink_setup_ns(NodeId terminal) const {
   const EpochPlan& plan = transmitters_.get_plan();
   const NodeId index = terminal - scenario_.get_router_count();
-  const LinkIndex link = plan.get_standby_satellite(index) == kNoNode
-                             ? plan.terminal_links[index]
-                             : plan.secondary_links[index];
+  const LinkIndex link = plan.get_standby_satellite(index) == kNoNode ? plan.terminal_links[index]
+                                                                      : plan.secondary_links[index];
   return link == kNoLink ? 0 : plan.get_setup_ns(link, terminal);
 }
 
@@ -42,16 +42,16 @@ bool SetupBacklogs::has_link_setup(NodeId site) const {
 
 bool SetupBacklogs::has_neighbor_with_setup(NodeId site) const {
   return std::ranges::any_of(transmitters_.get_plan().get_ports(site), [&](const Port& port) {
-           return port.neighbor >= scenario_.get_satellite_count() && has_link_setup(port.neighbor);
-         });
+    return port.neighbor >= scenario_.get_satellite_count() && has_link_setup(port.neighbor);
+  });
 }
 
 TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
   const EpochPlan& plan = transmitters_.get_plan();
   const TimeNs created_offset_ns = static_cast<TimeNs>(packet.created_ns) - plan.start_ns;
   // This test spares most drops the cache miss at their flow.
-  if (plan.epoch == 0 ||
-      created_offset_ns >= std::max(scenario_.gateways.setup_ns, scenario_.terminals.get_max_setup_ns())) {
+  if (plan.epoch == 0 || created_offset_ns >= std::max(scenario_.gateways.setup_ns,
+                                                       scenario_.terminals.get_max_setup_ns())) {
     return 0;
   }
   const auto spans_setup = [&](const SiteTable& sites, TimeNs setup_ns) {
@@ -65,8 +65,8 @@ TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
     if (source >= scenario_.get_router_count()) {
       const TimeNs setup_ns = get_uplink_setup_ns(source);
       if (spans_setup(scenario_.terminals, setup_ns)) return setup_ns;
-    } else if (spans_gateway_setup &&
-        (has_link_setup(source) || (packet.hop_count > 0 && has_neighbor_with_setup(source)))) {
+    } else if (spans_gateway_setup && (has_link_setup(source) ||
+                                       (packet.hop_count > 0 && has_neighbor_with_setup(source)))) {
       return scenario_.gateways.setup_ns;
     }
   }
@@ -80,8 +80,9 @@ TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
 Outcome SetupBacklogs::attribute_drop(const Event& packet, const Transmitter& transmitter) {
   if (const TimeNs setup_ns = find_earlier_setup_ns(packet); setup_ns > 0) {
     Backlog& backlog = open_backlog(transmitter, packet.time_ns, setup_ns);
-    backlog.size_bytes = std::max<std::int64_t>(backlog.size_bytes - packet.size_bytes,
-                                                transmitters_.get_parameters(transmitter).queue_bytes);
+    backlog.size_bytes =
+        std::max<std::int64_t>(backlog.size_bytes - packet.size_bytes,
+                               transmitters_.get_parameters(transmitter).queue_bytes);
     return Outcome::kSetupOverflow;
   }
   if (packet.time_ns > latest_end_ns_) return Outcome::kQueueFull;

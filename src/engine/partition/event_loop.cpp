@@ -29,7 +29,9 @@ void EventLoop::execute_until(TimeNs bound_ns) {
     driver_.prepare_calls(queue.get_sorted_events().calls, router_.get_likely_late_calls());
     queues_.begin_bucket(
         router_.get_transmitters(),
-        LinkEnd::kNeedsChecks | (queue.get_clock_ns() < state_.access_links.get_last_setup_end_ns() ? LinkEnd::kHasSetup : 0));
+        LinkEnd::kNeedsChecks |
+            (queue.get_clock_ns() < state_.access_links.get_last_setup_end_ns() ? LinkEnd::kHasSetup
+                                                                                : 0));
   }
   queue.advance_clock(std::max(bound_ns, queue.get_clock_ns()));
 }

@@ -151,7 +151,8 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
   }
   if (transmission.phase == PacketPhase::kStored) {
     if (unit == kNoUnit) {
-      if (holds_packet(packet)) scheduler_.schedule_drop(packet, state_.start_ns, Outcome::kLinkDown);
+      if (holds_packet(packet))
+        scheduler_.schedule_drop(packet, state_.start_ns, Outcome::kLinkDown);
     } else if (state_.units.is_local(unit)) {
       access_queues.add_restored_packet(packet, transmission, false);
     }

@@ -83,9 +83,9 @@ DirectionSettings read_direction(const TableReader& table, NodeKind kind, TimeNs
                                  const SiteTable& sites, const std::string& limit_key) {
   std::vector<std::string> keys = {"rate_quantiles", "burst_loss"};
   if (kind == NodeKind::kTerminal) {
-    keys.insert(keys.end(), {"interruption_quantiles", "interruption_buffer_bytes",
-                             "interruption_loss_probability", "frame_ms", "grant_delay_ms",
-                             limit_key});
+    keys.insert(keys.end(),
+                {"interruption_quantiles", "interruption_buffer_bytes",
+                 "interruption_loss_probability", "frame_ms", "grant_delay_ms", limit_key});
   }
   table.allow_keys(keys);
   DirectionSettings settings;

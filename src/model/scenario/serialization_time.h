@@ -35,15 +35,16 @@ inline SerializationTime get_serialization_time(std::int32_t size_bytes, std::in
   return {floor_ns + has_fraction, static_cast<std::uint32_t>(-std::max(fraction, has_fraction))};
 }
 
-/// Adds a packet that can start at `now_ns` to a server that is busy until `busy_until_ns`, less the
-/// fraction `busy_excess`. Returns the new `busy_until_ns`. Free of branches.
+/// Adds a packet that can start at `now_ns` to a server that is busy until `busy_until_ns`, less
+/// the fraction `busy_excess`. Returns the new `busy_until_ns`. Free of branches.
 inline TimeNs append_serialization_time(TimeNs& busy_until_ns, std::uint32_t& busy_excess,
                                         TimeNs now_ns, SerializationTime time) {
   const TimeNs busy_mask = (now_ns - busy_until_ns) >> 63;
   const TimeNs start_ns = now_ns + ((busy_until_ns - now_ns) & busy_mask);
   const std::uint64_t excess = (busy_excess & busy_mask) + time.excess;
   busy_excess = static_cast<std::uint32_t>(excess);
-  return busy_until_ns = start_ns + time.rounded_ns - static_cast<TimeNs>(excess >> kTimeFractionBits);
+  return busy_until_ns =
+             start_ns + time.rounded_ns - static_cast<TimeNs>(excess >> kTimeFractionBits);
 }
 
 }  // namespace orbitwarp

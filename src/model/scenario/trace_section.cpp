@@ -91,7 +91,8 @@ TraceValues read_csv_trace(const TableReader& table) {
   for (double first_s = 0; csv.read_row();) {
     const double time_s = csv.parse_number("time_s", {0, 1e10});
     if (times_ns.empty()) first_s = time_s;
-    const TimeNs time_ns = std::llround(std::min((time_s - first_s) * kSecond, 2.0 * kMaxDurationNs));
+    const TimeNs time_ns =
+        std::llround(std::min((time_s - first_s) * kSecond, 2.0 * kMaxDurationNs));
     if (!times_ns.empty() && (time_ns <= times_ns.back() || time_ns > kMaxDurationNs)) {
       throw InputError("{}: {} must follow the previous row, and the first row by at most {} s",
                        csv.locate_field("time_s"), time_s, kMaxDurationNs / kSecond);
@@ -179,7 +180,8 @@ void read_traces(const TableReader& root, Scenario& scenario) {
       }
     };
     TraceValues values = read_trace_files(table);
-    TerminalTraces& traces = traces_by_terminal.try_emplace(terminal, TerminalTraces{terminal}).first->second;
+    TerminalTraces& traces =
+        traces_by_terminal.try_emplace(terminal, TerminalTraces{terminal}).first->second;
     assign_trace(traces.rates, std::move(values.rates), "rates");
     assign_trace(traces.delays, std::move(values.delays), "delays");
   }

@@ -133,8 +133,7 @@ FlowSource read_flow_source(const TableReader& table, Protocol protocol) {
 
 }  // namespace
 
-std::optional<Located<SiteRegion>> read_region(const TableReader& parent,
-                                               std::string_view key) {
+std::optional<Located<SiteRegion>> read_region(const TableReader& parent, std::string_view key) {
   if (!parent.read_presence(key)) return std::nullopt;
   const TableReader table = parent.read_table(key);
   table.allow_keys({"latitude_deg", "longitude_deg", "radius_km"});

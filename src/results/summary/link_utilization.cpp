@@ -26,7 +26,9 @@ struct CellHash {
 
 std::int64_t get_nominal_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
   if (sender == link.node_b) return get_link_rate_bps(catalog, sender, link.node_a);
-  return link.cell == kNoCell || link.attributes.has_rate_trace[kDownlink] ? get_link_rate_bps(catalog, sender, link.node_b) : link.cell_bps;
+  return link.cell == kNoCell || link.attributes.has_rate_trace[kDownlink]
+             ? get_link_rate_bps(catalog, sender, link.node_b)
+             : link.cell_bps;
 }
 
 const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId node,
@@ -75,7 +77,7 @@ std::vector<double> compute_link_utilizations(const Scenario& catalog, Epoch epo
     for (const LinkRecord& link : node_links) {
       add_direction(link, link.node_a,
                     has_shared_downlink(catalog, link) ? downlink_bytes[link.cell]
-                                                  : compute_nominal_bytes(link, 0));
+                                                       : compute_nominal_bytes(link, 0));
       add_direction(link, link.node_b, compute_nominal_bytes(link, 1));
     }
   }

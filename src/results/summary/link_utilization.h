@@ -27,8 +27,10 @@ inline bool has_shared_downlink(const Scenario& catalog, const LinkRecord& link)
 std::int64_t get_nominal_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender);
 
 /// The same after those changes.
-inline std::int64_t get_mean_rate_bps(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
-  return link.attributes.scale_rate(get_nominal_rate_bps(catalog, link, sender), sender == link.node_a ? 0 : 1);
+inline std::int64_t get_mean_rate_bps(const Scenario& catalog, const LinkRecord& link,
+                                      NodeId sender) {
+  return link.attributes.scale_rate(get_nominal_rate_bps(catalog, link, sender),
+                                    sender == link.node_a ? 0 : 1);
 }
 
 /// The link between two nodes in either order, or null. `links` are sorted.

@@ -41,9 +41,11 @@ Bytes encode_link_condition_block(Epoch epoch, std::span<const LinkAttributes> l
   ColumnEncoder columns(kConditionColumnCount);
   for (const LinkAttributes& link : links) {
     columns.append_value(kSetup, link.setup_ns);
-    columns.append_value(kRateTraces, (link.has_rate_trace[0] ? 1 : 0) + (link.has_rate_trace[1] ? 2 : 0));
+    columns.append_value(kRateTraces,
+                         (link.has_rate_trace[0] ? 1 : 0) + (link.has_rate_trace[1] ? 2 : 0));
     for (const std::size_t direction : {0, 1})
-      columns.code_difference(kFirstConditionRate + direction, link.condition_ppm[direction], kNominalRatePpm);
+      columns.code_difference(kFirstConditionRate + direction, link.condition_ppm[direction],
+                              kNominalRatePpm);
   }
   return encode_single_page_block(BlockKind::kLinkConditions, epoch, columns);
 }
@@ -112,9 +114,11 @@ void add_link_condition_block(const BlockLocation& block, std::span<LinkRecord> 
     const std::uint64_t trace_bits = columns.read_value(kRateTraces);
     for (const std::size_t direction : {0, 1}) {
       attributes.has_rate_trace[direction] = (trace_bits >> direction & 1) != 0;
-      columns.code_difference(kFirstConditionRate + direction, attributes.condition_ppm[direction], kNominalRatePpm);
+      columns.code_difference(kFirstConditionRate + direction, attributes.condition_ppm[direction],
+                              kNominalRatePpm);
     }
-    if (attributes.setup_ns < 0 || attributes.setup_ns > kMaxEpochNs || std::ranges::min(attributes.condition_ppm) == 0) {
+    if (attributes.setup_ns < 0 || attributes.setup_ns > kMaxEpochNs ||
+        std::ranges::min(attributes.condition_ppm) == 0) {
       throw Error("{} has an invalid rate or set-up from node {} to node {} in epoch {}",
                   block.file->path.string(), link.node_a, link.node_b, block.header.epoch);
     }

@@ -19,7 +19,10 @@ class WaitAccumulator {
   /// `ready_ns` is when the packet was created at, or arrived at, the hop's sender.
   void add_hop(const HopRecord& hop, TimeNs ready_ns) {
     // Under a fade or a trace, a packet can be faster than the mean rate.
-    const TimeNs serialization_ns = std::min(hop.send_ns - hop.enqueue_ns, get_serialization_ns(hop.size_bytes, get_mean_rate_bps(catalog_, find_link(hop), hop.from_node)));
+    const TimeNs serialization_ns =
+        std::min(hop.send_ns - hop.enqueue_ns,
+                 get_serialization_ns(hop.size_bytes,
+                                      get_mean_rate_bps(catalog_, find_link(hop), hop.from_node)));
     ++result_.hop_count;
     if (hop.to_node == get_packet_destination(catalog_.flows[hop.flow], hop.packet)) {
       ++result_.delivery_count;

@@ -32,8 +32,7 @@ QueuePeriodsBySender read_queue_periods(const RunReader& reader, EpochRange epoc
 
     const auto add_direction = [&](const LinkRecord& link, NodeId sender, NodeId neighbor,
                                    TimeNs max_queue_ns) {
-      const std::int64_t rate_bps =
-          get_mean_rate_bps(catalog, link, sender);
+      const std::int64_t rate_bps = get_mean_rate_bps(catalog, link, sender);
       if (!filter(sender, max_queue_ns + get_serialization_ns(kMaxPacketBytes, rate_bps))) return;
       const TransmitterId transmitter = get_transmitter_id(catalog, link, sender);
       QueuePeriod*& period = open_periods[{transmitter, neighbor}];

@@ -32,7 +32,9 @@ void visit_link_directions(const Scenario& catalog, Epoch epoch, std::span<const
     if (counters.bytes == 0 && counters.drops == 0 && counters.max_queue_ns == 0) continue;
     const NodeId from_node = index % 2 == 0 ? link.node_a : link.node_b;
     const TransmitterId id = get_transmitter_id(catalog, link, from_node);
-    const std::int64_t rate_bps = id.to_node == kNoNode ? get_nominal_rate_bps(catalog, link, from_node) : get_mean_rate_bps(catalog, link, from_node);
+    const std::int64_t rate_bps = id.to_node == kNoNode
+                                      ? get_nominal_rate_bps(catalog, link, from_node)
+                                      : get_mean_rate_bps(catalog, link, from_node);
     visit(TransmitterRecord{id, rate_bps, counters, utilizations[index]});
   }
 }

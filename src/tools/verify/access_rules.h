@@ -9,8 +9,8 @@
 
 namespace orbitwarp {
 
-/// Returns the rule of docs/access-link.md that the `enqueue_ns` and `send_ns` of a hop over a ground
-/// link break. `parameters` are those of its class and cell in the epoch of `enqueue_ns`.
+/// Returns the rule of docs/access-link.md that the `enqueue_ns` and `send_ns` of a hop over a
+/// ground link break. `parameters` are those of its class and cell in the epoch of `enqueue_ns`.
 std::optional<std::string_view> find_access_violation(const Scenario& scenario,
                                                       const Ephemeris& ephemeris,
                                                       const HopRecord& hop,

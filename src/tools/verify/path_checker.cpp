@@ -89,7 +89,9 @@ bool PathChecker::is_valid_enqueue_time(const HopRecord& hop, TimeNs ready_ns) c
   if (enqueue_ns <= ready_ns) return enqueue_ns == ready_ns;
   // A held packet is routed again, perhaps onto another link.
   const bool is_from_terminal = hop.from_node >= scenario_.get_router_count();
-  const NodeId site = is_from_terminal ? hop.from_node : get_packet_destination(scenario_.flows[hop.flow], hop.packet);
+  const NodeId site = is_from_terminal
+                          ? hop.from_node
+                          : get_packet_destination(scenario_.flows[hop.flow], hop.packet);
   const SiteTable& gateways = scenario_.gateways;
   const TimeNs offset_ns = enqueue_ns % scenario_.epoch_ns;
   if (offset_ns == 0 && scenario_.has_link_conditions()) return true;
@@ -124,7 +126,8 @@ const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
       scenario_, find_epoch_link_class(scenario_, context_.ephemeris, enqueue_epoch, hop.from_node,
                                        hop.to_node));
   if (scenario_.beams && hop.to_node >= scenario_.get_router_count())
-    parameters = apply_cell_rate(parameters, find_enqueue_link(hop).cell_bps, scenario_.terminals.queue_bytes);
+    parameters = apply_cell_rate(parameters, find_enqueue_link(hop).cell_bps,
+                                 scenario_.terminals.queue_bytes);
   link.terrestrial_link = scenario_.find_terrestrial_link(hop.from_node, hop.to_node);
   link.access_delay_ns = scenario_.get_access_delay_ns(std::max(hop.from_node, hop.to_node));
   link.rate_bps = parameters.rate_bps;
@@ -133,9 +136,13 @@ const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
       site >= scenario_.get_satellite_count()) {
     const LinkDirectionIndex direction = get_direction(hop.from_node, hop.to_node);
     link.access_parameters = parameters;
-    link.is_scheduled = scenario_.get_site_table(site).access.directions[direction].schedule &&
-                        (scenario_.terminals.antennas == 1 || !find_enqueue_link(hop).attributes.is_secondary);
-    link.usable_ns = std::max(link.usable_ns, link.enqueue_epoch_start_ns + draw_setup_lengths(scenario_, site, enqueue_epoch, enqueue_epoch == *first_epoch)[direction]);
+    link.is_scheduled =
+        scenario_.get_site_table(site).access.directions[direction].schedule &&
+        (scenario_.terminals.antennas == 1 || !find_enqueue_link(hop).attributes.is_secondary);
+    link.usable_ns =
+        std::max(link.usable_ns, link.enqueue_epoch_start_ns +
+                                     draw_setup_lengths(scenario_, site, enqueue_epoch,
+                                                        enqueue_epoch == *first_epoch)[direction]);
   } else if (link.usable_ns > 0) {
     link.usable_ns += parameters.setup_ns;
   }
@@ -162,10 +169,16 @@ inline void PathChecker::check_propagation(const HopRecord& hop, CachedLink& lin
     return;
   }
   if (link.access_parameters) {
-    const TimeNs trace_ns = apply_delay_trace(scenario_, hop.from_node, hop.to_node, hop.send_ns, 0);
-    check_rule(hop.arrive_ns - hop.send_ns >= trace_ns, hop, "the delay is below that of the trace");
-    const double light_ns = trace_ns == 0 ? 0 : context_.ephemeris.get_distance_km(hop.from_node, hop.to_node, hop.send_ns) * kLightNsPerKm;
-    if (hop.arrive_ns - hop.send_ns == trace_ns && trace_ns > light_ns + link.access_delay_ns) return;
+    const TimeNs trace_ns =
+        apply_delay_trace(scenario_, hop.from_node, hop.to_node, hop.send_ns, 0);
+    check_rule(hop.arrive_ns - hop.send_ns >= trace_ns, hop,
+               "the delay is below that of the trace");
+    const double light_ns = trace_ns == 0 ? 0
+                                          : context_.ephemeris.get_distance_km(
+                                                hop.from_node, hop.to_node, hop.send_ns) *
+                                                kLightNsPerKm;
+    if (hop.arrive_ns - hop.send_ns == trace_ns && trace_ns > light_ns + link.access_delay_ns)
+      return;
   }
   if (++link.hop_count == kMinInterpolatedHopCount) {
     link.distance.emplace(context_.ephemeris, hop.from_node, hop.to_node, link.start_ns);
@@ -184,7 +197,8 @@ inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& li
       !link_failures_.is_failed_during(hop.from_node, hop.to_node, hop.enqueue_ns, hop.send_ns),
       hop, "the link is failed between enqueue_ns and send_ns");
   if (link.access_parameters) {
-    const std::optional violation = find_access_violation(scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled);
+    const std::optional violation = find_access_violation(
+        scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled);
     if (violation) reject_record(hop, *violation);
     return;
   }

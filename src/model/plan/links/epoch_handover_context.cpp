@@ -75,7 +75,8 @@ NodeId EpochHandoverContext::validate_site(NodeId node) const {
 }
 
 std::int64_t EpochHandoverContext::get_rate_bps(NodeId from_node, NodeId to_node) const {
-  return conditions_.get_mean_rate_bps(link_classes_[get_geometry().find_link_class(from_node, to_node)], from_node, to_node);
+  return conditions_.get_mean_rate_bps(
+      link_classes_[get_geometry().find_link_class(from_node, to_node)], from_node, to_node);
 }
 
 const SiteTrack& EpochHandoverContext::get_site_track(NodeId site) const {

@@ -147,8 +147,8 @@ struct LinkPlan {
   }
   /// From this time on, both directions are usable.
   TimeNs get_setup_end_ns(LinkIndex link) const {
-    return start_ns + std::max(get_setup_ns(link, links[link].node_a),
-                               get_setup_ns(link, links[link].node_b));
+    return start_ns +
+           std::max(get_setup_ns(link, links[link].node_a), get_setup_ns(link, links[link].node_b));
   }
   std::int64_t get_rate_bps(LinkIndex link, NodeId sender) const {
     return get_parameters(link, sender).rate_bps;

@@ -133,8 +133,8 @@ DirectedLink EpochRoutingContext::describe_link(NodeId router, const Port& port)
   const LinkCounters counters = get_counters(link, router);
   const std::int64_t rate_bps = inputs_.links.get_rate_bps(port.link, router);
   const auto find_counted_rate_bps = [&] {
-    const LinkClassIndex link_class = find_epoch_link_class(
-        inputs_.scenario, inputs_.ephemeris, get_epoch() - 2, router, port.neighbor);
+    const LinkClassIndex link_class = find_epoch_link_class(inputs_.scenario, inputs_.ephemeris,
+                                                            get_epoch() - 2, router, port.neighbor);
     return SiteConditions(inputs_.scenario, inputs_.ephemeris, get_epoch() - 2)
         .get_mean_rate_bps(inputs_.links.link_classes[link_class], router, port.neighbor);
   };
