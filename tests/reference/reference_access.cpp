@@ -89,8 +89,10 @@ void AccessQueues::request_grants(LinkId link) {
       queue_packet(waiting, to, *send_ns);
     } else {
       const TimeNs frame_ns = network_.find_schedule(from, to).value().frame_ns;
-      return schedule_request(link, std::min((now_ns_ / frame_ns + 1) * frame_ns,
-                                             network_.get_next_failure_ns(from, now_ns_)));
+      const TimeNs turn_ns = network_.get_next_turn_ns(from, to);
+      const TimeNs retry_ns = turn_ns > now_ns_ ? turn_ns : (now_ns_ / frame_ns + 1) * frame_ns;
+      return schedule_request(link,
+                              std::min(retry_ns, network_.get_next_failure_ns(from, now_ns_)));
     }
   }
 }

@@ -37,7 +37,7 @@ class AccessQueues {
   };
 
   void queue_packet(const WaitingPacket& waiting, NodeId to, TimeNs send_ns);
-  /// Makes the requests of the current frame, and repeats in each frame while packets wait.
+  /// Makes the requests of the current frame, and retries while packets wait.
   void request_grants(LinkId link);
   void schedule_request(LinkId link, TimeNs time_ns);
 

@@ -73,6 +73,12 @@ double Network::get_loss_probability(NodeId from, NodeId to, TimeNs send_ns) con
   return get_link_settings(from, to).loss_probability;
 }
 
+TimeNs Network::get_next_turn_ns(NodeId from, NodeId to) {
+  const FrameSchedule schedule = find_schedule(from, to).value();
+  return access_links_[{from, to}].last_send_ns - 2 * schedule.frame_ns - schedule.grant_delay_ns +
+         1;
+}
+
 std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_bytes,
                                              TimeNs enqueue_ns, TimeNs now_ns) {
   const FrameSchedule schedule = find_schedule(from, to).value();
@@ -83,8 +89,10 @@ std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_by
   Transmitter& transmitter = get_transmitter(from, to);
   if (get_queue_delay_ns(from, to, now_ns) == 0) transmitter.busy_until = 0;
   const TimeNs own_ns = round_up(is_uplink ? transmitter.busy_until : link.limit_busy_until);
-  if ((link.grant_ns == grant_ns ? own_ns : link.last_send_ns) >= grant_ns + schedule.frame_ns)
+  if (own_ns >= grant_ns + schedule.frame_ns ||
+      (link.grant_ns != grant_ns && now_ns < get_next_turn_ns(from, to))) {
     return std::nullopt;
+  }
 
   const LinkRate rate = get_link_rate(from, to, now_ns);
   link.grant_ns = grant_ns;

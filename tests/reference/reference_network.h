@@ -118,6 +118,8 @@ class Network {
   std::optional<FrameSchedule> find_schedule(NodeId from, NodeId to) const;
   /// True if each boundary takes back the link's packets.
   bool restarts_link(NodeId from, NodeId to) const;
+  /// From this time on, earlier grants do not delay a new request.
+  TimeNs get_next_turn_ns(NodeId from, NodeId to);
   /// Returns `send_ns`, or nothing if the packet must wait for a later frame.
   std::optional<TimeNs> request_grant(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns,
                                       TimeNs now_ns);

@@ -114,12 +114,16 @@ def test_shared_uplink_has_the_wait_of_a_slotted_md1_queue(tmp_path, load):
 
 
 @pytest.mark.parametrize("is_upload", [True, False])
-def test_busy_terminals_share_equally_and_starve_no_neighbor(tmp_path, is_upload):
+@pytest.mark.parametrize("shared_mbps, frame_ms", [(12, 1), (15, 1.7), (9, 0.3), (7, 2)])
+def test_busy_terminals_share_equally_and_starve_no_neighbor(
+    tmp_path, is_upload, shared_mbps, frame_ms
+):
     if is_upload:
-        settings = [*FAST_LINKS, "terminals.uplink_mbps=8", "terminals.uplink.shared_mbps=12"]
+        settings = [*FAST_LINKS, "terminals.uplink_mbps=8"]
+        settings += [f"terminals.uplink={{shared_mbps={shared_mbps},frame_ms={frame_ms}}}"]
     else:
-        settings = ["terminals.uplink_mbps=100", "terminals.downlink_mbps=12"]
-        settings += ["terminals.downlink.peak_mbps=8"]
+        settings = ["terminals.uplink_mbps=100", f"terminals.downlink_mbps={shared_mbps}"]
+        settings += [f"terminals.downlink={{peak_mbps=8,frame_ms={frame_ms}}}"]
     flows = [(0, 1200), (1, 4000), (2, 50)]
     tables = [make_traffic(rate, "poisson", format_pairs([i], is_upload)) for i, rate in flows]
     others = "".join(f'[[traffic]]\nname = "other{i}"\n{tables[i]}' for i in (1, 2))
@@ -127,10 +131,10 @@ def test_busy_terminals_share_equally_and_starve_no_neighbor(tmp_path, is_upload
     hops = run.export_table("hops")
     hops = hops[(hops.from_node if is_upload else hops.to_node).between(24, 26)]
     rates_mbps = [count_sent_mbit(flow, 1, 3) / 2 for _, flow in hops.groupby("flow")]
-    assert sum(rates_mbps) == pytest.approx(12, rel=0.01)
+    assert sum(rates_mbps) == pytest.approx(shared_mbps, rel=0.01)
     assert rates_mbps[0] == pytest.approx(rates_mbps[1], rel=0.02)
     light_hops = hops.query("flow == 2")
-    assert (light_hops.send_ns - light_hops.enqueue_ns).max() < 10 * MILLISECOND
+    assert (light_hops.send_ns - light_hops.enqueue_ns).max() < 15 * MILLISECOND
     assert (run.export_table("packets").query("flow == 2").outcome == "delivered").all()
     assert hops.sort_values("packet").groupby("flow").send_ns.is_monotonic_increasing.all()
 

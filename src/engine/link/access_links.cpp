@@ -143,6 +143,7 @@ void AccessLinks::advance_frame(LinkDirectionIndex direction, TimeNs now_ns) {
   frames_[direction] = {.end_ns = grant_ns - schedule.grant_delay_ns,
                         .grant_start_ns = grant_ns,
                         .grant_end_ns = grant_ns + schedule.frame_ns,
+                        .horizon_ns = schedule.get_horizon_ns(),
                         .index = static_cast<std::uint32_t>(now_ns / schedule.frame_ns)};
 }
 
@@ -150,8 +151,9 @@ TimeNs AccessLinks::get_next_request_ns(const Transmitter& transmitter) const {
   const Link& link = get_link(transmitter);
   const FrameSchedule& schedule =
       scenario_.terminals.access.directions[link.is_uplink].schedule.value();
-  return ((link.last_send_ns - schedule.grant_delay_ns) / schedule.frame_ns - 1) *
-         schedule.frame_ns;
+  const TimeNs own_ns = get_own_busy_until_ns(transmitter, link) - schedule.grant_delay_ns;
+  return std::max((own_ns / schedule.frame_ns - 1) * schedule.frame_ns,
+                  link.last_send_ns - schedule.get_horizon_ns() + 1);
 }
 
 TimeNs AccessLinks::queue_packet(Transmitter& transmitter, const Event& packet, TimeNs now_ns) {

@@ -75,7 +75,7 @@ class AccessLinks {
   bool is_scheduled(const Transmitter& transmitter) const {
     return transmitter.has_flag(LinkEnd::kHasAccessRules) && get_link(transmitter).is_scheduled;
   }
-  /// The start of the frame in which a scheduled link that has refused a packet accepts one.
+  /// When a scheduled link that has refused a packet will accept one.
   TimeNs get_next_request_ns(const Transmitter& transmitter) const;
   Details& get_details(const Transmitter& transmitter) { return details_[get_index(transmitter)]; }
   /// Applies the fades that have started or stopped by `now_ns`.
@@ -127,6 +127,8 @@ class AccessLinks {
     TimeNs end_ns = 0;
     TimeNs grant_start_ns = 0;
     TimeNs grant_end_ns = 0;
+    /// FrameSchedule::get_horizon_ns.
+    TimeNs horizon_ns = 0;
     std::uint32_t index = 0;
   };
 
@@ -152,6 +154,10 @@ class AccessLinks {
         .access.directions[get_direction(transmitter)];
   }
 
+  static TimeNs get_own_busy_until_ns(const Transmitter& transmitter, const Link& link) {
+    return link.is_uplink ? transmitter.busy_until_ns : link.limit_busy_until_ns;
+  }
+
   TimeNs append_packet(Transmitter& transmitter, const Link& link, TimeNs now_ns,
                        std::int32_t size_bytes) {
     Transmitter& queue = table_.get_queue(transmitter);
@@ -170,10 +176,8 @@ class AccessLinks {
       advance_frame(link.is_uplink ? kUplink : kDownlink, now_ns);
     }
     Transmitter& queue = table_.get_queue(transmitter);
-    const TimeNs own_busy_until_ns =
-        link.is_uplink ? queue.busy_until_ns : link.limit_busy_until_ns;
-    if ((link.request_frame == frame.index ? own_busy_until_ns : link.last_send_ns) >=
-        frame.grant_end_ns) {
+    if (get_own_busy_until_ns(transmitter, link) >= frame.grant_end_ns ||
+        (link.last_send_ns >= now_ns + frame.horizon_ns && link.request_frame != frame.index)) {
       return kRefused;
     }
     link.request_frame = frame.index;

@@ -62,6 +62,8 @@ struct FrameSchedule {
   /// `uplink.shared_mbps` or `downlink.peak_mbps`.
   std::optional<std::int64_t> limit_bps;
 
+  /// A terminal makes no new request while its last packet leaves this long from now, or later.
+  TimeNs get_horizon_ns() const { return 2 * frame_ns + grant_delay_ns; }
   /// The start of the capacity that a request in the frame of `time_ns` can get.
   TimeNs get_grant_ns(TimeNs time_ns) const {
     return (time_ns / frame_ns + 1) * frame_ns + grant_delay_ns;

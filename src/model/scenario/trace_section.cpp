@@ -60,7 +60,7 @@ TraceSteps read_mahimahi_rates(const InputFile& file) {
     }
     (time_ns == 0 ? initial_bps : steps.values.back()) += kPacketBps;
   };
-  for_each_line_number(file, "a time in milliseconds", kMaxDurationNs / kMillisecond, add_packet);
+  for_each_line_number(file, "a time in milliseconds", kMaxDurationNs / 1e6, add_packet);
   if (steps.values.empty())
     throw InputError("{}: the last time is the period, so it must not be 0", file.path.string());
   // Time 0 is also the end of the preceding period.
@@ -72,7 +72,7 @@ TraceSteps read_delay_list(const TableReader& table, const InputFile& file) {
   const TimeNs interval_ns =
       table.read_time("delay_interval_ms", {kMicrosecond, kMaxFixedDelayNs}, 10 * kMillisecond);
   TraceSteps steps{.times_ns = {0}, .values = {}};
-  for_each_line_number(file, "a delay in milliseconds", kMaxFixedDelayNs / kMillisecond,
+  for_each_line_number(file, "a delay in milliseconds", kMaxFixedDelayNs / 1e6,
                        [&](double delay_ms, std::int64_t) {
                          steps.times_ns.push_back(steps.times_ns.back() + interval_ns);
                          steps.values.push_back(std::llround(delay_ms * kMillisecond));
@@ -103,8 +103,8 @@ TraceValues read_csv_trace(const TableReader& table) {
           std::llround(csv.parse_number("rate_mbps", {0, kMaxRateMbps}) * 1e6));
     }
     if (csv.has_column("delay_ms")) {
-      trace.delays.values.push_back(std::llround(
-          csv.parse_number("delay_ms", {0, kMaxFixedDelayNs / kMillisecond}) * kMillisecond));
+      trace.delays.values.push_back(
+          std::llround(csv.parse_number("delay_ms", {0, kMaxFixedDelayNs / 1e6}) * kMillisecond));
     }
   }
   if (times_ns.empty()) table.reject_key("file", "{} has no rows", file.path.string());
