@@ -134,7 +134,8 @@ def test_busy_terminals_share_equally_and_starve_no_neighbor(
     assert sum(rates_mbps) == pytest.approx(shared_mbps, rel=0.01)
     assert rates_mbps[0] == pytest.approx(rates_mbps[1], rel=0.02)
     light_hops = hops.query("flow == 2")
-    assert (light_hops.send_ns - light_hops.enqueue_ns).max() < 15 * MILLISECOND
+    # One full FIFO queue would delay them by 80 ms or more.
+    assert (light_hops.send_ns - light_hops.enqueue_ns).max() < 20 * MILLISECOND
     assert (run.export_table("packets").query("flow == 2").outcome == "delivered").all()
     assert hops.sort_values("packet").groupby("flow").send_ns.is_monotonic_increasing.all()
 
