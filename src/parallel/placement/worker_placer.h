@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/arena.h"
@@ -23,7 +24,8 @@ class WorkerPlacer {
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
   std::vector<PartitionIndex> place_owners(const RouterGraph& graph, const UnitMap& units,
                                            const MachineAssignment& assignment);
-  void place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map);
+  std::span<const PartitionIndex> place_replicas(const RouterGraph& graph, const UnitMap& units,
+                                                 std::span<const HaloLayer> layers, Arena& arena);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                              std::span<WorkerPlacement> workers) const;
   /// Returns the number of satellites that moved to a local worker.
@@ -32,11 +34,14 @@ class WorkerPlacer {
 
   MachineLayout layout_;
   PartitionMode mode_;
+  unsigned core_count_;
+  std::uint32_t idle_owner_count_ = 0;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.
   std::vector<Partitioner> core_partitioners_;
-  Partitioner replica_partitioner_;
+  /// By the number of replicas: divides a layer among them.
+  std::map<std::uint32_t, Partitioner> layer_partitioners_;
 
   // The previous epoch.
   std::vector<NodeId> previous_host_routers_;
@@ -45,7 +50,7 @@ class WorkerPlacer {
   /// By router: the local workers and the other machines that owned its units, that of the base
   /// first.
   GroupedValues<PartitionIndex> previous_owners_;
-  /// By router. Empty if it had none.
+  /// By router. Empty unless it was replicated.
   std::vector<PartitionIndex> previous_replicas_;
   std::vector<RouterEdge> previous_edges_;
 };

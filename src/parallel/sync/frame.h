@@ -35,6 +35,7 @@ enum class FrameKind : std::uint16_t {
   kCreatedBytes,
   kFlowPacketCounts,
   kSpeed,
+  kEpochTiming,
   kPing,
   kPong,
 };
