@@ -1,0 +1,53 @@
+#include "parallel/placement/hot_routers.h"
+
+#include <cmath>
+
+#include "parallel/placement/contraction.h"
+
+namespace orbitwarp {
+namespace {
+
+// Loads relative to the mean of the workers. journal/hot-nodes.md has the measurements.
+/// A heavier router is divided, and a heavier unit gets groups.
+constexpr double kMaxWholeLoad = 0.5;
+constexpr double kGroupLoad = 0.1;
+constexpr double kMaxGroupCount = 4096;
+
+}  // namespace
+
+std::vector<RouterDivision> divide_hot_routers(const RouterGraph& graph, std::size_t worker_count) {
+  if (!graph.allows_divisions() || worker_count < 2) return {};
+  const PredictedLoad& load = graph.get_load();
+  const double worker_load = std::reduce(load.router_events.begin(), load.router_events.end()) /
+                             static_cast<double>(worker_count);
+  if (worker_load < kMinBalancedWorkerLoad) return {};
+  const auto is_hot = [&](NodeId router) {
+    return load.router_events[router] > kMaxWholeLoad * worker_load;
+  };
+  std::vector<bool> has_hot_neighbor(graph.get_router_count());
+  for (const RouterEdge& edge : graph.get_edges()) {
+    if (edge.min_delay_ns < kShortLinkNs && (is_hot(edge.router_a) || is_hot(edge.router_b)))
+      has_hot_neighbor[edge.router_a] = has_hot_neighbor[edge.router_b] = true;
+  }
+  std::vector<RouterDivision> divisions;
+  for (NodeId router = 0; router < graph.get_router_count(); ++router) {
+    if (is_hot(router) || has_hot_neighbor[router]) divisions.push_back({router});
+  }
+
+  const UnitMap units = graph.number_units(divisions);
+  std::erase_if(divisions, [&](const auto& division) { return !units.is_divided(division.router); });
+  const std::vector<double> loads = get_unit_loads(graph.get_plan(), load, units);
+  for (RouterDivision& division : divisions) {
+    const bool is_satellite = graph.is_satellite(division.router);
+    units.for_each_unit(division.router, [&](UnitId unit) {
+      const bool may_detach =
+          is_satellite ? units.get_kind(unit) == UnitKind::kDownlink : graph.allows_zero_delay();
+      if (!may_detach || loads[unit] <= kMaxWholeLoad * worker_load) return;
+      const double count = std::min(loads[unit] / (kGroupLoad * worker_load), kMaxGroupCount);
+      division.detachments.push_back({units.get_slot(unit), static_cast<UnitSlot>(count)});
+    });
+  }
+  return divisions;
+}
+
+}  // namespace orbitwarp
