@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "parallel/placement/execution_model.h"
+#include "parallel/placement/halo.h"
 #include "parallel/placement/partitioner.h"
 
 namespace orbitwarp {
@@ -16,10 +17,12 @@ struct MachineAssignment {
   bool is_replicated = false;
   /// They define the units. Empty if `is_replicated`.
   std::vector<RouterDivision> divisions;
+  /// By machine. Empty if `is_replicated`, and on one machine.
+  std::vector<Halo> halos;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(owners, is_replicated, divisions);
+    archive(owners, is_replicated, divisions, halos);
   }
 };
 

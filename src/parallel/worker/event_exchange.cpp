@@ -24,11 +24,6 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
 
 void EventExchange::list_receivers(UnitId sender, UnitId receiver, ReceiverList& receivers) {
   const NodeMap& node_map = placement_->node_map;
-  if (node_map.is_remote(receiver)) {
-    const MachineIndex machine = node_map.owner_machines[receiver];
-    return receivers.others.push_back(
-        open_stream(machine, placement_->peers[machine].workers[receiver]));
-  }
   for (const PartitionIndex worker : node_map.get_dependent_workers(worker_, sender, receiver)) {
     if (worker == worker_) {
       receivers.includes_sender = true;
@@ -36,6 +31,10 @@ void EventExchange::list_receivers(UnitId sender, UnitId receiver, ReceiverList&
       receivers.others.push_back(worker);
     }
   }
+  if (worker_ >= layout_.owner_count) return;
+  node_map.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
+    receivers.others.push_back(open_stream(machine, placement_->peers[machine].workers[receiver]));
+  });
 }
 
 ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {

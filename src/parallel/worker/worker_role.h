@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/affinity.h"
 #include "engine/partition/partition_options.h"
 #include "parallel/sync/thread_timer.h"
 #include "parallel/worker/machine_context.h"
@@ -22,8 +23,15 @@ class WorkerRole {
   /// The worker's share of the scenario's estimate.
   double estimate_events_per_second() const;
 
+  /// True for a replica without copies, and for an owner that leaves its core to the replicas.
+  bool is_idle(const Placement& placement) const;
   /// Sets the time category of the thread. An owner's is `category`.
   void enter_phase(const Placement& placement, TimeCategory category) const;
+
+  /// Keeps a replica on the cores that `placement` leaves to it.
+  void set_affinity(const Placement& placement) const;
+  /// See Waiter.
+  unsigned count_polling_processes_per_core(const Placement& placement) const;
 
   /// True if the worker sends snapshots when `placement` ends.
   bool sends_snapshots(const Placement& placement) const;
@@ -31,8 +39,14 @@ class WorkerRole {
   bool is_only_receiver(const NodeMap& next_map, NodeId site) const;
 
  private:
+  std::uint32_t count_active_owners(const Placement& placement) const {
+    return machine_.settings.layout.owner_count - placement.idle_owner_count;
+  }
+  unsigned count_owner_cores(const Placement& placement) const;
+
   const MachineContext& machine_;
   PartitionIndex worker_;
+  cpu_set_t machine_cores_ = get_thread_affinity();
 };
 
 }  // namespace orbitwarp
