@@ -15,6 +15,7 @@
 #include "base/parallel.h"
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
+#include "parallel/placement/unit_partition.h"
 #include "parallel/placement/worker_placer.h"
 
 namespace orbitwarp {
@@ -69,35 +70,40 @@ class LayoutTrial {
     }
   }
 
-  void place_epoch(const Scenario& scenario, const Ephemeris& ephemeris, const EpochPlan& plan,
-                   Arena& arena) {
-    const RouterGraph graph(scenario, ephemeris, plan, placers_.size() * worker_count_, 1);
+  void place_epoch(const NetworkModel& model, const EpochPlan& plan, Arena& arena) {
+    const std::size_t process_count = placers_.size() * worker_count_;
+    RouterGraph graph(model.scenario, model.ephemeris, plan, process_count, 1);
+    graph.allow_divisions(model, true);
     double prediction_ms = 0;
     measure_call(prediction_ms, [&] { return graph.get_load().event_rate; });
     double assignment_ms = 0;
-    const MachineAssignment assignment =
-        measure_call(assignment_ms, [&] { return assigner_.assign_routers(graph); });
+    const MachineAssignment assignment = measure_call(assignment_ms, [&] {
+      return placers_.size() > 1 ? assigner_.assign_routers(graph, {}, process_count)
+                                 : assign_to_one_machine(graph, process_count);
+    });
 
     double placement_ms = 0;
-    std::vector<std::uint32_t> workers(graph.get_router_count());
-    std::vector<NodeId> host_routers;
+    std::vector<std::uint32_t> workers(assignment.owners.size());
+    std::uint32_t depth = 0;
     for (MachineIndex machine = 0; machine < placers_.size(); ++machine) {
       arena.reset();
-      const NodeMap node_map = measure_call(placement_ms, [&] {
-        return placers_[machine].place_next_epoch(graph, assignment, arena).node_map;
+      const Placement placement = measure_call(placement_ms, [&] {
+        return placers_[machine].place_next_epoch(graph, assignment, arena);
       });
-      for (NodeId router = 0; router < workers.size(); ++router) {
-        if (assignment.owners[router] == machine)
-          workers[router] = machine * worker_count_ + node_map.workers[router];
+      depth = std::max(depth, placement.ordered_depth);
+      for (UnitId unit = 0; unit < workers.size(); ++unit) {
+        if (assignment.owners[unit] == machine)
+          workers[unit] = machine * worker_count_ + placement.node_map.workers[unit];
       }
-      if (machine == 0)
-        host_routers.assign(node_map.units.host_routers.begin(), node_map.units.host_routers.end());
     }
+    const UnitMap map = graph.divide_routers(assignment.divisions, arena);
+    const std::vector<UnitEdge> edges = list_unit_edges(graph, map);
+    const UnitSet units{map, edges, get_unit_loads(plan, graph.get_load(), map)};
     if (placers_.size() > 1)
-      add_level("machines", graph, assignment.owners, placers_.size(), host_routers,
-                machine_nodes_);
-    add_level("workers", graph, workers, placers_.size() * worker_count_, host_routers,
-              worker_nodes_);
+      add_level("machines", graph, units, assignment.owners, placers_.size(), machine_nodes_);
+    add_level("workers", graph, units, workers, process_count, worker_nodes_);
+    figures_.add_value("divided routers", static_cast<double>(assignment.divisions.size()));
+    figures_.add_value("most consecutive ordered edges", depth);
     figures_.add_value("CPU ms to predict the load", prediction_ms);
     figures_.add_value("CPU ms to assign the machines", assignment_ms);
     figures_.add_value("CPU ms per machine to place its workers",
@@ -110,48 +116,57 @@ class LayoutTrial {
   }
 
  private:
-  /// `parts` is indexed by router. `node_parts` holds the part of each node in the last epoch.
-  void add_level(const std::string& level, const RouterGraph& graph,
+  /// `parts` is indexed by unit. `node_parts` holds the part of each node in the last epoch.
+  void add_level(const std::string& level, const RouterGraph& graph, const UnitSet& units,
                  std::span<const std::uint32_t> parts, std::size_t part_count,
-                 std::span<const NodeId> host_routers, std::vector<std::uint32_t>& node_parts) {
+                 std::vector<std::uint32_t>& node_parts) {
     const PredictedLoad& load = graph.get_load();
+    const UnitMap& map = units.map;
     std::vector<std::set<std::uint32_t>> peers(part_count);
+    for (const UnitEdge& edge : units.edges) {
+      for_each_receiver(map, edge, [&](UnitId receiver) {
+        if (parts[receiver] != parts[edge.sender])
+          peers[parts[receiver]].insert(parts[edge.sender]);
+      });
+    }
+    // A link counts as cut if its two transmitters are apart.
     double cut_rate_pps = 0;
     for (const RouterEdge& edge : graph.get_edges()) {
-      if (parts[edge.router_a] == parts[edge.router_b]) continue;
-      peers[parts[edge.router_a]].insert(parts[edge.router_b]);
-      peers[parts[edge.router_b]].insert(parts[edge.router_a]);
-      cut_rate_pps += load.link_packets[edge.link];
+      const EpochPlan& plan = graph.get_plan();
+      const Link& link = plan.links[edge.link];
+      if (parts[map.find_transmitter_unit(plan, link.node_a, link.node_b)] !=
+          parts[map.find_transmitter_unit(plan, link.node_b, link.node_a)])
+        cut_rate_pps += load.link_packets[edge.link];
     }
     std::vector<double> peer_counts(part_count);
     std::ranges::transform(peers, peer_counts.begin(), std::ranges::size);
     std::vector<double> loads(part_count);
-    for (NodeId router = 0; router < parts.size(); ++router)
-      loads[parts[router]] += load.router_events[router];
+    for (UnitId unit = 0; unit < parts.size(); ++unit) loads[parts[unit]] += units.loads[unit];
     const auto get_mean = [](const std::vector<double>& values) {
       return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
     };
     figures_.add_value(level + ": peers, mean", get_mean(peer_counts));
     figures_.add_value(level + ": peers, max", std::ranges::max(peer_counts));
     figures_.add_value(level + ": cut events, %", 100 * cut_rate_pps / load.event_rate);
-    figures_.add_value(level + ": lookahead, ms",
-                       static_cast<double>(graph.get_min_cut_delay_ns(parts)) / kMillisecond);
+    figures_.add_value(
+        level + ": lookahead, ms",
+        static_cast<double>(find_cycle_lookahead_ns(units, parts, part_count)) / kMillisecond);
     figures_.add_value(level + ": max load over mean", std::ranges::max(loads) / get_mean(loads));
 
     const bool is_first_epoch = node_parts.empty();
-    node_parts.resize(host_routers.size());
+    node_parts.resize(map.host_routers.size());
     double router_count = 0;
     double terminal_count = 0;
-    for (NodeId node = 0; node < host_routers.size(); ++node) {
-      const std::uint32_t part = parts[host_routers[node]];
+    for (NodeId node = 0; node < map.host_routers.size(); ++node) {
+      const std::uint32_t part = parts[map.get_node_unit(node)];
       if (std::exchange(node_parts[node], part) != part)
-        ++(node < parts.size() ? router_count : terminal_count);
+        ++(node < map.router_count ? router_count : terminal_count);
     }
     if (is_first_epoch) return;
-    figures_.add_value(level + ": migrated routers, %", 100 * router_count / parts.size());
-    figures_.add_value(
-        level + ": migrated terminals, %",
-        100 * terminal_count / std::max<std::size_t>(host_routers.size() - parts.size(), 1));
+    figures_.add_value(level + ": migrated routers, %", 100 * router_count / map.router_count);
+    figures_.add_value(level + ": migrated terminals, %",
+                       100 * terminal_count /
+                           std::max<std::size_t>(map.host_routers.size() - map.router_count, 1));
   }
 
   std::uint32_t worker_count_;
@@ -170,6 +185,7 @@ void run_benchmark(const Scenario& scenario, Epoch epoch_count, const std::strin
   }
   const Ephemeris ephemeris(scenario);
   Planner planner(scenario, ephemeris, count_available_cores());
+  const NetworkModel model(scenario, ephemeris, planner);
   Arena plan_arena(kArenaBytes);
   Arena placement_arena(kArenaBytes);
   // By parity of the epoch, so that each is passed to the planner two epochs after it is sized.
@@ -178,7 +194,7 @@ void run_benchmark(const Scenario& scenario, Epoch epoch_count, const std::strin
     plan_arena.reset();
     const EpochPlan plan = planner.plan_next_epoch(plan_arena, counters[epoch % 2]);
     if (planner.needs_counters()) counters[epoch % 2].assign(2 * plan.links.size(), {});
-    for (LayoutTrial& trial : trials) trial.place_epoch(scenario, ephemeris, plan, placement_arena);
+    for (LayoutTrial& trial : trials) trial.place_epoch(model, plan, placement_arena);
   }
   for (const LayoutTrial& trial : trials) trial.print_figures();
 }

@@ -4,6 +4,7 @@
 
 #include "engine/core/event.h"
 #include "engine/forwarding/route_transitions.h"
+#include "engine/link/link_search.h"
 #include "model/plan/routes/route_target.h"
 
 namespace orbitwarp {
@@ -132,6 +133,27 @@ std::vector<Unit> list_units(const NetworkModel& model, const EpochPlan& plan,
   return units;
 }
 
+/// A site that does not relay gets only its own packets, so none that it sends returns over the
+/// same link. Without this, a short link would join its senders and its input in a cycle.
+void exclude_return_ports(const NetworkModel& model, const EpochPlan& plan, const UnitMap& map,
+                          std::span<Unit> units) {
+  constexpr TimeNs kMaxDelayNs = 1100 * kMicrosecond;
+  for (NodeId site = model.scenario.get_relay_count(); site < map.router_count; ++site) {
+    const std::span ports = plan.get_ports(site).first(map.routers[site].port_count);
+    for (const auto& [neighbor, link] : ports) {
+      if (map.routers[neighbor].port_count == 0 || plan.links[link].midpoint_delay_ns > kMaxDelayNs)
+        continue;
+      // The endpoints of flows between the two are in the unit of the return port.
+      const auto has_flow = [&, router = neighbor](const GroupedValues<EndpointInfo>& endpoints) {
+        return std::ranges::count(endpoints[router], site, &EndpointInfo::peer) > 0;
+      };
+      if (has_flow(model.sources) || has_flow(model.receivers)) continue;
+      units[map.get_port_unit(site, find_port(plan, site, neighbor))].unreachable_unit =
+          map.get_port_unit(neighbor, find_port(plan, neighbor, site));
+    }
+  }
+}
+
 }  // namespace
 
 UnitMap make_undivided_map(const EpochPlan& plan, Arena& arena) {
@@ -159,6 +181,7 @@ UnitMap number_units(const NetworkModel& model, const EpochPlan& plan,
   }
   if (units.size() == map.router_count) return map;
   map.routers = arena.copy(routers);
+  exclude_return_ports(model, plan, map, units);
   map.units = arena.copy(units);
   return map;
 }

@@ -36,6 +36,8 @@ struct Unit {
   UnitKind kind : 8 = UnitKind::kBase;
   /// The unit that a group is detached from, or kNoUnit.
   UnitId parent = kNoUnit;
+  /// For a port: a unit of the next router that takes none of its packets, or kNoUnit.
+  UnitId unreachable_unit = kNoUnit;
 };
 
 struct RouterUnits {
@@ -78,6 +80,11 @@ struct UnitMap {
   NodeId get_router(UnitId unit) const { return unit < router_count ? unit : units[unit].router; }
   UnitKind get_kind(UnitId unit) const {
     return unit < router_count ? UnitKind::kBase : units[unit].kind;
+  }
+  /// False if no packet that `sender` sends to the router of `receiver` can go to that unit.
+  bool may_reach(UnitId sender, UnitId receiver) const {
+    return receiver < router_count || (units[receiver].kind != UnitKind::kTerminalGroup &&
+                                       units[sender].unreachable_unit != receiver);
   }
   UnitId get_unit(NodeId router, std::size_t slot) const {
     return slot == 0 ? router : routers[router].first_unit + slot - 1;

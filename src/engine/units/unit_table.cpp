@@ -44,7 +44,8 @@ ReceiverRow UnitTable::add_row(UnitId sender, UnitId first_unit, bool includes_a
     }
     list.others.clear();
     list.includes_sender = receiver == sender;
-    if (receiver != sender) (*list_receivers_)(sender, receiver, list);
+    if (receiver != sender && (slot == 0 || map_->may_reach(sender, receiver)))
+      (*list_receivers_)(sender, receiver, list);
   }
   const bool is_uniform = std::ranges::count(lists, lists.front()) == std::ssize(lists);
   if (is_uniform && lists.front().includes_sender && lists.front().others.empty()) return {};

@@ -35,7 +35,9 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
+  placer_.set_owner_speeds(load_meter_.get_owner_speeds());
   context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
+  load_meter_.store_predicted_loads(graph, arena, context.placement);
   if (relay_ != nullptr && !context.placement.node_map.is_replicated)
     exchange_worker_maps(epoch, context.placement, arena);
   const MachineLayout& layout = machine_.settings.layout;
@@ -55,11 +57,20 @@ std::size_t RunPlacer::count_balanced_parts() const {
   return mode_ == ExecutionMode::kReplicated ? std::min(count, kMaxReplicatedCount) : count;
 }
 
+std::size_t RunPlacer::count_concurrent_workers() const {
+  const bool shares_cores = std::ranges::any_of(
+      job_.machines, [](const MachineInfo& info) { return info.process_count > info.core_count; });
+  return shares_cores ? 0 : std::reduce(process_counts_.begin(), process_counts_.end());
+}
+
 MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vector<double> speeds) {
   const RunSettings& settings = machine_.settings;
-  if (relay_ == nullptr)
-    return {std::vector<std::uint32_t>(graph.get_router_count()),
-            settings.is_replicated.value_or(false)};
+  if (relay_ == nullptr) {
+    if (settings.is_replicated == true)
+      return {std::vector<std::uint32_t>(graph.get_router_count()), true};
+    const bool is_dynamic = job_.options.partition == PartitionMode::kDynamic;
+    return assign_to_one_machine(graph, is_dynamic ? count_concurrent_workers() : 0);
+  }
   if (!assigner_) {
     const ExecutionModel model{.machine_count = settings.layout.machine_count,
                                .core_count = static_cast<double>(settings.core_count),
@@ -70,7 +81,7 @@ MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vect
       capacities[machine] = settings.get_capacity(machine);
     halo_planner_.emplace(std::move(capacities), job_.options.get_forced_depth_ns(), model);
   }
-  return assigner_->assign_routers(graph, std::move(speeds));
+  return assigner_->assign_routers(graph, std::move(speeds), count_concurrent_workers());
 }
 
 void RunPlacer::measure_epoch(const EpochContext& context) {

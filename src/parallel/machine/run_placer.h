@@ -50,6 +50,8 @@ class RunPlacer {
 
   bool is_first_machine() const { return job_.machine_index == 0; }
   std::size_t count_balanced_parts() const;
+  /// The workers of all machines, or 0 if some of them share cores.
+  std::size_t count_concurrent_workers() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
   void exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena);

@@ -1,8 +1,10 @@
 #include "parallel/placement/channels.h"
 
+#include <map>
 #include <vector>
 
 #include "base/failpoint.h"
+#include "parallel/placement/cut_order.h"
 
 namespace orbitwarp {
 namespace {
@@ -50,6 +52,13 @@ class ChannelBuilder {
       workers[worker].inputs = arena.copy(inputs_[worker]);
       workers[worker].dependents = arena.copy(dependents_[worker]);
     }
+    std::vector<CutEdge> edges;
+    edges.reserve(min_delays_ns_.size());
+    for (const auto& [ends, delay_ns] : min_delays_ns_)
+      edges.push_back({ends.first, ends.second, delay_ns});
+    const CutOrder order = order_cut(std::move(edges), workers.size());
+    placement_.worker_lookahead_ns = order.lookahead_ns;
+    placement_.ordered_depth = order.depth;
   }
 
  private:
@@ -58,9 +67,11 @@ class ChannelBuilder {
     // An owner in a replicated epoch is woken rarely, so that it executes many events each time.
     const bool is_dependent = sender < layout_.get_worker_count() &&
                               !(node_map_.is_replicated && receiver < layout_.owner_count);
-    placement_.has_zero_delay_inputs |= edge.min_delay_ns == 0;
-    if (is_dependent && edge.min_delay_ns > 0)
-      placement_.worker_lookahead_ns = std::min(placement_.worker_lookahead_ns, edge.min_delay_ns);
+    if (is_dependent) {
+      TimeNs& delay_ns =
+          min_delays_ns_.try_emplace({sender, receiver}, kInfiniteTime).first->second;
+      delay_ns = std::min(delay_ns, edge.min_delay_ns);
+    }
     auto channel = std::ranges::find(inputs_[receiver], sender, &Channel::sender);
     if (channel == inputs_[receiver].end()) {
       channel = inputs_[receiver].insert(channel, {sender});
@@ -86,6 +97,8 @@ class ChannelBuilder {
   // By worker.
   std::vector<std::vector<Channel>> inputs_;
   std::vector<std::vector<PartitionIndex>> dependents_;
+  /// By a worker and one of its dependents.
+  std::map<std::pair<PartitionIndex, PartitionIndex>, TimeNs> min_delays_ns_;
   /// By machine.
   std::vector<std::vector<PartitionIndex>> peer_senders_;
 };

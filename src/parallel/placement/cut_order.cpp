@@ -32,9 +32,9 @@ CutOrder order_cut(std::vector<CutEdge> edges, std::size_t partition_count) {
   if (edges.empty()) return {};
   std::ranges::sort(edges, {}, &CutEdge::delay_ns);
   const auto find_shorter_levels = [&](TimeNs delay_ns) {
-    return find_levels({edges.begin(), std::ranges::lower_bound(edges, delay_ns, {},
-                                                                &CutEdge::delay_ns)},
-                       partition_count);
+    return find_levels(
+        {edges.begin(), std::ranges::lower_bound(edges, delay_ns, {}, &CutEdge::delay_ns)},
+        partition_count);
   };
   const TimeNs limit_ns = std::max(edges.front().delay_ns, kShortLinkNs);
   const auto closing_edge = std::ranges::partition_point(edges, [&](const CutEdge& edge) {

@@ -35,7 +35,8 @@ std::vector<RouterDivision> divide_hot_routers(const RouterGraph& graph, std::si
   }
 
   const UnitMap units = graph.number_units(divisions);
-  std::erase_if(divisions, [&](const auto& division) { return !units.is_divided(division.router); });
+  std::erase_if(divisions,
+                [&](const auto& division) { return !units.is_divided(division.router); });
   const std::vector<double> loads = get_unit_loads(graph.get_plan(), load, units);
   for (RouterDivision& division : divisions) {
     const bool is_satellite = graph.is_satellite(division.router);

@@ -19,12 +19,18 @@ struct MachineAssignment {
   std::vector<RouterDivision> divisions;
   /// By machine. Empty if `is_replicated`, and on one machine.
   std::vector<Halo> halos;
+  /// CutOrder::lookahead_ns of the machines without halos, or 0 if all routers are whole.
+  TimeNs cycle_lookahead_ns = 0;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(owners, is_replicated, divisions, halos);
+    archive(owners, is_replicated, divisions, halos, cycle_lookahead_ns);
   }
 };
+
+/// The partitioned assignment of a run on one machine. `worker_count` is that of
+/// divide_hot_routers.
+MachineAssignment assign_to_one_machine(const RouterGraph& graph, std::size_t worker_count);
 
 /// Assigns routers to machines. It depends on measured times, so only the first machine runs it.
 class MachineAssigner {
@@ -34,10 +40,13 @@ class MachineAssigner {
   MachineAssigner(PartitionMode mode, const std::vector<std::uint32_t>& process_counts,
                   std::optional<bool> is_replicated, const ExecutionModel& model);
 
-  /// `speeds` is that of Partitioner::set_speeds.
-  MachineAssignment assign_routers(const RouterGraph& graph, std::vector<double> speeds = {});
+  /// `speeds` is that of Partitioner::set_speeds. `worker_count` is that of divide_hot_routers.
+  MachineAssignment assign_routers(const RouterGraph& graph, std::vector<double> speeds = {},
+                                   std::size_t worker_count = 0);
 
  private:
+  /// Sets `lookahead_ns_`.
+  MachineAssignment partition_units(const RouterGraph& graph, std::size_t worker_count);
   bool choose_replication(const RouterGraph& graph, TimeNs lookahead_ns) const;
 
   Partitioner partitioner_;

@@ -50,12 +50,13 @@ Partitioner::Partitioner(PartitionMode mode, std::vector<std::uint32_t> part_siz
 const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
                                                       std::span<const NodeId> routers,
                                                       bool needs_lookahead) {
-  if (std::ranges::equal(routers, routers_) && needs_lookahead == needs_lookahead_ &&
-      !is_outdated(graph))
+  if (!parts_.empty() && std::ranges::equal(routers, routers_) &&
+      needs_lookahead == needs_lookahead_ && !is_outdated(graph))
     return parts_;
   needs_lookahead_ = needs_lookahead;
   routers_.assign(routers.begin(), routers.end());
-  const auto previous_parts = std::exchange(parts_, std::vector(graph.get_router_count(), kNoPart));
+  const std::vector<std::uint32_t> previous_parts = take_previous_parts(graph);
+  parts_.assign(graph.get_router_count(), kNoPart);
   for (const NodeId router : routers_) parts_[router] = 0;
   if (part_sizes_.size() == 1) return parts_;
 
@@ -65,6 +66,25 @@ const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
   computed_ns_ = graph.get_plan().start_ns;
   computed_lookahead_ns_ = graph.get_min_cut_delay_ns(parts_);
   return parts_;
+}
+
+std::vector<std::uint32_t> Partitioner::take_previous_parts(const RouterGraph& graph) {
+  const std::span<const NodeId> extra_routers = graph.get_extra_routers();
+  const auto previous_extra_routers =
+      std::exchange(extra_routers_, {extra_routers.begin(), extra_routers.end()});
+  std::vector<std::uint32_t> parts = std::exchange(parts_, {});
+  if (parts.empty()) return parts;
+  // The extra vertices of a router follow each other in the same order.
+  const std::size_t router_count = parts.size() - previous_extra_routers.size();
+  std::multimap<NodeId, std::uint32_t> extra_parts;
+  for (std::size_t index = 0; index < previous_extra_routers.size(); ++index)
+    extra_parts.emplace(previous_extra_routers[index], parts[router_count + index]);
+  parts.resize(router_count);
+  for (const NodeId router : extra_routers) {
+    const auto [first, last] = extra_parts.equal_range(router);
+    parts.push_back(first == last ? kNoPart : extra_parts.extract(first).mapped());
+  }
+  return parts;
 }
 
 bool Partitioner::is_outdated(const RouterGraph& graph) const {

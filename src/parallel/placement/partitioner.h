@@ -21,6 +21,15 @@ class Partitioner {
 
   /// Makes the loads of later partitions proportional to `speeds`, which is indexed by part.
   void set_speeds(std::vector<double> speeds) { speeds_ = std::move(speeds); }
+  std::span<const double> get_speeds() const { return speeds_; }
+
+  /// True if the parts follow the load, and a finer balance shortens the run.
+  bool balances_units() const {
+    return mode_ == PartitionMode::kDynamic && part_sizes_.size() > 1 &&
+           (resources_.are_machines || part_sizes_.size() <= resources_.parallelism);
+  }
+  /// Makes the next update compute a partition, however recent the last one is.
+  void expire_partition() { routers_.clear(); }
 
   /// Returns the part of each router, or kNoPart for those not in the sorted `routers`. Without
   /// `needs_lookahead`, short links are cut like any others, and a part may have any number of
@@ -31,6 +40,8 @@ class Partitioner {
 
  private:
   bool is_outdated(const RouterGraph& graph) const;
+  /// Returns `parts_` for the routers of `graph`. It is empty before the first update.
+  std::vector<std::uint32_t> take_previous_parts(const RouterGraph& graph);
   void assign_routers(const RouterGraph& graph, std::span<const std::uint32_t> previous_parts);
   void deal_routers(const RouterGraph& graph);
   void supply_satellites(const RouterGraph& graph);
@@ -44,6 +55,8 @@ class Partitioner {
   bool needs_lookahead_ = true;
   std::vector<NodeId> routers_;
   std::vector<std::uint32_t> parts_;
+  /// RouterGraph::get_extra_routers of the last elements of `parts_`.
+  std::vector<NodeId> extra_routers_;
   GroupPartitioner group_partitioner_;
   /// The start of the epoch for which `parts_` was computed, and its lookahead in that epoch.
   TimeNs computed_ns_ = 0;

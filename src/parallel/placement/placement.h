@@ -43,16 +43,17 @@ struct Placement {
   std::span<const WorkerPlacement> workers;
   /// By machine.
   std::span<PeerChannel> peers;
-  /// The least delay of a link between two local workers.
+  // The CutOrder of the local workers. Only null messages make progress over ordered edges.
   TimeNs worker_lookahead_ns = kInfiniteTime;
-  /// Some worker has an input without a delay, which only null messages support.
-  bool has_zero_delay_inputs = false;
+  std::uint32_t ordered_depth = 0;
   /// A lower bound of how far the owners of any machine may run ahead of another machine.
   TimeNs machine_lookahead_ns = kInfiniteTime;
   /// If machines depend on each other, the least `worker_lookahead_ns` of any of them.
   TimeNs global_worker_lookahead_ns = kInfiniteTime;
   /// The last owners, which have no units and leave their cores to the replicas.
   std::uint32_t idle_owner_count = 0;
+  /// By owner: its predicted events per second. Empty unless LoadMeter compares them with times.
+  std::span<const double> predicted_loads;
   /// Satellites that a local worker owns now, and another worker owned in the previous epoch.
   std::uint32_t migrated_satellites = 0;
 };

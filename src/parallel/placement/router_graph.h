@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <numeric>
 #include <optional>
 #include <vector>
@@ -36,7 +37,9 @@ class RouterGraph {
         measured_rates_pps_(measured_rates_pps) {}
 
   const EpochPlan& get_plan() const { return plan_; }
-  NodeId get_router_count() const { return scenario_.get_router_count(); }
+  NodeId get_router_count() const { return scenario_.get_router_count() + extra_routers_.size(); }
+  /// By vertex after the scenario's routers: the router that it is a part of.
+  std::span<const NodeId> get_extra_routers() const { return extra_routers_; }
   std::vector<NodeId> list_routers() const {
     std::vector<NodeId> routers(get_router_count());
     std::iota(routers.begin(), routers.end(), 0);
@@ -45,6 +48,8 @@ class RouterGraph {
   bool is_satellite(NodeId router) const { return router < scenario_.get_satellite_count(); }
 
   Vector3 get_midpoint_position(NodeId router) const {
+    if (const NodeId count = scenario_.get_router_count(); router >= count)
+      router = extra_routers_[router - count];
     return ephemeris_.get_position(router, std::midpoint(plan_.start_ns, plan_.end_ns));
   }
 
@@ -99,15 +104,30 @@ class RouterGraph {
   }
   bool allows_divisions() const { return model_ != nullptr; }
   bool allows_zero_delay() const { return allows_zero_delay_; }
-  /// The result lives as long as the graph.
+  /// Its allocations live as long as the graph.
+  Arena& get_arena() const {
+    constexpr std::size_t kArenaBytes = std::size_t{4} << 30;
+    if (!arena_) arena_ = std::make_shared<Arena>(kArenaBytes);
+    return *arena_;
+  }
   UnitMap number_units(std::span<const RouterDivision> divisions) const {
-    constexpr std::size_t kArenaBytes = std::size_t{1} << 30;
-    if (!arena_) arena_.emplace(kArenaBytes);
-    return orbitwarp::number_units(*model_, plan_, divisions, *arena_);
+    if (divisions.empty()) return {scenario_.get_router_count()};
+    return orbitwarp::number_units(*model_, plan_, divisions, get_arena());
   }
   UnitMap divide_routers(std::span<const RouterDivision> divisions, Arena& arena) const {
     return divisions.empty() ? make_undivided_map(plan_, arena)
                              : orbitwarp::divide_routers(*model_, plan_, divisions, arena);
+  }
+
+  /// A graph for the Partitioner, in which parts of `extra_routers` are further routers. `loads`
+  /// replaces PredictedLoad::router_events.
+  RouterGraph make_derived_graph(std::vector<NodeId> extra_routers, std::vector<double> loads,
+                                 std::vector<RouterEdge> edges) const {
+    RouterGraph graph(scenario_, ephemeris_, plan_, process_count_, thread_count_);
+    graph.extra_routers_ = std::move(extra_routers);
+    graph.edges_ = std::move(edges);
+    graph.load_ = {std::move(loads), get_load().link_packets, get_load().event_rate};
+    return graph;
   }
 
  private:
@@ -119,7 +139,8 @@ class RouterGraph {
   std::span<const float> measured_rates_pps_;
   const NetworkModel* model_ = nullptr;
   bool allows_zero_delay_ = false;
-  mutable std::optional<Arena> arena_;
+  mutable std::shared_ptr<Arena> arena_;
+  std::vector<NodeId> extra_routers_;
   mutable std::optional<std::vector<RouterEdge>> edges_;
   mutable std::optional<PredictedLoad> load_;
 };

@@ -1,9 +1,9 @@
 #include "parallel/placement/unit_bundles.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "parallel/placement/contraction.h"
+#include "parallel/placement/hot_routers.h"
 #include "parallel/placement/unit_clusters.h"
 
 namespace orbitwarp {
@@ -71,8 +71,6 @@ NodeId add_vertex(const UnitMap& map, const Bundle& bundle, UnitBundles& result)
   return vertex;
 }
 
-}  // namespace
-
 UnitBundles bundle_whole_routers(const UnitSet& units) {
   UnitBundles result{std::vector<NodeId>(units.loads.size())};
   for (UnitId unit = 0; unit < units.loads.size(); ++unit)
@@ -80,9 +78,12 @@ UnitBundles bundle_whole_routers(const UnitSet& units) {
   return result;
 }
 
+}  // namespace
+
 UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, bool may_order) {
   double worker_load = 0;
   for (const double load : units.loads) worker_load += std::max(load, 0.0) / worker_count;
+  if (worker_load < kMinBalancedWorkerLoad) return bundle_whole_routers(units);
   const std::vector<UnitCluster> clusters =
       find_heavy_clusters(units, kMinWorkerLinkNs, kMaxWorkerClusterLoad * worker_load, false);
   // Each ordered bundle needs a worker of its own.
@@ -131,12 +132,14 @@ UnitBundles bundle_for_machines(const UnitSet& units, double machine_load, bool 
          ++first_moved) {
       home.add_item(**first_moved);
     }
-    for (auto leaf = leaves.end(); leaf != first_moved;) pack_item(**--leaf, bundle_load, 0, bundles);
+    for (auto leaf = leaves.end(); leaf != first_moved;)
+      pack_item(**--leaf, bundle_load, 0, bundles);
     if (bundles.empty()) continue;
     // The home needs no vertex: the partitioner keeps the ends of a short link on one machine.
     for (const Bundle& bundle : bundles) {
       const NodeId vertex = add_vertex(units.map, bundle, result);
-      if (cluster.components.size() < cluster.items.size()) result.ordered_vertices.push_back(vertex);
+      if (cluster.components.size() < cluster.items.size())
+        result.ordered_vertices.push_back(vertex);
     }
   }
   return result;
@@ -155,8 +158,10 @@ RouterGraph make_bundle_graph(const RouterGraph& graph, const UnitSet& units,
   std::vector<RouterEdge> edges;
   for (RouterEdge edge : graph.get_edges()) {
     const Link& link = plan.links[edge.link];
-    edge.router_a = bundles.vertices[units.map.find_transmitter_unit(plan, link.node_a, link.node_b)];
-    edge.router_b = bundles.vertices[units.map.find_transmitter_unit(plan, link.node_b, link.node_a)];
+    edge.router_a =
+        bundles.vertices[units.map.find_transmitter_unit(plan, link.node_a, link.node_b)];
+    edge.router_b =
+        bundles.vertices[units.map.find_transmitter_unit(plan, link.node_b, link.node_a)];
     if (edge.router_a == kNoNode || edge.router_b == kNoNode || edge.router_a == edge.router_b)
       continue;
     // The partitioner must not join ordered bundles again.

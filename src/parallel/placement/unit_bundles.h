@@ -15,7 +15,7 @@ struct UnitBundles {
   std::vector<NodeId> vertices;
   /// By vertex after those of the routers: the router of its first unit.
   std::vector<NodeId> extra_routers;
-  /// The vertices that a short edge joins to others. Each such edge leads to a later element.
+  /// The bundles that short edges join to other vertices, but on no cycle.
   std::vector<NodeId> ordered_vertices;
   /// True if each unit has the vertex of its router.
   bool has_whole_routers = true;
@@ -33,14 +33,11 @@ struct UnitSet {
   bool contains(UnitId unit) const { return loads[unit] != kAbsentLoad; }
 };
 
-/// The bundles in which each router is whole.
-UnitBundles bundle_whole_routers(const UnitSet& units);
-
 /// For `worker_count` workers of one machine. Without `may_order`, no short edge is cut.
 UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, bool may_order);
 
-/// For machines, the least of which should get `machine_load`. Only a bundle that keeps the vertex
-/// of a router has short edges to other bundles.
+/// For machines, the largest of which should get `machine_load`. No short edge leaves a further
+/// vertex.
 UnitBundles bundle_for_machines(const UnitSet& units, double machine_load, bool may_order);
 
 /// The graph whose routers are the vertices of `bundles`.

@@ -1,8 +1,8 @@
 #include "parallel/placement/unit_clusters.h"
 
 #include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/connected_components.hpp>
 #include <boost/graph/strong_components.hpp>
-#include <boost/pending/disjoint_sets.hpp>
 #include <map>
 
 #include "parallel/placement/cut_order.h"
@@ -10,7 +10,16 @@
 namespace orbitwarp {
 namespace {
 
-using DisjointSets = boost::disjoint_sets_with_storage<>;
+/// By vertex: the index of its connected component. `get_vertex` maps the ends of the edges.
+std::vector<std::uint32_t> find_components(std::span<const CutEdge> edges, std::size_t vertex_count,
+                                           auto get_vertex) {
+  boost::adjacency_list<boost::vecS, boost::vecS, boost::undirectedS> graph(vertex_count);
+  for (const CutEdge& edge : edges)
+    boost::add_edge(get_vertex(edge.sender), get_vertex(edge.receiver), graph);
+  std::vector<std::uint32_t> components(vertex_count);
+  boost::connected_components(graph, components.data());
+  return components;
+}
 
 std::vector<CutEdge> list_short_edges(const UnitSet& units, TimeNs min_delay_ns,
                                       bool joins_endpoint_groups) {
@@ -21,7 +30,8 @@ std::vector<CutEdge> list_short_edges(const UnitSet& units, TimeNs min_delay_ns,
       if (receiver != edge.sender && units.contains(receiver))
         edges.push_back({edge.sender, receiver});
     });
-    if (joins_endpoint_groups && edge.min_delay_ns == 0) edges.push_back({edge.receiver, edge.sender});
+    if (joins_endpoint_groups && edge.min_delay_ns == 0)
+      edges.push_back({edge.receiver, edge.sender});
   }
   return edges;
 }
@@ -40,24 +50,20 @@ UnitCluster build_cluster(const UnitSet& units, std::span<const UnitId> members,
     cluster.items[item_indices[index]].add_item({{unit}, units.loads[unit]});
     router_loads[units.map.get_router(unit)] += units.loads[unit];
   }
-  cluster.heaviest_router =
-      std::ranges::max_element(router_loads, {}, [](const auto& entry) { return entry.second; })
-          ->first;
+  cluster.heaviest_router = std::ranges::max_element(router_loads, {}, [](const auto& entry) {
+                              return entry.second;
+                            })->first;
 
   for (CutEdge& edge : edges) edge = {item_indices[edge.sender], item_indices[edge.receiver]};
   std::erase_if(edges, [](const CutEdge& edge) { return edge.sender == edge.receiver; });
-  DisjointSets sets(cluster.items.size());
-  for (const CutEdge& edge : edges) {
-    cluster.items[edge.sender].receivers.push_back(edge.receiver);
-    sets.union_set(edge.sender, edge.receiver);
-  }
+  for (const CutEdge& edge : edges) cluster.items[edge.sender].receivers.push_back(edge.receiver);
+  const auto components = find_components(edges, cluster.items.size(), std::identity());
+  cluster.components.resize(std::ranges::max(components) + 1);
   const std::vector<std::uint32_t> levels = find_levels(edges, cluster.items.size()).value();
-  std::map<std::size_t, std::vector<std::uint32_t>> components;
   for (std::uint32_t index = 0; index < levels.size(); ++index) {
     cluster.items[index].level = levels[index];
-    components[sets.find_set(index)].push_back(index);
+    cluster.components[components[index]].push_back(index);
   }
-  for (auto& [root, indices] : components) cluster.components.push_back(std::move(indices));
   return cluster;
 }
 
@@ -67,35 +73,34 @@ std::vector<UnitCluster> find_heavy_clusters(const UnitSet& units, TimeNs min_de
                                              double min_load, bool joins_endpoint_groups) {
   const UnitMap& map = units.map;
   const std::vector<CutEdge> edges = list_short_edges(units, min_delay_ns, joins_endpoint_groups);
-  DisjointSets sets(map.router_count);
-  for (const CutEdge& edge : edges)
-    sets.union_set(map.get_router(edge.sender), map.get_router(edge.receiver));
-  const auto find_root = [&](UnitId unit) { return sets.find_set(map.get_router(unit)); };
+  const auto components =
+      find_components(edges, map.router_count, [&](UnitId unit) { return map.get_router(unit); });
+  const auto get_component = [&](UnitId unit) { return components[map.get_router(unit)]; };
   std::vector<double> loads(map.router_count);
   std::vector<bool> has_division(map.router_count);
   for (UnitId unit = 0; unit < units.loads.size(); ++unit) {
     if (!units.contains(unit)) continue;
-    loads[find_root(unit)] += units.loads[unit];
-    if (unit >= map.router_count) has_division[find_root(unit)] = true;
+    loads[get_component(unit)] += units.loads[unit];
+    if (unit >= map.router_count) has_division[get_component(unit)] = true;
   }
 
-  // By root: the units, and the edges between their indices.
+  // By component: the units, and the edges between their indices.
   std::map<NodeId, std::pair<std::vector<UnitId>, std::vector<CutEdge>>> subgraphs;
   std::vector<std::uint32_t> indices(units.loads.size());
   for (UnitId unit = 0; unit < units.loads.size(); ++unit) {
-    const NodeId root = find_root(unit);
-    if (!units.contains(unit) || loads[root] <= min_load || !has_division[root]) continue;
-    std::vector<UnitId>& members = subgraphs[root].first;
+    const std::uint32_t component = get_component(unit);
+    if (!units.contains(unit) || loads[component] <= min_load || !has_division[component]) continue;
+    std::vector<UnitId>& members = subgraphs[component].first;
     indices[unit] = members.size();
     members.push_back(unit);
   }
   for (const CutEdge& edge : edges) {
-    if (const auto entry = subgraphs.find(find_root(edge.sender)); entry != subgraphs.end())
+    if (const auto entry = subgraphs.find(get_component(edge.sender)); entry != subgraphs.end())
       entry->second.second.push_back({indices[edge.sender], indices[edge.receiver]});
   }
   std::vector<UnitCluster> clusters;
   clusters.reserve(subgraphs.size());
-  for (auto& [root, subgraph] : subgraphs)
+  for (auto& [component, subgraph] : subgraphs)
     clusters.push_back(build_cluster(units, subgraph.first, std::move(subgraph.second)));
   return clusters;
 }

@@ -51,16 +51,4 @@ std::vector<UnitEdge> list_unit_edges(const RouterGraph& graph, const UnitMap& u
   return edges;
 }
 
-TimeNs find_min_cut_delay_ns(const UnitMap& units, std::span<const UnitEdge> edges,
-                             std::span<const std::uint32_t> parts) {
-  TimeNs min_delay_ns = kInfiniteTime;
-  for (const UnitEdge& edge : edges) {
-    if (edge.min_delay_ns >= min_delay_ns) continue;
-    for_each_receiver(units, edge, [&](UnitId receiver) {
-      if (parts[receiver] != parts[edge.sender]) min_delay_ns = edge.min_delay_ns;
-    });
-  }
-  return min_delay_ns;
-}
-
 }  // namespace orbitwarp

@@ -11,7 +11,7 @@ namespace orbitwarp {
 struct UnitEdge {
   UnitId sender = 0;
   UnitId receiver = 0;
-  /// `receiver` is a router, and the packet may go to any of its units but its terminal groups.
+  /// `receiver` is a router, and the packet may go to any unit that UnitMap::may_reach allows.
   bool reaches_router = false;
   /// kNoLink for the primary links of terminals, and for the edge of an endpoint group.
   LinkIndex link = kNoLink;
@@ -25,12 +25,8 @@ std::vector<UnitEdge> list_unit_edges(const RouterGraph& graph, const UnitMap& u
 void for_each_receiver(const UnitMap& units, const UnitEdge& edge, auto visit) {
   if (!edge.reaches_router) return static_cast<void>(visit(edge.receiver));
   units.for_each_unit(edge.receiver, [&](UnitId unit) {
-    if (units.get_kind(unit) != UnitKind::kTerminalGroup) visit(unit);
+    if (units.may_reach(edge.sender, unit)) visit(unit);
   });
 }
-
-/// The least delay of an edge between two parts. `parts` is indexed by unit.
-TimeNs find_min_cut_delay_ns(const UnitMap& units, std::span<const UnitEdge> edges,
-                             std::span<const std::uint32_t> parts);
 
 }  // namespace orbitwarp

@@ -1,6 +1,6 @@
 #include "parallel/placement/unit_partition.h"
 
-#include <map>
+#include <numeric>
 
 #include "parallel/placement/cut_order.h"
 
@@ -41,7 +41,8 @@ void separate_vertices(std::vector<NodeId> vertices, std::span<const double> loa
   std::ranges::sort(vertices, std::greater(), [&](NodeId vertex) { return loads[vertex]; });
   std::vector<NodeId> moving_vertices;
   for (const NodeId vertex : vertices) {
-    if (std::exchange(part_loads[parts[vertex]], kTaken) == kTaken) moving_vertices.push_back(vertex);
+    if (std::exchange(part_loads[parts[vertex]], kTaken) == kTaken)
+      moving_vertices.push_back(vertex);
   }
   for (const NodeId vertex : moving_vertices) {
     parts[vertex] = std::ranges::min_element(part_loads) - part_loads.begin();
@@ -54,10 +55,7 @@ void separate_vertices(std::vector<NodeId> vertices, std::span<const double> loa
 std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, const UnitSet& units,
                                                    Partitioner& partitioner) {
   const std::size_t worker_count = partitioner.get_speeds().size();
-  const UnitBundles bundles =
-      partitioner.balances_units()
-          ? bundle_for_workers(units, worker_count, graph.allows_zero_delay())
-          : bundle_whole_routers(units);
+  const UnitBundles bundles = bundle_for_workers(units, worker_count, graph.allows_zero_delay());
   const RouterGraph bundle_graph = make_bundle_graph(graph, units, bundles);
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   separate_vertices(bundles.ordered_vertices, bundle_graph.get_load().router_events, worker_count,
@@ -99,7 +97,8 @@ TimeNs find_cycle_lookahead_ns(const UnitSet& units, std::span<const std::uint32
   for (std::uint32_t sender = 0; sender < part_count; ++sender) {
     for (std::uint32_t receiver = 0; receiver < part_count; ++receiver) {
       const TimeNs delay_ns = delays_ns[sender * part_count + receiver];
-      if (sender != receiver && delay_ns < kInfiniteTime) edges.push_back({sender, receiver, delay_ns});
+      if (sender != receiver && delay_ns < kInfiniteTime)
+        edges.push_back({sender, receiver, delay_ns});
     }
   }
   return order_cut(std::move(edges), part_count).lookahead_ns;

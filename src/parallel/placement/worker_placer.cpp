@@ -6,6 +6,7 @@
 #include "base/grouped_values.h"
 #include "parallel/placement/channels.h"
 #include "parallel/placement/random_units.h"
+#include "parallel/placement/unit_partition.h"
 
 namespace orbitwarp {
 
@@ -94,9 +95,9 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   if (std::exchange(idle_owner_count_, halo.idle_owner_count) != halo.idle_owner_count)
     owner_partitioner_ = {mode_, count_owners_by_part(layout_, idle_owner_count_), {core_count_}};
   const UnitMap units = graph.divide_routers(assignment.divisions, arena);
-  const auto unit_workers = arena.copy(place_owners(graph, units, assignment));
   const std::vector<UnitEdge> edges =
       has_cut_links() ? list_unit_edges(graph, units) : std::vector<UnitEdge>();
+  const auto unit_workers = arena.copy(place_owners(graph, units, edges, assignment));
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, units, unit_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
@@ -115,6 +116,8 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
     placement.peers[machine].lookahead_ns = lookahead_ns;
     placement.machine_lookahead_ns = std::min(placement.machine_lookahead_ns, lookahead_ns);
   }
+  placement.machine_lookahead_ns =
+      std::max(placement.machine_lookahead_ns, assignment.cycle_lookahead_ns);
   if (has_cut_links()) connect_workers(graph, edges, arena, placement, workers);
 
   const GroupedValues<NodeId> nodes = list_worker_nodes(placement.node_map);
@@ -128,11 +131,30 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
 
 std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
                                                        const UnitMap& units,
+                                                       std::span<const UnitEdge> edges,
                                                        const MachineAssignment& assignment) {
-  std::vector<NodeId> owned_routers;
-  for (NodeId router = 0; router < graph.get_router_count(); ++router) {
-    if (assignment.owners[router] == layout_.machine) owned_routers.push_back(router);
+  if (!owner_partitioner_.balances_units() || layout_.pinned_core_count > 0)
+    return place_whole_routers(graph, units, assignment);
+  if (!owner_speeds_.empty())
+    owner_partitioner_.set_speeds({owner_speeds_.begin(), owner_speeds_.end() - idle_owner_count_});
+  if (!units.has_divisions()) return place_whole_routers(graph, units, assignment);
+  UnitSet owned_units{units, edges, get_unit_loads(graph.get_plan(), graph.get_load(), units)};
+  for (UnitId unit = 0; unit < units.get_unit_count(); ++unit) {
+    if (assignment.owners[unit] != layout_.machine) owned_units.loads[unit] = UnitSet::kAbsentLoad;
   }
+  return partition_among_workers(graph, owned_units, owner_partitioner_);
+}
+
+std::vector<PartitionIndex> WorkerPlacer::place_whole_routers(const RouterGraph& graph,
+                                                              const UnitMap& units,
+                                                              const MachineAssignment& assignment) {
+  std::vector<NodeId> owned_routers = graph.list_routers();
+  std::erase_if(owned_routers, [&](NodeId router) {
+    bool is_owned = false;
+    units.for_each_unit(
+        router, [&](UnitId unit) { is_owned |= assignment.owners[unit] == layout_.machine; });
+    return !is_owned;
+  });
   const std::vector<std::uint32_t>& parts =
       owner_partitioner_.update(graph, owned_routers, !assignment.is_replicated);
   std::vector<PartitionIndex> owners = parts;
@@ -143,9 +165,10 @@ std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
     for (const NodeId router : routers)
       owners[router] = core + ranks[router] * layout_.pinned_core_count;
   }
-  for (UnitId unit = units.router_count; unit < units.get_unit_count(); ++unit) {
-    owners.push_back(assignment.owners[unit] == layout_.machine ? owners[units.get_router(unit)]
-                                                                : kNoPartition);
+  for (UnitId unit = units.router_count; unit < units.get_unit_count(); ++unit)
+    owners.push_back(owners[units.get_router(unit)]);
+  for (UnitId unit = 0; unit < owners.size(); ++unit) {
+    if (assignment.owners[unit] != layout_.machine) owners[unit] = kNoPartition;
   }
   if (mode_ == PartitionMode::kRandom)
     scatter_units(graph, units, assignment.owners, layout_.machine,

@@ -20,10 +20,18 @@ class WorkerPlacer {
   Placement place_next_epoch(const RouterGraph& graph, const MachineAssignment& assignment,
                              Arena& arena);
 
+  /// Makes the loads of later placements proportional to `speeds`, which is indexed by owner.
+  void set_owner_speeds(std::vector<double> speeds) { owner_speeds_ = std::move(speeds); }
+
  private:
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
+  /// By unit: its local owner, or kNoPartition.
   std::vector<PartitionIndex> place_owners(const RouterGraph& graph, const UnitMap& units,
+                                           std::span<const UnitEdge> edges,
                                            const MachineAssignment& assignment);
+  /// The same if all local units of a router stay together.
+  std::vector<PartitionIndex> place_whole_routers(const RouterGraph& graph, const UnitMap& units,
+                                                  const MachineAssignment& assignment);
   std::span<const PartitionIndex> place_replicas(const RouterGraph& graph, const UnitMap& units,
                                                  std::span<const HaloLayer> layers, Arena& arena);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
@@ -36,6 +44,7 @@ class WorkerPlacer {
   PartitionMode mode_;
   unsigned core_count_;
   std::uint32_t idle_owner_count_ = 0;
+  std::vector<double> owner_speeds_;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.

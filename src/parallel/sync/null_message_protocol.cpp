@@ -7,6 +7,8 @@ namespace {
 
 /// A shorter step costs more in promises than it gains in overlap.
 constexpr TimeNs kMinStepNs = 250 * kMicrosecond;
+/// The same for workers that follow each other over ordered edges.
+constexpr TimeNs kMinOrderedStepNs = 30 * kMicrosecond;
 /// Keeps the reported progress moving.
 constexpr TimeNs kMaxStepNs = 100 * kMillisecond;
 /// The wake-up intervals by which an owner may lag a replica.
@@ -72,9 +74,13 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
       std::min<TimeNs>(context.process.get_batch_interval_ns(),
                        std::bit_floor<std::uint64_t>(std::min(
                            lookahead_ns / 2, context.placement.machine_lookahead_ns / 64)));
+  // Each worker on a path of ordered edges runs one step behind the previous one.
+  const TimeNs depth = context.placement.ordered_depth;
+  const TimeNs step_count =
+      std::max<TimeNs>(context.steps_per_lookahead, depth == 0 ? 1 : 4 * depth);
   const TimeNs max_step_ns =
-      round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / context.steps_per_lookahead,
-                                           kMinStepNs, kMaxStepNs)
+      round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / step_count,
+                                           depth == 0 ? kMinStepNs : kMinOrderedStepNs, kMaxStepNs)
                               : kMaxStepNs,
                unit_ns);
   ReductionSchedule reductions(context);

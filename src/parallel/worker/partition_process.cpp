@@ -25,7 +25,7 @@ bool uses_window_protocol(const RunSettings& settings, const Placement& placemen
     return settings.job.options.sync == SyncMode::kWindow;
   // Only windows skip the lookahead intervals that hold no event. A machine that depends on no
   // other may choose them by itself.
-  return placement.machine_lookahead_ns == kInfiniteTime && !placement.has_zero_delay_inputs &&
+  return placement.machine_lookahead_ns == kInfiniteTime && placement.ordered_depth == 0 &&
          settings.events_per_second * static_cast<double>(placement.worker_lookahead_ns) < kSecond;
 }
 
