@@ -52,8 +52,7 @@ void LoadMeter::store_predicted_loads(const RouterGraph& graph, Arena& arena,
   const MachineLayout& layout = settings.layout;
   const bool has_busy_owners =
       layout.owner_count > 1 && layout.owner_count <= settings.core_count &&
-      settings.events_per_second >=
-          kMinBalancedWorkerLoad * layout.owner_count * layout.machine_count;
+      needs_fine_balance(settings.events_per_second / layout.owner_count / layout.machine_count);
   const NodeMap& node_map = placement.node_map;
   if (node_map.is_replicated || !(has_busy_owners || settings.is_compute_bound)) return;
   const std::vector<double> unit_loads =

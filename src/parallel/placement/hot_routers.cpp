@@ -1,7 +1,6 @@
 #include "parallel/placement/hot_routers.h"
 
-#include <cmath>
-
+#include "base/failpoint.h"
 #include "parallel/placement/contraction.h"
 
 namespace orbitwarp {
@@ -15,12 +14,17 @@ constexpr double kMaxGroupCount = 4096;
 
 }  // namespace
 
+bool needs_fine_balance(double worker_load) {
+  constexpr double kMinWorkerLoad = 5e5;
+  return worker_load >= kMinWorkerLoad || is_failpoint_active("balance_light_workers");
+}
+
 std::vector<RouterDivision> divide_hot_routers(const RouterGraph& graph, std::size_t worker_count) {
   if (!graph.allows_divisions() || worker_count < 2) return {};
   const PredictedLoad& load = graph.get_load();
   const double worker_load = std::reduce(load.router_events.begin(), load.router_events.end()) /
                              static_cast<double>(worker_count);
-  if (worker_load < kMinBalancedWorkerLoad) return {};
+  if (!needs_fine_balance(worker_load)) return {};
   const auto is_hot = [&](NodeId router) {
     return load.router_events[router] > kMaxWholeLoad * worker_load;
   };

@@ -6,9 +6,9 @@
 
 namespace orbitwarp {
 
-/// Below this many predicted events per second and worker, waiting for an uneven load costs less
-/// than the additional synchronization of a finer balance.
-inline constexpr double kMinBalancedWorkerLoad = 5e5;
+/// False if workers with this many events per simulated second lose less by an uneven load than by
+/// the additional synchronization of a finer balance.
+bool needs_fine_balance(double worker_load);
 
 /// Divides the routers that are too heavy to balance `worker_count` workers, and those that a short
 /// link joins to them. The heaviest units get groups.

@@ -13,7 +13,7 @@ namespace {
 /// A heavier cluster is spread over several workers.
 constexpr double kMaxWorkerClusterLoad = 0.5;
 /// Heavier units that short edges join are spread too.
-constexpr double kMaxOrderedBundleLoad = 0.9;
+constexpr double kMaxOrderedBundleLoad = 0.98;
 constexpr double kWorkerBundleLoad = 0.25;
 constexpr double kMaxMachineClusterLoad = 0.8;
 constexpr double kMachineBundleLoad = 0.5;
@@ -83,7 +83,7 @@ UnitBundles bundle_whole_routers(const UnitSet& units) {
 UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, bool may_order) {
   double worker_load = 0;
   for (const double load : units.loads) worker_load += std::max(load, 0.0) / worker_count;
-  if (worker_load < kMinBalancedWorkerLoad) return bundle_whole_routers(units);
+  if (worker_load == 0 || !needs_fine_balance(worker_load)) return bundle_whole_routers(units);
   const std::vector<UnitCluster> clusters =
       find_heavy_clusters(units, kMinWorkerLinkNs, kMaxWorkerClusterLoad * worker_load, false);
   // Each ordered bundle needs a worker of its own.

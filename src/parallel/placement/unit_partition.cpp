@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "parallel/placement/cut_order.h"
+#include "parallel/placement/load_leveling.h"
 
 namespace orbitwarp {
 namespace {
@@ -60,6 +61,7 @@ std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, con
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   separate_vertices(bundles.ordered_vertices, bundle_graph.get_load().router_events, worker_count,
                     parts);
+  level_loads(bundle_graph, partitioner.get_speeds(), bundles.ordered_vertices, parts);
   return get_unit_parts(bundles, parts);
 }
 
