@@ -17,7 +17,7 @@ API_HASHES = {
     3: "b7cb8e1977acd9e1",
     4: "b1514fff486cad96",
     5: "9bb8a0b4526891af",
-    6: "9c5ac9538389160d",
+    6: "1a6e25e4c5c05508",
 }
 
 
@@ -30,7 +30,8 @@ def test_schemes_lists_built_in_schemes_with_options():
     listing = run_orbitwarp("schemes").stdout
     assert re.findall(r"^routing (\w+)", listing, re.MULTILINE) == [
         "elb", "fast_reroute", "gateway_spread", "geographic", "link_state",
-        "load_aware", "min_hop", "multipath", "queue_aware", "replay", "shortest_delay"
+        "load_aware", "min_hop", "min_max_utilization", "multipath", "queue_aware", "replay",
+        "shortest_delay"
     ]
     assert "handover hysteresis (version 1, built-in)" in listing
     assert "topology grid" in listing

@@ -44,9 +44,10 @@ UnitMap number_units(const NetworkModel& model, const EpochPlan& plan,
 UnitMap divide_routers(const NetworkModel& model, const EpochPlan& plan,
                        std::span<const RouterDivision> divisions, Arena& arena);
 
-/// The slot of the port that all packets from the router `site` to `peer` take, or 0 if the base
-/// has the ports or there is no route. `map` may be a result of number_units.
-UnitSlot find_first_hop_slot(const UnitMap& map, const EpochPlan& plan, NodeId site, NodeId peer);
+/// The slot of the port that all packets of `endpoint`, at the router `site`, take to `peer`, or 0
+/// if the base has the ports or there is no route. `map` may be a result of number_units.
+UnitSlot find_first_hop_slot(const UnitMap& map, const EpochPlan& plan, EndpointId endpoint,
+                             NodeId site, NodeId peer);
 
 /// By unit of `new_map`: the element of `values` for the same unit of `old_map`, or for the base if
 /// its router is not divided there. The divisions of `new_map` must include those of `old_map`.
