@@ -65,7 +65,9 @@ def draw_layout(generator, settings, machine_count=1):
 
 
 def draw_halo_failpoints(generator):
-    return [name for name in HALO_FAILPOINTS if generator.random() < 0.7]
+    names = [name for name in HALO_FAILPOINTS if generator.random() < 0.7]
+    # The dynamic partition then splits the busiest routers of a light scenario too.
+    return [*names, "balance_light_workers"]
 
 
 def run_locally(scenario, settings, generator, output, choose_layout=draw_layout):

@@ -1,7 +1,8 @@
 """Compares the engine with the reference simulator while the units of routers are scattered.
 
 `--partition=random` divides most routers anew in each epoch, and gives their ports, downlinks and
-groups of terminals or endpoints to random workers and machines.
+groups of terminals or endpoints to random workers and machines. `--partition=dynamic` spreads the
+units of the busiest routers by their loads.
 """
 
 import sys
@@ -11,12 +12,14 @@ import reference_comparison
 
 
 def draw_scattered_layout(generator, settings, machine_count=1):
-    """The first layout of draw_layout with a random partition, several workers and no replicas."""
+    """The first layout of draw_layout that can divide routers among workers, without replicas."""
     while True:
         layout = reference_comparison.draw_layout(generator, settings, machine_count)
         has_one_satellite = reference_comparison.count_satellites(settings["shells"]) == 1
-        if {"--partition=random", "--halo-ms=0"} <= set(layout) and (
-            "--processes=1" not in layout or has_one_satellite
+        if (
+            "--halo-ms=0" in layout
+            and "--partition=static" not in layout
+            and ("--processes=1" not in layout or has_one_satellite)
         ):
             return layout
 
