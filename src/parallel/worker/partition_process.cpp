@@ -20,6 +20,19 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
   return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
 }
 
+/// See ExecutionProfile.
+std::uint64_t count_split_routers(const NodeMap& node_map, PartitionIndex owner) {
+  std::uint64_t count = 0;
+  for (NodeId router = 0; router < node_map.units.routers.size(); ++router) {
+    if (node_map.workers[router] != owner) continue;
+    bool is_split = false;
+    node_map.units.for_each_unit(router,
+                                 [&](UnitId unit) { is_split |= node_map.workers[unit] != owner; });
+    count += is_split ? 1 : 0;
+  }
+  return count;
+}
+
 bool uses_window_protocol(const RunSettings& settings, const Placement& placement) {
   if (settings.job.options.sync != SyncMode::kAuto)
     return settings.job.options.sync == SyncMode::kWindow;
@@ -106,8 +119,10 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
   profile.rounds = counts.rounds;
   profile.null_messages = counts.promises - std::min(counts.promises, event_frame_count_);
   profile.executed_events = simulator_.get_load().get_event_count();
-  if (role_.is_owner())
+  if (role_.is_owner()) {
     profile.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
+    profile.split_routers = count_split_routers(context.placement.node_map, index_);
+  }
   events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
                        static_cast<double>(context.plan.end_ns - context.plan.start_ns);
 }

@@ -31,6 +31,9 @@ EpochProfile convert_profile(const ExecutionProfile& profile) {
                                     profile.handoff_s, profile.output_s,  profile.checkpoint_s};
   std::ranges::transform(phase_seconds, addend.phase_microseconds.begin(),
                          [](double seconds) { return std::llround(std::max(seconds, 0.0) * 1e6); });
+  addend.split_routers = profile.split_routers;
+  addend.owner_microseconds = addend.busiest_owner_microseconds =
+      addend.workers * addend.phase_microseconds.front();
   return addend;
 }
 

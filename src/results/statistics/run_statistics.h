@@ -26,6 +26,8 @@ struct ExecutionProfile {
   std::uint64_t executed_events = 0;
   /// The events of the machine's busiest satellite with its terminals, or of its busiest gateway.
   std::uint64_t busiest_router_events = 0;
+  /// The routers whose base this worker owns, and of which another worker owns some unit.
+  std::uint64_t split_routers = 0;
   /// How often the worker advanced its clock.
   std::uint64_t rounds = 0;
   /// Promises without events: to a neighboring worker, or from the machine process to a peer.

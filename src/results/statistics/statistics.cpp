@@ -101,6 +101,10 @@ void EpochProfile::merge(const EpochProfile& other) {
   busiest_router_events = std::max(busiest_router_events, other.busiest_router_events);
   machines += other.machines;
   busiest_machine_events = std::max(busiest_machine_events, other.busiest_machine_events);
+  split_routers += other.split_routers;
+  owner_microseconds += other.owner_microseconds;
+  busiest_owner_microseconds =
+      std::max(busiest_owner_microseconds, other.busiest_owner_microseconds);
   rounds = std::max(rounds, other.rounds);
   machine_rounds = std::max(machine_rounds, other.machine_rounds);
   worker_lookahead_ns = std::min(worker_lookahead_ns, other.worker_lookahead_ns);

@@ -160,6 +160,10 @@ struct EpochProfile {
   // A sum, and a maximum.
   std::uint64_t machines = 0;
   std::uint64_t busiest_machine_events = 0;
+  // Two sums, and a maximum. The times are those of `events_s`.
+  std::uint64_t split_routers = 0;
+  std::uint64_t owner_microseconds = 0;
+  std::uint64_t busiest_owner_microseconds = 0;
 
   void merge(const EpochProfile& other);
 };

@@ -5,6 +5,7 @@
 
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
+#include "parallel/placement/unit_partition.h"
 #include "parallel/placement/worker_placer.h"
 
 namespace orbitwarp {
@@ -30,7 +31,8 @@ struct PlannedEpoch {
   Scenario scenario;
   Ephemeris ephemeris{scenario};
   Arena arena{1 << 30};
-  EpochPlan plan = Planner(scenario, ephemeris, kCoreCount).plan_next_epoch(arena, {});
+  Planner planner{scenario, ephemeris, kCoreCount};
+  EpochPlan plan = planner.plan_next_epoch(arena, {});
   RouterGraph graph{scenario, ephemeris, plan, 8, kCoreCount};
 };
 
@@ -106,6 +108,57 @@ TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
   const double least_possible_load =
       std::max(std::reduce(loads.begin(), loads.end()) / kOwnerCount, std::ranges::max(loads));
   EXPECT_LT(std::ranges::max(owner_loads), 1.3 * least_possible_load);
+}
+
+TEST(Placement, SpreadsAServerThatExceedsAMachine) {
+  constexpr std::uint32_t kMachineCount = 6;
+  constexpr std::uint32_t kWorkerCount = 7;
+  PlannedEpoch epoch("backbone.toml",
+                     {"terminals.count=20000", "servers.count=2", "gateways.count=100",
+                      "terrestrial_links=[{max_distance_km=20000, rate_mbps=400000}]",
+                      "traffic.video.flows=100000", "traffic.web.flows=1", "traffic.calls.flows=1",
+                      "traffic.live-event.flows=1", "handover.steady_start=false"});
+  const NetworkModel model(epoch.scenario, epoch.ephemeris, epoch.planner);
+  RouterGraph& graph = epoch.graph;
+  graph.allow_divisions(model, true);
+  const std::vector<double>& router_loads = graph.get_load().router_events;
+  const double total_load = std::reduce(router_loads.begin(), router_loads.end());
+  ASSERT_GT(std::ranges::max(router_loads), total_load / kMachineCount);
+
+  const MachineAssignment assignment =
+      MachineAssigner(PartitionMode::kDynamic, std::vector(kMachineCount, kWorkerCount), false, {})
+          .assign_routers(graph, {}, kMachineCount * kWorkerCount);
+  EXPECT_GT(assignment.cycle_lookahead_ns, kMillisecond);
+  double placed_load = 0;
+  for (MachineIndex machine = 0; machine < kMachineCount; ++machine) {
+    WorkerPlacer placer({kWorkerCount, 0, kMachineCount, machine}, PartitionMode::kDynamic,
+                        kWorkerCount);
+    const Placement placement = placer.place_next_epoch(graph, assignment, epoch.arena);
+    EXPECT_GT(placement.worker_lookahead_ns, kMillisecond);
+    const NodeMap& node_map = placement.node_map;
+    const std::vector<double> loads = get_unit_loads(epoch.plan, graph.get_load(), node_map.units);
+    std::vector<double> worker_loads(kWorkerCount);
+    for (UnitId unit = 0; unit < loads.size(); ++unit) {
+      if (assignment.owners[unit] == machine)
+        worker_loads.at(node_map.workers[unit]) += loads[unit];
+    }
+    EXPECT_LT(std::ranges::max(worker_loads), 1.2 * total_load / kMachineCount / kWorkerCount);
+    placed_load += std::reduce(worker_loads.begin(), worker_loads.end());
+  }
+  EXPECT_NEAR(placed_load, total_load, total_load / 1000);
+}
+
+TEST(Placement, GivesASlowOwnerLessLoad) {
+  PlannedEpoch epoch("polar.toml", kFewPolarSites);
+  WorkerPlacer placer({.owner_count = 2}, PartitionMode::kDynamic, kCoreCount);
+  placer.set_owner_speeds({1.2, 0.8});
+  const std::vector<double>& loads = epoch.graph.get_load().router_events;
+  const Placement placement =
+      placer.place_next_epoch(epoch.graph, {std::vector<std::uint32_t>(loads.size())}, epoch.arena);
+  std::array<double, 2> owner_loads{};
+  for (NodeId router = 0; router < loads.size(); ++router)
+    owner_loads.at(placement.node_map.workers[router]) += loads[router];
+  EXPECT_NEAR(owner_loads[0] / owner_loads[1], 1.5, 0.1);
 }
 
 TEST(Placement, PredictsASurgeThatStartsWithinTheEpoch) {

@@ -1,0 +1,52 @@
+"""A router with more work than a worker's share is split by default, with the same results."""
+
+import os
+from pathlib import Path
+
+import pytest
+from inspection import read_json, read_results
+from loopback_cluster import FailpointCluster
+from program import run_orbitwarp
+
+SCENARIO = Path(__file__).with_name("hot_server.toml")
+SETTINGS = {
+    "default": [],
+    # The senders respond within the event that causes it, in another worker than their port.
+    "no_jitter": ["traffic.downloads.send_jitter_ms=0"],
+    # The server's ports stay in one unit while its routes change.
+    "route_delays": ["routing.boundary_delay_ms=20", "routing.boundary_jitter_ms=20"],
+}
+
+
+@pytest.fixture(scope="module", params=SETTINGS)
+def baseline(request, tmp_path_factory):
+    """The arguments of a scenario, and the statistics of its run on one process."""
+    settings = ["duration_s=0.3", "epoch_s=0.1", "output.hop_sample=1000", *SETTINGS[request.param]]
+    arguments = [SCENARIO, *(f"--set={setting}" for setting in settings)]
+    output = tmp_path_factory.mktemp(request.param)
+    run_orbitwarp("run", *arguments, "--processes=1", "--output", output)
+    return arguments, read_results(output)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="workers that share cores never split")
+@pytest.mark.parametrize("sync", ["auto", "window"])
+def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
+    arguments, expected_results = baseline
+    run_orbitwarp("run", *arguments, "--processes=3", "--sync", sync, "--output", tmp_path)
+    assert read_results(tmp_path) == expected_results
+    for epoch in read_json(tmp_path / "run.json")["epochs"]:
+        assert epoch["split_routers"] > 0 or sync == "window"
+        assert epoch["worker_lookahead_ns"] > 1_000_000
+
+
+@pytest.mark.parametrize("halo_ms", [0, 6])
+def test_a_hot_server_is_split_among_machines(tmp_path, baseline, halo_ms):
+    arguments, expected_results = baseline
+    layout = ["--machines=3", "--processes=3", f"--halo-ms={halo_ms}"]
+    with FailpointCluster(tmp_path) as cluster:
+        run_id = cluster.submit_run(*arguments, *layout, "--wait")
+        cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
+    assert read_results(tmp_path / "run") == expected_results
+    epochs = read_json(tmp_path / "run/run.json")["epochs"]
+    assert epochs[0]["split_routers"] > 0
+    assert all(epoch["machine_lookahead_ns"] > 1_000_000 for epoch in epochs)
