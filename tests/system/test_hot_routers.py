@@ -34,7 +34,8 @@ def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
     arguments, expected_results = baseline
     run_orbitwarp("run", *arguments, "--processes=3", "--sync", sync, "--output", tmp_path)
     assert read_results(tmp_path) == expected_results
-    for epoch in read_json(tmp_path / "run.json")["epochs"]:
+    # The third epoch is placed by the measured rates, which are low during slow start.
+    for epoch in read_json(tmp_path / "run.json")["epochs"][:2]:
         assert epoch["split_routers"] > 0 or sync == "window"
         assert epoch["worker_lookahead_ns"] > 1_000_000
 

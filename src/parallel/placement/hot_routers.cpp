@@ -12,6 +12,21 @@ constexpr double kMaxWholeLoad = 0.5;
 constexpr double kGroupLoad = 0.1;
 constexpr double kMaxGroupCount = 4096;
 
+/// Replaces the single group of each detachment by as many as have `group_load` each.
+void count_groups(const RouterGraph& graph, double group_load,
+                  std::span<RouterDivision> divisions) {
+  const UnitMap units = graph.number_units(divisions);
+  const std::vector<double> loads = get_unit_loads(graph.get_plan(), graph.get_load(), units);
+  for (RouterDivision& division : divisions) {
+    if (!units.is_divided(division.router)) continue;
+    std::size_t slot = units.get_slot_count(division.router) - division.detachments.size();
+    for (Detachment& detachment : division.detachments) {
+      const double load = loads[units.get_unit(division.router, slot++)];
+      detachment.group_count = std::min(load / group_load, kMaxGroupCount);
+    }
+  }
+}
+
 }  // namespace
 
 bool needs_fine_balance(double worker_load) {
@@ -47,11 +62,11 @@ std::vector<RouterDivision> divide_hot_routers(const RouterGraph& graph, std::si
     units.for_each_unit(division.router, [&](UnitId unit) {
       const bool may_detach =
           is_satellite ? units.get_kind(unit) == UnitKind::kDownlink : graph.allows_zero_delay();
-      if (!may_detach || loads[unit] <= kMaxWholeLoad * worker_load) return;
-      const double count = std::min(loads[unit] / (kGroupLoad * worker_load), kMaxGroupCount);
-      division.detachments.push_back({units.get_slot(unit), static_cast<UnitSlot>(count)});
+      if (may_detach && loads[unit] > kMaxWholeLoad * worker_load)
+        division.detachments.push_back({units.get_slot(unit), 1});
     });
   }
+  count_groups(graph, kGroupLoad * worker_load, divisions);
   return divisions;
 }
 

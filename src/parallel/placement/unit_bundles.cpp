@@ -12,7 +12,8 @@ namespace {
 // Loads relative to that of a part. journal/hot-nodes.md has the measurements.
 /// A heavier cluster is spread over several workers.
 constexpr double kMaxWorkerClusterLoad = 0.5;
-/// Heavier units that short edges join are spread too.
+/// Heavier units that short edges join are spread too, over at least two bundles.
+constexpr double kMaxComponentLoad = 0.75;
 constexpr double kMaxOrderedBundleLoad = 0.98;
 constexpr double kWorkerBundleLoad = 0.25;
 constexpr double kMaxMachineClusterLoad = 0.8;
@@ -94,11 +95,12 @@ UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, b
       for (const std::vector<std::uint32_t>& component : cluster.components) {
         UnitCluster::Item whole;
         for (const std::uint32_t index : component) whole.add_item(cluster.items[index]);
-        if (whole.load <= max_load || component.size() == 1 || !may_order) {
+        if (whole.load <= max_load * kMaxComponentLoad || component.size() == 1 || !may_order) {
           pack_item(whole, kWorkerBundleLoad * worker_load, 0, free_bundles);
           continue;
         }
-        for (const Bundle& bundle : pack_in_order(cluster, component, max_load))
+        for (const Bundle& bundle :
+             pack_in_order(cluster, component, std::min(max_load, kMaxComponentLoad * whole.load)))
           result.ordered_vertices.push_back(add_vertex(units.map, bundle, result));
       }
       for (const Bundle& bundle : free_bundles) add_vertex(units.map, bundle, result);

@@ -111,10 +111,10 @@ TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
 }
 
 TEST(Placement, SpreadsAServerThatExceedsAMachine) {
-  constexpr std::uint32_t kMachineCount = 6;
+  constexpr std::uint32_t kMachineCount = 12;
   constexpr std::uint32_t kWorkerCount = 7;
   PlannedEpoch epoch("backbone.toml",
-                     {"terminals.count=20000", "servers.count=2", "gateways.count=100",
+                     {"terminals.count=20000", "servers.count=2", "gateways.count=300",
                       "terrestrial_links=[{max_distance_km=20000, rate_mbps=400000}]",
                       "traffic.video.flows=100000", "traffic.web.flows=1", "traffic.calls.flows=1",
                       "traffic.live-event.flows=1", "handover.steady_start=false"});
@@ -142,7 +142,11 @@ TEST(Placement, SpreadsAServerThatExceedsAMachine) {
       if (assignment.owners[unit] == machine)
         worker_loads.at(node_map.workers[unit]) += loads[unit];
     }
-    EXPECT_LT(std::ranges::max(worker_loads), 1.2 * total_load / kMachineCount / kWorkerCount);
+    // No placement can divide one transmitter.
+    const double least_possible_load =
+        std::max(total_load / kMachineCount / kWorkerCount, std::ranges::max(loads));
+    EXPECT_LT(least_possible_load, std::ranges::max(router_loads) / 5);
+    EXPECT_LT(std::ranges::max(worker_loads), 1.2 * least_possible_load);
     placed_load += std::reduce(worker_loads.begin(), worker_loads.end());
   }
   EXPECT_NEAR(placed_load, total_load, total_load / 1000);
