@@ -34,6 +34,10 @@ enum class RandomPurpose : std::uint32_t {
   kRouterAgents = 22,
   kTimingNoise = 23,
   kPathChoice = 40,
+  kInterruption = 50,
+  kInterruptionLoss = 51,
+  kRateFactor = 52,
+  kBurstLoss = 53,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

@@ -130,10 +130,10 @@ NodeId NextHopSelector::get_standby_satellite(NodeId node) const {
 
 NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
   const NodeId standby_satellite = get_standby_satellite(node);
+  if (standby_satellite == kNoNode) return get_access_router(*plan_, node);
+  const LinkIndex link = plan_->terminal_links[node - routes_.router_count];
   const bool is_in_setup =
-      standby_satellite != kNoNode &&
-      time_ns < plan_->start_ns + model_.scenario.terminals.setup_ns &&
-      plan_->links[plan_->terminal_links[node - routes_.router_count]].previous_index == kNoLink;
+      plan_->links[link].previous_index == kNoLink && time_ns < plan_->get_setup_end_ns(link);
   return is_in_setup ? standby_satellite : get_access_router(*plan_, node);
 }
 

@@ -25,18 +25,19 @@ std::vector<bool> find_divisible_routers(const NetworkModel& model, const EpochP
       (model.forwarder != nullptr && model.forwarder->get_node_state_bytes() > 0);
   std::vector is_divisible(plan.routes.router_count, !has_router_state);
   // A held packet is routed again when the set-up ends, and may then take another transmitter.
-  std::vector<bool> reroutes_packets;
-  reroutes_packets.reserve(model.link_classes.size());
-  for (const LinkClass& link_class : model.link_classes) {
-    reroutes_packets.push_back(plan.epoch > 0 && link_class.hold_during_setup &&
-                               link_class.setup_ns > 0 &&
-                               !has_fixed_routes(model, plan, plan.start_ns + link_class.setup_ns));
-  }
-  if (std::ranges::count(reroutes_packets, true) == 0) return is_divisible;
-  for (const Link& link : plan.links) {
+  const Scenario& scenario = model.scenario;
+  const TimeNs max_setup_ns =
+      std::max(scenario.gateways.get_max_setup_ns(), scenario.terminals.get_max_setup_ns());
+  if (plan.epoch == 0 || max_setup_ns == 0 ||
+      has_fixed_routes(model, plan, plan.start_ns + max_setup_ns))
+    return is_divisible;
+  for (LinkIndex index = 0; index < plan.links.size(); ++index) {
+    const Link& link = plan.links[index];
     for (const NodeId sender : {link.node_a, link.node_b}) {
-      if (sender < is_divisible.size() && link.previous_index == kNoLink &&
-          reroutes_packets[link.get_class(sender)])
+      if (sender >= is_divisible.size() || !is_divisible[sender]) continue;
+      const TimeNs setup_ns = plan.get_setup_ns(index, sender);
+      if (setup_ns > 0 && model.link_classes[link.get_class(sender)].hold_during_setup &&
+          !has_fixed_routes(model, plan, plan.start_ns + setup_ns))
         is_divisible[sender] = false;
     }
   }
@@ -125,9 +126,11 @@ std::vector<Unit> list_units(const NetworkModel& model, const EpochPlan& plan,
     router.first_downlink = has_cells ? cells.data() - plan.cell_downlinks.data() : id;
     units.insert(units.end(), has_cells ? cells.size() : 1, Unit{id, UnitKind::kDownlink});
   }
+  const auto& schedule = model.scenario.terminals.access.directions[kUplink].schedule;
+  const bool shares_uplink = schedule && schedule->limit_bps;
   const std::size_t parent_count = 1 + units.size();
   for (const auto [slot, group_count] : division.detachments) {
-    if (slot >= parent_count) continue;
+    if (slot >= parent_count || (slot > router.port_count && shares_uplink)) continue;
     units.insert(
         units.end(), group_count,
         {id, slot > router.port_count ? UnitKind::kTerminalGroup : UnitKind::kEndpointGroup,
