@@ -5,6 +5,8 @@
 // open bucket, and a map of coarse buckets those beyond the ring.
 #pragma once
 
+#include <emmintrin.h>
+
 #include <cstdint>
 #include <map>
 #include <span>
@@ -102,6 +104,17 @@ class CalendarQueue {
   }
 
   void schedule(const Event& event) { allocate(event.time_ns) = event; }
+
+  /// The same for an event that is not due soon. It bypasses the cache if the calendar exceeds
+  /// that.
+  void schedule_distant_event(const Event& event) {
+    const std::uint64_t bucket = event.time_ns >> bucket_bits_;
+    if (bucket - next_bucket_ >= ring_mask_ || !exceeds_cache()) return schedule(event);
+    auto* const target = reinterpret_cast<__m128i*>(&ring_.append(bucket & ring_mask_));
+#pragma GCC unroll 4
+    for (std::size_t part = 0; part < sizeof event / sizeof *target; ++part)
+      _mm_stream_si128(target + part, reinterpret_cast<const __m128i*>(&event)[part]);
+  }
 
   /// For a caller that does the work of allocate itself.
   Ring get_ring() { return {Lists::Appender(ring_), next_bucket_, ring_mask_, bucket_bits_}; }

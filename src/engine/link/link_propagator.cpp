@@ -155,7 +155,12 @@ HopMask LinkPropagator::load_sorted_batch(std::span<Event* const> events,
   if (sorted_batch_.accepted != 0) propagate_batch(sorted_batch_);
   sorted_batch_.packets = events.data();
   sorted_batch_.transmitters = transmitters;
-  return kernel_.load_hops(sorted_batch_, events.size(), stop_flags);
+  const HopMask stopped_hops = kernel_.load_hops(sorted_batch_, events.size(), stop_flags);
+  const HopMask loaded_hops = ~HopMask{0} >> (HopBatch::kCapacity - events.size());
+  for_each_hop(loaded_hops & ~stopped_hops & ~sorted_batch_.local_hops, [&](std::size_t hop) {
+    prefetch(&state_.transmitters.get_receiver_row(*transmitters[hop]));
+  });
+  return stopped_hops;
 }
 
 void LinkPropagator::resume_propagation(const Event& packet, const Transmission& transmission) {

@@ -15,7 +15,7 @@ class PacketScheduler {
   /// other packet, so it is no event.
   void schedule_arrival(const Event& packet) {
     if (packet.kind != EventKind::kUdpPacket || !packet.is_at_destination())
-      return state_.queue.schedule(packet);
+      return state_.queue.schedule_distant_event(packet);
     state_.queue.check_causality(packet.time_ns);
     packet_ends_.deliver_udp_packet(packet, packet.time_ns, packet.hop_count);
   }

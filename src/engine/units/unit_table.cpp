@@ -15,6 +15,7 @@ void UnitTable::begin_epoch(const UnitMap& map, const RunsUnit& runs_unit,
   entries_.assign(1, {.includes_sender = true});
   further_receivers_.clear();
   shared_rows_.clear();
+  shared_entries_.clear();
   export_entries_.assign(1, 0);
   export_indices_.clear();
 }
@@ -49,11 +50,15 @@ ReceiverRow UnitTable::add_row(UnitId sender, UnitId first_unit, bool includes_a
   }
   const bool is_uniform = std::ranges::count(lists, lists.front()) == std::ssize(lists);
   if (is_uniform && lists.front().includes_sender && lists.front().others.empty()) return {};
-  const ReceiverRow row{
-      .first_index = static_cast<std::uint32_t>(entries_.size()),
-      .depends_on_slot = !is_uniform,
-      .has_port_units = !is_uniform && map_->routers[first_unit].port_count > 0,
-      .includes_sender = std::ranges::any_of(lists, &ReceiverList::includes_sender)};
+  ReceiverRow row{.first_index = static_cast<std::uint32_t>(entries_.size()),
+                  .depends_on_slot = !is_uniform,
+                  .has_port_units = !is_uniform && map_->routers[first_unit].port_count > 0,
+                  .includes_sender = std::ranges::any_of(lists, &ReceiverList::includes_sender)};
+  if (is_uniform) {
+    const auto [entry, is_new] = shared_entries_.try_emplace(lists.front(), row.first_index);
+    row.first_index = entry->second;
+    if (!is_new) return row;
+  }
   for (const ReceiverList& list : lists.first(is_uniform ? 1 : count)) add_entry(list);
   return row;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -18,7 +19,7 @@ struct ReceiverList {
   std::vector<ReceiverIndex> others;
   bool includes_sender = false;
 
-  bool operator==(const ReceiverList&) const = default;
+  auto operator<=>(const ReceiverList&) const = default;
 };
 /// Fills `receivers`, which is empty. `sender` runs in this partition, and differs from `receiver`.
 using ListUnitReceivers =
@@ -88,6 +89,8 @@ class UnitTable {
   std::vector<ReceiverIndex> further_receivers_;
   /// By the sender and the receiver, for the units that many terminals share.
   std::unordered_map<std::uint64_t, ReceiverRow> shared_rows_;
+  /// The index of the entry that all rows with this one list share, so that it stays in the cache.
+  std::map<ReceiverList, std::uint32_t> shared_entries_;
   /// By export index: that in `entries_`.
   std::vector<std::uint32_t> export_entries_;
   /// By endpoint group.

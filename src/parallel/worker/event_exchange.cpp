@@ -1,5 +1,6 @@
 #include "parallel/worker/event_exchange.h"
 
+#include "base/prefetch.h"
 #include "engine/partition/arrival_validation.h"
 
 namespace orbitwarp {
@@ -107,8 +108,9 @@ void EventExchange::receive_events(const Frame& frame, PartitionSimulator& simul
     std::array<Event, 32> events;
     for (ByteView bytes = frame.payload; !bytes.empty();) {
       const std::size_t size = bytes.copy(reinterpret_cast<char*>(&events), sizeof events);
-      simulator.receive_events(std::span(events).first(size / sizeof(Event)));
       bytes.remove_prefix(size);
+      prefetch_bytes(bytes.substr(0, sizeof events));
+      simulator.receive_events(std::span(events).first(size / sizeof(Event)));
     }
     return;
   }

@@ -109,7 +109,7 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
                          *this,
                          wakeup_interval_ns,
                          holding_interval_ns_,
-                         settings_.is_compute_bound ? 8 : 2};
+                         settings_.has_long_steps ? 8 : 2};
   event_frame_count_ = 0;
   holding_end_ns_ = 0;
   end_ns_ = context.plan.end_ns;

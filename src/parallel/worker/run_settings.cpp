@@ -51,8 +51,8 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   }
   std::uint32_t total_core_count = 0;
   for (const MachineInfo& machine : job.machines) total_core_count += machine.core_count;
-  is_compute_bound =
-      layout.machine_count > 1 && events_per_second >= kMinComputeBoundEventRate * total_core_count;
+  has_long_steps = events_per_second >= kMinComputeBoundEventRate * total_core_count;
+  is_compute_bound = layout.machine_count > 1 && has_long_steps;
   is_replicated = resolve_replication(*this);
   // Only a run that has the whole machine knows which cores are its own.
   const cpu_set_t cores = get_thread_affinity();

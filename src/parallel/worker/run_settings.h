@@ -25,6 +25,8 @@ struct RunSettings {
   bool pins_replicas = false;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;
+  /// True if a promise costs little beside the events of a lookahead.
+  bool has_long_steps = false;
   /// True if the run has several machines, and computing limits it more than the network does.
   bool is_compute_bound = false;
 };

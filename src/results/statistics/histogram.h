@@ -31,7 +31,8 @@ struct Histogram {
   std::vector<std::uint64_t> counts;
 
   static std::size_t get_bucket(std::uint64_t duration_ns) {
-    const std::size_t shift = std::bit_width(duration_ns >> kPrecisionBits | 1) - 1;
+    const std::size_t shift =
+        63 ^ static_cast<unsigned>(std::countl_zero(duration_ns >> kPrecisionBits | 1));
     return (shift << kPrecisionBits) + (duration_ns >> shift);
   }
   static std::uint64_t get_bucket_start_ns(std::size_t bucket);
@@ -43,8 +44,14 @@ struct Histogram {
     counts[bucket] += count;
   }
   void add_duration(std::uint64_t duration_ns) {
-    summary.merge({duration_ns, duration_ns, duration_ns});
-    add_to_bucket(get_bucket(duration_ns), 1);
+    summary.sum_ns += duration_ns;
+    const std::size_t bucket = get_bucket(duration_ns);
+    // The buckets up to that of the maximum exist.
+    if (duration_ns < summary.min_ns || duration_ns > summary.max_ns) [[unlikely]] {
+      summary.merge({0, duration_ns, duration_ns});
+      return add_to_bucket(bucket, 1);
+    }
+    ++counts[bucket];
   }
   void merge(const Histogram& other);
 

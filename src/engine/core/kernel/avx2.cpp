@@ -74,6 +74,11 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   ORBITWARP_KERNEL static Doubles widen_floats(Words words) {
     return _mm256_cvtps_pd(__m128(get_low_halves(words)));
   }
+  ORBITWARP_KERNEL static Words truncate_doubles(Doubles values) {
+    return Words(_mm256_round_pd(values, _MM_FROUND_TO_ZERO | _MM_FROUND_NO_EXC) + kBias) ^
+           kBiasBits;
+  }
+  ORBITWARP_KERNEL static Doubles get_maxima(Doubles a, Doubles b) { return _mm256_max_pd(a, b); }
   ORBITWARP_KERNEL static Doubles compute_square_roots(Doubles values) {
     return _mm256_sqrt_pd(values);
   }

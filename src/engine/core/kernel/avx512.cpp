@@ -66,6 +66,9 @@ struct Lanes {
   ORBITWARP_KERNEL static Doubles widen_floats(Words words) {
     return _mm512_maskz_cvtps_pd(0xff, __m256(get_low_halves(words)));
   }
+  ORBITWARP_KERNEL static Doubles get_maxima(Doubles a, Doubles b) {
+    return _mm512_maskz_max_pd(0xff, a, b);
+  }
   ORBITWARP_KERNEL static Doubles compute_square_roots(Doubles values) {
     return _mm512_maskz_sqrt_pd(0xff, values);
   }

@@ -79,6 +79,7 @@ class HopKernel {
     const Words queue_table = broadcast_address(batch.queue_table);
     HopMask cell_hops = 0;
     HopMask plain_hops = 0;
+    HopMask local_hops = 0;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
       const Words link = load_columns(transmitters + first, 3)[1];
@@ -93,6 +94,7 @@ class HopKernel {
       store_words(static_cast<void*>(&batch.parameters[first]), parameters);
       cell_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasCellRate))
                    << first;
+      local_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kIsLocal)) << first;
       plain_hops |= get_zero_bits(link & std::uint64_t{stop_flags} << kFlagShift) << first;
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
@@ -102,6 +104,7 @@ class HopKernel {
           &(batch.cell_parameters[hop] = transmitters[hop]->compute_cell_parameters(
                 (batch.positions[hop] & kSizeMask) >> kSizeShift));
     });
+    batch.local_hops = local_hops;
     return ~plain_hops;
   }
 
@@ -134,7 +137,7 @@ class HopKernel {
            Lanes::widen_floats(small_terms >> 32) * squared_offset) *
               squared_offset;
       const Doubles delay_ns = Lanes::compute_square_roots(
-          squared_delay < kMinSquaredDelay ? Doubles{} + kMinSquaredDelay : squared_delay);
+          Lanes::get_maxima(Doubles{} + kMinSquaredDelay, squared_delay));
       store_words(&batch.arrive_ns[first], send_ns + Lanes::truncate_doubles(delay_ns + 0.5));
     }
     for_each_hop(batch.known_arrivals, [&](int hop) { batch.arrive_ns[hop] = known_ns[hop]; });
@@ -190,7 +193,7 @@ class HopKernel {
     HopMask arrived = 0;
     HopMask control = 0;
     HopMask sampled = 0;
-    HopMask local = 0;
+    const HopMask local = batch.local_hops;
     HopMask delivered = 0;
     for (auto [first, end] = get_bounds(batch.accepted); first < end; first += kLaneCount) {
 #pragma GCC unroll 8
@@ -211,7 +214,6 @@ class HopKernel {
           << first;
       control |= HopMask{Lanes::get_equal_bits(kind, Words{} + kControlKind)} << first;
       sampled |= get_bit_mask(position, std::countr_zero(kSampledBit)) << first;
-      local |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kIsLocal)) << first;
       delivered |= get_zero_bits(((link ^ get_destinations(position, origin)) & kNodeMask) | kind)
                    << first;
     }

@@ -62,6 +62,8 @@ struct Lanes : BiasedConversions<WordVector, DoubleVector> {
   }
   /// Converts the float in the low half of each word.
   static Doubles widen_floats(Words words) { return _mm_cvtps_pd(__m128(get_low_halves(words))); }
+  /// `a > b ? a : b` in each lane.
+  static Doubles get_maxima(Doubles a, Doubles b) { return _mm_max_pd(a, b); }
   static Doubles compute_square_roots(Doubles values) { return _mm_sqrt_pd(values); }
 };
 

@@ -82,6 +82,8 @@ struct alignas(kCacheLineBytes) HopBatch {
   const QueueParameters* queue_table = nullptr;
   /// kCapacity events to prefetch.
   const Event* later_events = nullptr;
+  /// A result of load_hops: those whose transmitters have kIsLocal.
+  HopMask local_hops = 0;
   /// The hops that have their `send_ns`, and await complete_hops.
   HopMask accepted = 0;
   HopMask known_arrivals = 0;
