@@ -1,6 +1,7 @@
 #include "parallel/placement/unit_bundles.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "parallel/placement/contraction.h"
 #include "parallel/placement/hot_routers.h"
@@ -15,6 +16,9 @@ constexpr double kMaxWorkerClusterLoad = 0.5;
 /// Heavier units that short edges join are spread too, over at least two bundles.
 constexpr double kMaxComponentLoad = 0.75;
 constexpr double kMaxOrderedBundleLoad = 0.98;
+/// Bundles may grow to this load so that every short link is cut.
+constexpr double kMaxSeparatingLoad = 1.2;
+constexpr double kUnlimitedLoad = std::numeric_limits<double>::infinity();
 constexpr double kWorkerBundleLoad = 0.25;
 constexpr double kMaxMachineClusterLoad = 0.8;
 constexpr double kMachineBundleLoad = 0.5;
@@ -42,8 +46,10 @@ std::size_t pack_item(const UnitCluster::Item& item, double max_load, std::size_
 }
 
 /// Packs the `items` of `cluster` so that each short edge leads to the same or a later bundle.
+/// With `cuts_short_links`, a link leads to a later one. Its hops then take the engine's fast path,
+/// which a packet that arrives in the same calendar bucket leaves.
 std::vector<Bundle> pack_in_order(const UnitCluster& cluster, std::vector<std::uint32_t> items,
-                                  double max_load) {
+                                  double max_load, bool cuts_short_links) {
   // The leaves fill the gaps that the others leave.
   std::ranges::sort(items, {}, [&](std::uint32_t index) {
     const UnitCluster::Item& item = cluster.items[index];
@@ -54,8 +60,9 @@ std::vector<Bundle> pack_in_order(const UnitCluster& cluster, std::vector<std::u
   for (const std::uint32_t index : items) {
     const UnitCluster::Item& item = cluster.items[index];
     const std::size_t bundle = pack_item(item, max_load, first_indices[index], bundles);
+    const std::size_t first_index = bundle + (cuts_short_links && item.has_short_link ? 1 : 0);
     for (const std::uint32_t receiver : item.receivers)
-      first_indices[receiver] = std::max(first_indices[receiver], bundle);
+      first_indices[receiver] = std::max(first_indices[receiver], first_index);
   }
   return bundles;
 }
@@ -79,34 +86,52 @@ UnitBundles bundle_whole_routers(const UnitSet& units) {
   return result;
 }
 
+UnitBundles pack_clusters(const UnitSet& units, std::span<const UnitCluster> clusters,
+                          double free_load, double max_load, bool cuts_short_links) {
+  UnitBundles result = bundle_whole_routers(units);
+  for (const UnitCluster& cluster : clusters) {
+    std::vector<Bundle> free_bundles;
+    for (const std::vector<std::uint32_t>& component : cluster.components) {
+      UnitCluster::Item whole;
+      for (const std::uint32_t index : component) whole.add_item(cluster.items[index]);
+      if (whole.load <= max_load * kMaxComponentLoad || component.size() == 1) {
+        pack_item(whole, free_load, 0, free_bundles);
+        continue;
+      }
+      const double bundle_load = std::min(max_load, kMaxComponentLoad * whole.load);
+      for (const Bundle& bundle : pack_in_order(cluster, component, bundle_load, cuts_short_links))
+        result.ordered_vertices.push_back(add_vertex(units.map, bundle, result));
+    }
+    for (const Bundle& bundle : free_bundles) add_vertex(units.map, bundle, result);
+  }
+  return result;
+}
+
 }  // namespace
 
-UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, bool may_order) {
+UnitBundles bundle_for_workers(const UnitSet& units, std::span<const double> speeds,
+                               bool may_order) {
   double worker_load = 0;
-  for (const double load : units.loads) worker_load += std::max(load, 0.0) / worker_count;
+  for (const double load : units.loads) worker_load += std::max(load, 0.0) / speeds.size();
   if (worker_load == 0 || !needs_fine_balance(worker_load)) return bundle_whole_routers(units);
   const std::vector<UnitCluster> clusters =
       find_heavy_clusters(units, kMinWorkerLinkNs, kMaxWorkerClusterLoad * worker_load, false);
-  // Each ordered bundle needs a worker of its own.
-  for (double max_load = kMaxOrderedBundleLoad * worker_load;; max_load += worker_load / 50) {
-    UnitBundles result = bundle_whole_routers(units);
-    for (const UnitCluster& cluster : clusters) {
-      std::vector<Bundle> free_bundles;
-      for (const std::vector<std::uint32_t>& component : cluster.components) {
-        UnitCluster::Item whole;
-        for (const std::uint32_t index : component) whole.add_item(cluster.items[index]);
-        if (whole.load <= max_load * kMaxComponentLoad || component.size() == 1 || !may_order) {
-          pack_item(whole, kWorkerBundleLoad * worker_load, 0, free_bundles);
-          continue;
-        }
-        for (const Bundle& bundle :
-             pack_in_order(cluster, component, std::min(max_load, kMaxComponentLoad * whole.load)))
-          result.ordered_vertices.push_back(add_vertex(units.map, bundle, result));
-      }
-      for (const Bundle& bundle : free_bundles) add_vertex(units.map, bundle, result);
+  const double free_load = kWorkerBundleLoad * worker_load;
+  if (!may_order) return pack_clusters(units, clusters, free_load, kUnlimitedLoad, false);
+  // An ordered bundle has a worker of its own, which cannot shed any of it. If such bundles take
+  // longer than predicted, their workers are the slowest.
+  const double least_speed =
+      std::ranges::min(speeds) * speeds.size() / std::reduce(speeds.begin(), speeds.end());
+  const auto pack_up_to = [&](double max_load, bool cuts_short_links) {
+    for (double load = kMaxOrderedBundleLoad * least_speed;; load *= 1.02) {
+      UnitBundles result =
+          pack_clusters(units, clusters, free_load, load * worker_load, cuts_short_links);
+      if (result.ordered_vertices.size() <= speeds.size() || load >= max_load) return result;
     }
-    if (result.ordered_vertices.size() <= worker_count) return result;
-  }
+  };
+  UnitBundles result = pack_up_to(kMaxSeparatingLoad, true);
+  return result.ordered_vertices.size() <= speeds.size() ? result
+                                                         : pack_up_to(kUnlimitedLoad, false);
 }
 
 UnitBundles bundle_for_machines(const UnitSet& units, double machine_load, bool may_order) {

@@ -28,7 +28,7 @@ std::vector<CutEdge> list_short_edges(const UnitSet& units, TimeNs min_delay_ns,
     if (edge.min_delay_ns >= min_delay_ns || !units.contains(edge.sender)) continue;
     for_each_receiver(units.map, edge, [&](UnitId receiver) {
       if (receiver != edge.sender && units.contains(receiver))
-        edges.push_back({edge.sender, receiver});
+        edges.push_back({edge.sender, receiver, edge.min_delay_ns});
     });
     if (joins_endpoint_groups && edge.min_delay_ns == 0)
       edges.push_back({edge.receiver, edge.sender});
@@ -54,9 +54,13 @@ UnitCluster build_cluster(const UnitSet& units, std::span<const UnitId> members,
                               return entry.second;
                             })->first;
 
-  for (CutEdge& edge : edges) edge = {item_indices[edge.sender], item_indices[edge.receiver]};
+  for (CutEdge& edge : edges)
+    edge = {item_indices[edge.sender], item_indices[edge.receiver], edge.delay_ns};
   std::erase_if(edges, [](const CutEdge& edge) { return edge.sender == edge.receiver; });
-  for (const CutEdge& edge : edges) cluster.items[edge.sender].receivers.push_back(edge.receiver);
+  for (const CutEdge& edge : edges) {
+    cluster.items[edge.sender].receivers.push_back(edge.receiver);
+    cluster.items[edge.sender].has_short_link |= edge.delay_ns > 0;
+  }
   const auto components = find_components(edges, cluster.items.size(), std::identity());
   cluster.components.resize(std::ranges::max(components) + 1);
   const std::vector<std::uint32_t> levels = find_levels(edges, cluster.items.size()).value();
@@ -96,7 +100,7 @@ std::vector<UnitCluster> find_heavy_clusters(const UnitSet& units, TimeNs min_de
   }
   for (const CutEdge& edge : edges) {
     if (const auto entry = subgraphs.find(get_component(edge.sender)); entry != subgraphs.end())
-      entry->second.second.push_back({indices[edge.sender], indices[edge.receiver]});
+      entry->second.second.push_back({indices[edge.sender], indices[edge.receiver], edge.delay_ns});
   }
   std::vector<UnitCluster> clusters;
   clusters.reserve(subgraphs.size());

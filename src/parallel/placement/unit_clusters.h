@@ -20,6 +20,8 @@ struct UnitCluster {
     double load = 0;
     /// The indices of the items to which its short edges lead.
     std::vector<std::uint32_t> receivers;
+    /// One of those edges is a link, and does not lead from an endpoint group to its parent.
+    bool has_short_link = false;
     /// The number of items on the longest path of short edges to this one.
     std::uint32_t level = 0;
   };

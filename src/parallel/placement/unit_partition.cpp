@@ -56,7 +56,8 @@ void separate_vertices(std::vector<NodeId> vertices, std::span<const double> loa
 std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, const UnitSet& units,
                                                    Partitioner& partitioner) {
   const std::size_t worker_count = partitioner.get_speeds().size();
-  const UnitBundles bundles = bundle_for_workers(units, worker_count, graph.allows_zero_delay());
+  const UnitBundles bundles =
+      bundle_for_workers(units, partitioner.get_speeds(), graph.allows_zero_delay());
   const RouterGraph bundle_graph = make_bundle_graph(graph, units, bundles);
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   separate_vertices(bundles.ordered_vertices, bundle_graph.get_load().router_events, worker_count,
