@@ -9,7 +9,7 @@
 
 #include <ctime>
 #include <deque>
-#include <set>
+#include <map>
 #include <sstream>
 
 #include "base/parallel.h"
@@ -42,9 +42,9 @@ class FigureTable {
   }
 
   void print_rows() const {
-    fmt::print("{:44}{:>9}{:>9}{:>9}{:>9}{:>9}\n", "", "first", "last", "mean", "min", "max");
+    fmt::print("{:48}{:>9}{:>9}{:>9}{:>9}{:>9}\n", "", "first", "last", "mean", "min", "max");
     for (const auto& [name, values] : rows_) {
-      fmt::print("{:44}{:9.2f}{:9.2f}{:9.2f}{:9.2f}{:9.2f}\n", name, values.front(), values.back(),
+      fmt::print("{:48}{:9.2f}{:9.2f}{:9.2f}{:9.2f}{:9.2f}\n", name, values.front(), values.back(),
                  std::reduce(values.begin(), values.end()) / static_cast<double>(values.size()),
                  std::ranges::min(values), std::ranges::max(values));
     }
@@ -122,11 +122,14 @@ class LayoutTrial {
                  std::vector<std::uint32_t>& node_parts) {
     const PredictedLoad& load = graph.get_load();
     const UnitMap& map = units.map;
-    std::vector<std::set<std::uint32_t>> peers(part_count);
+    // By part and peer: the least delay from that peer.
+    std::vector<std::map<std::uint32_t, TimeNs>> peers(part_count);
     for (const UnitEdge& edge : units.edges) {
       for_each_receiver(map, edge, [&](UnitId receiver) {
-        if (parts[receiver] != parts[edge.sender])
-          peers[parts[receiver]].insert(parts[edge.sender]);
+        if (parts[receiver] == parts[edge.sender]) return;
+        TimeNs& delay_ns =
+            peers[parts[receiver]].try_emplace(parts[edge.sender], kInfiniteTime).first->second;
+        delay_ns = std::min(delay_ns, edge.min_delay_ns);
       });
     }
     // A link counts as cut if its two transmitters are apart.
@@ -151,6 +154,14 @@ class LayoutTrial {
     figures_.add_value(
         level + ": lookahead, ms",
         static_cast<double>(find_cycle_lookahead_ns(units, parts, part_count)) / kMillisecond);
+    std::vector<double> delays_ms;
+    for (const auto& inputs : peers) {
+      for (const auto& [peer, delay_ns] : inputs)
+        delays_ms.push_back(static_cast<double>(delay_ns) / kMillisecond);
+    }
+    std::ranges::sort(delays_ms);
+    figures_.add_value(level + ": delay of a peer, 10th percentile, ms",
+                       delays_ms.empty() ? 0 : delays_ms[delays_ms.size() / 10]);
     figures_.add_value(level + ": max load over mean", std::ranges::max(loads) / get_mean(loads));
 
     const bool is_first_epoch = node_parts.empty();
