@@ -18,3 +18,8 @@ file(GLOB sources CONFIGURE_DEPENDS validation/kernel_tcp/*.cpp)
 add_executable(tcp_relay EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(tcp_relay PRIVATE orbitwarp_schemes orbitwarp_engine)
 add_dependencies(bench_programs tcp_relay)
+
+# The client of validation/validate_video.py.
+add_executable(trace_player EXCLUDE_FROM_ALL validation/trace_player.cpp)
+target_link_libraries(trace_player PRIVATE orbitwarp_schemes orbitwarp_engine)
+add_dependencies(bench_programs trace_player)

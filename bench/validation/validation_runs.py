@@ -14,9 +14,10 @@ REPOSITORY = VALIDATION_DIRECTORY.parents[1]
 ORBITWARP = REPOSITORY / "build/release/bin/orbitwarp"
 
 
-def create_parser(description: str) -> argparse.ArgumentParser:
+def create_parser(description: str, has_plot: bool = True) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--plot", type=Path, help="image file to write")
+    if has_plot:
+        parser.add_argument("--plot", type=Path, help="image file to write")
     return parser
 
 

@@ -29,7 +29,7 @@ namespace orbitwarp {
 /// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
 inline constexpr int kSchemeApiVersion = 6;
 
-enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology };
+enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology, kApplication };
 
 /// A key of the scheme's table in the scenario file.
 struct OptionDescription {
@@ -82,7 +82,7 @@ class SchemeOptions {
   Values values_;
 };
 
-/// The base of RoutingScheme, HandoverScheme and TopologyScheme.
+/// The base of RoutingScheme, HandoverScheme, TopologyScheme and Application.
 class Scheme {
  public:
   virtual ~Scheme() = default;

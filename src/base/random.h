@@ -38,6 +38,8 @@ enum class RandomPurpose : std::uint32_t {
   kInterruptionLoss = 51,
   kRateFactor = 52,
   kBurstLoss = 53,
+  kApplication = 60,
+  kDemand = 61,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

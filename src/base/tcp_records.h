@@ -9,6 +9,8 @@ namespace orbitwarp {
 
 /// The IP and TCP headers on the wire, and the size of a packet without payload.
 inline constexpr std::uint16_t kTcpHeaderBytes = 40;
+/// The IP and UDP headers of an application's datagram.
+inline constexpr std::uint16_t kUdpHeaderBytes = 28;
 
 struct TcpSampleRecord {
   FlowId flow = 0;
@@ -26,5 +28,13 @@ struct TransferRecord {
   std::uint64_t bytes = 0;
   std::uint64_t retransmissions = 0;
 };
+
+/// A call of ApplicationContext::record_metric, in units of 1 / kMetricScale.
+struct MetricRecord {
+  std::uint32_t metric = 0;
+  std::int64_t amount = 0;
+  std::int64_t weight = 0;
+};
+inline constexpr double kMetricScale = 1e6;
 
 }  // namespace orbitwarp

@@ -2,7 +2,9 @@
 
 #include "cli/commands.h"
 #include "cli/flow_option.h"
+#include "cli/interval_options.h"
 #include "tools/compare/compare.h"
+#include "tools/compare/subscriber_metrics.h"
 
 namespace orbitwarp {
 
@@ -50,7 +52,27 @@ void add_compare_command(CLI::App& app) {
       ->needs("--output");
   command.add_flag("--allow-unfinished", request->options.allow_unfinished,
                    "Mix finished and unfinished runs, with a warning");
-  command.callback([request] { compare_runs(*request); });
+  const auto interval = std::make_shared<IntervalOptions>();
+  interval->add_options(command, "Compare the metrics");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--region",
+          [=](const std::vector<std::string>& values) {
+            request->selection.regions = parse_named_regions(values);
+          },
+          "Also compare the subscribers within this circle")
+      ->type_name("NAME=LATITUDE,LONGITUDE,RADIUS_KM")
+      ->allow_extra_args(false)
+      ->excludes("--from-s")
+      ->excludes("--to-s");
+  command
+      .add_option("--metrics", request->user_metrics_file,
+                  "A CSV file with a column `run` and columns of your own metrics")
+      ->type_name("FILE");
+  command.callback([request, interval] {
+    std::tie(request->selection.from_ns, request->selection.to_ns) = interval->convert_times();
+    compare_runs(*request);
+  });
 }
 
 }  // namespace orbitwarp

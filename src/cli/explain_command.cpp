@@ -6,6 +6,7 @@
 #include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/flow_option.h"
+#include "cli/interval_options.h"
 #include "cli/run_arguments.h"
 #include "tools/explain/explain.h"
 
@@ -15,12 +16,14 @@ namespace {
 struct ExplainArguments {
   std::string run_directory;
   ExplainOptions options;
+  IntervalOptions interval;
   bool is_json = false;
 };
 
 void print_explanation(const ExplainArguments& arguments) {
-  const auto explanation =
-      explain_run(*read_run_snapshot(arguments.run_directory), arguments.options);
+  ExplainOptions options = arguments.options;
+  std::tie(options.from_ns, options.to_ns) = arguments.interval.convert_times();
+  const auto explanation = explain_run(*read_run_snapshot(arguments.run_directory), options);
   const std::string text =
       arguments.is_json
           ? explanation.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
@@ -41,6 +44,7 @@ void add_explain_command(CLI::App& app) {
                   "The most entries of each list (default: 5)")
       ->transform(create_count_validator(1000))
       ->type_name("N");
+  arguments->interval.add_options(command, "Explain the epochs");
   command.add_flag("--json", arguments->is_json, "Print JSON");
   command.footer(
       "Examples:\n"

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/flow_option.h"
+#include "cli/interval_options.h"
 #include "tools/export/export.h"
 
 namespace orbitwarp {
@@ -14,24 +15,14 @@ namespace {
 struct ExportArguments {
   std::string run_directory;
   std::string table;
-  double from_s = 0;
-  double to_s = INFINITY;
+  IntervalOptions interval;
   std::optional<FlowId> flow;
   bool is_binary = false;
 };
 
-TimeNs convert_time_option(std::string_view option, double seconds) {
-  if (!(seconds >= 0)) throw InputError("{} is {}, expected at least 0", option, seconds);
-  return std::llround(std::min<double>(seconds * kSecond, kInfiniteTime));
-}
-
 void run_export(const ExportArguments& arguments) {
-  const ExportFilter filter{.from_ns = convert_time_option("--from-s", arguments.from_s),
-                            .to_ns = convert_time_option("--to-s", arguments.to_s),
-                            .flow = arguments.flow};
-  if (filter.to_ns < filter.from_ns) {
-    throw InputError("--to-s {} is less than --from-s {}", arguments.to_s, arguments.from_s);
-  }
+  const auto [from_ns, to_ns] = arguments.interval.convert_times();
+  const ExportFilter filter{from_ns, to_ns, arguments.flow};
 
   // A reader such as `head` may close the pipe early, which is no failure.
   try {
@@ -54,8 +45,7 @@ void add_export_command(CLI::App& app) {
       .add_option("TABLE", arguments->table,
                   fmt::format("One of: {}", fmt::join(list_export_tables(), ", ")))
       ->required();
-  command.add_option("--from-s", arguments->from_s, "Keep the rows from this simulated time on");
-  command.add_option("--to-s", arguments->to_s, "Keep the rows before this simulated time");
+  arguments->interval.add_options(command, "Keep the rows");
   add_flow_option(command, arguments->flow, "Keep the rows of this flow");
   command.add_flag("--binary", arguments->is_binary,
                    "Write packets, hops, rtt, tcp or transfers as 64-bit integers");

@@ -1,7 +1,8 @@
 orbitwarp_add_module(engine orbitwarp_results)
 
 # One ACK passes through eight source files, whose calls a unity build inlines.
-file(GLOB tcp_sources CONFIGURE_DEPENDS host/tcp/*.cpp host/congestion/*.cpp)
+file(GLOB tcp_sources CONFIGURE_DEPENDS host/tcp/*.cpp host/congestion/*.cpp
+     host/application/*.cpp)
 set_target_properties(orbitwarp_engine PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
 set_source_files_properties(${tcp_sources} host/endpoint_driver.cpp PROPERTIES UNITY_GROUP tcp)
 

@@ -9,6 +9,7 @@
 #include "base/storage/json_file.h"
 #include "base/storage/object_file.h"
 #include "base/version.h"
+#include "results/summary/application_metrics.h"
 #include "results/summary/derived_files.h"
 #include "results/summary/summary_files.h"
 
@@ -150,6 +151,7 @@ void RunDirectory::remove_unreferenced_files(const Manifest& manifest) const {
   collect_temporary_files(get_input_directory(), list_names(manifest.inputs));
   collect_temporary_files(path_ / kStatisticsDirectoryName,
                           FileNames(kStatisticsFileNames.begin(), kStatisticsFileNames.end()));
+  collect_temporary_files(path_ / kStatisticsDirectoryName, {kFlowMetricsFileName});
   const FileNames object_names = list_names(manifest.list_objects());
   collect_files(
       get_object_directory(),

@@ -13,6 +13,7 @@
 #include "model/scenario/arrivals.h"
 #include "model/scenario/loader.h"
 #include "reference_access.h"
+#include "reference_metrics.h"
 
 namespace orbitwarp::reference {
 namespace {
@@ -64,6 +65,7 @@ class Simulator {
       }
     }
     fmt::output_file((directory / "packets_created").string()).print("{}", created_count_);
+    metrics_.write_values(directory / "flow_metrics");
     const ControlTotals& control = agents_.get_totals();
     fmt::output_file((directory / "control").string())
         .print("{} {} {} {:016x}", control.packets, control.bytes, control.received_packets,
@@ -130,6 +132,7 @@ class Simulator {
       }
       site.next_packet += 2;
     }
+    metrics_.add_records(site.flow, now_ns_, output.metrics);
     schedule_timer(site);
   }
 
@@ -262,6 +265,7 @@ class Simulator {
   /// By echo: when its request was created.
   std::map<PacketKey, TimeNs> request_times_ns_;
   std::uint64_t created_count_ = 0;
+  ApplicationMetrics metrics_{scenario_};
   /// By table, then by epoch, flow, packet and hop.
   std::map<std::string, std::map<std::tuple<Epoch, FlowId, PacketId, int>, std::string>> rows_;
 };

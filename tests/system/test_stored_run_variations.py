@@ -1,6 +1,7 @@
 """Runs of earlier releases with unusual names, or without their objects."""
 
 import json
+import re
 import shutil
 
 from program import REPOSITORY, run_orbitwarp
@@ -18,7 +19,9 @@ def test_name_with_leading_apostrophe_of_version_3_is_read_and_verified():
 
 def test_run_of_version_3_is_compared_without_its_objects(tmp_path):
     run = shutil.copytree(SAMPLES / "warmup-v3", tmp_path / "run")
-    expected_rows = run_orbitwarp("compare", run, "--format=csv").stdout
+    all_rows = run_orbitwarp("compare", run, "--format=csv").stdout
+    # The metrics of subscribers come from the objects.
+    expected_rows = re.sub(r".*,(worst\d_|goodput_fairness).*\n", "", all_rows)
     shutil.rmtree(run / "objects")
     assert run_orbitwarp("compare", run, "--format=csv").stdout == expected_rows
     assert "goodput_mbps" in expected_rows

@@ -62,11 +62,12 @@ TimeNs sum_min_delays(const LinkPlan& plan, const Ephemeris& ephemeris) {
 std::vector<std::uint64_t> estimate_created_bytes(const Scenario& scenario) {
   constexpr double kAckBytesPerSegment = 26;
   std::vector<std::uint64_t> created_bytes;
-  for (const Flow& flow : scenario.flows) {
+  for (FlowId id = 0; id < scenario.flows.size(); ++id) {
+    const Flow& flow = scenario.flows[id];
     const bool is_active =
         flow.start_ns < scenario.duration_ns && flow.stop_ns >= scenario.duration_ns;
     const double packet_count =
-        is_active ? estimate_packet_rate(scenario, flow) * scenario.epoch_ns / kSecond : 0;
+        is_active ? estimate_packet_rate(scenario, id) * scenario.epoch_ns / kSecond : 0;
     const Protocol protocol = scenario.traffic[flow.table].protocol;
     const double reply_bytes = protocol == Protocol::kTcp ? kAckBytesPerSegment : flow.packet_bytes;
     created_bytes.push_back(packet_count * flow.packet_bytes);

@@ -42,19 +42,20 @@ std::size_t check_transfer(ssize_t result, std::string_view operation) {
   return result < 0 && errno == EAGAIN ? 0 : check_result(result, operation);
 }
 
-/// In the calling thread's network namespace. The scenario's receive window is unlimited, whereas
-/// a buffer that grows from the default of 128 KiB limits the first loss recovery.
-void enlarge_receive_buffers() {
-  const FileDescriptor file = open_file("/proc/sys/net/ipv4/tcp_rmem", O_WRONLY);
-  write_all(file.get(), "4096 33554432 33554432", "tcp_rmem");
+/// In the calling thread's network namespace.
+void set_tcp_parameter(const std::string& name, std::string_view value) {
+  write_all(open_file("/proc/sys/net/ipv4/" + name, O_WRONLY).get(), value, name);
 }
 
 }  // namespace
 
 KernelEndpoint::KernelEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
-    : direction_(direction) {
+    : direction_(direction),
+      is_listener_(get_traffic_table(scenario, flow).application.has_value() == (direction == 0)) {
   check_result(unshare(CLONE_NEWNET), "creating a network namespace, which needs root");
-  enlarge_receive_buffers();
+  // The scenario's receive window is unlimited, whereas a buffer that grows from the default of
+  // 128 KiB limits the first loss recovery.
+  set_tcp_parameter("tcp_rmem", "4096 33554432 33554432");
   counter_file_ = open_file("/proc/thread-self/net/netstat", O_RDONLY);
   socket_ = FileDescriptor(check_result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"));
   // Segments then have the same payload as in the model.
@@ -63,7 +64,15 @@ KernelEndpoint::KernelEndpoint(const Scenario& scenario, FlowId flow, unsigned d
       static_cast<int>(get_traffic_table(scenario, flow).tcp.congestion_control));
   check_result(setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, algorithm, strlen(algorithm)),
                fmt::format("selecting the congestion control {}", algorithm));
-  if (direction == 0) return;
+  if (const TrafficTable& table = get_traffic_table(scenario, flow); table.application) {
+    const int enabled = 1;
+    check_result(setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled),
+                 "TCP_NODELAY");
+    set_tcp_parameter("tcp_slow_start_after_idle", table.tcp.slow_start_after_idle ? "1" : "0");
+  } else if (direction == 0) {
+    unsent_bytes_ = UINT64_MAX;
+  }
+  if (!is_listener_) return;
   const sockaddr address = make_address(direction);
   check_result(bind(socket_.get(), &address, sizeof address), "bind");
   check_result(listen(socket_.get(), 1), "listen");
@@ -90,21 +99,23 @@ std::map<std::string, std::int64_t> KernelEndpoint::read_counters() const {
 
 void KernelEndpoint::run_application() {
   static const Bytes kPayload(1 << 22, '\0');
-  if (!is_connected_ && direction_ == 0) {
-    const sockaddr peer = make_address(1);
+  if (!is_connected_ && is_listener_) {
+    const int connection = accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK);
+    is_connected_ = connection >= 0 || errno != EAGAIN;
+    if (is_connected_) socket_ = FileDescriptor(check_result(connection, "accept"));
+  } else if (!is_connected_ && unsent_bytes_ > 0) {
+    const sockaddr peer = make_address(1 - direction_);
     if (connect(socket_.get(), &peer, sizeof peer) < 0 && errno != EINPROGRESS) {
       throw_system_error("connect");
     }
     is_connected_ = true;
-  } else if (!is_connected_) {
-    const int connection = accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK);
-    is_connected_ = connection >= 0 || errno != EAGAIN;
-    if (is_connected_) socket_ = FileDescriptor(check_result(connection, "accept"));
-  } else if (direction_ == 0) {
-    check_transfer(send(socket_.get(), kPayload.data(), kPayload.size(), MSG_NOSIGNAL), "send");
-  } else {
-    received_bytes_ += check_transfer(recv(socket_.get(), nullptr, INT32_MAX, MSG_TRUNC), "recv");
   }
+  if (!is_connected_) return;
+  received_bytes_ += check_transfer(recv(socket_.get(), nullptr, INT32_MAX, MSG_TRUNC), "recv");
+  if (unsent_bytes_ == 0) return;
+  unsent_bytes_ -= check_transfer(
+      send(socket_.get(), kPayload.data(), std::min(kPayload.size(), unsent_bytes_), MSG_NOSIGNAL),
+      "send");
 }
 
 void KernelEndpoint::write_packet(ByteView content) const {

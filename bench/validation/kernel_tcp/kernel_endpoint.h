@@ -11,9 +11,9 @@
 
 namespace orbitwarp {
 
-/// One end of an unlimited transfer in the running kernel's TCP, with default settings apart from
-/// the receive buffer. It lives in a network namespace of its own, whose only device is a TUN
-/// device.
+/// One end of an unlimited transfer, or of an application's connection, in the running kernel's
+/// TCP, with default settings apart from the receive buffer. It lives in a network namespace of its
+/// own, whose only device is a TUN device.
 class KernelEndpoint {
  public:
   struct Packet {
@@ -23,19 +23,21 @@ class KernelEndpoint {
     std::uint16_t size_bytes = 0;
   };
 
-  /// Moves the calling thread into the new namespace. `direction` 0 sends the data.
+  /// Moves the calling thread into the new namespace. `direction` 0 sends the unlimited transfer,
+  /// or is the application's server.
   KernelEndpoint(const Scenario& scenario, FlowId flow, unsigned direction);
 
   /// These become ready when run_application and read_packet, respectively, have work.
   pollfd get_socket_request() const {
-    return {socket_.get(), static_cast<short>(direction_ == 0 ? POLLOUT : POLLIN), 0};
+    return {socket_.get(), static_cast<short>(POLLIN | (unsent_bytes_ > 0 ? POLLOUT : 0)), 0};
   }
   pollfd get_device_request() const { return {device_.get(), POLLIN, 0}; }
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   /// The namespace's TcpExt counters, such as TCPTimeouts.
   std::map<std::string, std::int64_t> read_counters() const;
 
-  /// Connects or accepts, and then fills the send buffer or empties the receive buffer.
+  void queue_bytes(std::uint64_t size_bytes) { unsent_bytes_ += size_bytes; }
+  /// Connects or accepts, and then fills the send buffer and empties the receive buffer.
   void run_application();
   void write_packet(ByteView content) const;
   /// The content is valid until the next call.
@@ -45,7 +47,9 @@ class KernelEndpoint {
   void create_device(int mtu_bytes);
 
   unsigned direction_;
+  bool is_listener_;
   bool is_connected_ = false;
+  std::uint64_t unsent_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
   FileDescriptor socket_;
   FileDescriptor device_;

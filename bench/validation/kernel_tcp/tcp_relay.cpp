@@ -1,8 +1,8 @@
 // Usage: tcp_relay kernel|model SCENARIO
 //
-// Runs the unlimited TCP flows of a scenario over an EmulatedNetwork, and prints JSON. With
-// `kernel`, the endpoints are the running kernel's, and run in real time. With `model`, they are
-// OrbitWarp's, so the results must equal those of `orbitwarp run`.
+// Runs the unlimited TCP flows and the TCP applications of a scenario over an EmulatedNetwork, and
+// prints JSON. With `kernel`, the endpoints are the running kernel's, and run in real time. With
+// `model`, they are OrbitWarp's, so the results must equal those of `orbitwarp run`.
 #include <poll.h>
 
 #include <chrono>
@@ -11,7 +11,7 @@
 
 #include "emulated_network.h"
 #include "engine/host/tcp/tcp_endpoint.h"
-#include "kernel_endpoint.h"
+#include "kernel_application.h"
 #include "model/scenario/loader.h"
 
 namespace orbitwarp {
@@ -25,6 +25,17 @@ constexpr TimeNs kMaxBackdatingNs = kMillisecond;
 /// A round that starts this long after the previous one counts as a scheduling stall.
 constexpr TimeNs kStallNs = 5 * kMillisecond;
 
+/// By the name of each metric of `flow`: its records, as pairs of an amount and a weight.
+nlohmann::json encode_records(const Scenario& scenario, FlowId flow,
+                              const std::vector<MetricRecord>& records) {
+  nlohmann::json json = nlohmann::json::object();
+  for (const MetricRecord& record : records) {
+    json[get_traffic_table(scenario, flow).get_metrics()[record.metric].name].push_back(
+        {record.amount / kMetricScale, record.weight / kMetricScale});
+  }
+  return json;
+}
+
 /// The flows of one scenario in the kernel. A response is sent at the simulated arrival time of its
 /// cause plus the model's send jitter, so the relay's rounds add no timing of their own.
 class KernelRun {
@@ -32,6 +43,11 @@ class KernelRun {
   explicit KernelRun(const char* scenario_file) : scenario_(load_scenario(scenario_file).scenario) {
     for (std::uint32_t index = 0; index < 2 * scenario_.flows.size(); ++index) {
       endpoints_.emplace_back(scenario_, index / 2, index % 2);
+    }
+    for (std::uint32_t index = 0; index < endpoints_.size(); ++index) {
+      const FlowContext flow{scenario_, index / 2, get_traffic_table(scenario_, index / 2)};
+      if (flow.table.application)
+        applications_.try_emplace(index, flow, index % 2, endpoints_[index]);
     }
   }
 
@@ -50,6 +66,8 @@ class KernelRun {
     for (FlowId flow = 0; flow < scenario_.flows.size(); ++flow) {
       flows.push_back({{"goodput_bytes", endpoints_[2 * flow + 1].get_received_bytes()},
                        {"sender_counters", endpoints_[2 * flow].read_counters()}});
+      if (const auto client = applications_.find(2 * flow + 1); client != applications_.end())
+        flows.back()["records"] = encode_records(scenario_, flow, client->second.get_records());
     }
     return {{"flows", flows}, {"stalls_ns", stalls_ns}};
   }
@@ -69,17 +87,26 @@ class KernelRun {
     if (poll(requests.data(), requests.size(), 0) < 0) throw_system_error("poll");
     for (std::uint32_t index = 0; index < endpoints_.size(); ++index) {
       const bool is_socket_ready = requests[2 * index].revents != 0;
-      if (is_socket_ready) endpoints_[index].run_application();
-      if (is_socket_ready || requests[2 * index + 1].revents != 0)
+      if (is_socket_ready) run_application(previous_round_ns, index);
+      const auto application = applications_.find(index);
+      const bool has_expired =
+          application != applications_.end() && application->second.expire_timer(previous_round_ns);
+      if (is_socket_ready || has_expired || requests[2 * index + 1].revents != 0)
         send_packets(previous_round_ns, index);
     }
+  }
+
+  void run_application(TimeNs now_ns, std::uint32_t index) {
+    endpoints_[index].run_application();
+    if (applications_.contains(index))
+      applications_.at(index).receive_messages(now_ns, applications_.at(index ^ 1));
   }
 
   /// The kernel processes the packet within the write.
   void deliver_packet(TimeNs time_ns, std::uint32_t index, ByteView content) {
     endpoints_[index].write_packet(content);
     // As in the model, the receiving application reads each segment at once.
-    if (index % 2 == 1) endpoints_[index].run_application();
+    if (index % 2 == 1 || applications_.contains(index)) run_application(time_ns, index);
     send_packets(time_ns, index);
   }
 
@@ -98,8 +125,9 @@ class KernelRun {
   }
 
   const Scenario scenario_;
-  // Both by `2 * flow + direction`.
+  // All three by `2 * flow + direction`.
   std::vector<KernelEndpoint> endpoints_;
+  std::map<std::uint32_t, KernelApplication> applications_;
   std::vector<SendJitter> jitters_ = std::vector<SendJitter>(2 * scenario_.flows.size());
   std::chrono::steady_clock::time_point start_time_;
   EmulatedNetwork network_{
@@ -121,7 +149,10 @@ class ModelRun {
     for (std::uint32_t index = 0; index < endpoints_.size(); ++index) run_endpoint(0, index, {});
     network_.run_through(scenario_.duration_ns - 1);
     nlohmann::json flows;
-    for (const std::uint64_t bytes : goodput_bytes_) flows.push_back({{"goodput_bytes", bytes}});
+    for (FlowId flow = 0; flow < scenario_.flows.size(); ++flow) {
+      flows.push_back({{"goodput_bytes", goodput_bytes_[flow]},
+                       {"records", encode_records(scenario_, flow, records_[flow])}});
+    }
     return {{"flows", flows}};
   }
 
@@ -140,7 +171,8 @@ class ModelRun {
       network_.send_packet(now_ns, output.send_ns, index / 2, index % 2, packet.size_bytes,
                            view_bytes(packet));
     }
-    goodput_bytes_[index / 2] += output.goodput_bytes;
+    if (index % 2 == 1) goodput_bytes_[index / 2] += output.goodput_bytes;
+    std::ranges::copy(output.metrics, std::back_inserter(records_[index / 2]));
     if (endpoint.get_timer_ns() >= scheduled_timers_ns_[index]) return;
     scheduled_timers_ns_[index] = endpoint.get_timer_ns();
     network_.schedule_timer(endpoint.get_timer_ns(), index / 2, index % 2);
@@ -150,6 +182,7 @@ class ModelRun {
   /// By `2 * flow + direction`.
   std::vector<TcpEndpoint> endpoints_;
   std::vector<std::uint64_t> goodput_bytes_ = std::vector<std::uint64_t>(scenario_.flows.size());
+  std::vector<std::vector<MetricRecord>> records_{scenario_.flows.size()};
   std::vector<TimeNs> scheduled_timers_ns_ = std::vector<TimeNs>(2 * scenario_.flows.size());
   EmulatedNetwork network_{
       scenario_, [this](TimeNs now_ns, FlowId flow, unsigned direction, ByteView content) {

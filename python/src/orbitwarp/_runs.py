@@ -45,9 +45,16 @@ class Run:
         """Returns ``run.json``."""
         return self._read_derived_json("run.json")
 
-    def explain(self, *, flow: int | None = None, top: int | None = None) -> dict[str, Any]:
+    def explain(
+        self,
+        *,
+        flow: int | None = None,
+        top: int | None = None,
+        from_s: float | None = None,
+        to_s: float | None = None,
+    ) -> dict[str, Any]:
         """Returns where and why the packets of one or all flows were dropped or queued."""
-        options = format_options(flow=flow, top=top, json=True)
+        options = format_options(flow=flow, top=top, from_s=from_s, to_s=to_s, json=True)
         return dict(json.loads(call_program("explain", self.directory, *options)))
 
     def profile(self) -> dict[str, Any]:

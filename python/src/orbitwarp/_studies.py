@@ -84,16 +84,24 @@ def compare(
     baseline: str | Iterable[str] = (),
     report: PathLike | None = None,
     allow_unfinished: bool = False,
+    from_s: float | None = None,
+    to_s: float | None = None,
+    regions: Mapping[str, tuple[float, float, float]] | None = None,
+    metrics: PathLike | None = None,
 ) -> pandas.DataFrame:
     """Returns one row per traffic table, metric and variant, with a column per varied setting.
 
     ``baseline`` holds variant ids or ``KEY=VALUE`` strings. ``report`` is the path of an HTML
-    report to write. Warnings go to ``sys.stderr``.
+    report to write. ``regions`` maps names to a latitude, a longitude and a radius in km, and
+    ``metrics`` is the path of a CSV file of your own metrics. Warnings go to ``sys.stderr``.
     """
     directories = [item.directory if isinstance(item, (Run, Sweep)) else item for item in sources]
     selectors = [baseline] if isinstance(baseline, str) else baseline
     options = [f"--baseline={selector}" for selector in selectors]
     options += format_options(format="json", output=report, allow_unfinished=allow_unfinished)
+    options += format_options(from_s=from_s, to_s=to_s, metrics=metrics)
+    for name, circle in (regions or {}).items():
+        options.append(f"--region={name}={','.join(map(str, circle))}")
     comparison = json.loads(call_program("compare", *directories, *options, quiet=False))
     settings = {variant["id"]: variant["settings"] for variant in comparison["variants"]}
     return pandas.DataFrame({**row, **settings[row["variant"]]} for row in comparison["results"])

@@ -19,7 +19,7 @@ TableName: TypeAlias = Literal[
     "transfers",
     "series",
 ]
-StatisticsName: TypeAlias = Literal["epochs", "flows", "delay_histogram"]
+StatisticsName: TypeAlias = Literal["epochs", "flows", "delay_histogram", "flow_metrics"]
 
 # Every other column is int64. Type inference would turn a column with an empty field into floats,
 # and would give the chunks of one table different types.

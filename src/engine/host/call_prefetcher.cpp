@@ -31,11 +31,21 @@ ORBITWARP_HOT_LOOP void CallPrefetcher::draw_jitter(std::span<SortedCall> calls)
 ORBITWARP_HOT_LOOP void CallPrefetcher::prefetch_heap_state() {
   const std::span senders(senders_.data(), sender_count_);
   for (SenderState& sender : senders) {
-    sender.transfer = sender.responder->endpoint.get_role<TcpSender>().get_transfer();
+    const TcpEndpoint& endpoint = sender.responder->endpoint;
+    if (endpoint.has_application()) [[unlikely]] {
+      endpoint.get_role<ApplicationHost>().prefetch_hot_state();
+      sender.transfer = endpoint.get_role<ApplicationHost>().get_transfer();
+    } else {
+      sender.transfer = endpoint.get_role<TcpSender>().get_transfer();
+    }
     if (sender.transfer != nullptr) TcpTransfer::prefetch_hot_state(sender.transfer);
   }
   const ReassemblyBuffer** buffer_end = buffers_.data();
   for (const Responder* receiver : std::span(receivers_.data(), receiver_count_)) {
+    if (receiver->endpoint.has_application()) [[unlikely]] {
+      receiver->endpoint.get_role<ApplicationHost>().prefetch_hot_state();
+      continue;
+    }
     const ReassemblyBuffer* const buffer = receiver->endpoint.get_role<TcpReceiver>().get_buffer();
     *buffer_end = buffer;
     buffer_end += buffer != nullptr ? 1 : 0;

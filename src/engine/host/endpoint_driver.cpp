@@ -83,6 +83,8 @@ inline void EndpointDriver::create_segments(Responder& responder) {
   if (records_output_) {
     for (const TcpSampleRecord& sample : output.samples) recorder_.record_tcp_sample(sample);
     for (const TransferRecord& transfer : output.transfers) recorder_.record_transfer(transfer);
+    for (const MetricRecord& metric : output.metrics)
+      recorder_.record_metric(responder.packets.get_flow(), responder.traffic_table, metric);
     if (output.has_started_transfer) recorder_.record_transfer_start(responder.traffic_table);
     const std::uint32_t count = responder.retransmission_count + output.retransmission_count;
     responder.retransmission_count = count;
@@ -94,6 +96,7 @@ inline void EndpointDriver::create_segments(Responder& responder) {
   output.has_started_transfer = false;
   output.samples.clear();
   output.transfers.clear();
+  output.metrics.clear();
 }
 
 template <typename Role>
@@ -103,12 +106,21 @@ void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment)
   output.packets.clear();
   // A receiver's has_transfer may miss the cache, so it is skipped where the answer is known.
   bool may_move = true;
-  if constexpr (std::is_same_v<Role, TcpSender>) {
+  constexpr bool kIsApplication = std::is_same_v<Role, ApplicationHost>;
+  if constexpr (kIsApplication) {
+    // Only the data from the server counts.
+    if (responder.get_direction() == 1) {
+      responder.goodput_bytes += output.goodput_bytes;
+      output.rtt_ns = 0;
+    }
+    output.goodput_bytes = output.arrived_bytes = 0;
+  }
+  if constexpr (!std::is_same_v<Role, TcpReceiver>) {
     if (const TimeNs rtt_ns = std::exchange(output.rtt_ns, 0); rtt_ns > 0 && records_output_) {
       recorder_.record_rtt_sample(responder.traffic_table, rtt_ns);
     }
     if (output.has_started_transfer || output.retransmission_count > 0 || !output.samples.empty() ||
-        !output.transfers.empty()) [[unlikely]] {
+        !(kIsApplication ? output.metrics.empty() : output.transfers.empty())) [[unlikely]] {
       consume_rare_output(responder);
     }
   } else {
@@ -124,16 +136,15 @@ void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment)
   state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
 }
 
-inline void EndpointDriver::count_delivery(Responder& responder, const Event& packet,
-                                           unsigned direction) {
+inline void EndpointDriver::count_delivery(Responder& responder, const Event& packet, bool is_ack) {
   const TimeNs delay_ns = packet.time_ns - static_cast<TimeNs>(packet.created_ns);
   const PacketEnd end =
       make_packet_end(packet, packet.time_ns, packet.node, packet.hop_count, Outcome::kDelivered);
-  recorder_.record_tcp_delivery(responder.traffic_table, direction, delay_ns,
+  recorder_.record_tcp_delivery(responder.traffic_table, is_ack ? 1 : 0, delay_ns,
                                 hash_record(end.make_record()));
   auto& deliveries = responder.deliveries;
   if (deliveries.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
-    recorder_.record_first_delay(packet.get_flow(), direction, delay_ns);
+    recorder_.record_first_delay(packet.get_flow(), packet.key % 2, delay_ns);
   }
   deliveries.add_delivery(packet.get_packet(), delay_ns, packet.size_bytes);
   if (deliveries.is_nearly_full()) [[unlikely]] {
@@ -152,10 +163,13 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
                           static_cast<std::uint16_t>(packet.size_bytes),
                           call.now_ns - static_cast<TimeNs>(packet.created_ns)};
   // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
-  if (records_output_) count_delivery(responder, packet, std::is_same_v<Role, TcpSender> ? 1 : 0);
+  bool is_ack = std::is_same_v<Role, TcpSender>;
+  if constexpr (std::is_same_v<Role, ApplicationHost>)
+    is_ack = packet.key % 2 == 1 && responder.endpoint.get_role<Role>().has_connection();
+  if (records_output_) count_delivery(responder, packet, is_ack);
   packet_ends_.deliver_tcp_packet(packet, responder);
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
-  if (std::is_same_v<Role, TcpReceiver> && records_output_) {
+  if (!is_ack && records_output_) {
     recorder_.record_tcp_arrival(responder.traffic_table, call.now_ns, tcp_output_.arrived_bytes);
   }
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
@@ -170,6 +184,15 @@ template <typename Role>
   consume_output<Role>(responder, false);
 }
 
+[[gnu::noinline, gnu::flatten]] void EndpointDriver::call_application(Responder& responder,
+                                                                      const Event& event,
+                                                                      const TcpCall& call) {
+  if (event.kind == EventKind::kTcpPacket) [[likely]] {
+    return deliver_segment<ApplicationHost>(responder, event, call);
+  }
+  expire_timer<ApplicationHost>(responder, call);
+}
+
 ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {
   if (is_prefetched) CallPrefetcher::prefetch_later_call(call);
   const Event& event = *call.event;
@@ -177,6 +200,10 @@ ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bo
   Responder& responder = get_responder(call);
   const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
   const bool is_packet = event.kind == EventKind::kTcpPacket;
+  if (responder.endpoint.has_application()) [[unlikely]] {
+    if (is_prefetched && call.endpoint_id % 2 == 0) prefetcher_.prefetch_next_sender();
+    return call_application(responder, event, tcp_call);
+  }
   if (call.endpoint_id % 2 == 1) {
     if (is_packet) [[likely]] {
       return deliver_segment<TcpReceiver>(responder, event, tcp_call);

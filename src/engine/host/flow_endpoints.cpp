@@ -105,7 +105,7 @@ void FlowEndpoints::start_endpoint(NodeId site, std::size_t ordinal, ByteReader*
 
   responder.is_tcp = true;
   responder.deliveries.history = history;
-  responder.has_series = recorder_.has_series(info.flow, info.traffic_table);
+  responder.has_series = recorder_.needs_deliveries(info.flow, info.traffic_table);
   responder.may_fail = !model_.failures.get_failures(site).empty();
   responder.export_index = units_.find_export_index(site, responder.get_endpoint_id());
   if (state == nullptr) {
@@ -215,8 +215,7 @@ void FlowEndpoints::request_move(const Responder& responder) {
 void FlowEndpoints::move_requested_endpoints() {
   for (const std::uint32_t id : moving_ids_) {
     const Responder& responder = find_tcp_responder(id);
-    const bool has_transfer = id % 2 == 0 ? responder.endpoint.has_transfer<TcpSender>()
-                                          : responder.endpoint.has_transfer<TcpReceiver>();
+    const bool has_transfer = responder.endpoint.has_transfer();
     if (has_transfer == responder.is_active) continue;
     if (has_transfer) {
       activate_responder(tcp_indices_[id]);

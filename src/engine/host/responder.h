@@ -24,7 +24,7 @@ struct alignas(kCacheLineBytes) Responder {
   /// See UnitTable::find_export_index.
   std::uint16_t export_index = 0;
   bool is_tcp : 1 = false;
-  /// Scenario::has_series of the flow.
+  /// EpochRecorder::needs_deliveries of the flow.
   bool has_series : 1 = false;
   /// The scenario has a failure of the site.
   bool may_fail : 1 = false;

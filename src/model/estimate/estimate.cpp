@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "model/scenario/demand.h"
 #include "model/scenario/end_buffer_limit.h"
 #include "model/scenario/limits.h"
 #include "model/scenario/revision_limits.h"
@@ -20,7 +21,8 @@ double count_sampled(double row_count, std::uint64_t sample) {
   return sample == 0 ? 0 : row_count / sample;
 }
 
-/// The packet and hop rows that `output.trace_flows` adds to the samples.
+/// The packet and hop rows that `output.trace_flows` and the samples of tables add to the common
+/// ones.
 double count_traced_rows(const Scenario& scenario, const RouteProfile& routes,
                          double mean_hop_count) {
   const OutputSettings& output = scenario.output;
@@ -28,8 +30,19 @@ double count_traced_rows(const Scenario& scenario, const RouteProfile& routes,
   for (const FlowId flow : output.trace_flows) {
     packet_count += routes.packet_counts[flow];
   }
-  return packet_count * (1 - count_sampled(1, output.packet_sample) +
-                         mean_hop_count * (1 - count_sampled(1, output.hop_sample)));
+  const auto count_rows_per_packet = [&](std::uint64_t packet_sample, std::uint64_t hop_sample) {
+    return count_sampled(1, packet_sample) - count_sampled(1, output.packet_sample) +
+           mean_hop_count * (count_sampled(1, hop_sample) - count_sampled(1, output.hop_sample));
+  };
+  double row_count = packet_count * count_rows_per_packet(1, 1);
+  for (const TrafficTable& table : scenario.traffic) {
+    if (!table.packet_sample && !table.hop_sample) continue;
+    const auto counts = std::span(routes.packet_counts).subspan(table.first_flow, table.flow_count);
+    row_count += std::reduce(counts.begin(), counts.end(), 0.0) *
+                 count_rows_per_packet(table.packet_sample.value_or(output.packet_sample),
+                                       table.hop_sample.value_or(output.hop_sample));
+  }
+  return row_count;
 }
 
 double count_series_rows(const Scenario& scenario, const RouteProfile& routes) {
@@ -59,8 +72,9 @@ double estimate_histogram_bytes(const TrafficTable& table) {
 }
 
 /// The rows of a TCP flow compress well until congestion disturbs its bursts.
-double estimate_row_bytes(const Scenario& scenario, const Flow& flow, double packet_count) {
-  if (scenario.traffic[flow.table].protocol != Protocol::kTcp) return 6.3;
+double estimate_row_bytes(const Scenario& scenario, FlowId flow, double packet_count) {
+  if (scenario.traffic[scenario.flows[flow].table].get_wire_protocol() != Protocol::kTcp)
+    return 6.3;
   return 7.2 -
          3 * std::min(1.0, packet_count / std::max(estimate_packet_count(scenario, flow), 1.0));
 }
@@ -84,7 +98,7 @@ double estimate_disk_bytes(const Scenario& scenario, const RouteProfile& routes,
   for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
     const double count = routes.packet_counts[flow];
     bytes += 115 + 9 * count_transfers(scenario, flow, count) +
-             estimate_row_bytes(scenario, scenario.flows[flow], count) *
+             estimate_row_bytes(scenario, flow, count) *
                  count_sampled(ended_share * count, scenario.output.packet_sample);
   }
   const double stable_link_count =
@@ -109,7 +123,9 @@ double estimate_agent_bytes(const Scenario& scenario, const RouteProfile& routes
 double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& routes) {
   double tcp_flow_count = 0;
   for (const TrafficTable& table : scenario.traffic) {
-    if (table.protocol == Protocol::kTcp) tcp_flow_count += table.flow_count;
+    // Both ends of an application's connection keep a sender.
+    if (table.protocol == Protocol::kTcp)
+      tcp_flow_count += (table.application ? 3.0 : 1.0) * table.flow_count;
   }
   // The agents have similar states, which compress well.
   return 24 * (routes.queued_packet_count + routes.propagating_packet_count) + 90 * tcp_flow_count +
@@ -121,8 +137,12 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
 double estimate_state_bytes(const Scenario& scenario, const RouteProfile& routes,
                             const RunEstimate& run) {
   double flow_bytes = 0;
-  for (const TrafficTable& table : scenario.traffic)
-    flow_bytes += table.flow_count * (table.protocol == Protocol::kTcp ? 2500.0 : 700.0);
+  for (const TrafficTable& table : scenario.traffic) {
+    const bool has_connections = table.application && !table.has_datagram_endpoints();
+    flow_bytes +=
+        table.flow_count * ((table.protocol == Protocol::kTcp ? 2500.0 : 700.0) +
+                            (has_connections ? 3500 : 0) + 150.0 * table.get_metrics().size());
+  }
   // The first term covers the packets that sources create ahead of time, which TCP does not, and
   // the packets in propagation if hops take a few milliseconds.
   const double tcp_share =
@@ -200,9 +220,18 @@ std::uint64_t RunEstimate::get_memory_bytes(std::uint32_t process_count) const {
          std::min(row_memory_bytes, buffer_limit_bytes);
 }
 
-double estimate_packet_rate(const Scenario& scenario, const Flow& flow) {
+double estimate_packet_rate(const Scenario& scenario, FlowId id) {
+  const Flow& flow = scenario.flows[id];
   const TrafficTable& table = scenario.traffic[flow.table];
-  if (table.protocol != Protocol::kTcp) return flow.rate_pps;
+  if (table.protocol != Protocol::kTcp) {
+    return flow.rate_pps * compute_mean_load(table.demand, flow.start_ns,
+                                             std::min(flow.stop_ns, scenario.duration_ns));
+  }
+  if (table.has_datagram_endpoints()) {
+    const ApplicationProfile& profile = table.application->profile;
+    return profile.session_bytes / profile.message_bytes /
+           std::max(estimate_pause_s(scenario, id) + profile.session_s, 1e-6);
+  }
   std::int64_t laser_bps = scenario.lasers.rate_bps;
   for (const ShellLaserRate& shell : scenario.lasers.shell_rates) {
     laser_bps = std::max(laser_bps, shell.rate_bps);
@@ -210,27 +239,37 @@ double estimate_packet_rate(const Scenario& scenario, const Flow& flow) {
   const double bottleneck_bps =
       std::min({scenario.get_site_table(flow.source).uplink_bps,
                 scenario.get_site_table(flow.destination).downlink_bps, laser_bps});
-  return estimate_tcp_rate(scenario, flow, bottleneck_bps);
+  return estimate_tcp_rate(scenario, id, bottleneck_bps);
 }
 
-double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps) {
+double estimate_tcp_rate(const Scenario& scenario, FlowId id, double bottleneck_bps) {
+  const Flow& flow = scenario.flows[id];
   const TrafficTable& table = scenario.traffic[flow.table];
   const double peak_pps = bottleneck_bps / (8.0 * flow.packet_bytes);
-  const std::optional transfer_bytes = table.get_transfer_bytes(&flow - scenario.flows.data());
+  const double segment_bytes = flow.packet_bytes - kMinPacketBytes;
+  if (table.application) {
+    const ApplicationProfile& profile = table.application->profile;
+    // The last segment of a message is half full on average.
+    const double segment_count = profile.session_bytes / profile.message_bytes *
+                                 std::max(profile.message_bytes / segment_bytes + 0.5, 1.0);
+    const double session_s = std::max({profile.session_s, segment_count / peak_pps, 1e-6});
+    return segment_count / (estimate_pause_s(scenario, id) + session_s);
+  }
+  const std::optional transfer_bytes = table.get_transfer_bytes(id);
   if (!transfer_bytes) return peak_pps;
-  const double segment_count =
-      std::ceil(1.0 * *transfer_bytes / (flow.packet_bytes - kMinPacketBytes)) + 1;
+  const double segment_count = std::ceil(*transfer_bytes / segment_bytes) + 1;
   if (table.tcp.think_ns)
-    return segment_count / (*table.tcp.think_ns / 1e9 + segment_count / peak_pps);
+    return segment_count / (estimate_pause_s(scenario, id) + segment_count / peak_pps);
   const TimeNs active_ns = std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns;
   return std::min(peak_pps, segment_count * kSecond / std::max<TimeNs>(active_ns, 1));
 }
 
-double estimate_packet_count(const Scenario& scenario, const Flow& flow) {
+double estimate_packet_count(const Scenario& scenario, FlowId id) {
+  const Flow& flow = scenario.flows[id];
   const TimeNs active_ns =
       std::max<TimeNs>(0, std::min(flow.stop_ns, scenario.duration_ns) - flow.start_ns);
   const int direction_count = count_directions(scenario.traffic[flow.table].protocol);
-  return direction_count * estimate_packet_rate(scenario, flow) * active_ns / 1e9;
+  return direction_count * estimate_packet_rate(scenario, id) * active_ns / 1e9;
 }
 
 RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
@@ -278,7 +317,7 @@ RunEstimate estimate_run(const Scenario& scenario) {
       std::min<std::size_t>(scenario.terminals.sites.size(), scenario.get_satellite_count() / 2);
   constexpr double kTypicalHopCount = 8;
   RouteProfile routes{.target_count = target_count};
-  for (const Flow& flow : scenario.flows) {
+  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
     routes.packet_counts.push_back(estimate_packet_count(scenario, flow));
     routes.packet_events += kTypicalHopCount * routes.packet_counts.back();
   }

@@ -66,14 +66,12 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes);
 /// Assumes typical routes and no congestion, so `packet_events` can be wrong by a factor of 50.
 RunEstimate estimate_run(const Scenario& scenario);
 
-// Below, `flow` must be an element of `scenario.flows`.
+/// The packets that a flow creates in the whole run, in both directions, without congestion.
+double estimate_packet_count(const Scenario& scenario, FlowId id);
 
-/// The packets that `flow` creates in the whole run, in both directions, without congestion.
-double estimate_packet_count(const Scenario& scenario, const Flow& flow);
-
-/// Mean packets per second from the source of `flow` while it is active, for any protocol.
-double estimate_packet_rate(const Scenario& scenario, const Flow& flow);
+/// Mean packets per second from the source of a flow while it is active, for any protocol.
+double estimate_packet_rate(const Scenario& scenario, FlowId id);
 /// The same for a TCP flow that can send at `bottleneck_bps`.
-double estimate_tcp_rate(const Scenario& scenario, const Flow& flow, double bottleneck_bps);
+double estimate_tcp_rate(const Scenario& scenario, FlowId id, double bottleneck_bps);
 
 }  // namespace orbitwarp

@@ -6,6 +6,7 @@
 #include "base/grouped_values.h"
 #include "base/parallel.h"
 #include "base/prefetch.h"
+#include "base/tcp_records.h"
 #include "model/estimate/estimate.h"
 #include "model/plan/routes/route_batch.h"
 #include "model/plan/routes/route_walk.h"
@@ -23,13 +24,16 @@ void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double l
   const Flow& flow = scenario.flows[fluid.id];
   const TrafficTable& table = scenario.traffic[flow.table];
   const TcpSettings& tcp = table.tcp;
-  const std::optional transfer_bytes = table.get_transfer_bytes(fluid.id);
+  const std::optional<double> transfer_bytes =
+      table.application ? table.application->profile.message_bytes
+                        : std::optional<double>(table.get_transfer_bytes(fluid.id));
   double window_packets = std::min(
       1.0 * tcp.receive_window_bytes.value_or(INT64_MAX) / flow.packet_bytes, kMaxWindowPackets);
   // The square-root law of loss-based congestion control.
   if (loss_probability > 0 && tcp.congestion_control != CongestionAlgorithm::kBbr)
     window_packets = std::min(window_packets, std::sqrt(1.5 / loss_probability));
-  const double transfer_packets = 1.0 * transfer_bytes.value_or(INT64_MAX) / flow.packet_bytes;
+  const double transfer_packets =
+      transfer_bytes.value_or(static_cast<double>(INT64_MAX)) / flow.packet_bytes;
   // After the handshake, the window at most doubles in each round trip. That limits a short flow
   // and a small transfer.
   const double active_s =
@@ -50,7 +54,7 @@ void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double l
         1 + std::ilogb(1 + transfer_packets / kInitialWindowPackets);
     peak_pps = std::min(peak_pps, (transfer_packets + 1) / (transfer_round_count * round_trip_s));
   }
-  fluid.demand_pps = estimate_tcp_rate(scenario, flow, packet_bits * peak_pps);
+  fluid.demand_pps = estimate_tcp_rate(scenario, fluid.id, packet_bits * peak_pps);
   if (!tcp.think_ns) {
     fluid.burst_factor = static_cast<float>(peak_pps / fluid.demand_pps);
     if (active_s > 0) fluid.demand_pps = std::min(fluid.demand_pps, slow_start_packets / active_s);
@@ -110,11 +114,15 @@ FluidFlow FluidNetwork::trace_flow(FlowId id, std::vector<std::uint32_t>& paths)
   const TrafficTable& table = scenario_.traffic[flow.table];
   FluidFlow fluid{.id = id,
                   .packet_bytes = flow.packet_bytes,
-                  .is_tcp = table.protocol == Protocol::kTcp,
+                  .is_tcp = table.get_wire_protocol() == Protocol::kTcp,
                   .algorithm = table.tcp.congestion_control,
-                  .demand_pps = flow.rate_pps,
                   .start_ns = flow.start_ns,
                   .stop_ns = flow.stop_ns};
+  if (!fluid.is_tcp) fluid.demand_pps = estimate_packet_rate(scenario_, id);
+  if (table.has_datagram_endpoints()) {
+    fluid.packet_bytes = static_cast<std::uint16_t>(std::min<double>(
+        table.application->profile.message_bytes + kUdpHeaderBytes, kMaxPacketBytes));
+  }
   if (table.protocol != Protocol::kUdp)
     fluid.reply_share = fluid.is_tcp && table.tcp.delayed_ack ? 0.5 : 1;
 

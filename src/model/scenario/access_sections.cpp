@@ -162,8 +162,8 @@ void read_fades(const TableReader& root, Scenario& scenario) {
     };
     scenario.fades.push_back(
         {.centre = region ? region->value.centre : Vector3(),
-         .max_squared_chord = region ? sphere::convert_to_squared_chord(region->value.radius_km)
-                                     : std::numeric_limits<double>::infinity(),
+         .max_squared_chord =
+             region ? region->value.max_squared_chord : std::numeric_limits<double>::infinity(),
          .start_ns = interval.start_ns,
          .stop_ns = interval.stop_ns,
          .rate_ppm = {read_ppm("downlink_fraction"), read_ppm("uplink_fraction")}});

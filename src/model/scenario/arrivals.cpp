@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "model/scenario/demand.h"
 #include "model/scenario/limits.h"
 #include "model/scenario/noisy_periods.h"
 #include "model/scenario/poisson_gaps.h"
@@ -52,11 +53,28 @@ PacketSpacing get_spacing(const TrafficTable& table) {
   return table.has_timing_noise ? PacketSpacing::kNoisyPeriods : PacketSpacing::kEven;
 }
 
+/// Handles `next_ns >= limit_ns` for a table with `load`, whose clock runs at the speed of the
+/// load.
+void pass_load_step(const Scenario& scenario, const DemandSettings& demand, ArrivalState& state) {
+  const Flow& flow = scenario.flows[state.flow];
+  const double full_gap_ns = kSecond / flow.rate_pps;
+  const double load_ns = (state.next_ns - state.limit_ns) * (full_gap_ns / state.mean_gap_ns);
+  TimeNs next_ns = find_load_end_ns(demand, state.limit_ns, load_ns);
+  // Rounding can reach the start of a step without load.
+  if (find_load_step(demand, next_ns).share == 0) next_ns = find_load_end_ns(demand, next_ns, 0);
+  state.next_ns = next_ns < std::min(flow.stop_ns, scenario.duration_ns) ? next_ns : kInfiniteTime;
+  if (state.next_ns == kInfiniteTime) return;
+  const LoadStep& step = find_load_step(demand, next_ns);
+  state.mean_gap_ns = full_gap_ns / step.share;
+  state.limit_ns = std::min(get_step_end_ns(demand, step), flow.stop_ns);
+}
+
 /// Handles `next_ns >= limit_ns`. An `on_off` flow is a Poisson process whose clock stands still
 /// during off periods, so each off period before the packet postpones it by its length.
 void pass_limit(const Scenario& scenario, ArrivalState& state) {
   const Flow& flow = scenario.flows[state.flow];
   const TrafficTable& table = scenario.traffic[flow.table];
+  if (!table.demand.load.empty()) return pass_load_step(scenario, table.demand, state);
   while (state.next_ns >= state.limit_ns) {
     if (state.next_ns >= std::min(flow.stop_ns, scenario.duration_ns)) {
       state.next_ns = kInfiniteTime;
@@ -114,6 +132,7 @@ ArrivalState start_arrivals(const Scenario& scenario, FlowId flow_id) {
     state.mean_gap_ns *= static_cast<double>(table.on_ns) / (table.on_ns + table.off_ns);
     state.limit_ns = flow.start_ns;
   }
+  if (!table.demand.load.empty()) state.limit_ns = flow.start_ns;
   double offset_ns = 0;
   if (state.spacing == PacketSpacing::kExponential) {
     offset_ns = poisson::draw_gap_ns(scenario.seed, flow_id, 0, state.mean_gap_ns);

@@ -20,9 +20,10 @@ struct ArrivalState {
   std::uint64_t packet_count = 0;
   FlowId flow = 0;
   PacketSpacing spacing = PacketSpacing::kExponential;
-  /// The mean time between packets; for `on_off`, while the flow is on.
+  /// The mean time between packets; for `on_off`, while the flow is on, and with `load`, in
+  /// the current step.
   double mean_gap_ns = 0;
-  /// The earlier of the flow's stop time and the end of its current on period.
+  /// The earlier of the flow's stop time and the end of its current on period or load step.
   TimeNs limit_ns = 0;
   /// The number of on periods drawn.
   std::uint64_t period_count = 0;

@@ -14,6 +14,9 @@
 namespace orbitwarp {
 namespace {
 
+/// In place of a site's name: the gateway that is nearest to the other end.
+constexpr std::string_view kAnyGateway = "any_gateway";
+
 /// A uniform draw from the sorted `sites`, leaving out `excluded`. One site must remain.
 NodeId draw_site(std::uint64_t bits, std::span<const NodeId> sites, NodeId excluded = kNoNode) {
   const bool is_contiguous = sites.back() - sites.front() + 1 == sites.size();
@@ -49,9 +52,9 @@ std::int64_t parse_byte_count(CsvReader& reader, std::string_view column, ValueR
   return static_cast<std::int64_t>(value);
 }
 
-/// Empty if the traffic matrix has no such column.
+/// Empty if the traffic matrix has no such column, or an application sets the sizes.
 std::optional<std::int64_t> parse_transfer_bytes(CsvReader& reader, const TrafficTable& table) {
-  if (!reader.has_column("transfer_bytes")) return std::nullopt;
+  if (!reader.has_column("transfer_bytes") || table.application) return std::nullopt;
   reader.reject_thousands_separator("transfer_bytes");
   return parse_byte_count(reader, "transfer_bytes", {1, kMaxTransferBytes},
                           table.tcp.transfer_bytes);
@@ -147,7 +150,7 @@ class FlowGenerator {
     const Protocol protocol = table.protocol;
     // Without a rate, only its names distinguish a flow from a title.
     reject_rows_above_header(source_.file, get_matrix_schema(protocol), [&](std::string_view name) {
-      return sites_.find_by_name(name) != kNoNode;
+      return name == kAnyGateway || sites_.find_by_name(name) != kNoNode;
     });
     CsvReader reader(source_.file);
     const auto locate_field = [&](std::string_view column) { return reader.locate_field(column); };
@@ -168,7 +171,27 @@ class FlowGenerator {
       if (site != kNoNode) return site;
       throw InputError("{}: {}", locate_endpoint(endpoint), sites_.explain_missing_name(name));
     };
+    const auto find_gateway = [&](NodeId terminal, std::string_view endpoint) {
+      if (scenario_.get_node_kind(terminal) == NodeKind::kTerminal &&
+          !scenario_.gateways.sites.empty()) {
+        return sites_.find_nearest_sites(
+            NodeKind::kGateway)[terminal - scenario_.get_router_count()];
+      }
+      throw InputError(
+          "{}: \"{}\" needs a gateway in the scenario, and a terminal at the other end",
+          locate_endpoint(endpoint), kAnyGateway);
+    };
+    // A site of that name takes precedence.
+    const auto is_any_gateway = [&](std::string_view name) {
+      return name == kAnyGateway && sites_.find_by_name(name) == kNoNode;
+    };
+    if (is_any_gateway(source_name)) {
+      const NodeId destination = find_site(destination_name, "destination");
+      return append_flow(find_gateway(destination, "source"), destination);
+    }
     const NodeId source = find_site(source_name, "source");
+    if (is_any_gateway(destination_name))
+      return append_flow(source, find_gateway(source, "destination"));
     const NodeId destination = find_site(destination_name, "destination");
     if (source == destination) {
       throw InputError("{}: \"{}\" is both the source and the destination",
@@ -203,12 +226,8 @@ class FlowGenerator {
     std::vector<NodeId> sites(require_sites(kind));
     std::iota(sites.begin(), sites.end(), scenario_.get_site_range(kind).first);
     if (!region) return sites;
-    const Vector3 centre = region->value.centre;
-    const double max_squared_chord = sphere::convert_to_squared_chord(region->value.radius_km);
-    std::erase_if(sites, [&](NodeId site) {
-      return sphere::compute_squared_chord(sites_.get_unit_vector(site), centre) >
-             max_squared_chord;
-    });
+    std::erase_if(
+        sites, [&](NodeId site) { return !region->value.contains(sites_.get_unit_vector(site)); });
     if (sites.empty()) {
       throw InputError("{}: contains no {}", region->location, get_kind_name(kind));
     }
@@ -254,6 +273,8 @@ void generate_flows(std::span<const FlowSource> sources, Scenario& scenario) {
     table.first_flow = scenario.flows.size();
     FlowGenerator(source, sites, scenario).append_flows();
     table.flow_count = scenario.flows.size() - table.first_flow;
+    table.demand.first_flow_factor =
+        estimate_first_rate_factor(table.demand.skew, table.flow_count);
     apply_rate_skew(source.rate_skew, std::span(scenario.flows).subspan(table.first_flow));
   }
 }

@@ -9,7 +9,7 @@
 
 #include "model/scenario/csv/csv_layout.h"
 #include "model/scenario/scenario.h"
-#include "orbitwarp/vector3.h"
+#include "model/scenario/site_region.h"
 
 namespace orbitwarp {
 
@@ -22,12 +22,6 @@ enum class TrafficPattern : std::uint8_t {
   kGatewayPairs,
   kPairs,
   kFile
-};
-
-struct SiteRegion {
-  /// A unit vector.
-  Vector3 centre;
-  double radius_km = 0;
 };
 
 /// The keys of a traffic table that define its flows.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/storage/object_file.h"
+#include "model/scenario/applications.h"
 #include "model/scenario/limits.h"
 #include "model/scenario/link_classes.h"
 #include "model/scenario/plugin_defaults.h"
@@ -92,6 +93,22 @@ void read_output_settings(const TableReader& table, OutputSettings& output) {
                                               output.series_interval_ns);
 }
 
+/// Makes `period` the sparsest sample of any table, so that it describes what all of them keep.
+void lower_common_sample(std::vector<TrafficTable>& tables,
+                         std::optional<std::uint64_t> TrafficTable::*sample,
+                         std::uint64_t& period) {
+  if (tables.empty()) return;
+  for (TrafficTable& table : tables) table.*sample = (table.*sample).value_or(period);
+  // A period of 0 wraps to the greatest.
+  const auto get_sparseness = [&](const TrafficTable& table) {
+    return (table.*sample).value() - 1;
+  };
+  period = ((*std::ranges::max_element(tables, {}, get_sparseness)).*sample).value();
+  for (TrafficTable& table : tables) {
+    if (table.*sample == period) (table.*sample).reset();
+  }
+}
+
 void read_warmup(const TableReader& table, Scenario& scenario) {
   const TimeNs warmup_ns = table.read_time("warmup_s", {0, kMaxDurationNs}, 0);
   if (warmup_ns % scenario.epoch_ns != 0) {
@@ -157,7 +174,12 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   const SiteSource terminals = read_site_table(root, NodeKind::kTerminal, scenario);
   const SiteSource servers = read_server_table(root, scenario);
   const std::vector<FlowSource> flows = read_traffic_tables(root, scenario);
+  load_applications(scenario, arguments.loads_plugins);
+  complete_application_tables(root, scenario);
   read_output_settings(root.read_table("output"), scenario.output);
+  lower_common_sample(scenario.traffic, &TrafficTable::packet_sample,
+                      scenario.output.packet_sample);
+  lower_common_sample(scenario.traffic, &TrafficTable::hop_sample, scenario.output.hop_sample);
   read_warmup(root.read_table("output"), scenario);
   const NodeId node_count = scenario.get_satellite_count() + count_sites(gateways) +
                             count_sites(servers) + count_sites(terminals);
@@ -176,7 +198,7 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
   read_traced_flows(root.read_table("output"), scenario);
-  warn_about_empty_matrices(root, flows, scenario);
+  warn_about_unused_flow_keys(root, flows, scenario);
   warn_about_unused_keys(root, flows, scenario,
                          arguments.loads_plugins ? list_plugin_registrations(scenario)
                                                  : std::vector<SchemeRegistration>());

@@ -279,6 +279,8 @@ void state_version_2_tcp_settings(LoadedScenario& loaded) {
 
 void state_version_4_settings(LoadedScenario& loaded) {
   for (TrafficTable& table : loaded.scenario.traffic) {
+    if (std::exchange(table.demand.skew, 0) != 0)
+      loaded.settings[fmt::format("traffic.{}.rate_skew", table.name)] = "0";
     if (!is_periodic(table)) continue;
     table.has_timing_noise = false;
     loaded.settings[fmt::format("traffic.{}.timing_noise", table.name)] = "false";
@@ -322,7 +324,11 @@ std::string describe_model_changes(const Scenario& scenario, int model_version) 
 }
 
 Scenario prepare_continuation(Scenario scenario, int model_version, const std::string& subject) {
-  for (TrafficTable& table : scenario.traffic) table.has_timing_noise &= model_version >= 5;
+  for (TrafficTable& table : scenario.traffic) {
+    if (model_version >= 5) break;
+    table.has_timing_noise = false;
+    table.demand.skew = 0;
+  }
   const std::string changes = describe_packet_changes(scenario, model_version);
   if (changes.empty()) return scenario;
   throw InputError(

@@ -183,7 +183,7 @@ void read_ground_links(const TableReader& table, TimeNs epoch_ns, SiteTable& sit
 /// `keys`, and those that read_site_source() reads.
 std::vector<std::string> add_site_source_keys(std::vector<std::string> keys) {
   keys.insert(keys.begin(), {"count", "file", "columns", "header_lines", "placement",
-                             "min_spacing_km", "scatter_km", "max_latitude_deg"});
+                             "min_spacing_km", "scatter_km", "max_latitude_deg", "region_weights"});
   return keys;
 }
 
@@ -196,14 +196,16 @@ SiteSource read_site_source(const TableReader& table, NodeKind kind) {
   source.scatter_km = table.read_number("scatter_km", {0, 20'000}, source.scatter_km);
   source.max_latitude_deg = table.read_number("max_latitude_deg", {0, 90}, source.max_latitude_deg);
   if (!table.is_absent() && table.select_key("count", "file") == "file") {
-    table.warn_unused({"placement", "min_spacing_km", "scatter_km", "max_latitude_deg"},
-                      "with file");
+    table.warn_unused(
+        {"placement", "min_spacing_km", "scatter_km", "max_latitude_deg", "region_weights"},
+        "with file");
     source.file = table.read_csv_file("file", get_site_schema());
     return source;
   }
   table.warn_unused({"columns", "header_lines"}, "without file");
   source.count.value = table.read_integer("count", {0, get_max_site_count(kind)}, 0);
   source.count.location = table.locate_key("count");
+  read_region_weights(table, source);
   for (const auto& [placement, key] : {std::pair{SitePlacement::kCities, "min_spacing_km"},
                                        {SitePlacement::kPopulation, "scatter_km"},
                                        {SitePlacement::kUniform, "max_latitude_deg"}}) {

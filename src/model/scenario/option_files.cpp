@@ -23,6 +23,8 @@ bool is_declared_as(const Scenario& scenario, SchemeKind kind, const std::string
          });
 }
 
+}  // namespace
+
 void read_files_of_kind(const TableReader& section, SchemeKind kind, const Scenario& scenario,
                         SchemeOptionTables& tables) {
   for (auto& scheme : tables) {
@@ -44,8 +46,6 @@ void read_files_of_kind(const TableReader& section, SchemeKind kind, const Scena
     }
   }
 }
-
-}  // namespace
 
 void read_option_files(const TableReader& root, Scenario& scenario) {
   read_files_of_kind(root.read_table("routing"), SchemeKind::kRouting, scenario,

@@ -7,6 +7,8 @@
 
 namespace orbitwarp {
 
+double compute_skew_weight(double skew, double flow_index);
+
 /// Scales the equal rates of `flows`, keeping their sum.
 void apply_rate_skew(double skew, std::span<Flow> flows);
 

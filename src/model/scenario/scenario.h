@@ -9,12 +9,15 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "model/scenario/access_settings.h"
+#include "model/scenario/demand_settings.h"
+#include "orbitwarp/application_profile.h"
 #include "orbitwarp/beams.h"
 #include "orbitwarp/option_value.h"
 #include "orbitwarp/shell.h"
@@ -216,10 +219,24 @@ struct TcpSettings {
   bool sack = true;
   /// False if `delayed_ack` is the default.
   bool is_delayed_ack_stated = false;
+  /// For the connections of applications.
+  bool slow_start_after_idle = true;
+};
+
+class Application;
+
+struct ApplicationSettings {
+  Located<std::string> name;
+  SchemeOptionTables options{};
+  /// load_applications sets these two. A catalog has only the transport and the metrics.
+  std::shared_ptr<const Application> instance{};
+  ApplicationProfile profile{};
 };
 
 struct TrafficTable {
   std::string name;
+  /// kTcp for every application, since the engine drives their endpoints as it does TCP's. A
+  /// catalog has get_wire_protocol() instead.
   Protocol protocol = Protocol::kUdp;
   FlowId first_flow = 0;
   std::uint32_t flow_count = 0;
@@ -233,9 +250,25 @@ struct TrafficTable {
   TcpSettings tcp;
   /// The transfer size of each flow from `first_flow` on, if the traffic matrix has that column.
   std::vector<std::int64_t> flow_transfer_bytes;
+  DemandSettings demand{};
+  std::optional<ApplicationSettings> application{};
+  bool measures_delivery_gaps = false;
+  /// The table's own sampling. It keeps at least the rows that OutputSettings does.
+  std::optional<std::uint64_t> packet_sample{};
+  std::optional<std::uint64_t> hop_sample{};
 
+  std::span<const MetricDescription> get_metrics() const {
+    if (!application) return {};
+    return application->profile.metrics;
+  }
+  bool has_datagram_endpoints() const {
+    return application && application->profile.transport == Transport::kUdp;
+  }
+  Protocol get_wire_protocol() const {
+    return has_datagram_endpoints() ? Protocol::kUdp : protocol;
+  }
   bool has_sized_transfers() const { return tcp.transfer_bytes || !flow_transfer_bytes.empty(); }
-  /// Empty if the transfers of this table are unlimited.
+  /// The mean size. Empty if the transfers of this table are unlimited.
   std::optional<std::int64_t> get_transfer_bytes(FlowId flow) const {
     if (flow_transfer_bytes.empty()) return tcp.transfer_bytes;
     return flow_transfer_bytes[flow - first_flow];

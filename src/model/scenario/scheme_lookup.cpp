@@ -19,6 +19,16 @@ std::string_view get_table_name(SchemeKind kind) {
   return kind == SchemeKind::kRouting ? "routing" : "handover";
 }
 
+std::vector<SchemeRegistration> try_load_plugin(const Located<PluginFile>& plugin) {
+  try {
+    return load_plugin(plugin);
+  } catch (const InputError&) {
+    return {};
+  }
+}
+
+}  // namespace
+
 std::string format_default_value(const OptionValue& option) {
   return std::visit(
       []<typename Value>(const Value& value) {
@@ -30,16 +40,6 @@ std::string format_default_value(const OptionValue& option) {
       },
       option);
 }
-
-std::vector<SchemeRegistration> try_load_plugin(const Located<PluginFile>& plugin) {
-  try {
-    return load_plugin(plugin);
-  } catch (const InputError&) {
-    return {};
-  }
-}
-
-}  // namespace
 
 std::vector<SchemeRegistration> list_plugin_registrations(const Scenario& scenario) {
   std::vector<SchemeRegistration> schemes;
@@ -93,6 +93,8 @@ std::map<std::string, std::string> list_option_defaults(
     std::span<const SchemeRegistration> schemes) {
   std::map<std::string, std::string> defaults;
   for (const SchemeRegistration& registration : schemes) {
+    // The keys of its options depend on the traffic table.
+    if (registration.kind == SchemeKind::kApplication) continue;
     const SchemeDescription scheme = registration.describe_scheme();
     for (const OptionDescription& option : scheme.options) {
       defaults.emplace(

@@ -32,6 +32,9 @@ const SchemeRegistration* get_scheme_under_construction();
 std::unique_ptr<Scheme> try_create_routing_scheme(
     const RoutingSettings& routing, std::span<const SchemeRegistration> plugin_schemes = {});
 
+/// In the form of LoadedScenario::settings.
+std::string format_default_value(const OptionValue& option);
+
 /// The default of each option of `schemes`, in the form of LoadedScenario::settings.
 std::map<std::string, std::string> list_option_defaults(
     std::span<const SchemeRegistration> schemes);

@@ -11,6 +11,7 @@
 namespace orbitwarp {
 
 struct SchemeRegistration;
+enum class SchemeKind : std::uint8_t;
 
 std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
                            std::int64_t default_bps);
@@ -26,6 +27,9 @@ void read_network_settings(const TableReader& root, Scenario& scenario);
 
 /// Replaces the path in each file option of the scenario's schemes with the file.
 void read_option_files(const TableReader& root, Scenario& scenario);
+/// The same for the `tables` in `section`.
+void read_files_of_kind(const TableReader& section, SchemeKind kind, const Scenario& scenario,
+                        SchemeOptionTables& tables);
 
 /// `[gateways]` or `[terminals]`, without the sites. Needs the epoch length.
 SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& scenario);
@@ -52,9 +56,27 @@ void read_terrestrial_links(const TableReader& root, Scenario& scenario);
 /// `[[traffic]]`, without the flows.
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario);
 
+/// The key `application` of a traffic table, and its options. Rejects the keys that are neither in
+/// `keys` nor a table of options.
+std::optional<ApplicationSettings> read_application(const TableReader& table,
+                                                    const std::vector<std::string>& keys,
+                                                    const Scenario& scenario);
+
+/// Records the defaults and the warnings that depend on the profiles. Needs load_applications.
+void complete_application_tables(const TableReader& root, const Scenario& scenario);
+
+/// The keys `latitude_deg`, `longitude_deg` and `radius_km`.
+SiteRegion read_site_region(const TableReader& table);
+
+/// The key `region_weights` of a site table. Needs the rest of `source`.
+void read_region_weights(const TableReader& table, SiteSource& source);
+
+/// Sets `traffic.demand`, apart from its `first_flow_factor`. Needs the rest of `traffic`.
+void read_demand(const TableReader& table, TrafficTable& traffic);
+
 /// Needs the flows.
-void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSource> sources,
-                               const Scenario& scenario);
+void warn_about_unused_flow_keys(const TableReader& root, std::span<const FlowSource> sources,
+                                 const Scenario& scenario);
 
 /// Warns about keys that other keys leave without an effect. Needs the whole scenario.
 void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource> sources,

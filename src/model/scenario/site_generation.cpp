@@ -49,14 +49,33 @@ std::vector<sphere::Coordinates> select_largest_cities(const SiteSource& source)
       source.count.location, source.count.value, positions.size(), source.min_spacing_km);
 }
 
+/// By city: the sum of the weighted populations up to it.
+std::vector<std::uint64_t> accumulate_populations(const SiteSource& source) {
+  const std::vector<RegionWeight>& regions = source.region_weights.value;
+  std::vector<std::uint64_t> sums;
+  std::uint64_t prior_population = 0;
+  for (const City& city : get_cities()) {
+    const auto region = std::ranges::find_if(regions, [&](const RegionWeight& row) {
+      return row.region.contains(city.coordinates.latitude_deg, city.coordinates.longitude_deg);
+    });
+    const double population = city.cumulative_population - prior_population;
+    prior_population = city.cumulative_population;
+    sums.push_back((sums.empty() ? 0 : sums.back()) +
+                   std::llround(population * (region == regions.end() ? 1 : region->weight)));
+  }
+  if (sums.back() == 0)
+    throw InputError("{}: gives every built-in city a weight of 0", source.region_weights.location);
+  return sums;
+}
+
 std::vector<sphere::Coordinates> draw_by_population(const SiteSource& source, std::uint64_t seed) {
   const std::vector<City>& cities = get_cities();
+  const std::vector<std::uint64_t> populations = accumulate_populations(source);
   std::vector<std::uint32_t> site_cities(source.count.value);
   run_in_chunks(site_cities.size(), [&](std::uint32_t site) {
-    const std::uint64_t rank = to_bounded_integer(draw_site_bits(source, seed, site, 0)[0],
-                                                  cities.back().cumulative_population);
-    site_cities[site] =
-        std::ranges::upper_bound(cities, rank, {}, &City::cumulative_population) - cities.begin();
+    const std::uint64_t rank =
+        to_bounded_integer(draw_site_bits(source, seed, site, 0)[0], populations.back());
+    site_cities[site] = std::ranges::upper_bound(populations, rank) - populations.begin();
   });
   std::vector<std::optional<sphere::LocalFrame>> frames(cities.size());
   for (const std::uint32_t city : site_cities) {

@@ -6,10 +6,16 @@
 
 #include "model/scenario/csv/csv_layout.h"
 #include "model/scenario/scenario.h"
+#include "model/scenario/site_region.h"
 
 namespace orbitwarp {
 
 enum class SitePlacement : std::uint8_t { kCities, kPopulation, kUniform };
+
+struct RegionWeight {
+  SiteRegion region;
+  double weight = 1;
+};
 
 /// The keys of a site table that define its sites.
 struct SiteSource {
@@ -21,6 +27,8 @@ struct SiteSource {
   double min_spacing_km = 500;
   double scatter_km = 50;
   double max_latitude_deg = 60;
+  /// The first region that contains a city multiplies its population.
+  Located<std::vector<RegionWeight>> region_weights{};
 };
 
 CsvSchema get_site_schema();

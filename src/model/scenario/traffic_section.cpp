@@ -3,7 +3,6 @@
 #include "model/scenario/limits.h"
 #include "model/scenario/rate_skew.h"
 #include "model/scenario/sections.h"
-#include "model/scenario/sphere.h"
 #include "model/scenario/text.h"
 
 namespace orbitwarp {
@@ -29,14 +28,26 @@ TcpSettings read_tcp_settings(const TableReader& table) {
   tcp.delayed_ack = table.read_boolean("delayed_ack", tcp.delayed_ack);
   tcp.is_delayed_ack_stated = table.has_key("delayed_ack");
   tcp.sack = table.read_boolean("sack", tcp.sack);
+  tcp.slow_start_after_idle =
+      table.read_boolean("slow_start_after_idle", tcp.slow_start_after_idle);
   return tcp;
 }
 
+void read_table_output(const TableReader& table, TrafficTable& traffic) {
+  traffic.measures_delivery_gaps = table.read_boolean("delivery_gaps", false);
+  if (table.read_presence("packet_sample"))
+    traffic.packet_sample = table.read_integer("packet_sample", {0, INT64_MAX});
+  if (table.read_presence("hop_sample"))
+    traffic.hop_sample = table.read_integer("hop_sample", {0, INT64_MAX});
+}
+
 /// Keys of other protocols are validated and then ignored, so that a sweep can vary the protocol.
-TrafficTable read_traffic_table(const TableReader& table) {
-  TrafficTable traffic;
+TrafficTable read_traffic_table(const TableReader& table,
+                                std::optional<ApplicationSettings> application) {
+  TrafficTable traffic{.application = std::move(application)};
   traffic.name = table.read_name();
   traffic.protocol = table.read_choice<Protocol>("protocol", {"udp", "ping", "tcp"}, "udp");
+  if (traffic.application) traffic.protocol = Protocol::kTcp;
   traffic.arrivals = table.read_choice<ArrivalProcess>(
       "arrivals", {"periodic", "poisson", "on_off"},
       traffic.protocol == Protocol::kPing ? "periodic" : "poisson");
@@ -44,13 +55,23 @@ TrafficTable read_traffic_table(const TableReader& table) {
   traffic.on_ns = table.read_time("on_s", {kMicrosecond, kMaxDurationNs}, traffic.on_ns);
   traffic.off_ns = table.read_time("off_s", {0, kMaxDurationNs}, traffic.off_ns);
   traffic.tcp = read_tcp_settings(table);
+  read_table_output(table, traffic);
+  read_demand(table, traffic);
+  if (traffic.application) {
+    table.warn_unused({"protocol", "transfer_bytes", "transfer_distribution"},
+                      "with an application");
+    traffic.tcp.transfer_bytes.reset();
+  } else {
+    table.warn_unused({"slow_start_after_idle"}, "without an application");
+  }
   if (traffic.protocol == Protocol::kTcp) {
     table.warn_unused({"arrivals", "timing_noise", "on_s", "off_s"}, kWithThisProtocol);
     return traffic;
   }
-  table.warn_unused({"congestion_control", "transfer_bytes", "think_s", "receive_window_bytes",
-                     "min_rto_ms", "send_jitter_ms", "delayed_ack", "sack"},
-                    kWithThisProtocol);
+  table.warn_unused(
+      {"congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
+       "send_jitter_ms", "delayed_ack", "sack", "transfer_distribution", "think_distribution"},
+      kWithThisProtocol);
   if (traffic.arrivals != ArrivalProcess::kPeriodic)
     table.warn_unused({"timing_noise"}, "unless arrivals = \"periodic\"");
   if (traffic.arrivals != ArrivalProcess::kOnOff)
@@ -108,9 +129,10 @@ void read_rates(const TableReader& table, Protocol protocol, FlowSource& source)
                        "gives the first flow {:.0f} packets per second; the limit is {}",
                        first_rate_pps, kMaxRatePps);
     }
+  } else if (protocol == Protocol::kTcp) {
+    table.warn_unused({"rate_pps"}, kWithThisProtocol);
   } else {
-    table.warn_unused({"rate_pps", "rate_skew"},
-                      protocol == Protocol::kTcp ? kWithThisProtocol : kWithThisPattern);
+    table.warn_unused({"rate_pps", "rate_skew"}, kWithThisPattern);
   }
 }
 
@@ -137,11 +159,7 @@ std::optional<Located<SiteRegion>> read_region(const TableReader& parent, std::s
   if (!parent.read_presence(key)) return std::nullopt;
   const TableReader table = parent.read_table(key);
   table.allow_keys({"latitude_deg", "longitude_deg", "radius_km"});
-  const double latitude_deg = table.read_number("latitude_deg", {-90, 90});
-  const double longitude_deg = table.read_number("longitude_deg", {-360, 360});
-  const SiteRegion region = {sphere::make_unit_vector(latitude_deg, longitude_deg),
-                             table.read_number("radius_km", {0, 1e6})};
-  return {{region, parent.locate_key(key)}};
+  return {{read_site_region(table), parent.locate_key(key)}};
 }
 
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario) {
@@ -149,15 +167,17 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
   std::int64_t flow_count = 0;
   for (const TableReader& table : root.read_tables("traffic")) {
     // clang-format off
-    table.allow_keys({
+    const std::vector<std::string> keys = {
         "name", "protocol", "pattern", "flows", "pairs", "file", "region", "destination_region",
         "columns", "header_lines",
         "start_s", "stop_s", "packet_bytes", "rate_pps", "rate_skew", "arrivals", "timing_noise",
         "on_s", "off_s",
         "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
-        "send_jitter_ms", "delayed_ack", "sack"});
+        "send_jitter_ms", "delayed_ack", "sack", "slow_start_after_idle",
+        "application", "transfer_distribution", "transfer_shape", "think_distribution",
+        "think_shape", "load", "delivery_gaps", "packet_sample", "hop_sample"};
     // clang-format on
-    TrafficTable traffic = read_traffic_table(table);
+    TrafficTable traffic = read_traffic_table(table, read_application(table, keys, scenario));
     FlowSource& source = sources.emplace_back(read_flow_source(table, traffic.protocol));
     source.prototype.table = scenario.traffic.size();
     flow_count += source.flow_count;
@@ -171,13 +191,20 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
   return sources;
 }
 
-void warn_about_empty_matrices(const TableReader& root, std::span<const FlowSource> sources,
-                               const Scenario& scenario) {
+void warn_about_unused_flow_keys(const TableReader& root, std::span<const FlowSource> sources,
+                                 const Scenario& scenario) {
   const std::vector<TableReader> tables = root.read_tables("traffic");
   for (std::size_t i = 0; i < tables.size(); ++i) {
     if (sources[i].pattern.value == TrafficPattern::kFile && scenario.traffic[i].flow_count == 0) {
       tables[i].warn_unused({"file"}, "because it has no rows");
     }
+    const TrafficTable& traffic = scenario.traffic[i];
+    if (traffic.protocol != Protocol::kTcp) continue;
+    if (traffic.application &&
+        std::ranges::count(sources[i].file.layout.columns, "transfer_bytes") > 0)
+      tables[i].warn_unused({"file"}, "in its column transfer_bytes with an application");
+    if (!traffic.application && !traffic.has_sized_transfers())
+      tables[i].warn_unused({"transfer_distribution"}, "without transfer_bytes");
   }
 }
 

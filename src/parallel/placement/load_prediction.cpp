@@ -81,7 +81,7 @@ std::vector<SampledFlow> sample_flows(const Scenario& scenario, const EpochPlan&
         measured_rates_pps.empty() ? -1 : measured_rates_pps[rates_pps.size()];
     const double rate_pps = flow.rate_pps > 0   ? flow.rate_pps
                             : measured_pps >= 0 ? measured_pps
-                                                : estimate_packet_rate(scenario, flow);
+                                                : estimate_packet_rate(scenario, rates_pps.size());
     rates_pps.push_back(rate_pps * std::max<TimeNs>(active_ns, 0) * per_epoch_ns);
   }
   const double total_pps = std::reduce(rates_pps.begin(), rates_pps.end(), 0.0);

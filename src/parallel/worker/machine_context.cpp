@@ -1,5 +1,6 @@
 #include "parallel/worker/machine_context.h"
 
+#include "model/scenario/applications.h"
 #include "model/scenario/loader.h"
 #include "model/scenario/model_changes.h"
 
@@ -19,8 +20,10 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
 }
 
 Scenario load_job_scenario(const MachineJob& job) {
-  return prepare_continuation(load_input_directory(job.input_directory).scenario, job.model_version,
-                              "the run");
+  Scenario scenario = prepare_continuation(load_input_directory(job.input_directory).scenario,
+                                           job.model_version, "the run");
+  load_applications(scenario);
+  return scenario;
 }
 
 }  // namespace

@@ -30,8 +30,8 @@ std::span<SeriesRecord> coalesce_series_rows(std::span<SeriesRecord> rows) {
 EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
                              std::size_t max_buffered_rows)
     : warmup_epoch_count_(scenario.get_warmup_epoch_count()),
-      packet_sampler_(scenario.output.packet_sample, scenario.output.trace_flows),
-      hop_sampler_(scenario.output.hop_sample, scenario.output.trace_flows),
+      packet_sampler_(make_packet_sampler(scenario)),
+      hop_sampler_(make_hop_sampler(scenario)),
       series_interval_ns_(scenario.output.series_interval_ns),
       sink_(std::move(sink)),
       scenario_(scenario),
@@ -43,11 +43,14 @@ EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
       transfers_(scenario.flows.size(), max_buffered_rows) {
   for (const TrafficTable& table : scenario.traffic) {
     tables_.push_back(
-        {.protocol = table.protocol,
+        {.protocol = table.get_wire_protocol(),
+         .has_tcp_endpoints = table.protocol == Protocol::kTcp,
+         .measures_gaps = table.measures_delivery_gaps,
          .has_sized_transfers = table.has_sized_transfers(),
          .end_series_flow = std::uint64_t{table.first_flow} + scenario.output.series_flows,
          .stop_ns =
              find_last_stop_ns(scenario, table.first_flow, table.first_flow + table.flow_count)});
+    interval_totals_.emplace_back(table.get_metrics().size());
     last_stop_ns_ = std::max(last_stop_ns_, tables_.back().stop_ns);
   }
   for (const FlowId flow : scenario.output.trace_flows) {
@@ -166,12 +169,42 @@ void EpochRecorder::record_packet_ends(std::span<const PacketEnd> packets,
                                        std::uint16_t table_index) {
   const FlowId flow = packets.front().get_flow();
   Table& table = tables_[table_index];
-  if (table.protocol == Protocol::kTcp) {
+  if (table.has_tcp_endpoints) {
     process_tcp_drops(table, packets);
   } else {
     process_packet_ends(table, packets);
   }
   if (has_series(flow, table_index)) save_series_rows(table.protocol, packets);
+  if (table.measures_gaps && !is_warmup_) record_delivery_spans(table.protocol, packets);
+}
+
+[[gnu::noinline]] void EpochRecorder::record_delivery_spans(Protocol protocol,
+                                                            std::span<const PacketEnd> packets) {
+  std::vector<TimeNs>& times_ns = delivery_times_ns_;
+  for (unsigned direction = 0; direction < 2 && !is_ack(protocol, direction); ++direction) {
+    times_ns.clear();
+    for (const PacketEnd& packet : packets) {
+      if (packet.outcome == Outcome::kDelivered && packet.key % 2 == direction)
+        times_ns.push_back(packet.ended_ns);
+    }
+    if (times_ns.empty()) continue;
+    if (!std::ranges::is_sorted(times_ns)) std::ranges::sort(times_ns);
+    DeliverySpan span{times_ns.front(), times_ns.back()};
+    for (std::size_t index = 1; index < times_ns.size(); ++index)
+      span.longest_gap_ns = std::max(span.longest_gap_ns, times_ns[index] - times_ns[index - 1]);
+    statistics_.add_delivery_span(2 * packets.front().get_flow() + direction, span);
+  }
+}
+
+void EpochRecorder::record_metric(FlowId flow, std::uint16_t table, const MetricRecord& record) {
+  if (is_warmup_) return;
+  const MetricSum sum{record.amount, record.weight};
+  flow_metrics_[metric_layout_.get_index(table, flow, record.metric)].merge(sum);
+  IntervalTotals& totals = interval_totals_[table];
+  totals.metrics[record.metric].merge(sum);
+  static_assert(kMetricScale == kMillisecond);
+  if (scenario_.traffic[table].get_metrics()[record.metric].kind == MetricKind::kDuration)
+    totals.get_durations(record.metric).add_duration(record.amount);
 }
 
 void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
@@ -207,6 +240,7 @@ void EpochRecorder::record_reassembly(FlowId flow, std::uint64_t initial_bytes,
   FlowLosses& losses = losses_by_flow_[flow];
   losses.buffered_bytes += final_bytes;
   losses.released_bytes += initial_bytes;
+  interval_totals_[scenario_.flows[flow].table].arrived_bytes += final_bytes - initial_bytes;
 }
 
 void EpochRecorder::record_tcp_sample(const TcpSampleRecord& sample) {
@@ -231,12 +265,13 @@ void EpochRecorder::record_creations(FlowId flow, std::uint16_t table, unsigned 
                               .tcp_goodput_bytes = tcp_goodput_bytes,
                               .unmeasured_goodput_bytes = is_warmup_ ? tcp_goodput_bytes : 0});
   totals_.packets_created += packet_count;
+  interval_totals_[table].arrived_bytes += tcp_goodput_bytes;
   const Protocol protocol = tables_[table].protocol;
-  if (demand_meter_ != nullptr && protocol != Protocol::kTcp)
+  if (demand_meter_ != nullptr && !tables_[table].has_tcp_endpoints)
     demand_meter_->add_bytes(flow, direction, packet_count * scenario_.flows[flow].packet_bytes);
   if (is_ack(protocol, direction)) {
     tables_[table].statistics.counts.acks_created += packet_count;
-  } else if (protocol == Protocol::kTcp && !tcp_packet_counts_.empty()) {
+  } else if (tables_[table].has_tcp_endpoints && direction == 0 && !tcp_packet_counts_.empty()) {
     tcp_packet_counts_[flow] = packet_count;
   }
 }
@@ -262,6 +297,8 @@ void EpochRecorder::record_deliveries(FlowId flow, std::uint16_t table, unsigned
     counts.unmeasured_reordered += statistics.packets_reordered;
   }
   statistics_.add_flow(flow, statistics);
+  interval_totals_[table].arrived_bytes += statistics.get_goodput_bytes(protocol);
+  interval_totals_[table].packets_reordered += statistics.packets_reordered;
 
   totals_.packets_delivered += receiver.packets_delivered;
   totals_.bytes_delivered += receiver.bytes_delivered;
@@ -296,6 +333,21 @@ void EpochRecorder::flush_large_buffers() {
   if (tcp_headers_.is_filled_to(kLargeShare)) flush_rows(tcp_headers_);
 }
 
+void EpochRecorder::finish_table(std::size_t table_index) {
+  TableStatistics table = std::exchange(tables_[table_index].statistics, {});
+  statistics_.add_table(table_index, table);
+  IntervalTotals totals = std::exchange(
+      interval_totals_[table_index], IntervalTotals(interval_totals_[table_index].metrics.size()));
+  if (is_warmup_) return;
+  const TableCounts& counts = table.counts;
+  std::ranges::transform(counts.packets_dropped, counts.unmeasured_drops,
+                         totals.packets_dropped.begin(), std::minus());
+  totals.bytes_after_table_stop = counts.bytes_after_table_stop;
+  totals.bytes_after_last_stop = counts.bytes_after_last_stop;
+  std::ranges::move(table.histograms, totals.histograms.begin());
+  encode_interval_totals(scenario_, epoch_, table_index, totals, statistics_);
+}
+
 Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
   check_deliveries();
   flush_packet_rows();
@@ -318,9 +370,9 @@ Bytes EpochRecorder::finish_epoch(std::uint64_t packets_in_flight) {
                                 .tcp_buffered_bytes = losses.buffered_bytes,
                                 .tcp_released_bytes = losses.released_bytes});
   }
-  for (std::size_t table = 0; table < tables_.size(); ++table) {
-    statistics_.add_table(table, std::exchange(tables_[table].statistics, {}));
-  }
+  for (std::size_t table = 0; table < tables_.size(); ++table) finish_table(table);
+  for (const auto& [index, sum] : flow_metrics_) statistics_.add_flow_metric(index, sum);
+  flow_metrics_.clear();
   Bytes worker_epoch;
   std::uint64_t digest = totals_.get_digest();
   // The first delays of the shards must precede the last delays of this recorder.

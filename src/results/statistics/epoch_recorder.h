@@ -10,6 +10,7 @@
 #include "model/scenario/scenario.h"
 #include "results/statistics/demand_meter.h"
 #include "results/statistics/flow_receiver.h"
+#include "results/statistics/intervals.h"
 #include "results/statistics/statistics_codec.h"
 #include "results/trace/record_hash.h"
 #include "results/trace/row_buffer.h"
@@ -48,6 +49,11 @@ class EpochRecorder {
     return flow < tables_[table_index].end_series_flow && scenario_.has_series(flow);
   }
 
+  /// True if record_packet_ends needs all delivered packets of a TCP flow or an application's flow.
+  bool needs_deliveries(FlowId flow, std::uint16_t table_index) const {
+    return tables_[table_index].measures_gaps || has_series(flow, table_index);
+  }
+
   /// Takes every packet event. `digest` is the sum of their hash_record.
   void count_hops(std::uint64_t count, std::uint64_t digest) {
     totals_.packet_events += count;
@@ -64,7 +70,8 @@ class EpochRecorder {
     count_hops(1, hash_record(hop));
     if (is_sampled) append_hop(hop.flow) = hop;
   }
-  /// Takes every delivered TCP packet. `digest` is its hash_record.
+  /// Takes every delivered packet of a TcpEndpoint. `digest` is its hash_record. `direction` is 1
+  /// only for an ACK.
   void record_tcp_delivery(std::uint16_t table, unsigned direction, TimeNs delay_ns,
                            std::uint64_t digest) {
     totals_.packet_digest += digest;
@@ -72,8 +79,8 @@ class EpochRecorder {
       return balance_.add_unmeasured_delivery(delay_ns);
     tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
   }
-  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or whose
-  /// flow has a series. Those of one call belong to one flow.
+  /// Takes every other packet that ends, and the delivered TCP packets that are sampled or that
+  /// needs_deliveries selects. Those of one call belong to one flow.
   void record_packet_ends(std::span<const PacketEnd> packets, std::uint16_t table_index);
   /// Takes them all too, and overwrites them. They are cheapest to save if they are nearly in
   /// order. Between two calls of flush_packet_rows, the flows of each call follow those of the
@@ -103,6 +110,7 @@ class EpochRecorder {
   void record_reassembly(FlowId flow, std::uint64_t initial_bytes, std::uint64_t final_bytes);
   void record_tcp_sample(const TcpSampleRecord& sample);
   void record_transfer(const TransferRecord& transfer);
+  void record_metric(FlowId flow, std::uint16_t table, const MetricRecord& record);
   // In these two, `direction` is 0 for packets from the flow's source.
   /// Takes the totals of an endpoint once per epoch: the packets that it created, and the bytes
   /// that it passed to its application if it is a TCP receiver.
@@ -154,7 +162,11 @@ class EpochRecorder {
  private:
   struct Table {
     TableStatistics statistics;
+    /// That on the wire.
     Protocol protocol = Protocol::kUdp;
+    /// Its deliveries come through record_tcp_delivery.
+    bool has_tcp_endpoints = false;
+    bool measures_gaps = false;
     bool has_sized_transfers = false;
     /// No flow of the table from this one on has a time series.
     std::uint64_t end_series_flow = 0;
@@ -195,7 +207,10 @@ class EpochRecorder {
   void save_row(RowBuffer<Row>& buffer, const Row& row);
   template <typename Row>
   void flush_rows(RowBuffer<Row>& buffer);
+  void record_delivery_spans(Protocol protocol, std::span<const PacketEnd> packets);
   void check_deliveries() const;
+  /// Moves the totals of a table into `statistics_`.
+  void finish_table(std::size_t table_index);
 
   EpochStatistics totals_;
   DeliveryBalance balance_;
@@ -211,6 +226,11 @@ class EpochRecorder {
   const Scenario& scenario_;
   std::vector<Table> tables_;
   tsl::robin_map<FlowId, FlowLosses, FlowHash> losses_by_flow_;
+  /// By table. finish_table adds what Table::statistics holds.
+  std::vector<IntervalTotals> interval_totals_;
+  FlowMetricLayout metric_layout_{scenario_};
+  tsl::robin_map<std::uint64_t, MetricSum, CounterKeyHash> flow_metrics_;
+  std::vector<TimeNs> delivery_times_ns_;
   std::span<std::uint32_t> tcp_packet_counts_;
   std::unique_ptr<DemandMeter> demand_meter_;
   std::vector<std::unique_ptr<EpochRecorder>> shards_;

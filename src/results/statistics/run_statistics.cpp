@@ -6,6 +6,7 @@
 #include "base/byte_stream.h"
 #include "base/parallel.h"
 #include "base/storage/object_file.h"
+#include "results/statistics/delivery_gaps.h"
 #include "results/statistics/statistics_codec.h"
 
 namespace orbitwarp {
@@ -58,7 +59,7 @@ Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profil
   return encoder.finish_object();
 }
 
-/// Encodes all but `statistics.flows`.
+/// Encodes all but `statistics.flows` and `statistics.flow_metrics`.
 static Bytes encode_other_sections(const Statistics& statistics) {
   StatisticsEncoder encoder;
   for (Epoch epoch = 0; epoch < statistics.epochs.size(); ++epoch) {
@@ -71,6 +72,13 @@ static Bytes encode_other_sections(const Statistics& statistics) {
   for (std::size_t index = 0; index < statistics.delay_ends.size(); ++index) {
     encoder.add_delay_ends(index, statistics.delay_ends[index]);
   }
+  // The order of the hash table depends on its history.
+  std::vector<std::pair<std::uint64_t, __int128_t>> counters(statistics.interval_counters.begin(),
+                                                             statistics.interval_counters.end());
+  std::ranges::sort(counters, {}, [](const auto& counter) { return counter.first; });
+  for (const auto& [key, value] : counters) encoder.add_interval_counter(key, value);
+  for (const auto& [index, span] : coalesce_delivery_spans(statistics.delivery_spans))
+    encoder.add_delivery_span(index, span);
   return encoder.finish_object();
 }
 
@@ -89,6 +97,10 @@ Bytes encode_statistics(const Statistics& statistics, unsigned thread_count) {
                     for (FlowId flow = (part - 1) * kFlowsPerPart;
                          flow < std::min(part * kFlowsPerPart, flow_count); ++flow)
                       encoder.add_flow(flow, statistics.flows[flow]);
+                    const std::size_t sum_count = statistics.flow_metrics.size();
+                    for (std::size_t index = sum_count * (part - 1) / (parts.size() - 1);
+                         index < sum_count * part / (parts.size() - 1); ++index)
+                      encoder.add_flow_metric(index, statistics.flow_metrics[index]);
                     parts[part] = encoder.finish_object();
                   });
   return std::accumulate(parts.begin(), parts.end(), Bytes());

@@ -7,6 +7,8 @@
 // source. The part of a count that is not measured is stored beside it.
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -168,7 +170,33 @@ struct EpochProfile {
   void merge(const EpochProfile& other);
 };
 
-/// Each vector has its full size for the scenario.
+/// Keeps the buckets of one histogram adjacent, and spreads the histograms.
+struct CounterKeyHash {
+  std::size_t operator()(std::uint64_t key) const {
+    return key % 8 + 8 * (key / 8 * 0x9E3779B97F4A7C15 >> 32);
+  }
+};
+
+/// The records of one metric of an application, in units of 1 / kMetricScale.
+struct MetricSum {
+  __int128_t amount = 0;
+  __int128_t weight = 0;
+
+  void merge(const MetricSum& other) {
+    amount += other.amount;
+    weight += other.weight;
+  }
+};
+
+/// Measured deliveries in one direction of a flow, from the first to the last.
+struct DeliverySpan {
+  TimeNs first_ns = 0;
+  TimeNs last_ns = 0;
+  /// Between two consecutive ones.
+  TimeNs longest_gap_ns = 0;
+};
+
+/// Each vector has its full size for the scenario, unless its comment differs.
 struct Statistics {
   explicit Statistics(const StatisticsShape& shape);
   explicit Statistics(const Scenario& scenario) : Statistics(get_statistics_shape(scenario)) {}
@@ -184,6 +212,12 @@ struct Statistics {
   std::vector<TableStatistics> tables;
   /// By `2 * flow + direction`. Empty until the first is appended.
   LargeVector<DelayEnds> delay_ends;
+  /// By the keys of intervals.h.
+  tsl::robin_map<std::uint64_t, __int128_t, CounterKeyHash> interval_counters;
+  /// See FlowMetricLayout. It ends after the last element that was recorded.
+  LargeVector<MetricSum> flow_metrics;
+  /// Each with `2 * flow + direction`, in any order. See delivery_gaps.h.
+  std::vector<std::pair<std::uint64_t, DeliverySpan>> delivery_spans;
   /// False if an object of format version 1 was merged. That version measured ACKs like data, and
   /// did not count started transfers.
   bool has_tcp_counts = true;

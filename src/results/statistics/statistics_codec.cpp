@@ -9,6 +9,7 @@
 #include "base/byte_stream.h"
 #include "base/parallel.h"
 #include "base/prefetch.h"
+#include "orbitwarp/application_profile.h"
 
 namespace orbitwarp {
 namespace {
@@ -23,7 +24,10 @@ enum {
   kTableCounts,
   kHistogramSummaries,
   kHistogramBuckets,
-  kDelayEnds
+  kDelayEnds,
+  kIntervalCounters,
+  kFlowMetrics,
+  kDeliverySpans
 };
 enum { kIndexColumn, kMaskColumn, kFirstWordColumn };
 
@@ -39,7 +43,8 @@ constexpr std::uint8_t kWordCount = std::tuple_size_v<Words<Row>>;
 constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<EpochProfile>,
                                     kWordCount<FlowStatistics>,  kWordCount<TableCounts>,
                                     kWordCount<DurationSummary>, kWordCount<std::uint64_t>,
-                                    kWordCount<DelayEnds>};
+                                    kWordCount<DelayEnds>,       kWordCount<__int128_t>,
+                                    kWordCount<MetricSum>,       kWordCount<DeliverySpan>};
 
 /// Decodes the sections of an object in their stored order.
 class SectionReader {
@@ -76,7 +81,7 @@ class SectionReader {
   std::pair<ByteView, std::size_t> read_encoded_page() {
     const std::size_t word_count =
         version_ == 1 ? kVersion1WordCounts[section_] : reader_.read_value<std::uint8_t>();
-    if (section_ < kWordCounts.size() && word_count > kWordCounts[section_]) {
+    if ((version_ >= 5 || section_ <= kDelayEnds) && word_count > kWordCounts[section_]) {
       throw Error("section {} of the statistics has rows of {} words, expected at most {}",
                   section_, word_count, kWordCounts[section_]);
     }
@@ -170,6 +175,24 @@ void merge_table_sections(SectionReader& reader, std::vector<TableStatistics>& t
                               });
 }
 
+/// The sections that follow kDelayEnds from version 5 on. `mutex` guards `statistics`.
+void merge_sparse_sections(SectionReader& reader, Statistics& statistics, std::mutex& mutex) {
+  const std::scoped_lock lock(mutex);
+  read_section<__int128_t>(reader, SIZE_MAX, [&](std::size_t key, __int128_t value) {
+    statistics.interval_counters[key] += value;
+  });
+  LargeVector<MetricSum>& sums = statistics.flow_metrics;
+  read_section<MetricSum>(reader, statistics.flows.size() * kMaxApplicationMetrics,
+                          [&](std::size_t index, const MetricSum& sum) {
+                            if (index >= sums.size()) sums.resize(index + 1, MetricSum());
+                            sums[index].merge(sum);
+                          });
+  read_section<DeliverySpan>(reader, 2 * statistics.flows.size(),
+                             [&](std::size_t index, const DeliverySpan& span) {
+                               statistics.delivery_spans.emplace_back(index, span);
+                             });
+}
+
 }  // namespace
 
 StatisticsEncoder::StatisticsEncoder() {
@@ -224,6 +247,18 @@ void StatisticsEncoder::add_delay_ends(std::size_t index, const DelayEnds& ends)
   append_row(sections_[kDelayEnds], index, ends);
 }
 
+void StatisticsEncoder::add_interval_counter(std::uint64_t key, __int128_t value) {
+  append_row(sections_[kIntervalCounters], key, value);
+}
+
+void StatisticsEncoder::add_flow_metric(std::size_t index, const MetricSum& sum) {
+  append_row(sections_[kFlowMetrics], index, sum);
+}
+
+void StatisticsEncoder::add_delivery_span(std::size_t index, const DeliverySpan& span) {
+  append_row(sections_[kDeliverySpans], index, span);
+}
+
 Bytes StatisticsEncoder::finish_object() {
   flow_row_count_ = 0;
   Bytes encoded;
@@ -260,6 +295,7 @@ static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, std::
   read_section<DelayEnds>(
       reader, 2 * statistics.flows.size(),
       [&](std::size_t index, const DelayEnds& ends) { rows.emplace_back(index, ends); });
+  if (reader.get_version() >= 5) merge_sparse_sections(reader, statistics, mutex);
   return rows;
 }
 

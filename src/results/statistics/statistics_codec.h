@@ -20,6 +20,10 @@ class StatisticsEncoder {
   void add_table(std::size_t table, const TableStatistics& statistics);
 
   void add_delay_ends(std::size_t index, const DelayEnds& ends);
+  // For the members of Statistics with these names.
+  void add_interval_counter(std::uint64_t key, __int128_t value);
+  void add_flow_metric(std::size_t index, const MetricSum& sum);
+  void add_delivery_span(std::size_t index, const DeliverySpan& span);
 
   /// The encoder is empty afterwards.
   Bytes finish_object();

@@ -9,6 +9,7 @@
 #include "model/orbit/earth.h"
 #include "model/scenario/model_changes.h"
 #include "model/scenario/sphere.h"
+#include "results/summary/application_metrics.h"
 #include "results/summary/csv_writer.h"
 #include "results/summary/link_utilization.h"
 
@@ -37,21 +38,6 @@ void summarize_link_epochs(const RunReader& reader, const Scenario& catalog, Epo
     summary.service = compute_service_times(catalog, epoch, previous_links, links);
     previous_links = std::move(links);
   }
-}
-
-std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
-  const Epoch epoch_count = reader.get_epoch_count();
-  std::vector<EpochLinkSummary> summaries(epoch_count);
-  const std::optional<Scenario> scenario = load_scenario_with_failures(reader);
-  const Scenario& catalog = scenario ? *scenario : reader.get_catalog();
-  // Consecutive epochs share a task, since each needs the links of the one before.
-  const std::size_t task_count = std::min(epoch_count, reader.choose_link_thread_count());
-  run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
-    const Epoch first = task * epoch_count / task_count;
-    const Epoch end = (task + 1) * epoch_count / task_count;
-    summarize_link_epochs(reader, catalog, {first, end}, summaries);
-  });
-  return summaries;
 }
 
 double compute_great_circle_light_time_ns(const Site& from, const Site& to) {
@@ -149,6 +135,21 @@ void write_delay_histograms(const Scenario& catalog, const Statistics& statistic
 
 }  // namespace
 
+std::vector<EpochLinkSummary> summarize_links(const RunReader& reader, EpochRange epochs) {
+  const Epoch epoch_count = epochs.end - epochs.first;
+  std::vector<EpochLinkSummary> summaries(epochs.end);
+  const std::optional<Scenario> scenario = load_scenario_with_failures(reader);
+  const Scenario& catalog = scenario ? *scenario : reader.get_catalog();
+  // Consecutive epochs share a task, since each needs the links of the one before.
+  const std::size_t task_count = std::min(epoch_count, reader.choose_link_thread_count());
+  run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
+    const Epoch first = epochs.first + task * epoch_count / task_count;
+    const Epoch end = epochs.first + (task + 1) * epoch_count / task_count;
+    summarize_link_epochs(reader, catalog, {first, end}, summaries);
+  });
+  return summaries;
+}
+
 std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", digest); }
 
 std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count) {
@@ -165,13 +166,16 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
   // The tasks overlap, since each has long steps on one thread.
   run_in_parallel(2, count_available_cores(), [&](std::size_t task, unsigned /*thread_index*/) {
     if (task == 0) {
-      links = summarize_links(reader);
+      links = summarize_links(reader, {0, reader.get_epoch_count()});
       files["summary.json"] = format_summary_json(reader, statistics, links);
     } else {
       flows = format_flows(catalog, statistics);
     }
   });
   files["flows.csv"] = std::move(flows);
+  if (Bytes text = format_flow_metrics(catalog, statistics, catalog.get_boundary_ns(links.size()));
+      !text.empty())
+    files[kFlowMetricsFileName] = std::move(text);
   const auto open_sink = [&](const char* name) {
     return [&content = files[name]](ByteView bytes) { content.append(bytes); };
   };

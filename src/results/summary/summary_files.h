@@ -43,6 +43,14 @@ bool has_earlier_statistics_files(const std::filesystem::path& directory, TimeNs
 Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links);
 
+/// The keys of summary.json that exist for `epochs`, a range of whole intervals that are committed
+/// and measured. `simulated_ns` is that of the run.
+Bytes format_interval_summary_json(const RunReader& reader, const Statistics& statistics,
+                                   EpochRange epochs);
+
+/// By epoch, up to `epochs.end`. The elements before `epochs.first` are empty.
+std::vector<EpochLinkSummary> summarize_links(const RunReader& reader, EpochRange epochs);
+
 /// run.json. `profiles` has an element per committed epoch.
 void write_run_json(const RunInfo& info, std::span<const EpochProfile> profiles,
                     std::uint64_t packet_events, const ByteSink& sink);

@@ -1,6 +1,8 @@
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/files.h"
+#include "results/summary/application_metrics.h"
 #include "results/summary/goodput.h"
 #include "results/summary/json_ratio.h"
 #include "results/summary/summary_files.h"
@@ -124,16 +126,19 @@ Json describe_traffic(const TrafficTotals& totals) {
   return json;
 }
 
-Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> links) {
+/// Covers the epochs of `links` from `first_epoch` on.
+Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> links,
+                    Epoch first_epoch) {
   double unserved_ns = 0;
   double setup_ns = 0;
   double peak_utilization = 0;
-  for (Epoch epoch = catalog.get_warmup_epoch_count(); epoch < links.size(); ++epoch) {
+  for (Epoch epoch = first_epoch; epoch < links.size(); ++epoch) {
     unserved_ns += links[epoch].service.unserved_ns;
     setup_ns += links[epoch].service.setup_ns;
     peak_utilization = std::max(peak_utilization, links[epoch].peak_utilization);
   }
-  const double measured_ns = catalog.get_boundary_ns(links.size()) - catalog.output.warmup_ns;
+  const double measured_ns =
+      catalog.get_boundary_ns(links.size()) - catalog.get_boundary_ns(first_epoch);
   return {{"time_without_service_s", unserved_ns / kSecond},
           {"share_without_service",
            describe_ratio(unserved_ns, measured_ns * catalog.terminals.sites.size())},
@@ -143,11 +148,11 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
 }
 
 Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,
-                              Epoch end_epoch) {
+                              Epoch first_epoch, Epoch end_epoch) {
   const EpochStatistics all = statistics.sum_epochs(0, end_epoch);
-  const EpochStatistics measured =
-      statistics.sum_epochs(catalog.get_warmup_epoch_count(), end_epoch);
-  const double measured_ns = catalog.get_boundary_ns(end_epoch) - catalog.output.warmup_ns;
+  const EpochStatistics measured = statistics.sum_epochs(first_epoch, end_epoch);
+  const double measured_ns =
+      catalog.get_boundary_ns(end_epoch) - catalog.get_boundary_ns(first_epoch);
   return {{"control_packets", all.control_packets},
           {"control_bytes", all.control_bytes},
           {"control_packets_received", all.control_packets_received},
@@ -156,7 +161,74 @@ Json describe_control_packets(const Scenario& catalog, const Statistics& statist
           {"control_bps", describe_ratio(8.0 * measured.control_bytes, measured_ns / kSecond)}};
 }
 
+/// The measured keys of describe_traffic that intervals have. `goodput` is that of the whole run.
+/// The `earlier` intervals count as a part of the warm-up.
+Json describe_interval_traffic(const IntervalTotals& totals, const IntervalTotals& earlier,
+                               std::uint64_t late_bytes, Goodput goodput, TimeNs start_ns,
+                               TimeNs end_ns) {
+  goodput.start_ns = std::max(goodput.start_ns, start_ns);
+  goodput.end_ns = std::max(std::min(goodput.end_ns, end_ns), goodput.start_ns);
+  goodput.bytes = totals.arrived_bytes - late_bytes;
+  const std::optional goodput_bps = goodput.compute_rate_bps();
+  const auto& histograms = totals.histograms;
+  const std::uint64_t delivery_count = histograms[TableStatistics::kDelay].count_durations();
+  const std::uint64_t transfer_count = histograms[TableStatistics::kTransferTime].count_durations();
+  const std::uint64_t drop_count =
+      std::reduce(totals.packets_dropped.begin(), totals.packets_dropped.end());
+  return {{"loss", describe_ratio(drop_count, delivery_count + drop_count)},
+          {"goodput_bps", goodput_bps ? Json(*goodput_bps) : Json()},
+          {"delay_ns", describe_histogram(histograms[TableStatistics::kDelay])},
+          {"transfer_time_ns", describe_histogram(histograms[TableStatistics::kTransferTime])},
+          {"rtt_ns", describe_histogram(histograms[TableStatistics::kRtt])},
+          {"warmup_goodput_bytes", goodput.warmup_bytes + earlier.arrived_bytes},
+          {"transfers",
+           transfer_count + earlier.histograms[TableStatistics::kTransferTime].count_durations()},
+          {"transfers_unfinished", nullptr},
+          {"measured",
+           {{"active_ns", goodput.end_ns - goodput.start_ns},
+            {"goodput_bytes", goodput.bytes},
+            {"packets_delivered", delivery_count},
+            {"packets_dropped", describe_drops(totals.packets_dropped)},
+            {"packets_reordered", totals.packets_reordered},
+            {"transfers", transfer_count}}}};
+}
+
 }  // namespace
+
+Bytes format_interval_summary_json(const RunReader& reader, const Statistics& statistics,
+                                   EpochRange epochs) {
+  const Scenario& catalog = reader.get_catalog();
+  const TimeNs start_ns = catalog.get_boundary_ns(epochs.first);
+  const TimeNs end_ns = catalog.get_boundary_ns(epochs.end);
+  const std::vector<IntervalTotals> sums =
+      sum_intervals(catalog, statistics, epochs.first, epochs.end);
+  const std::vector<IntervalTotals> earlier = sum_intervals(catalog, statistics, 0, epochs.first);
+  IntervalTotals all_traffic;
+  IntervalTotals all_earlier;
+  Json tables = Json::array();
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    const TrafficTable& table = catalog.traffic[index];
+    all_traffic.add_packets(sums[index]);
+    all_earlier.add_packets(earlier[index]);
+    tables.push_back({{"name", table.name},
+                      {"protocol", kProtocolNames[static_cast<std::size_t>(table.protocol)]}});
+    tables.back().update(describe_interval_traffic(
+        sums[index], earlier[index], sums[index].bytes_after_table_stop,
+        compute_table_goodput(reader, statistics, index), start_ns, end_ns));
+    if (table.application) tables.back()["application"] = describe_application(table, sums[index]);
+  }
+  const EpochStatistics epoch_sums = statistics.sum_epochs(epochs.first, epochs.end);
+  Json json = {{"simulated_ns", catalog.get_boundary_ns(reader.get_epoch_count())},
+               {"digest", format_digest(epoch_sums.get_digest())},
+               {"measured_handovers", epoch_sums.handovers},
+               {"traffic", std::move(tables)},
+               {"total", describe_interval_traffic(
+                             all_traffic, all_earlier, all_traffic.bytes_after_last_stop,
+                             compute_total_goodput(reader, statistics), start_ns, end_ns)}};
+  json.update(describe_links(catalog, summarize_links(reader, epochs), epochs.first));
+  json.update(describe_control_packets(catalog, statistics, epochs.first, epochs.end));
+  return json.dump();
+}
 
 int read_statistics_format_version(const std::filesystem::path& directory) {
   const Json summary =
@@ -182,6 +254,7 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
   const EpochStatistics epoch_sums = statistics.sum_epochs(0, links.size());
 
   TrafficTotals all_traffic;
+  std::vector<IntervalTotals> interval_sums;
   Json tables = Json::array();
   for (std::size_t index = 0; index < catalog.traffic.size(); ++index) {
     const TrafficTable& table = catalog.traffic[index];
@@ -192,6 +265,9 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
     tables.push_back({{"name", table.name},
                       {"protocol", kProtocolNames[static_cast<std::size_t>(table.protocol)]}});
     tables.back().update(describe_traffic(totals));
+    if (!table.application) continue;
+    if (interval_sums.empty()) interval_sums = sum_intervals(catalog, statistics, 0, links.size());
+    tables.back()["application"] = describe_application(table, interval_sums[index]);
   }
   all_traffic.goodput = compute_total_goodput(reader, statistics);
 
@@ -209,8 +285,9 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
   json["measured_handovers"] =
       statistics.sum_epochs(catalog.get_warmup_epoch_count(), links.size()).handovers;
   json["digest"] = format_digest(epoch_sums.get_digest());
-  json.update(describe_links(catalog, links));
-  json.update(describe_control_packets(catalog, statistics, links.size()));
+  json.update(describe_links(catalog, links, catalog.get_warmup_epoch_count()));
+  json.update(describe_control_packets(catalog, statistics, catalog.get_warmup_epoch_count(),
+                                       links.size()));
   json["traffic"] = std::move(tables);
   json["total"] = describe_traffic(all_traffic);
   return json.dump(2) + '\n';

@@ -37,9 +37,7 @@ class CatalogCodec {
       code_record(table->uplink_bps, table->downlink_bps, table->setup_ns);
       code_sites(table->sites);
     }
-    for (auto& table : code_length(catalog.traffic)) {
-      code_record(table.name, table.protocol, table.first_flow, table.flow_count);
-    }
+    for (auto& table : code_length(catalog.traffic)) code_traffic_table(table);
     for (auto& flow : code_length(catalog.flows)) {
       code_record(flow.source, flow.destination, flow.table, flow.packet_bytes, flow.start_ns,
                   flow.stop_ns, flow.rate_pps);
@@ -84,6 +82,24 @@ class CatalogCodec {
       list.resize(length);
     }
     return list;
+  }
+
+  /// The field of the protocol also has flags, which announce further records.
+  void code_traffic_table(auto& table) {
+    enum : std::uint8_t { kProtocolMask = 15, kHasApplication = 16, kMeasuresGaps = 32 };
+    std::uint8_t bits = static_cast<std::uint8_t>(table.get_wire_protocol()) |
+                        (table.application ? kHasApplication : 0) |
+                        (table.measures_delivery_gaps ? kMeasuresGaps : 0);
+    code_record(table.name, bits, table.first_flow, table.flow_count);
+    if constexpr (kIsDecoder) {
+      table.protocol = static_cast<Protocol>(bits & kProtocolMask);
+      table.measures_delivery_gaps = (bits & kMeasuresGaps) != 0;
+      if ((bits & kHasApplication) != 0) table.application.emplace();
+    }
+    if (!table.application) return;
+    code_record(table.application->name.value, table.application->profile.transport);
+    for (auto& metric : code_length(table.application->profile.metrics))
+      code_record(metric.name, metric.label, metric.kind, metric.goal);
   }
 
   /// They are the last lists, and are absent if there is no failure, or up to model version 4.
@@ -178,8 +194,13 @@ bool has_valid_beams(const Scenario& catalog) {
 }
 
 bool has_valid_traffic(const Scenario& catalog) {
+  const auto is_valid_metric = [](const MetricDescription& metric) {
+    return metric.kind <= MetricKind::kDuration && metric.goal <= MetricGoal::kNone;
+  };
   const auto is_valid_table = [&](const TrafficTable& table) {
     return table.protocol <= Protocol::kTcp &&
+           std::ranges::all_of(table.get_metrics(), is_valid_metric) &&
+           table.get_metrics().size() <= kMaxApplicationMetrics &&
            std::size_t{table.first_flow} + table.flow_count <= catalog.flows.size();
   };
   const auto is_valid_flow = [&](const Flow& flow) {

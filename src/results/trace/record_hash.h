@@ -56,32 +56,73 @@ inline std::uint64_t hash_control_arrival(NodeId sender, NodeId receiver, std::s
   return hash_words(sender, receiver, size_bytes, arrive_ns, 0, 0);
 }
 
-/// Keeps one packet in `period`, or none if that is 0, and every packet of the sorted
-/// `traced_flows`, which must outlive it. A longer period keeps a subset.
+/// Keeps one packet in `period`, or none if that is 0. A longer period keeps a subset.
 class PacketSampler {
  public:
-  explicit PacketSampler(std::uint64_t period, std::span<const FlowId> traced_flows = {})
-      : threshold_(period == 0 ? 0 : kAll / period), traced_flows_(traced_flows) {
-    if (!traced_flows.empty()) end_complete_flow_ = traced_flows.back() + 1;
-    if (period == 1) end_complete_flow_ = std::numeric_limits<FlowId>::max();
+  /// A member of TrafficTable with a shorter period for its flows.
+  using TablePeriod = std::optional<std::uint64_t> TrafficTable::*;
+
+  explicit PacketSampler(std::uint64_t period)
+      : threshold_(compute_threshold(period)),
+        end_special_flow_(period == 1 ? std::numeric_limits<FlowId>::max() : 0) {}
+  /// Also keeps the sample of each table, and every packet of the traced flows. `scenario` must
+  /// outlive it.
+  PacketSampler(std::uint64_t period, const Scenario& scenario, TablePeriod table_period)
+      : PacketSampler(period) {
+    scenario_ = &scenario;
+    table_period_ = table_period;
+    const std::vector<FlowId>& traced_flows = scenario.output.trace_flows;
+    if (!traced_flows.empty())
+      end_special_flow_ = std::max(end_special_flow_, traced_flows.back() + 1);
+    for (const TrafficTable& table : scenario.traffic) {
+      if (!(table.*table_period)) continue;
+      end_special_flow_ = std::max(end_special_flow_, table.first_flow + table.flow_count);
+      has_table_periods_ = true;
+    }
   }
 
+  /// False only if it keeps no packet of the flows in [first_flow, end_flow).
+  bool may_sample_flows(FlowId first_flow, FlowId end_flow) const {
+    if (threshold_ != 0 || first_flow >= end_special_flow_) return threshold_ != 0;
+    return has_table_periods_ ||
+           *std::ranges::lower_bound(scenario_->output.trace_flows, first_flow) < end_flow;
+  }
   bool is_sampled(FlowId flow, PacketId packet) const {
-    return (flow < end_complete_flow_ && (threshold_ == kAll || is_traced(flow))) ||
-           (threshold_ != 0 && hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold_);
+    return (flow < end_special_flow_ &&
+            (threshold_ == kAll || is_specially_sampled(flow, packet))) ||
+           is_below_threshold(flow, packet, threshold_);
   }
 
  private:
   static constexpr std::uint64_t kAll = std::uint64_t{1} << 63;
 
-  [[gnu::noinline]] bool is_traced(FlowId flow) const {
-    return std::ranges::binary_search(traced_flows_, flow);
+  static std::uint64_t compute_threshold(std::uint64_t period) {
+    return period == 0 ? 0 : kAll / period;
+  }
+  static bool is_below_threshold(FlowId flow, PacketId packet, std::uint64_t threshold) {
+    return threshold != 0 && hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold;
+  }
+  [[gnu::noinline]] bool is_specially_sampled(FlowId flow, PacketId packet) const {
+    if (std::ranges::binary_search(scenario_->output.trace_flows, flow)) return true;
+    if (!has_table_periods_) return false;
+    const TrafficTable& table =
+        *(std::ranges::upper_bound(scenario_->traffic, flow, {}, &TrafficTable::first_flow) - 1);
+    return is_below_threshold(flow, packet, compute_threshold((table.*table_period_).value_or(0)));
   }
 
   std::uint64_t threshold_;
-  /// No flow from this one on keeps every packet.
-  FlowId end_complete_flow_ = 0;
-  std::span<const FlowId> traced_flows_;
+  /// From this flow on, only `threshold_` decides, and it does not keep every packet.
+  FlowId end_special_flow_;
+  bool has_table_periods_ = false;
+  const Scenario* scenario_ = nullptr;
+  TablePeriod table_period_ = nullptr;
 };
+
+inline PacketSampler make_packet_sampler(const Scenario& scenario) {
+  return {scenario.output.packet_sample, scenario, &TrafficTable::packet_sample};
+}
+inline PacketSampler make_hop_sampler(const Scenario& scenario) {
+  return {scenario.output.hop_sample, scenario, &TrafficTable::hop_sample};
+}
 
 }  // namespace orbitwarp

@@ -48,6 +48,9 @@ class FavoredVariant {
         return has_bias(Bias::kWarmupBytes) &&
                -compute_disadvantage("goodput_mbps") > find_scale("goodput_mbps") * min_share;
       case Bias::kWarmupBytes:
+        if (const std::string key = result_.metric->key + kCumulativeSuffix;
+            find_pair(key) != nullptr)
+          return compute_disadvantage(key) >= 0;
         return compute_disadvantage(kCumulativeGoodputKey) >= 0;
       case Bias::kWarmupTransfers:
         return compute_disadvantage(kCumulativeTransfersKey) >= 0;

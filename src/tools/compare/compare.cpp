@@ -13,6 +13,7 @@
 #include "tools/compare/comparison_file.h"
 #include "tools/compare/comparison_table.h"
 #include "tools/compare/run_listing.h"
+#include "tools/compare/user_metrics.h"
 #include "tools/report/report.h"
 
 namespace orbitwarp {
@@ -20,7 +21,8 @@ namespace {
 
 using std::filesystem::path;
 
-std::vector<RunMetrics> read_runs(const std::vector<path>& paths) {
+std::vector<RunMetrics> read_runs(const std::vector<path>& paths,
+                                  const MetricSelection& selection) {
   std::vector<RunMetrics> runs;
   for (const path& argument : paths) {
     if (is_regular_file(argument)) continue;
@@ -29,9 +31,30 @@ std::vector<RunMetrics> read_runs(const std::vector<path>& paths) {
   if (runs.empty()) throw InputError("expected run or sweep directories, found only files");
   run_in_parallel(runs.size(), count_available_cores(), [&](std::size_t index, unsigned) {
     if (is_run_directory(runs[index].directory))
-      runs[index] = read_run_metrics(runs[index].directory);
+      runs[index] = read_run_metrics(runs[index].directory, selection);
   });
   return runs;
+}
+
+/// Says what the selection leaves out.
+std::vector<std::string> describe_selection(const MetricSelection& selection,
+                                            std::span<const RunMetrics> runs) {
+  std::vector<std::string> warnings;
+  if (selection.has_interval()) {
+    warnings.push_back(fmt::format(
+        "the metrics cover the time from {} s to {}, and leave out the worst subscribers and the "
+        "packets in flight",
+        selection.from_ns / 1e9,
+        selection.to_ns == kInfiniteTime ? "the end" : fmt::format("{} s", selection.to_ns / 1e9)));
+  }
+  for (const NamedRegion& region : selection.regions) {
+    const auto has_region = [&](const RunMetrics& run) {
+      return std::ranges::count(run.traffic, region.name, &TrafficMetrics::region) > 0;
+    };
+    if (std::ranges::none_of(runs, has_region))
+      warnings.push_back(fmt::format("the region {} contains no subscriber", region.name));
+  }
+  return warnings;
 }
 
 void select_traffic(std::vector<MetricResult>& results, const std::vector<std::string>& names) {
@@ -80,9 +103,14 @@ void compare_runs(const CompareRequest& request) {
                      kMaxReportFlows);
   }
   if (!request.report_file.empty()) check_comparison_path(request.report_file);
-  Comparison comparison = group_runs(read_runs(request.paths), request.options);
-  comparison.warnings.insert(comparison.warnings.begin(), request.warnings.begin(),
-                             request.warnings.end());
+  std::vector<RunMetrics> runs = read_runs(request.paths, request.selection);
+  std::vector<std::string> warnings = request.warnings;
+  std::ranges::move(describe_selection(request.selection, runs), std::back_inserter(warnings));
+  if (!request.user_metrics_file.empty())
+    std::ranges::move(add_user_metrics(request.user_metrics_file, runs),
+                      std::back_inserter(warnings));
+  Comparison comparison = group_runs(std::move(runs), request.options);
+  comparison.warnings.insert(comparison.warnings.begin(), warnings.begin(), warnings.end());
   print_result("{}", format_comparison(comparison, request, request.format));
   for (const std::string& warning : comparison.warnings)
     fmt::print(stderr, "warning: {}\n", warning);

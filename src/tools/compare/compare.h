@@ -18,6 +18,9 @@ struct CompareRequest {
   /// skipped, so that a shell pattern may match them.
   std::vector<std::filesystem::path> paths;
   ComparisonOptions options;
+  MetricSelection selection;
+  /// See add_user_metrics. Empty for none.
+  std::filesystem::path user_metrics_file;
   ComparisonFormat format = ComparisonFormat::kTable;
   /// If not empty, only the results of these traffic tables are printed.
   std::vector<std::string> traffic_names;

@@ -92,6 +92,34 @@ void check_model_versions(const std::vector<RunMetrics>& runs, std::vector<std::
       fmt::format("the runs have {}; new runs can give other results", outdated->model_changes));
 }
 
+/// Adds TrafficMetrics::own_values to `values`, and returns their distinct metrics. A key that
+/// another metric has gets a prefix.
+std::shared_ptr<const std::vector<Metric>> unify_run_metrics(std::vector<RunMetrics>& runs) {
+  const auto metrics = std::make_shared<std::vector<Metric>>();
+  std::map<std::string, std::size_t> indices;
+  const auto for_each_value = [&](auto visit) {
+    for (RunMetrics& run : runs) {
+      for (TrafficMetrics& traffic : run.traffic) {
+        for (auto& [metric, value] : traffic.own_values) visit(traffic, metric, value);
+      }
+    }
+  };
+  for_each_value([&](TrafficMetrics&, Metric& metric, double) {
+    const auto is_taken = [&] {
+      const auto entry = indices.find(metric.key);
+      return std::ranges::count(get_metrics(), metric.key, &Metric::key) > 0 ||
+             (entry != indices.end() && ((*metrics)[entry->second].group != metric.group ||
+                                         (*metrics)[entry->second].goal != metric.goal));
+    };
+    while (is_taken()) metric.key.insert(0, "own_");
+    if (indices.emplace(metric.key, metrics->size()).second) metrics->push_back(metric);
+  });
+  for_each_value([&](TrafficMetrics& traffic, const Metric& metric, double value) {
+    traffic.values[&(*metrics)[indices.at(metric.key)]] = value;
+  });
+  return metrics;
+}
+
 Variant& find_or_add_variant(Comparison& comparison, const RunMetrics& run) {
   Settings settings;
   for (const std::string& key : comparison.varied_keys) settings[key] = get_setting(run, key);
@@ -178,6 +206,7 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   if (runs.empty()) throw InputError("no run has statistics yet");
   check_model_versions(runs, comparison.warnings);
   std::ranges::move(unify_goodput_definitions(runs), std::back_inserter(comparison.warnings));
+  comparison.run_metrics = unify_run_metrics(runs);
   add_plugin_defaults(runs);
   normalize_paths(runs);
   erase_paired_start_times(runs);

@@ -37,6 +37,8 @@ struct Comparison {
   /// In the order of their first runs.
   std::vector<Variant> variants;
   std::size_t baseline_index = 0;
+  /// The metrics that the runs define, in the order of their first appearance.
+  std::shared_ptr<const std::vector<Metric>> run_metrics{};
   /// What limits the validity of the comparison.
   std::vector<std::string> warnings;
 };

@@ -124,6 +124,24 @@ std::string format_section(std::string_view title, const std::set<MetricGroup>& 
   return fmt::format("\n{}\n{}", title, align_columns(rows, 2));
 }
 
+/// One section for the traffic tables with the same metrics of `group`.
+std::string format_sections(std::string_view title, MetricGroup group,
+                            std::span<const MetricResult> results, const Variant& baseline) {
+  std::map<std::string, std::set<const Metric*>> columns_by_traffic;
+  for (const MetricResult& result : results) {
+    if (result.metric->group == group) columns_by_traffic[result.traffic].insert(result.metric);
+  }
+  std::map<std::set<const Metric*>, std::vector<MetricResult>> sections;
+  for (const MetricResult& result : results) {
+    if (result.metric->group == group)
+      sections[columns_by_traffic[result.traffic]].push_back(result);
+  }
+  std::string text;
+  for (const auto& [columns, section] : sections)
+    text += format_section(title, {group}, section, baseline);
+  return text;
+}
+
 std::string format_legend(std::span<const MetricResult> results) {
   std::string text = "\nValues are means over seeds.\n";
   const auto has_interval = [](const MetricResult& result) {
@@ -169,13 +187,16 @@ std::string format_comparison_table(const Comparison& comparison,
   using enum MetricGroup;
   const Variant& baseline = comparison.variants[comparison.baseline_index];
   return format_variants(comparison) +
+         format_sections("Application", kApplication, results, baseline) +
          format_section("One-way delay and loss", {kDelay, kLoss, kInFlight}, results, baseline) +
          format_section("Round-trip time (RTT) of ping and TCP", {kRoundTrip, kRoundTripLoss},
                         results, baseline) +
          format_section("Loss by reason", {kLossReason}, results, baseline) +
          format_section("Goodput and reordering", {kDelivery}, results, baseline) +
          format_section("TCP transfers", {kTransfer}, results, baseline) +
-         format_section("Network", {kNetwork}, results, baseline) + format_legend(results);
+         format_section("Network", {kNetwork}, results, baseline) +
+         format_sections("Subscribers", kSubscriber, results, baseline) +
+         format_section("Your metrics", {kUser}, results, baseline) + format_legend(results);
 }
 
 }  // namespace orbitwarp

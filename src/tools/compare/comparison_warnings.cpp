@@ -80,7 +80,7 @@ void check_table_indices(const std::vector<Variant>& variants, std::vector<std::
   std::set<std::string> moved_names;
   for (const Variant& variant : variants) {
     const std::vector<TrafficMetrics>& tables = variant.runs.front().traffic;
-    for (std::size_t index = 0; index < tables.size(); ++index) {
+    for (std::size_t index = 0; index < tables.size() && tables[index].region.empty(); ++index) {
       if (first_indices.try_emplace(tables[index].name, index).first->second != index)
         moved_names.insert(tables[index].name);
     }

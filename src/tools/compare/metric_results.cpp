@@ -7,10 +7,17 @@
 namespace orbitwarp {
 namespace {
 
+/// The metrics of a reported group lie in one array.
+struct MetricOrder {
+  bool operator()(const Metric* left, const Metric* right) const {
+    return left->group != right->group ? left->group < right->group : std::less()(left, right);
+  }
+};
+
 /// The values of one traffic table: by metric, then by variant index.
 struct TrafficSamples {
   std::string name;
-  std::map<const Metric*, std::vector<SeedValues>> values;
+  std::map<const Metric*, std::vector<SeedValues>, MetricOrder> values;
   bool has_tcp = false;
 };
 

@@ -40,7 +40,7 @@ struct RoundTripPackets {
       const json& measured = traffic.at("measured");
       dropped_count += count_drops(measured);
       ended_count += count_drops(measured) + measured.at("packets_delivered").get<double>();
-      in_flight_count += measured.at("packets_in_flight").get<double>();
+      in_flight_count += measured.value("packets_in_flight", 0.0);
     }
   }
 
@@ -55,6 +55,8 @@ std::optional<double> read_round_trip_loss(const json& summary) {
 }
 
 std::optional<double> read_round_trip_in_flight(const json& summary) {
+  // An interval has no such count.
+  if (!summary.contains("packets_in_flight")) return std::nullopt;
   const RoundTripPackets packets(summary);
   return compute_percent(packets.in_flight_count, packets.ended_count + packets.in_flight_count);
 }
@@ -97,6 +99,7 @@ std::optional<double> read_cumulative_goodput(const json& traffic) {
 }
 
 std::optional<double> read_measured_share(const json& traffic) {
+  if (!traffic.contains("packets_created")) return std::nullopt;
   const json& measured = traffic.at("measured");
   return compute_percent(measured.at("packets_delivered").get<double>() + count_drops(measured) +
                              measured.at("packets_in_flight").get<double>(),
@@ -191,6 +194,17 @@ std::vector<Metric> make_metrics() {
 }
 
 }  // namespace
+
+Metric make_run_metric(const std::string& key, const std::string& label, MetricGroup group,
+                       Goal goal) {
+  Metric metric{.key = key, .label = label, .group = group, .goal = goal};
+  for (const auto& [suffix, unit] :
+       {std::pair("_percent", "%"), {"_ms", "ms"}, {"_s", "s"}, {"_mbps", "Mbit/s"}}) {
+    if (key.ends_with(suffix)) metric.unit = unit;
+  }
+  metric.is_headline = group != MetricGroup::kSubscriber && goal != Goal::kNone;
+  return metric;
+}
 
 std::span<const Metric> get_metrics() {
   static const std::vector<Metric> metrics = make_metrics();

@@ -20,6 +20,8 @@ inline constexpr std::string_view kRoundTripTrafficPrefix = "ping_tcp_";
 // The metrics of MetricGroup::kEvidence.
 /// The payload from time 0 to the end of the goodput's interval, over the length of the interval.
 inline constexpr const char* kCumulativeGoodputKey = "cumulative_goodput_bps";
+/// Follows the key of a goodput of subscribers, for the same value with the payload of the warm-up.
+inline constexpr const char* kCumulativeSuffix = "_cumulative";
 /// The finished transfers, with those of the warm-up.
 inline constexpr const char* kCumulativeTransfersKey = "cumulative_transfers";
 /// The packets that had not ended in the warm-up, over all packets.
@@ -37,6 +39,10 @@ enum class MetricGroup : std::uint8_t {
   kTransfer,
   /// Defined for kAllTraffic only.
   kNetwork,
+  // The runs define the metrics of these three.
+  kApplication,
+  kSubscriber,
+  kUser,
   /// Only for finding a Bias of another metric. Never reported.
   kEvidence,
 };
@@ -85,7 +91,11 @@ struct Metric {
   bool is_optional = group == MetricGroup::kLossReason || group == MetricGroup::kTransfer;
 };
 
-/// All metrics, in the order of presentation.
+/// A metric without `read_value`, whose unit is the suffix of `key`.
+Metric make_run_metric(const std::string& key, const std::string& label, MetricGroup group,
+                       Goal goal);
+
+/// The metrics of every run, in the order of presentation.
 std::span<const Metric> get_metrics();
 /// Requires that a metric has this key.
 const Metric& get_metric(std::string_view key);

@@ -2,10 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/errors.h"
 #include "base/storage/manifest.h"
 #include "model/scenario/model_changes.h"
 #include "model/scenario/plugin_defaults.h"
+#include "results/statistics/intervals.h"
+#include "results/summary/run_snapshot.h"
 #include "results/summary/summary_files.h"
+#include "tools/compare/subscriber_metrics.h"
 #include "tools/compare/variant_settings.h"
 
 namespace orbitwarp {
@@ -23,7 +27,46 @@ TrafficMetrics read_traffic_metrics(const std::string& name, const nlohmann::jso
       metrics.values[&metric] = *value;
     }
   }
+  if (!traffic.contains("application")) return metrics;
+  for (const nlohmann::json& metric : traffic.at("application").at("metrics")) {
+    if (metric.at("value").is_null()) continue;
+    const nlohmann::json& goal = metric.at("goal");
+    metrics.own_values.emplace_back(
+        make_run_metric(metric.at("name"), metric.at("label"), MetricGroup::kApplication,
+                        goal == "lower"    ? Goal::kLower
+                        : goal == "higher" ? Goal::kHigher
+                                           : Goal::kNone),
+        metric.at("value"));
+  }
   return metrics;
+}
+
+/// The measured epochs of `selection`. Throws InputError unless they are whole intervals.
+EpochRange select_epochs(const RunSnapshot& run, const MetricSelection& selection) {
+  const Scenario& catalog = run.reader.get_catalog();
+  const std::string directory = run.reader.get_run_directory();
+  const TimeNs committed_ns = run.reader.get_manifest().committed_ns;
+  if (run.reader.get_manifest().model_version < 5) {
+    throw InputError(
+        "{} is from release 0.4.0 or earlier, which counted no intervals; run it again", directory);
+  }
+  const TimeNs from_ns = std::max(selection.from_ns, catalog.output.warmup_ns);
+  const TimeNs to_ns = std::min(selection.to_ns, committed_ns);
+  if (from_ns >= to_ns) {
+    throw InputError(
+        "--from-s and --to-s select nothing of {}, which is measured from {} s to {} s", directory,
+        catalog.output.warmup_ns / 1e9, committed_ns / 1e9);
+  }
+  const TimeNs step_ns = catalog.epoch_ns * get_epochs_per_interval(catalog);
+  for (const auto& [option, time_ns] : {std::pair("--from-s", from_ns), {"--to-s", to_ns}}) {
+    if (time_ns % step_ns == 0 || time_ns == catalog.output.warmup_ns || time_ns == committed_ns)
+      continue;
+    throw InputError("{} is {}, but {} has counters for intervals of {} s; use {} or {}", option,
+                     time_ns / 1e9, directory, step_ns / 1e9, (time_ns - time_ns % step_ns) / 1e9,
+                     (time_ns - time_ns % step_ns + step_ns) / 1e9);
+  }
+  return {static_cast<Epoch>(from_ns / catalog.epoch_ns),
+          static_cast<Epoch>((to_ns + catalog.epoch_ns - 1) / catalog.epoch_ns)};
 }
 
 void read_summary(const nlohmann::json& summary, RunMetrics& run) {
@@ -59,7 +102,8 @@ bool erase_transfer_metrics(RunMetrics& run) {
 
 }  // namespace
 
-RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
+RunMetrics read_run_metrics(const std::filesystem::path& run_directory,
+                            const MetricSelection& selection) {
   const Manifest manifest = read_manifest(run_directory);
   // Such a run may not have saved its inputs yet.
   if (manifest.committed_ns == 0) return {.directory = run_directory};
@@ -79,6 +123,19 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
                  .traced_flows = loaded.scenario.output.trace_flows,
                  .relay_count = loaded.scenario.get_relay_count()};
   const RunFiles& files = run.files.emplace(run_directory);
+  const bool has_objects = exists(run_directory / kObjectDirectoryName);
+  if (!has_objects && (selection.has_interval() || !selection.regions.empty())) {
+    throw InputError("{} has no {}/, which --from-s, --to-s and --region read",
+                     run_directory.string(), kObjectDirectoryName);
+  }
+  if (selection.has_interval()) {
+    const std::shared_ptr<const RunSnapshot> snapshot = files.open_snapshot();
+    run.interval = select_epochs(*snapshot, selection);
+    read_summary(nlohmann::json::parse(format_interval_summary_json(
+                     snapshot->reader, snapshot->statistics, *run.interval)),
+                 run);
+    return run;
+  }
   files.visit_summary([&](const nlohmann::json& summary) { read_summary(summary, run); });
   run.stored_format_version = files.get_stored_format_version();
   run.has_current_definitions = files.has_current_definitions();
@@ -88,6 +145,7 @@ RunMetrics read_run_metrics(const std::filesystem::path& run_directory) {
   }
   if (!run.has_current_definitions && run.traits.warmup_ns > 0)
     run.lacks_transfers = erase_transfer_metrics(run);
+  if (has_objects) add_subscriber_metrics(*files.open_snapshot(), selection.regions, run);
   return run;
 }
 

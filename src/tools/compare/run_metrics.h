@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "orbitwarp/types.h"
+#include "model/scenario/site_region.h"
+#include "results/summary/run_reader.h"
 #include "tools/compare/metrics.h"
 #include "tools/compare/run_files.h"
 #include "tools/compare/scenario_traits.h"
@@ -22,13 +23,31 @@ struct TrafficMetrics {
   std::string name;
   /// Without the warm-up and without ACKs.
   std::uint64_t packets_delivered = 0;
-  /// Holds only the defined metrics. The keys point into get_metrics().
+  /// Holds only the defined metrics. The keys point into get_metrics() or Comparison::run_metrics.
   std::map<const Metric*, double> values;
   bool has_tcp = false;
   /// See Goodput::ignores_stop.
   bool goodput_ignores_stop = false;
   /// That of stats/, if RunMetrics::stored_format_version is an earlier one.
   std::optional<double> stored_goodput_mbps{};
+  /// Empty unless these are the subscribers of a table in a region.
+  std::string region{};
+  /// The metrics that the run defines. group_runs adds them to `values`.
+  std::vector<std::pair<Metric, double>> own_values{};
+};
+
+struct NamedRegion {
+  std::string name;
+  SiteRegion region;
+};
+
+/// What to read of each run.
+struct MetricSelection {
+  TimeNs from_ns = 0;
+  TimeNs to_ns = kInfiniteTime;
+  std::vector<NamedRegion> regions{};
+
+  bool has_interval() const { return from_ns > 0 || to_ns < kInfiniteTime; }
 };
 
 struct RunMetrics {
@@ -53,8 +72,10 @@ struct RunMetrics {
   TimeNs simulated_ns = 0;
   TimeNs duration_ns = 0;
   std::string digest;
-  /// kAllTraffic, followed by the traffic tables.
+  /// kAllTraffic, followed by the traffic tables, and then by their regions.
   std::vector<TrafficMetrics> traffic;
+  /// The epochs that the metrics cover, if the selection has an interval.
+  std::optional<EpochRange> interval{};
   // What the report needs of the scenario, beyond the catalog.
   std::vector<FlowId> traced_flows;
   /// Scenario::get_relay_count().
@@ -66,6 +87,7 @@ struct RunMetrics {
 };
 
 /// Reads the inputs, and the summary that RunFiles gives.
-RunMetrics read_run_metrics(const std::filesystem::path& run_directory);
+RunMetrics read_run_metrics(const std::filesystem::path& run_directory,
+                            const MetricSelection& selection = {});
 
 }  // namespace orbitwarp

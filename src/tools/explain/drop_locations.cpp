@@ -316,7 +316,7 @@ bool is_transmitter_drop(Outcome reason) {
 }
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
-                                                              FlowRange flows,
+                                                              EpochRange epochs, FlowRange flows,
                                                               const DowntimeIndex& downtimes) {
   const Scenario& scenario = downtimes.get_scenario();
   DropContext context{reader, downtimes, {scenario, reader.get_catalog().epoch_ns}};
@@ -324,8 +324,9 @@ std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& r
   const DropGroupReader group_reader(reader, downtimes, context.route_periods);
   DropsByLocation drops;
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), reader.choose_link_thread_count(),
-                  [&](std::size_t epoch, unsigned /*thread_index*/) {
+  run_in_parallel(epochs.end - epochs.first, reader.choose_link_thread_count(),
+                  [&](std::size_t index, unsigned /*thread_index*/) {
+                    const Epoch epoch = epochs.first + index;
                     const auto epoch_drops =
                         EpochDropLocator(context, epoch, group_reader.read_groups(epoch, flows))
                             .locate_groups();

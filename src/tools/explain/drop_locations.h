@@ -38,9 +38,10 @@ struct DropTotals {
 /// True if the packet had chosen a transmitter when it was dropped.
 bool is_transmitter_drop(Outcome reason);
 
-/// Covers the dropped packets of `flows` that have a record. Sorted by decreasing count.
+/// Covers the dropped packets of `epochs` and `flows` that have a record. Sorted by decreasing
+/// count.
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
-                                                              FlowRange flows,
+                                                              EpochRange epochs, FlowRange flows,
                                                               const DowntimeIndex& downtimes);
 
 }  // namespace orbitwarp

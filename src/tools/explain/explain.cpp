@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "base/errors.h"
+#include "base/parallel.h"
 #include "model/scenario/model_changes.h"
 #include "tools/explain/drop_locations.h"
 #include "tools/explain/flow_waits.h"
@@ -19,12 +22,23 @@ using Json = nlohmann::ordered_json;
 constexpr int kFormatVersion = 1;
 constexpr std::size_t kMaxNamedTerminals = 3;
 
+struct FlowCounts {
+  std::uint64_t created = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t dropped = 0;
+};
+
 class Explainer {
  public:
   Explainer(const RunSnapshot& run, const ExplainOptions& options)
       : reader_(run.reader), options_(options), statistics_(run.statistics) {}
 
   Json encode_explanation() && {
+    if (epochs_.first >= epochs_.end && (options_.from_ns > 0 || options_.to_ns < kInfiniteTime)) {
+      throw InputError("--from-s and --to-s select none of the {} s that the run has committed",
+                       reader_.get_manifest().committed_ns / 1e9);
+    }
+    if (is_interval()) count_saved_packets();
     add_totals();
     add_drops();
     if (options_.flow) {
@@ -97,18 +111,41 @@ class Explainer {
 
   Json encode_flow(FlowId id) const {
     const Flow& flow = catalog_.flows[id];
-    const FlowStatistics& counts = statistics_.flows[id];
+    const FlowCounts counts = get_flow_counts(id);
     return {{"flow", id},
             {"traffic", catalog_.traffic[flow.table].name},
             {"source", encode_node(flow.source)},
             {"destination", encode_node(flow.destination)},
-            {"packets_created", counts.packets_created},
-            {"packets_delivered", counts.count_deliveries()},
-            {"packets_dropped", count_flow_drops(id)}};
+            {"packets_created", counts.created},
+            {"packets_delivered", counts.delivered},
+            {"packets_dropped", counts.dropped}};
   }
 
-  std::uint64_t count_flow_drops(FlowId flow) const {
-    return statistics_.flows[flow].packets_dropped;
+  FlowCounts get_flow_counts(FlowId flow) const {
+    if (is_interval()) return saved_counts_[flow];
+    const FlowStatistics& counts = statistics_.flows[flow];
+    return {counts.packets_created, counts.count_deliveries(), counts.packets_dropped};
+  }
+  std::uint64_t count_flow_drops(FlowId flow) const { return get_flow_counts(flow).dropped; }
+  bool is_interval() const { return epochs_.end - epochs_.first < reader_.get_epoch_count(); }
+
+  /// The statistics of a flow cover the whole run, so an interval counts its saved packets.
+  void count_saved_packets() {
+    saved_counts_.resize(catalog_.flows.size());
+    run_in_parallel(
+        epochs_.end - epochs_.first, count_available_cores(), [&](Epoch index, unsigned) {
+          const Epoch epoch = epochs_.first + index;
+          auto rows = reader_.read_rows<PacketRecord>({epoch, epoch + 1}, filter_.get_flows());
+          for (; rows.has_row(); rows.advance()) {
+            FlowCounts& counts = saved_counts_[rows.get_row().flow];
+            const bool is_delivered = rows.get_row().outcome == Outcome::kDelivered;
+            ++std::atomic_ref(counts.created);
+            ++std::atomic_ref(is_delivered ? counts.delivered : counts.dropped);
+          }
+        });
+    notes_.emplace_back(
+        "In an interval, the counts of a flow and the drops by reason cover the saved packets that "
+        "ended in it.");
   }
 
   Json encode_drops(const DropLocation& location, const DropTotals& totals) const {
@@ -143,8 +180,12 @@ class Explainer {
     if (manifest.committed_ns < manifest.duration_ns) {
       notes_.emplace_back("The run is unfinished, so this covers only its committed time.");
     }
+    if (is_interval()) {
+      json_["from_ns"] = catalog_.get_boundary_ns(epochs_.first);
+      json_["to_ns"] = catalog_.get_boundary_ns(epochs_.end);
+    }
     if (options_.flow) return json_.update(encode_flow(*options_.flow));
-    const EpochStatistics sums = statistics_.sum_epochs(0, reader_.get_epoch_count());
+    const EpochStatistics sums = statistics_.sum_epochs(epochs_.first, epochs_.end);
     json_["packets_created"] = sums.packets_created;
     json_["packets_delivered"] = sums.packets_delivered;
     json_["packets_dropped"] = sums.packets_dropped;
@@ -179,7 +220,7 @@ class Explainer {
     }
     std::vector<DowntimeId> ids;
     for (DowntimeId id = 0; id < packet_counts.size(); ++id) {
-      if (downtimes_.get_effective_start_ns(id) < reader_.get_manifest().committed_ns)
+      if (downtimes_.get_effective_start_ns(id) < catalog_.get_boundary_ns(epochs_.end))
         ids.push_back(id);
     }
     std::ranges::stable_sort(ids, std::greater(), [&](DowntimeId id) { return packet_counts[id]; });
@@ -188,8 +229,7 @@ class Explainer {
   }
 
   void add_drops() {
-    const std::vector drops =
-        locate_drops(reader_, ExportFilter{.flow = options_.flow}.get_flows(), downtimes_);
+    const std::vector drops = locate_drops(reader_, epochs_, filter_.get_flows(), downtimes_);
     TableCounts::DropCounts reason_counts{};
     std::uint64_t saved_count = 0;
     for (const auto& [location, totals] : drops) {
@@ -197,7 +237,7 @@ class Explainer {
           totals.packet_count;
       saved_count += totals.packet_count;
     }
-    if (!options_.flow) reason_counts = count_all_drops_by_reason();
+    if (!options_.flow && !is_interval()) reason_counts = count_all_drops_by_reason();
     json_["drops_by_reason"] = Json::object();
     for (std::size_t outcome = 1; outcome < kOutcomeNames.size(); ++outcome) {
       if (const std::uint64_t count = reason_counts[TableCounts::get_drop_index(outcome)])
@@ -223,7 +263,7 @@ class Explainer {
   }
 
   void add_flow_waits(FlowId flow) {
-    const FlowWaits sums = sum_flow_waits(reader_, scenario_, flow);
+    const FlowWaits sums = sum_flow_waits(reader_, scenario_, flow, epochs_);
     json_["saved_hops"] = sums.hop_count;
     json_["hop_time_ns"] = {{"propagation", sums.propagation_ns},
                             {"serialization", sums.serialization_ns},
@@ -250,8 +290,8 @@ class Explainer {
               ? "They are still in flight."
               : format_rerun_advice()));
     }
-    const std::uint64_t delivery_count = statistics_.flows[flow].count_deliveries();
-    if (sums.delivery_count == delivery_count) return;
+    const std::uint64_t delivery_count = get_flow_counts(flow).delivered;
+    if (sums.delivery_count >= delivery_count) return;
     notes_.push_back(fmt::format(
         "The waits cover the {} of {} delivered packets that have hop records (output.hop_sample = "
         "{}). {}",
@@ -260,7 +300,7 @@ class Explainer {
 
   void add_transmitters() {
     std::vector<TransmitterTotals> queues =
-        rank_transmitters(reader_, reader_.choose_link_thread_count());
+        rank_transmitters(reader_, reader_.choose_link_thread_count(), epochs_);
     const std::span dropping(queues.begin(),
                              std::ranges::find(queues, 0U, &TransmitterTotals::drops));
     json_["dropping_transmitters"] = encode_top(dropping, [&](const TransmitterTotals& totals) {
@@ -295,6 +335,10 @@ class Explainer {
   const Statistics& statistics_;
   const Scenario scenario_ = load_scenario_with_downtimes();
   const DowntimeIndex downtimes_{scenario_, reader_.get_manifest().model_version};
+  const ExportFilter filter_{options_.from_ns, options_.to_ns, options_.flow};
+  const EpochRange epochs_ = filter_.get_epochs(reader_);
+  /// By flow, if is_interval.
+  std::vector<FlowCounts> saved_counts_;
   Json json_;
   /// What the saved data does not cover.
   std::vector<std::string> notes_;

@@ -13,11 +13,14 @@ namespace orbitwarp {
 struct ExplainOptions {
   /// Empty for all traffic.
   std::optional<FlowId> flow;
+  /// Selects the epochs that overlap [from_ns, to_ns).
+  TimeNs from_ns = 0;
+  TimeNs to_ns = kInfiniteTime;
   /// The most entries of each ranked list.
   std::size_t max_entry_count = 5;
 };
 
-/// Throws InputError if the flow does not exist.
+/// Throws InputError if the flow does not exist, or the interval has no committed epoch.
 nlohmann::ordered_json explain_run(const RunSnapshot& run, const ExplainOptions& options);
 
 /// The result of explain_run as text for a terminal.

@@ -76,13 +76,18 @@ std::string format_totals(const Json& json) {
   const std::uint64_t created_count = json.at("packets_created");
   const std::uint64_t delivered_count = json.at("packets_delivered");
   const std::uint64_t dropped_count = json.at("packets_dropped");
+  const bool is_interval = json.contains("from_ns");
   std::string text = fmt::format(
-      "{}, in {}\nPackets of both directions: {} created, {} delivered, {} dropped ({} of those "
-      "that ended), {} in flight\n",
+      "{}, {}\nPackets of both directions: {} created, {} delivered, {} dropped ({} of those "
+      "that ended){}\n",
       json.contains("flow") ? "Flow " + format_flow(json) : "All traffic",
-      format_seconds(json.at("simulated_ns")), created_count, delivered_count, dropped_count,
+      is_interval ? fmt::format("from {} to {}", format_seconds(json.at("from_ns")),
+                                format_seconds(json.at("to_ns")))
+                  : "in " + format_seconds(json.at("simulated_ns")),
+      created_count, delivered_count, dropped_count,
       format_share(dropped_count, delivered_count + dropped_count),
-      created_count - delivered_count - dropped_count);
+      is_interval ? ""
+                  : fmt::format(", {} in flight", created_count - delivered_count - dropped_count));
   if (!json.at("drops_by_reason").empty()) text += "\nDrops by reason\n";
   for (const auto& reason : json.at("drops_by_reason").items()) {
     text += format_entry(reason.value().dump(), reason.key());

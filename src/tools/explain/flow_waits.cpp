@@ -81,14 +81,20 @@ class WaitAccumulator {
 
 }  // namespace
 
-FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow) {
+FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow,
+                         EpochRange epochs) {
   std::uint64_t unknown_hold_count = 0;
   WaitAccumulator accumulator(reader);
-  const EpochRange epochs{0, reader.get_epoch_count()};
-  auto hops = reader.read_rows<HopRecord>(epochs, {flow, flow + 1});
-  auto packets = reader.read_rows<PacketRecord>(epochs, {flow, flow + 1});
+  // A packet's earlier hops and its end may lie outside `epochs`.
+  auto hops = reader.read_rows<HopRecord>({0, epochs.end}, {flow, flow + 1});
+  auto packets =
+      reader.read_rows<PacketRecord>({epochs.first, reader.get_epoch_count()}, {flow, flow + 1});
   for (std::optional<HopRecord> previous_hop; hops.has_row(); hops.advance()) {
     const HopRecord& hop = hops.get_row();
+    if (hop.arrive_ns < reader.get_catalog().get_boundary_ns(epochs.first)) {
+      previous_hop = hop;
+      continue;
+    }
     while (packets.has_row() && packets.get_row().packet < hop.packet) packets.advance();
     TimeNs ready_ns = hop.enqueue_ns;
     if (previous_hop && previous_hop->packet == hop.packet) {

@@ -38,8 +38,9 @@ struct FlowWaits {
   std::vector<WaitTotals> waits;
 };
 
-/// The time held before a first hop counts only if the packet has a record. `scenario` is loaded
-/// from the inputs of the run.
-FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow);
+/// Covers the hops that arrived in `epochs`. The time held before a first hop counts only if the
+/// packet has a record. `scenario` is loaded from the inputs of the run.
+FlowWaits sum_flow_waits(const RunReader& reader, const Scenario& scenario, FlowId flow,
+                         EpochRange epochs);
 
 }  // namespace orbitwarp

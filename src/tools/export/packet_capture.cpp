@@ -120,10 +120,10 @@ iphdr make_ip_header(const Flow& flow, Protocol protocol, const PacketRecord& pa
   return ip;
 }
 
-udphdr make_udp_header(const iphdr& ip) {
+udphdr make_udp_header(const iphdr& ip, PacketId packet) {
   udphdr udp{};
-  udp.uh_sport = htons(kPorts[0]);
-  udp.uh_dport = htons(kPorts[1]);
+  udp.uh_sport = htons(kPorts[packet % 2]);
+  udp.uh_dport = htons(kPorts[1 - packet % 2]);
   udp.uh_ulen = htons(get_ip_payload_bytes(ip));
   udp.uh_sum = compute_transport_checksum(ip, udp);
   if (udp.uh_sum == 0) udp.uh_sum = 0xffff;
@@ -166,7 +166,7 @@ void append_packet(const Scenario& catalog, const CapturedPacket& captured, Byte
   append_value(output, ip);
   switch (protocol) {
     case Protocol::kUdp:
-      append_value(output, make_udp_header(ip));
+      append_value(output, make_udp_header(ip, packet.packet));
       break;
     case Protocol::kPing:
       append_value(output, make_icmp_header(packet));
@@ -183,8 +183,14 @@ void append_packet(const Scenario& catalog, const CapturedPacket& captured, Byte
 void write_packet_capture(const RunReader& reader, const ExportFilter& filter,
                           const ByteSink& sink) {
   const Scenario& catalog = reader.get_catalog();
-  const bool is_ping =
-      catalog.traffic[catalog.flows[*filter.flow].table].protocol == Protocol::kPing;
+  const TrafficTable& table = catalog.traffic[catalog.flows[*filter.flow].table];
+  if (table.application && table.protocol == Protocol::kTcp) {
+    throw InputError(
+        "flow {} belongs to the application '{}', whose TCP headers are not saved; export its "
+        "packets instead",
+        *filter.flow, table.application->name.value);
+  }
+  const bool is_ping = table.protocol == Protocol::kPing;
   SenderCursor source(reader, filter, 0);
   SenderCursor destination(reader, filter, 1);
   Bytes output;

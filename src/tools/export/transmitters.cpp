@@ -132,11 +132,12 @@ class CandidateSelector {
   QueuePeak min_peak_{-1, 0, {}};
 };
 
-TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count,
+TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count, EpochRange epochs,
                                  std::size_t max_count) {
   CandidateSelector selector(max_count);
-  run_in_parallel(reader.get_epoch_count(), thread_count,
-                  [&](std::size_t epoch, unsigned) { selector.add_epoch(reader, epoch); });
+  run_in_parallel(epochs.end - epochs.first, thread_count, [&](std::size_t index, unsigned) {
+    selector.add_epoch(reader, epochs.first + index);
+  });
   return selector.list_candidates();
 }
 
@@ -176,15 +177,16 @@ std::vector<TransmitterRecord> list_transmitters(const Scenario& catalog, Epoch 
 }
 
 std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsigned thread_count,
-                                                 std::size_t max_count) {
+                                                 EpochRange epochs, std::size_t max_count) {
   std::vector<TransmitterTotals> transmitters;
   tsl::robin_map<TransmitterId, std::size_t, TransmitterHash> indices;
-  for (const TransmitterId id : select_candidates(reader, thread_count, max_count)) {
+  for (const TransmitterId id : select_candidates(reader, thread_count, epochs, max_count)) {
     indices[id] = transmitters.size();
     transmitters.push_back({.id = id});
   }
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), thread_count, [&](std::size_t epoch, unsigned) {
+  run_in_parallel(epochs.end - epochs.first, thread_count, [&](std::size_t offset, unsigned) {
+    const Epoch epoch = epochs.first + offset;
     std::vector<std::pair<std::size_t, TransmitterRecord>> records;
     const auto add_direction = [&](const TransmitterRecord& record) {
       if (const auto entry = indices.find(record.id); entry != indices.end())

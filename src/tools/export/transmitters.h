@@ -55,9 +55,11 @@ struct TransmitterTotals {
   std::int64_t rate_bps = 0;
 };
 
-/// The transmitters with traffic, sorted by decreasing drops and then by decreasing queue. Of a
-/// large run, only the `max_count` with the most drops and as many with the longest queues.
+/// The transmitters with traffic in `epochs`, sorted by decreasing drops and then by decreasing
+/// queue. Of a large run, only the `max_count` with the most drops and as many with the longest
+/// queues.
 std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsigned thread_count,
+                                                 EpochRange epochs,
                                                  std::size_t max_count = 1 << 15);
 
 }  // namespace orbitwarp

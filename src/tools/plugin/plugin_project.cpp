@@ -72,7 +72,8 @@ void create_plugin_project(SchemeKind kind, const std::string& name,
   const std::map<fs::path, std::string> templates_by_path = {
       {output_directory / "CMakeLists.txt", "CMakeLists.txt.in"},
       {output_directory / (name + ".cpp"), kind_name + ".cpp.in"},
-      {output_directory / (name + ".toml"), "scenario.toml.in"}};
+      {output_directory / (name + ".toml"),
+       kind == SchemeKind::kApplication ? "application.toml.in" : "scenario.toml.in"}};
   for (const auto& [path, template_name] : templates_by_path) {
     if (exists(fs::symlink_status(path)))
       throw InputError("{} exists; choose another --output", path.string());

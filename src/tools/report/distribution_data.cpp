@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "results/statistics/intervals.h"
 #include "results/summary/run_snapshot.h"
 
 namespace orbitwarp {
@@ -65,12 +66,26 @@ struct TrafficQuantiles {
   }
 };
 
+/// With an interval, only the histograms are set.
+std::vector<TableStatistics> read_table_statistics(const RunMetrics& run) {
+  const std::shared_ptr<const RunSnapshot> snapshot = run.files->open_snapshot();
+  if (!run.interval) return snapshot->statistics.tables;
+  std::vector<TableStatistics> tables;
+  for (const IntervalTotals& totals :
+       sum_intervals(snapshot->reader.get_catalog(), snapshot->statistics, run.interval->first,
+                     run.interval->end)) {
+    std::copy_n(totals.histograms.begin(), TableStatistics::kHistogramCount,
+                tables.emplace_back().histograms.begin());
+  }
+  return tables;
+}
+
 }  // namespace
 
 ReportJson encode_distributions(const Variant& variant, std::size_t traffic_count) {
   std::vector<TrafficQuantiles> quantiles(traffic_count);
   for (const RunMetrics& run : variant.runs) {
-    const std::vector<TableStatistics> tables = run.files->open_snapshot()->statistics.tables;
+    const std::vector<TableStatistics> tables = read_table_statistics(run);
     TableStatistics all_traffic;
     for (const TableStatistics& table : tables) all_traffic.merge(table);
     for (std::size_t i = 0; i < traffic_count; ++i) {

@@ -132,11 +132,12 @@ std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const Fl
   return paths;
 }
 
-ReportJson encode_worst_transmitters(const RunReader& reader, unsigned thread_count) {
+ReportJson encode_worst_transmitters(const RunReader& reader, EpochRange epochs,
+                                     unsigned thread_count) {
   const Scenario& catalog = reader.get_catalog();
   const Ephemeris ephemeris(catalog);
   ReportJson json = ReportJson::array();
-  for (const TransmitterTotals& totals : rank_transmitters(reader, thread_count)) {
+  for (const TransmitterTotals& totals : rank_transmitters(reader, thread_count, epochs)) {
     const TimeNs peak_ns = catalog.get_boundary_ns(totals.peak_epoch);
     const GeodeticPosition position = ephemeris.get_geodetic_position(totals.id.from_node, peak_ns);
     json.push_back({{"label", format_transmitter(catalog, totals.id)},

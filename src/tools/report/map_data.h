@@ -36,6 +36,7 @@ std::vector<ReportJson> encode_paths(const RunReader& reader, std::span<const Fl
                                      NodeId relay_count, unsigned thread_count);
 
 /// The first transmitters of rank_transmitters.
-ReportJson encode_worst_transmitters(const RunReader& reader, unsigned thread_count);
+ReportJson encode_worst_transmitters(const RunReader& reader, EpochRange epochs,
+                                     unsigned thread_count);
 
 }  // namespace orbitwarp

@@ -164,7 +164,9 @@ ReportJson encode_details(const Variant& variant, const DetailedVariant& detaile
       {"epoch_count", reader.get_epoch_count()},
       {"traffic", encode_traffic(variant, run, reader, max_table_count)},
       {"flows", encode_flows(reader, statistics, flows)},
-      {"transmitters", encode_worst_transmitters(reader, thread_count)},
+      {"transmitters",
+       encode_worst_transmitters(
+           reader, run.interval.value_or(EpochRange{0, reader.get_epoch_count()}), thread_count)},
       {"execution", encode_execution(run, reader.get_catalog())}};
   // A seed can exceed the integers of JavaScript.
   for (const RunMetrics* summed : detailed.runs)
@@ -258,6 +260,8 @@ void add_warnings(const Comparison& comparison, std::span<const DetailedVariant>
                     "only their runs.",
                     variants.size(), comparison.variants.size()));
   }
+  if (variants.front().runs.front()->interval)
+    warnings.push_back("The time series, the flows, the regions and the map cover the whole run.");
   const std::size_t max_table_count = compute_max_table_count(variants.size());
   if (std::ranges::any_of(variants, [&](const DetailedVariant& variant) {
         return variant.snapshot->reader.get_catalog().traffic.size() > max_table_count;

@@ -119,7 +119,9 @@ std::string describe_selection(std::span<const ResultGroup> groups) {
 ReportJson encode_tables(const Comparison& comparison, std::size_t max_bytes) {
   constexpr std::array kGoalNames = {"lower", "higher", "none"};
   ReportJson report = encode_comparison(comparison, {});
-  for (const Metric& metric : get_metrics()) {
+  std::vector<Metric> metrics(get_metrics().begin(), get_metrics().end());
+  std::ranges::copy(*comparison.run_metrics, std::back_inserter(metrics));
+  for (const Metric& metric : metrics) {
     if (metric.group == MetricGroup::kEvidence) continue;
     report["metrics"].push_back({{"key", metric.key},
                                  {"label", metric.label},

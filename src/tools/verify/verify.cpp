@@ -51,6 +51,14 @@ Scenario load_verified_scenario(const std::filesystem::path& run_directory,
   Scenario scenario =
       load_stored_inputs(run_directory / kInputDirectoryName, reader.get_manifest().model_version)
           .scenario;
+  // Only the catalog describes the application of a plugin, which is not loaded.
+  const std::vector<TrafficTable>& saved_tables = reader.get_catalog().traffic;
+  for (std::size_t index = 0; index < std::min(saved_tables.size(), scenario.traffic.size());
+       ++index) {
+    auto& application = scenario.traffic[index].application;
+    if (application && !application->instance && saved_tables[index].application)
+      application->profile = saved_tables[index].application->profile;
+  }
   // Up to model version 4, a catalog had no failures.
   std::vector<Downtime> unsaved_failures;
   const bool lacks_failures =

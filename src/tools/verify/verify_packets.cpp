@@ -165,14 +165,9 @@ class FlowRangeVerifier {
   FlowRange flows_;
   SharedSums& sums_;
   PathChecker checker_{context_};
-  PacketSampler hop_sampler_{context_.scenario.output.hop_sample,
-                             context_.scenario.output.trace_flows};
-  PacketSampler packet_sampler_{context_.scenario.output.packet_sample,
-                                context_.scenario.output.trace_flows};
-  bool has_hops_ = context_.scenario.output.hop_sample > 0 ||
-                   std::ranges::any_of(context_.scenario.output.trace_flows, [&](FlowId flow) {
-                     return flow >= flows_.first && flow < flows_.end;
-                   });
+  PacketSampler hop_sampler_ = make_hop_sampler(context_.scenario);
+  PacketSampler packet_sampler_ = make_packet_sampler(context_.scenario);
+  bool has_hops_ = hop_sampler_.may_sample_flows(flows_.first, flows_.end);
   /// Only a complete sample of the hops is compared with the links.
   NodeId control_node_limit_ =
       context_.scenario.output.hop_sample == 1 ? get_control_node_limit(context_) : 0;

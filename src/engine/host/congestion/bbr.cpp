@@ -19,6 +19,8 @@ constexpr double kMaxSendQuantum = 56;
 constexpr double kFullPipeGrowth = 1.25;
 constexpr int kFullPipeRounds = 3;
 constexpr TimeNs kMinRttLifetimeNs = 10 * kSecond;
+/// In place of the time of the least RTT: the next sample replaces it, without a ProbeRTT.
+constexpr TimeNs kExpiredWhileIdle = -kInfiniteTime;
 constexpr TimeNs kProbeRttDurationNs = 200 * kMillisecond;
 constexpr TimeNs kMaxAggregationNs = 100 * kMillisecond;
 
@@ -69,6 +71,26 @@ void Bbr::handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32
 void Bbr::undo_reduction() {
   full_bandwidth_ = 0;
   policer_ = {};
+}
+
+void Bbr::end_idle_period(TimeNs now_ns, TimeNs /*idle_ns*/, std::int64_t /*timeout_count*/) {
+  if (mode_ == Mode::kProbeBandwidth && get_bandwidth() > 0) {
+    pacing_rate_ = kPacingMargin * get_bandwidth();
+  } else if (mode_ == Mode::kProbeRtt && now_ns > probe_rtt_end_ns_) {
+    AckEvent restart;
+    restart.now_ns = now_ns;
+    finish_probe_rtt(restart);
+  }
+  if (now_ns + min_rtt_ns_ > min_rtt_updated_ns_ + kMinRttLifetimeNs)
+    min_rtt_updated_ns_ = kExpiredWhileIdle;
+}
+
+void Bbr::handle_application_limit(std::int32_t in_flight_count) {
+  // Segments of the previous range may be in flight for up to a window after its end.
+  const std::int64_t total_delivered = sampler_.get_total_delivered();
+  if (in_flight_count == 0 || total_delivered >= limited_end_ + window_)
+    limited_begin_ = total_delivered;
+  limited_end_ = total_delivered + in_flight_count + 1;
 }
 
 void Bbr::serialize_state(TcpStateArchive& archive) {
@@ -161,13 +183,14 @@ bool Bbr::is_phase_finished(const AckEvent& ack) const {
 
 void Bbr::update_min_rtt(const AckEvent& ack) {
   const bool is_expired = ack.now_ns > min_rtt_updated_ns_ + kMinRttLifetimeNs;
+  const bool needs_probe = is_expired && min_rtt_updated_ns_ != kExpiredWhileIdle;
   // Linux compares microseconds, so a path that shortens more slowly does not postpone ProbeRTT.
   const bool is_lower = ack.shortest_rtt_ns / kMicrosecond < min_rtt_ns_ / kMicrosecond;
   if (ack.shortest_rtt_ns > 0 && (is_lower || is_expired)) {
     min_rtt_ns_ = ack.shortest_rtt_ns;
     min_rtt_updated_ns_ = ack.now_ns;
   }
-  if (is_expired && mode_ != Mode::kProbeRtt) {
+  if (needs_probe && mode_ != Mode::kProbeRtt) {
     mode_ = Mode::kProbeRtt;
     save_window();
     probe_rtt_end_ns_ = kInfiniteTime;
@@ -181,11 +204,15 @@ void Bbr::probe_rtt(const AckEvent& ack) {
     probe_rtt_round_ = round_count_;
     start_round();
   } else if (ack.now_ns > probe_rtt_end_ns_ && round_count_ > probe_rtt_round_) {
-    min_rtt_updated_ns_ = ack.now_ns;
-    restore_window();
-    mode_ = Mode::kStartup;
-    if (is_pipe_full()) enter_probe_bandwidth(ack);
+    finish_probe_rtt(ack);
   }
+}
+
+void Bbr::finish_probe_rtt(const AckEvent& ack) {
+  min_rtt_updated_ns_ = ack.now_ns;
+  restore_window();
+  mode_ = Mode::kStartup;
+  if (is_pipe_full()) enter_probe_bandwidth(ack);
 }
 
 void Bbr::save_window() {

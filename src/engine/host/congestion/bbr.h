@@ -18,6 +18,9 @@ class Bbr final : public CongestionControl, public PooledState {
   void handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
                       bool is_new_congestion) override;
   void undo_reduction() override;
+  void end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) override;
+  void handle_application_limit(std::int32_t in_flight_count) override;
+  void release_memory() override { sampler_.release_memory(); }
   void prefetch_entries() const override { sampler_.prefetch_entries(); }
   void serialize_state(TcpStateArchive& archive) override;
 
@@ -43,6 +46,7 @@ class Bbr final : public CongestionControl, public PooledState {
   bool is_phase_finished(const AckEvent& ack) const;
   void update_min_rtt(const AckEvent& ack);
   void probe_rtt(const AckEvent& ack);
+  void finish_probe_rtt(const AckEvent& ack);
 
   void save_window();
   void restore_window() { window_ = std::max(window_, saved_window_); }

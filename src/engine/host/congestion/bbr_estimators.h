@@ -29,6 +29,7 @@ class DeliveryRateSampler {
   }
   void record_transmission(TimeNs now_ns, SegmentNumber segment);
   Sample record_ack(const AckEvent& ack);
+  void release_memory() { segments_.release_memory(); }
   void serialize_state(TcpStateArchive& archive);
 
  private:

@@ -53,6 +53,16 @@ class CongestionControl {
   /// The latest fast recovery or timeout was spurious.
   virtual void undo_reduction() = 0;
 
+  virtual bool is_in_slow_start() const { return false; }
+  /// Precedes the first transmission after all data was acknowledged. The previous one was
+  /// `idle_ns` ago. Unless `timeout_count` is 0, that is as many retransmission timeouts, and the
+  /// window decays.
+  virtual void end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) = 0;
+  /// The application adds data after it had left the window unused.
+  virtual void handle_application_limit(std::int32_t /*in_flight_count*/) {}
+  /// Frees the per-segment state while no segment is outstanding.
+  virtual void release_memory() {}
+
   /// Starts loading the per-segment state that the next calls will probably use.
   virtual void prefetch_entries() const {}
   virtual void serialize_state(TcpStateArchive& archive) = 0;

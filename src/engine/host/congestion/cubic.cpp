@@ -20,12 +20,13 @@ constexpr double kMaxGrowth = 0.5;
 
 }  // namespace
 
-bool HyStart::detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns) {
+bool HyStart::detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns, bool is_sampled) {
   if (ack.outstanding.begin > round_end_) {
     *this = {};
     round_end_ = ack.outstanding.end;
     round_start_ns_ = train_end_ns_ = ack.now_ns;
   }
+  if (!is_sampled) return false;
   if (ack.now_ns - train_end_ns_ <= kMaxAckTrainGapNs) train_end_ns_ = ack.now_ns;
   round_min_rtt_ns_ = std::min(round_min_rtt_ns_, ack.shortest_rtt_ns);
   ++sample_count_;
@@ -39,7 +40,9 @@ bool HyStart::detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns) {
   if (ack.shortest_rtt_ns > 0 && ack.now_ns - stage_start_ns_ >= kSecond) {
     if (min_rtt_ns_ == 0 || ack.shortest_rtt_ns < min_rtt_ns_) min_rtt_ns_ = ack.shortest_rtt_ns;
     if (is_in_slow_start() && !is_hystart_finished_ && ack.phase != RecoveryPhase::kFastRecovery &&
-        hystart_.detect_full_path(ack, min_rtt_ns_) && window_ >= kMinHyStartWindow) {
+        hystart_.detect_full_path(ack, min_rtt_ns_,
+                                  !is_persistent_ || window_ >= kMinHyStartWindow) &&
+        window_ >= kMinHyStartWindow) {
       is_hystart_finished_ = true;
       end_slow_start();
     }
@@ -55,6 +58,12 @@ void Cubic::handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int
   max_window_ = 0;
   is_hystart_finished_ = false;
   hystart_ = {};
+}
+
+void Cubic::end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) {
+  LossBasedControl::end_idle_period(now_ns, idle_ns, timeout_count);
+  // The cubic function does not advance while the connection is idle.
+  if (stage_start_ns_ != kNoStage) stage_start_ns_ = std::min(stage_start_ns_ + idle_ns, now_ns);
 }
 
 void Cubic::serialize_state(TcpStateArchive& archive) {

@@ -8,8 +8,8 @@ namespace orbitwarp {
 /// the start of a round trip last half the least RTT, or the RTT of a whole round has risen.
 class HyStart {
  public:
-  /// Requires an RTT sample in `ack`.
-  bool detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns);
+  /// Requires an RTT sample in `ack`. Unless `is_sampled`, the ACK can only start a round.
+  bool detect_full_path(const AckEvent& ack, TimeNs min_rtt_ns, bool is_sampled);
 
  private:
   SegmentNumber round_end_ = 0;
@@ -22,9 +22,12 @@ class HyStart {
 /// CUBIC (RFC 9438), with Linux's choices. docs/tcp.md lists them.
 class Cubic final : public LossBasedControl {
  public:
+  explicit Cubic(bool is_persistent = false) : is_persistent_(is_persistent) {}
+
   void handle_ack(const AckEvent& ack) override;
   void handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
                       bool is_new_congestion) override;
+  void end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) override;
   void serialize_state(TcpStateArchive& archive) override;
 
  private:
@@ -46,6 +49,9 @@ class Cubic final : public LossBasedControl {
   /// The value of the cubic function at `plateau_s_`.
   std::int32_t plateau_window_ = 0;
   bool is_hystart_finished_ = false;
+  /// HyStart then takes no samples while the window is too small to end slow start. That delays its
+  /// decision by a round after an idle period, when the least RTT is that of an earlier path.
+  bool is_persistent_;
   HyStart hystart_;
 };
 

@@ -42,6 +42,15 @@ void LossBasedControl::undo_reduction() {
   slow_start_threshold_ = std::max(slow_start_threshold_, prior_threshold_);
 }
 
+// RFC 2861.
+void LossBasedControl::end_idle_period(TimeNs /*now_ns*/, TimeNs /*idle_ns*/,
+                                       std::int64_t timeout_count) {
+  if (timeout_count == 0) return;
+  slow_start_threshold_ = std::max(slow_start_threshold_, window_ * 3 / 4);
+  window_ = std::max(window_ >> std::min<std::int64_t>(timeout_count, 31),
+                     std::min(window_, kInitialWindow));
+}
+
 void LossBasedControl::serialize_state(TcpStateArchive& archive) {
   archive(window_, slow_start_threshold_, growth_credit_, prior_window_, prior_threshold_,
           prr_delivered_count_, prr_sent_count_);

@@ -16,6 +16,8 @@ class LossBasedControl : public CongestionControl {
   void handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
                       bool is_new_congestion) override;
   void undo_reduction() final;
+  bool is_in_slow_start() const final { return window_ < slow_start_threshold_; }
+  void end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) override;
   void serialize_state(TcpStateArchive& archive) override;
 
  protected:
@@ -25,7 +27,6 @@ class LossBasedControl : public CongestionControl {
   /// currently takes to add one segment to the window.
   virtual std::int32_t avoid_congestion(TimeNs now_ns, std::int32_t segment_count) = 0;
 
-  bool is_in_slow_start() const { return window_ < slow_start_threshold_; }
   void end_slow_start() { slow_start_threshold_ = window_; }
 
  private:

@@ -7,14 +7,24 @@
 
 namespace orbitwarp {
 
-/// Decides when the receiver of one connection acknowledges, by the rules of Linux for a connection
-/// with data in one direction. Each `record_` method returns true if an ACK is due at once, and
-/// otherwise sets the timer.
+/// What the connection knows about a segment that arrives in order.
+enum class AckUrgency : std::uint8_t {
+  kNormal,
+  /// The sender has no more data.
+  kImmediate,
+  /// A reply will probably carry the ACK, so the quick mode does not apply.
+  kAwaitsReply,
+};
+
+/// Decides when the receiver of one connection acknowledges, by the rules of Linux. Each `record_`
+/// method returns true if an ACK is due at once, and otherwise sets the timer.
 class AckPolicy {
  public:
   TimeNs get_timer_ns() const { return timer_ns_; }
   bool has_delayed_ack() const { return (timer_ns_ != kInfiniteTime) & !has_compressed_acks(); }
   bool has_compressed_acks() const { return state_.compressed_count > 0; }
+
+  TimeNs get_timeout_ns() const { return state_.timeout_ms * kMillisecond; }
 
   /// Called for each SYN-ACK. The time from the last one to the first segment is the RTT.
   void start_rtt_measurement(TimeNs now_ns) {
@@ -38,8 +48,8 @@ class AckPolicy {
   }
 
   /// A segment that arrives in order while there is no gap.
-  bool record_in_order_segment(TimeNs now_ns) {
-    if (state_.quick_count > 0 || timer_ns_ != kInfiniteTime) return true;
+  bool record_in_order_segment(TimeNs now_ns, bool awaits_reply = false) {
+    if ((state_.quick_count > 0 && !awaits_reply) || timer_ns_ != kInfiniteTime) return true;
     const std::uint32_t limit_ms = std::max(get_rtt_ms(), kMinTimeoutMs);
     timer_ns_ = now_ns + std::min<std::uint32_t>(state_.timeout_ms, limit_ms) * kMillisecond;
     return false;
@@ -68,6 +78,8 @@ class AckPolicy {
   void expire_timer() {
     if (!has_compressed_acks()) state_.timeout_ms = std::min(2U * state_.timeout_ms, kMaxTimeoutMs);
   }
+
+  void reset_timeout() { state_.timeout_ms = kMinTimeoutMs; }
 
   void handle_sent_ack() {
     timer_ns_ = kInfiniteTime;

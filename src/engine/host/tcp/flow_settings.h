@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "engine/host/tcp/tcp_header.h"
-#include "model/scenario/scenario.h"
+#include "model/scenario/demand.h"
 
 namespace orbitwarp {
 
@@ -33,8 +33,12 @@ struct FlowContext {
   const TrafficTable& table;
 
   const TcpSettings& get_settings() const { return table.tcp; }
-  std::int64_t get_transfer_bytes() const {
-    return table.get_transfer_bytes(flow).value_or(kUnlimitedBytes);
+  /// `transfer_id` is the low bits of the transfer's index.
+  std::int64_t get_transfer_bytes(std::uint16_t transfer_id) const {
+    const bool is_drawn = table.demand.transfer_sizes.kind != Distribution::Kind::kConstant;
+    return (is_drawn ? draw_transfer_bytes(scenario, table, flow, transfer_id)
+                     : table.get_transfer_bytes(flow))
+        .value_or(kUnlimitedBytes);
   }
 };
 

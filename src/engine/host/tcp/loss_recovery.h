@@ -46,6 +46,19 @@ class LossRecovery {
   SegmentNumber take_next_segment(TimeNs now_ns, bool has_new_segment);
   /// Returns false, and records that the window limits the connection, if the window is full.
   bool check_window();
+  /// Lets the next ACK grow a window that was not full, if it is in slow start and below
+  /// `max_window`.
+  void permit_slow_start(std::int32_t max_window) {
+    const SegmentNumber first = scoreboard_.get_first_unacked();
+    if (first >= window_limited_end_ && congestion_.get_window() < max_window &&
+        congestion_.is_in_slow_start())
+      window_limited_end_ = first + 1;
+  }
+  /// Requires that no segment is outstanding.
+  void release_memory() {
+    scoreboard_.release_memory();
+    congestion_.release_memory();
+  }
 
   void serialize_state(TcpStateArchive& archive);
 

@@ -93,6 +93,10 @@ class Scoreboard {
   /// kNoSegment unless the first transmission of the last segment is in flight.
   SegmentNumber resend_last_segment(TimeNs now_ns);
 
+  void release_memory() {
+    segments_.release_memory();
+    resent_queue_.release_memory();
+  }
   void serialize_state(TcpStateArchive& archive);
 
  private:

@@ -11,7 +11,7 @@
 
 namespace orbitwarp {
 
-/// One entry for each number in [begin, end), in a ring buffer that only grows. The first
+/// One entry for each number in [begin, end), in a ring buffer. The first
 /// `kInlineCapacity` entries lie inside the object, so a small window adds no dependent cache miss.
 template <typename Entry, std::uint32_t kInlineCapacity>
 class SegmentWindow {
@@ -40,6 +40,14 @@ class SegmentWindow {
   void erase_before(SegmentNumber segment) {
     size_ = std::max(get_end(), segment) - segment;
     begin_ = segment;
+  }
+
+  /// Returns to the inline entries if the window is empty.
+  void release_memory() {
+    if (size_ > 0) return;
+    heap_entries_.reset();
+    entries_ = inline_entries_;
+    mask_ = kInlineCapacity - 1;
   }
 
   /// Restoring requires an empty window.

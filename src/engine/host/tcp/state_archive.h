@@ -35,6 +35,15 @@ class TcpStateArchive {
     }
   }
 
+  /// Appends `bytes` with their size, or ignores them and returns the saved ones.
+  ByteView transfer_bytes(ByteView bytes) {
+    std::uint32_t size = bytes.size();
+    (*this)(size);
+    if (is_restoring()) return input_.read_bytes(size);
+    output_->append(bytes);
+    return bytes;
+  }
+
  private:
   Bytes* output_ = nullptr;
   ByteReader input_{ByteView()};

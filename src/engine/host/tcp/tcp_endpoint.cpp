@@ -15,8 +15,7 @@ struct StatePrefix {
 
 TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned direction)
     : scenario_(&scenario),
-      role_(direction == 0 ? AnyRole(TcpSender({scenario, flow, get_traffic_table(scenario, flow)}))
-                           : AnyRole(TcpReceiver(scenario.flows[flow]))),
+      role_(create_role({scenario, flow, get_traffic_table(scenario, flow)}, direction)),
       table_(scenario.flows[flow].table),
       id_(2 * flow + direction) {}
 
@@ -32,6 +31,12 @@ TcpEndpoint::TcpEndpoint(const Scenario& scenario, FlowId flow, unsigned directi
   }
   TcpStateArchive archive(payload);
   serialize_state(archive);
+}
+
+TcpEndpoint::AnyRole TcpEndpoint::create_role(FlowContext context, unsigned direction) {
+  if (context.table.application) return ApplicationHost(context, direction);
+  if (direction == 0) return TcpSender(context);
+  return TcpReceiver(context.scenario.flows[context.flow]);
 }
 
 void TcpEndpoint::save_state(Bytes& state) const {
@@ -67,6 +72,8 @@ void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutp
 
 void TcpEndpoint::serialize_state(TcpStateArchive& archive) {
   archive(jitter_, table_);
+  if (archive.is_restoring() && scenario_->traffic[table_].application)
+    role_ = ApplicationHost(get_context(), id_ % 2);
   std::visit([&](auto& role) { role.serialize_state(get_context(), archive); }, role_);
 }
 

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/byte_stream.h"
+#include "engine/host/application/application_host.h"
 #include "engine/host/tcp/send_jitter.h"
 #include "engine/host/tcp/tcp_output.h"
 #include "engine/host/tcp/tcp_receiver.h"
@@ -11,7 +12,8 @@
 
 namespace orbitwarp {
 
-/// One end of a TCP flow: a state machine without I/O. Movable. The scenario must outlive it.
+/// One end of a TCP flow or of an application's flow: a state machine without I/O. Movable. The
+/// scenario must outlive it.
 class TcpEndpoint {
  public:
   /// Belongs to no flow, and can only be assigned to.
@@ -33,8 +35,14 @@ class TcpEndpoint {
     return std::visit([](const auto& role) { return role.get_timer_ns(); }, role_);
   }
 
+  bool has_application() const { return std::holds_alternative<ApplicationHost>(role_); }
+  bool has_transfer() const {
+    return std::visit([&](const auto& role) { return role.has_transfer(get_context()); }, role_);
+  }
+
   /// The payload that a receiver holds behind gaps, or 0 for a sender.
   std::uint64_t count_buffered_bytes() const {
+    if (has_application()) return get_role<ApplicationHost>().count_buffered_bytes(get_context());
     const auto* const receiver = std::get_if<TcpReceiver>(&role_);
     return receiver != nullptr ? receiver->count_buffered_bytes(get_context()) : 0;
   }
@@ -45,7 +53,8 @@ class TcpEndpoint {
   void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output,
                       bool allows_prediction = false);
 
-  // The following are for a caller that knows the endpoint's `Role`: TcpSender or TcpReceiver.
+  // The following are for a caller that knows the endpoint's `Role`: TcpSender, TcpReceiver or
+  // ApplicationHost.
   template <typename Role>
   const Role& get_role() const {
     if (!std::holds_alternative<Role>(role_)) __builtin_unreachable();
@@ -58,19 +67,28 @@ class TcpEndpoint {
   template <typename Role>
   void expire_timer(const TcpCall& call, TcpOutput& output) {
     call_role<Role>(call, output, [&](Role& role, FlowContext context) {
-      role.expire_timer(context, call.now_ns, output);
+      if constexpr (std::is_same_v<Role, ApplicationHost>) {
+        role.expire_timer(context, id_ % 2, call.now_ns, output);
+      } else {
+        role.expire_timer(context, call.now_ns, output);
+      }
     });
   }
   template <typename Role>
   void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
     call_role<Role>(call, output, [&](Role& role, FlowContext context) {
-      role.receive_packet(context, call, packet, output);
+      if constexpr (std::is_same_v<Role, ApplicationHost>) {
+        role.receive_packet(context, id_ % 2, call, packet, output);
+      } else {
+        role.receive_packet(context, call, packet, output);
+      }
     });
   }
 
  private:
-  using AnyRole = std::variant<TcpSender, TcpReceiver>;
+  using AnyRole = std::variant<TcpSender, TcpReceiver, ApplicationHost>;
 
+  static AnyRole create_role(FlowContext context, unsigned direction);
   FlowContext get_context() const { return {*scenario_, id_ / 2, scenario_->traffic[table_]}; }
   TcpCall make_call(TimeNs now_ns, bool allows_prediction) const;
   /// Calls `handle_event(role, context)`, and sets the send time of the packets that this appends.

@@ -26,7 +26,8 @@ enum class TcpPacketKind : std::uint64_t {
   kSyn,
   kSynAck,
   kData,
-  /// The last segment of a transfer of known size. It carries the FIN flag.
+  /// The last segment of a transfer of known size. It carries the FIN flag. On an application's
+  /// connection it is the last segment of a message, without that flag.
   kLastData,
   kAck,
   /// An ACK whose first block reports a segment that arrived twice (RFC 2883).
@@ -114,8 +115,27 @@ struct [[gnu::packed]] TcpHeader {
   std::int32_t get_echoed_timestamp_ms(TimeNs sent_ns) const {
     if (const SegmentRange last = get_offsets(kMaxSackBlocks - 1); last.begin > last.end)
       return static_cast<std::int32_t>(last.end) << kEchoBits | echo_ms;
-    const std::int32_t sent_ms = to_timestamp_ms(sent_ns);
-    return sent_ms - static_cast<std::uint16_t>(sent_ms - echo_ms);
+    return expand_echo(sent_ns);
+  }
+
+  // A data segment of an application has an ACK and a tag where an ACK has its blocks.
+  bool has_attached_ack() const { return (get_word(1) >> kHasAckShift & 1) != 0; }
+  /// How far the attached ACK is beyond `segment`, modulo 2^kAttachedAckBits.
+  std::int32_t get_attached_ack_offset(SegmentNumber segment) const {
+    return ((get_word(1) >> kAttachedAckShift) - segment) % (1U << kAttachedAckBits);
+  }
+  std::int32_t get_attached_echo_ms(TimeNs sent_ns) const { return expand_echo(sent_ns); }
+  /// Requires an echo that is not long.
+  void attach_ack(SegmentNumber next_expected, std::int32_t timestamp_ms) {
+    const std::uint64_t low_bits = next_expected % (1 << kAttachedAckBits);
+    set_word(1, get_word(1) | low_bits << kAttachedAckShift | 1ULL << kHasAckShift);
+    set_echo(timestamp_ms, 0);
+  }
+  std::uint64_t get_tag() const { return get_word(2); }
+  /// Turns a segment of kind kData into the last one of a message.
+  void end_message(std::uint64_t tag) {
+    set_word(0, get_word(0) | static_cast<std::uint64_t>(TcpPacketKind::kLastData));
+    set_word(2, tag);
   }
 
   unsigned get_first_sack_index() const { return kind == TcpPacketKind::kDsack ? 1 : 0; }
@@ -147,6 +167,15 @@ struct [[gnu::packed]] TcpHeader {
   static constexpr int kSegmentShift = 3;
   static constexpr int kTransferShift = 40;
   static constexpr int kBlocksShift = 8;
+  // In word 1, after the timestamp. Its last bit is unused.
+  static constexpr int kAttachedAckShift = kBlocksShift + 32;
+  static constexpr int kAttachedAckBits = kSackOffsetBits + 2;
+  static constexpr int kHasAckShift = kAttachedAckShift + kAttachedAckBits;
+
+  std::int32_t expand_echo(TimeNs sent_ns) const {
+    const std::int32_t sent_ms = to_timestamp_ms(sent_ns);
+    return sent_ms - static_cast<std::uint16_t>(sent_ms - echo_ms);
+  }
 
   SegmentRange get_offsets(unsigned block_index) const {
     const __uint128_t words = __uint128_t{get_word(2)} << 64 | get_word(1);

@@ -49,6 +49,7 @@ struct TcpOutput {
   /// The elements of `packets` that were sent before.
   std::uint32_t retransmission_count = 0;
   bool has_started_transfer = false;
+  std::vector<MetricRecord> metrics;
 
   /// The caller completes the returned header.
   TcpHeader& append_packet(TcpPacketKind kind, std::uint16_t transfer, SegmentNumber segment = 0,

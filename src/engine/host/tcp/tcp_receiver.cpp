@@ -36,8 +36,25 @@ void TcpReceiver::receive_packet(FlowContext context, const TcpCall& call, const
                    output);
     ack_policy_.start_rtt_measurement(now_ns);
   } else {
-    receive_segment(context, now_ns, packet, output);
+    const bool is_last = header.kind == TcpPacketKind::kLastData;
+    receive_segment(context, now_ns, packet, is_last ? AckUrgency::kImmediate : AckUrgency::kNormal,
+                    output);
   }
+}
+
+void TcpReceiver::receive_syn_ack(FlowContext context, TimeNs now_ns, const TcpHeader& header,
+                                  TcpOutput& output) {
+  transfer_ = header.transfer;
+  recent_timestamp_ms_ = header.get_timestamp_ms();
+  ack_policy_.start_rtt_measurement(now_ns);
+  send_ack(context.get_settings(), now_ns, output);
+}
+
+void TcpReceiver::attach_ack(TcpHeader& segment, TimeNs latest_send_ns) {
+  if (is_long_echo(recent_timestamp_ms_, latest_send_ns)) return;
+  segment.attach_ack(next_expected_, recent_timestamp_ms_);
+  // An ACK with SACK blocks stays a packet of its own.
+  if (ack_policy_.has_delayed_ack()) ack_policy_.handle_sent_ack();
 }
 
 std::uint64_t TcpReceiver::count_buffered_bytes(FlowContext context) const {
@@ -59,7 +76,7 @@ void TcpReceiver::serialize_state(FlowContext /*context*/, TcpStateArchive& arch
 }
 
 void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
-                                  TcpOutput& output) {
+                                  AckUrgency urgency, TcpOutput& output) {
   const TcpHeader& header = packet.header;
   const TcpSettings& settings = context.get_settings();
   const SegmentNumber segment = header.get_segment();
@@ -80,8 +97,8 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
   output.goodput_bytes += packet.size_bytes - kTcpHeaderBytes;
   output.arrived_bytes += packet.size_bytes - kTcpHeaderBytes;
   ack_policy_.update_timeout(now_ns);
-  if (!settings.delayed_ack || header.kind == TcpPacketKind::kLastData ||
-      ack_policy_.record_in_order_segment(now_ns)) {
+  if (!settings.delayed_ack || urgency == AckUrgency::kImmediate ||
+      ack_policy_.record_in_order_segment(now_ns, urgency == AckUrgency::kAwaitsReply)) {
     send_ack(settings, now_ns, output);
   }
 }

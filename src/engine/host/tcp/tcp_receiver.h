@@ -13,7 +13,7 @@ namespace orbitwarp {
 /// while there is a gap.
 class TcpReceiver {
  public:
-  explicit TcpReceiver(const Flow& flow) : segment_bytes_(get_segment_bytes(flow)) {}
+  explicit TcpReceiver(const Flow& flow) : segment_bytes_(orbitwarp::get_segment_bytes(flow)) {}
   /// Restore a state next.
   TcpReceiver() = default;
 
@@ -22,7 +22,7 @@ class TcpReceiver {
   const ReassemblyBuffer* get_buffer() const { return buffer_.get(); }
   /// False from the last segment of a transfer to the next SYN.
   bool has_transfer(FlowContext context) const {
-    return get_received_bytes(context) != context.get_transfer_bytes();
+    return get_received_bytes(context) != context.get_transfer_bytes(transfer_);
   }
   /// The payload behind the gaps.
   std::uint64_t count_buffered_bytes(FlowContext context) const;
@@ -32,11 +32,23 @@ class TcpReceiver {
                       TcpOutput& output);
   void serialize_state(FlowContext context, TcpStateArchive& archive);
 
+  // For TcpConnection.
+  SegmentNumber get_next_expected() const { return next_expected_; }
+  std::int64_t get_segment_bytes() const { return segment_bytes_; }
+  AckPolicy& get_ack_policy() { return ack_policy_; }
+  /// Answers the SYN-ACK at the end that opens the connection.
+  void receive_syn_ack(FlowContext context, TimeNs now_ns, const TcpHeader& header,
+                       TcpOutput& output);
+  void receive_segment(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
+                       AckUrgency urgency, TcpOutput& output);
+  /// Adds the cumulative ACK to a data segment, which then replaces a delayed ACK.
+  void attach_ack(TcpHeader& segment, TimeNs latest_send_ns);
+
  private:
   bool has_gap() const { return buffer_ != nullptr; }
   /// The payload of the segments below `segment`.
   std::int64_t get_offset_bytes(FlowContext context, SegmentNumber segment) const {
-    return std::min(segment * segment_bytes_, context.get_transfer_bytes());
+    return std::min(segment * segment_bytes_, context.get_transfer_bytes(transfer_));
   }
   std::int64_t get_payload_bytes(FlowContext context, SegmentNumber segment) const {
     return get_offset_bytes(context, segment + 1) - get_offset_bytes(context, segment);
@@ -45,8 +57,6 @@ class TcpReceiver {
     return get_offset_bytes(context, next_expected_);
   }
 
-  void receive_segment(FlowContext context, TimeNs now_ns, const TcpPacket& packet,
-                       TcpOutput& output);
   /// Takes a segment that is not the next expected one, or that arrives while there is a gap.
   void receive_out_of_order(FlowContext context, TimeNs now_ns, SegmentNumber segment,
                             TcpOutput& output);

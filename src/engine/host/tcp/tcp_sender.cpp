@@ -1,10 +1,5 @@
 #include "engine/host/tcp/tcp_sender.h"
 
-#include <utility>
-
-#include "base/random.h"
-#include "orbitwarp/math.h"
-
 namespace orbitwarp {
 
 TcpSender::TcpSender(FlowContext context) {
@@ -43,11 +38,9 @@ void TcpSender::serialize_state(FlowContext context, TcpStateArchive& archive) {
 
 void TcpSender::schedule_transfer(FlowContext context, TimeNs earliest_ns) {
   timer_ns_ = transfer_index_ == 0 ? earliest_ns : kInfiniteTime;
-  if (const auto mean_ns = context.get_settings().think_ns) {
-    const std::uint64_t bits = draw_random_bits(context.scenario.seed, RandomPurpose::kTcp,
-                                                context.flow, transfer_index_)[0];
-    const double think_ns = -math::log(1 - to_unit_interval(bits)) * *mean_ns;
-    timer_ns_ = earliest_ns + static_cast<TimeNs>(std::min<double>(think_ns, kInfiniteTime));
+  if (context.get_settings().think_ns) {
+    timer_ns_ = draw_pause_end_ns(context.scenario, context.table, context.flow, transfer_index_,
+                                  earliest_ns);
   }
   if (timer_ns_ >= context.scenario.flows[context.flow].stop_ns) timer_ns_ = kInfiniteTime;
 }
@@ -64,11 +57,7 @@ void TcpSender::observe_transfer(FlowContext context, TimeNs now_ns, TcpOutput& 
                       transfer_->is_finished();
   if (!is_due || transfer_->get_smoothed_rtt_ns() == 0) return;
   last_sample_ns_ = now_ns;
-  output.samples.push_back({.flow = context.flow,
-                            .time_ns = now_ns,
-                            .cwnd_bytes = transfer_->get_window_bytes(),
-                            .smoothed_rtt_ns = transfer_->get_smoothed_rtt_ns(),
-                            .acked_bytes = finished_bytes_ + transfer_->get_acked_bytes()});
+  output.samples.push_back(transfer_->make_sample(context.flow, now_ns, finished_bytes_));
 }
 
 [[gnu::noinline]] void TcpSender::finish_transfer(FlowContext context, TimeNs now_ns,

@@ -12,13 +12,15 @@ namespace orbitwarp {
       recovery_(get_traffic_table(scenario, flow).tcp.sack,
                 get_traffic_table(scenario, flow).tcp.min_rto_ns, congestion_) {
   const TcpSettings& settings = get_traffic_table(scenario, flow).tcp;
-  size_bytes_ =
-      get_traffic_table(scenario, flow).get_transfer_bytes(flow).value_or(kUnlimitedBytes);
-  if (size_bytes_ == kUnlimitedBytes) stop_ns_ = scenario.flows[flow].stop_ns;
+  const TrafficTable& table = get_traffic_table(scenario, flow);
+  size_bytes_ = FlowContext{scenario, flow, table}.get_transfer_bytes(id_);
   segment_bytes_ = get_segment_bytes(scenario.flows[flow]);
   receive_window_segments_ = std::clamp<std::int64_t>(
       settings.receive_window_bytes.value_or(kUnlimitedBytes) / segment_bytes_, 1,
       kMaxWindowSegments);
+  is_persistent_ = table.application.has_value();
+  if (is_persistent_) return;
+  if (size_bytes_ == kUnlimitedBytes) stop_ns_ = scenario.flows[flow].stop_ns;
   segment_count_ = (size_bytes_ - 1) / segment_bytes_ + 1;
 }
 
@@ -73,12 +75,31 @@ void TcpTransfer::receive_packet(const TcpCall& call, const TcpPacket& packet, T
     finish_handshake(now_ns, packet.get_echoed_timestamp_ms(now_ns));
   } else if (header.kind != TcpPacketKind::kSynAck) {
     send_segment(now_ns, output, [&] {
-      const auto result = recovery_.handle_ack(call, packet, has_unsent_data());
+      const auto result = recovery_.handle_ack(call, packet, has_unsent_data() | is_persistent_);
       output.rtt_ns = result.rtt_ns;
       return result.segment;
     });
   }
   send_permitted_segments(now_ns, output);
+}
+
+void TcpTransfer::append_segments(TimeNs now_ns, std::int64_t count, TcpOutput& output) {
+  const Scoreboard& scoreboard = get_scoreboard();
+  if (!has_unsent_data() && scoreboard.get_lost_count() == 0 &&
+      scoreboard.get_in_flight_count() < congestion_.get_window())
+    congestion_.handle_application_limit(scoreboard.get_in_flight_count());
+  segment_count_ += count;
+  if (is_established_) send_permitted_segments(now_ns, output);
+}
+
+void TcpTransfer::begin_idle_period() {
+  awaits_pacing_ = false;
+  recovery_.release_memory();
+}
+
+void TcpTransfer::end_idle_period(TimeNs now_ns, TimeNs idle_ns, bool restarts_slow_start) {
+  const std::int64_t timeout_count = (idle_ns - 1) / recovery_.get_rtt().get_rto_ns();
+  congestion_.end_idle_period(now_ns, idle_ns, restarts_slow_start ? timeout_count : 0);
 }
 
 void TcpTransfer::serialize_state(TcpStateArchive& archive) {
@@ -94,7 +115,7 @@ CongestionControl& TcpTransfer::emplace_algorithm(const Scenario& scenario, Flow
     case CongestionAlgorithm::kNewReno:
       return algorithm_.emplace<NewReno>();
     case CongestionAlgorithm::kCubic:
-      return algorithm_.emplace<Cubic>();
+      return algorithm_.emplace<Cubic>(get_traffic_table(scenario, flow).application.has_value());
     case CongestionAlgorithm::kBbr:
       break;
   }

@@ -16,6 +16,8 @@ namespace orbitwarp {
 /// The sending side of one connection, from its SYN until its last segment is acknowledged: the
 /// handshake, the application's data, the receive window and pacing. With a small window, all of
 /// its state is in this one object.
+///
+/// In a table with an application it is one half of a TcpConnection, and starts without data.
 class TcpTransfer : public PooledState {
  public:
   /// `index` numbers the transfers of `flow`. Call `send_first_syn` or restore a state next.
@@ -54,6 +56,11 @@ class TcpTransfer : public PooledState {
   std::uint64_t get_acked_bytes() const {
     return std::min(get_scoreboard().get_first_unacked() * segment_bytes_, size_bytes_);
   }
+  /// A row of the table `tcp`, with `other_bytes` added to the acknowledged ones.
+  TcpSampleRecord make_sample(FlowId flow, TimeNs now_ns, std::int64_t other_bytes) const {
+    return {flow, now_ns, get_window_bytes(), get_smoothed_rtt_ns(),
+            get_acked_bytes() + other_bytes};
+  }
   /// Counts data segments and SYNs.
   std::uint64_t get_retransmission_count() const { return retransmission_count_; }
 
@@ -61,6 +68,23 @@ class TcpTransfer : public PooledState {
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// Ignores the packets of other transfers.
   void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output);
+
+  // For TcpConnection.
+  bool is_established() const { return is_established_; }
+  SegmentRange get_outstanding() const {
+    return {get_scoreboard().get_first_unacked(), get_scoreboard().get_next_unsent()};
+  }
+  SegmentNumber get_segment_count() const { return segment_count_; }
+  /// Replaces send_first_syn at the end that answers the SYN.
+  void accept_syn(TimeNs now_ns) { started_ns_ = now_ns; }
+  /// Adds `count` full segments to the data, and sends what the windows permit.
+  void append_segments(TimeNs now_ns, std::int64_t count, TcpOutput& output);
+  /// See LossRecovery.
+  void permit_slow_start(std::int32_t max_window) { recovery_.permit_slow_start(max_window); }
+  /// Requires is_finished.
+  void begin_idle_period();
+  /// Precedes append_segments if is_finished. `idle_ns` is the time since the last transmission.
+  void end_idle_period(TimeNs now_ns, TimeNs idle_ns, bool restarts_slow_start);
 
   void serialize_state(TcpStateArchive& archive);
 
@@ -104,6 +128,8 @@ class TcpTransfer : public PooledState {
   TimeNs next_send_ns_ = 0;
   bool is_established_ = false;
   bool awaits_pacing_ = false;
+  /// It reports a lack of data when more is appended, and not with each ACK.
+  bool is_persistent_ = false;
   LossRecovery recovery_;
   // Only rare calls use these two.
   TimeNs started_ns_ = 0;

@@ -8,6 +8,12 @@
 #include "engine/host/tcp/flow_settings.h"
 
 namespace orbitwarp {
+namespace {
+
+/// Between the initial sequence numbers of consecutive transfers whose sizes differ.
+constexpr std::uint32_t kDrawnTransferStride = (1 << 26) + 1;
+
+}  // namespace
 
 TcpWireEncoder::TcpWireEncoder(const Scenario& scenario) : scenario_(scenario) {
   for (const TrafficTable& table : scenario.traffic) {
@@ -21,7 +27,11 @@ TcpWireEncoder::TcpWireEncoder(const Scenario& scenario) : scenario_(scenario) {
 
 TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
                                             const TcpHeader& header) const {
-  const auto transfer_bytes = scenario_.traffic[table].get_transfer_bytes(flow);
+  const TrafficTable& traffic = scenario_.traffic[table];
+  const bool is_drawn = traffic.demand.transfer_sizes.kind != Distribution::Kind::kConstant;
+  const auto transfer_bytes = is_drawn
+                                  ? draw_transfer_bytes(scenario_, traffic, flow, header.transfer)
+                                  : traffic.get_transfer_bytes(flow);
   std::int64_t segment_bytes = shared_segment_bytes_[table];
   if (segment_bytes == 0) segment_bytes = get_segment_bytes(scenario_.flows[flow]);
   std::int64_t offset_bytes = header.get_segment() * segment_bytes;
@@ -30,7 +40,8 @@ TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
 
   const std::uint32_t receiver_initial = header.transfer;
   const std::uint32_t sender_initial =
-      receiver_initial * (static_cast<std::uint32_t>(transfer_bytes.value_or(0)) + 2);
+      receiver_initial * (is_drawn ? kDrawnTransferStride
+                                   : static_cast<std::uint32_t>(transfer_bytes.value_or(0)) + 2);
   const auto data_number = static_cast<std::uint32_t>(sender_initial + 1 + offset_bytes);
   const std::uint32_t receiver_number =
       receiver_initial + (header.kind == TcpPacketKind::kSynAck ? 0 : 1);

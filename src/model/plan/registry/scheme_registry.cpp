@@ -23,7 +23,7 @@ auto get_sort_key(const RegisteredScheme& scheme) {
 }  // namespace
 
 std::string_view get_scheme_kind_name(SchemeKind kind) {
-  constexpr std::array kNames = {"routing", "handover", "topology"};
+  constexpr std::array kNames = {"routing", "handover", "topology", "application"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -12,7 +12,7 @@
 
 namespace orbitwarp {
 
-/// "routing", "handover" or "topology".
+/// "routing", "handover", "topology" or "application".
 std::string_view get_scheme_kind_name(SchemeKind kind);
 
 struct RegisteredScheme {

@@ -57,7 +57,8 @@ TEST(RankTransmitters, ALimitedRankingHasTheLeadersWithTheirWholeTotals) {
   const TemporaryDirectory directory;
   const std::map<TransmitterId, LinkCounters> totals = write_random_run(directory.get_path());
   const std::vector<TransmitterTotals> ranked =
-      rank_transmitters(RunReader(directory.get_path()), /*thread_count=*/3, kMaxCount);
+      rank_transmitters(RunReader(directory.get_path()), /*thread_count=*/3,
+                        {0, RunReader(directory.get_path()).get_epoch_count()}, kMaxCount);
   EXPECT_LE(ranked.size(), 2 * kMaxCount);
   for (const auto& [id, total] : totals) {
     std::size_t drop_rank = 0;
