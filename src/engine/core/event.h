@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/arena.h"
+#include "base/word_access.h"
 #include "results/trace/records.h"
 
 namespace orbitwarp {
@@ -63,7 +64,7 @@ inline constexpr std::uint32_t kEndCode = 15;
 /// A packet or a timer. It refers to nothing in its worker except an attachment, so it moves by
 /// value from bucket to bucket, and to other workers. The hop kernel reads the first half as four
 /// words.
-struct alignas(kCacheLineBytes) Event {
+struct alignas(kCacheLineBytes) Event : WordAccess<Event> {
   TimeNs time_ns;
 
   NodeId node : 24;
@@ -99,15 +100,6 @@ struct alignas(kCacheLineBytes) Event {
   bool has_attachment() const {
     return kind == EventKind::kControlPacket ||
            (has_routing_header && kind == EventKind::kTcpPacket);
-  }
-
-  std::uint64_t get_word(std::size_t index) const {
-    std::uint64_t word = 0;
-    std::memcpy(&word, reinterpret_cast<const char*>(this) + index * sizeof word, sizeof word);
-    return word;
-  }
-  void set_word(std::size_t index, std::uint64_t word) {
-    std::memcpy(reinterpret_cast<char*>(this) + index * sizeof word, &word, sizeof word);
   }
 
   NodeId get_destination() const { return destination_low | destination_high << 10; }

@@ -198,23 +198,26 @@ ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bo
   const Event& event = *call.event;
   cause_ = &event;
   Responder& responder = get_responder(call);
-  const TcpCall tcp_call{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
+  // One for each path, so that only the rare ones store it.
+  const auto make_call = [&] {
+    return TcpCall{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
+  };
   const bool is_packet = event.kind == EventKind::kTcpPacket;
   if (responder.endpoint.has_application()) [[unlikely]] {
     if (is_prefetched && call.endpoint_id % 2 == 0) prefetcher_.prefetch_next_sender();
-    return call_application(responder, event, tcp_call);
+    return call_application(responder, event, make_call());
   }
   if (call.endpoint_id % 2 == 1) {
     if (is_packet) [[likely]] {
-      return deliver_segment<TcpReceiver>(responder, event, tcp_call);
+      return deliver_segment<TcpReceiver>(responder, event, make_call());
     }
-    return expire_timer<TcpReceiver>(responder, tcp_call);
+    return expire_timer<TcpReceiver>(responder, make_call());
   }
   if (is_prefetched) prefetcher_.prefetch_next_sender();
   if (is_packet) [[likely]] {
-    return deliver_segment<TcpSender>(responder, event, tcp_call);
+    return deliver_segment<TcpSender>(responder, event, make_call());
   }
-  expire_timer<TcpSender>(responder, tcp_call);
+  expire_timer<TcpSender>(responder, make_call());
 }
 
 void EndpointDriver::execute_call(const SortedCall& call) { dispatch_call(call, true); }

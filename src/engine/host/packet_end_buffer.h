@@ -30,7 +30,9 @@ class PacketEndBuffer {
   /// Replaces end_packet for a delivered TCP packet. It leaves only its rows, if it has any,
   /// because EndpointDriver counts it.
   void deliver_tcp_packet(const Event& packet, const Responder& receiver) {
-    state_.attachments.release(packet);
+    if (packet.has_routing_header) [[unlikely]] {
+      state_.attachments.release(packet);
+    }
     if (!state_.options.records_output) return;
     const bool is_sampled =
         state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet());

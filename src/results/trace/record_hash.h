@@ -100,7 +100,10 @@ class PacketSampler {
     return period == 0 ? 0 : kAll / period;
   }
   static bool is_below_threshold(FlowId flow, PacketId packet, std::uint64_t threshold) {
-    return threshold != 0 && hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold;
+    if (threshold == 0) return false;
+    // GCC 12 would drop that test, and hash every packet.
+    asm volatile("");
+    return hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold;
   }
   [[gnu::noinline]] bool is_specially_sampled(FlowId flow, PacketId packet) const {
     if (std::ranges::binary_search(scenario_->output.trace_flows, flow)) return true;

@@ -33,7 +33,8 @@ LossRecovery::AckResult LossRecovery::handle_ack(const TcpCall& call, const TcpP
   }
   if (!call.allows_prediction || !is_loss_free_ || end == scoreboard_.get_first_unacked() ||
       !packet.header.is_cumulative_ack()) [[unlikely]] {
-    return process_general_ack(call.now_ns, packet, has_unsent_data);
+    // The copy lets `packet` stay in registers on the predicted path.
+    return process_general_ack(call.now_ns, TcpPacket(packet), has_unsent_data);
   }
   return process_ack(call.now_ns, packet, has_unsent_data, true);
 }

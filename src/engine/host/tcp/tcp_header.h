@@ -3,10 +3,10 @@
 
 #include <array>
 #include <cstdint>
-#include <cstring>
 #include <type_traits>
 
 #include "base/tcp_records.h"
+#include "base/word_access.h"
 #include "orbitwarp/types.h"
 
 namespace orbitwarp {
@@ -48,10 +48,8 @@ constexpr bool is_long_echo(std::int32_t timestamp_ms, TimeNs time_ns) {
   return time_ns >= (timestamp_ms + TimeNs{1 << kEchoBits}) * kMillisecond;
 }
 
-/// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long. The
-/// frequent accessors use whole words: GCC reads a packed bit field byte by byte, and the processor
-/// stalls on reading a word that was just written in parts.
-struct [[gnu::packed]] TcpHeader {
+/// It travels inside the 64-byte event, so it is trivial, free of padding and 24 bytes long.
+struct [[gnu::packed]] TcpHeader : WordAccess<TcpHeader> {
   /// Offsets from `segment`. An unused block is empty, or holds the high bits of the echo.
   struct [[gnu::packed]] Block {
     std::uint64_t begin_offset : kSackOffsetBits;
@@ -74,15 +72,6 @@ struct [[gnu::packed]] TcpHeader {
                     new_transfer << kTransferShift);
     set_word(1, 0);
     set_word(2, 0);
-  }
-
-  std::uint64_t get_word(std::size_t index) const {
-    std::uint64_t word = 0;
-    std::memcpy(&word, reinterpret_cast<const char*>(this) + index * sizeof word, sizeof word);
-    return word;
-  }
-  void set_word(std::size_t index, std::uint64_t word) {
-    std::memcpy(reinterpret_cast<char*>(this) + index * sizeof word, &word, sizeof word);
   }
 
   SegmentNumber get_segment() const {
