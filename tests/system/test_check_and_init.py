@@ -123,3 +123,12 @@ def test_check_remarks_on_memory_that_the_machine_lacks():
     arguments = ["check", SCENARIOS / "small.toml", *(f"--set={setting}" for setting in settings)]
     assert "is valid, but the run needs about" in run_orbitwarp(*arguments).stdout
     assert "is available on this machine" in run_orbitwarp(*arguments, "--json").stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--time-ranges=2"]])
+def test_check_reports_the_process_count_that_run_chooses(tmp_path, options):
+    arguments = [SCENARIOS / "small.toml", "--set=duration_s=8", "--set=epoch_s=1", *options]
+    estimate = json.loads(run_orbitwarp("check", *arguments, "--json").stdout)
+    run_orbitwarp("run", *arguments, "--output", tmp_path / "run")
+    execution = json.loads((tmp_path / "run" / "run.json").read_text())
+    assert estimate["processes"] == execution["processes"]
