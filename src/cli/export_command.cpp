@@ -17,6 +17,7 @@ struct ExportArguments {
   double from_s = 0;
   double to_s = INFINITY;
   std::optional<FlowId> flow;
+  bool is_reverse = false;
   bool is_binary = false;
 };
 
@@ -28,7 +29,8 @@ TimeNs convert_time_option(std::string_view option, double seconds) {
 void run_export(const ExportArguments& arguments) {
   const ExportFilter filter{.from_ns = convert_time_option("--from-s", arguments.from_s),
                             .to_ns = convert_time_option("--to-s", arguments.to_s),
-                            .flow = arguments.flow};
+                            .flow = arguments.flow,
+                            .is_reverse = arguments.is_reverse};
   if (filter.to_ns < filter.from_ns) {
     throw InputError("--to-s {} is less than --from-s {}", arguments.to_s, arguments.from_s);
   }
@@ -57,10 +59,12 @@ void add_export_command(CLI::App& app) {
   command.add_option("--from-s", arguments->from_s, "Keep the rows from this simulated time on");
   command.add_option("--to-s", arguments->to_s, "Keep the rows before this simulated time");
   add_flow_option(command, arguments->flow, "Keep the rows of this flow");
+  command.add_flag("--reverse", arguments->is_reverse,
+                   "Write the trace from the flow's destination");
   command.add_flag("--binary", arguments->is_binary,
                    "Write packets, hops, rtt, tcp or transfers as 64-bit integers");
   command.footer(
-      "All tables but pcap are CSV by default.\n\n"
+      "All tables but pcap and the traces are CSV by default.\n\n"
       "Examples:\n"
       "  orbitwarp export results packets --from-s 10 --to-s 20 > packets.csv\n"
       "  orbitwarp export results pcap --flow 7 | tshark -r -");

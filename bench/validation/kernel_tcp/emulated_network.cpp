@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "model/orbit/site_conditions.h"
 #include "results/trace/records.h"
 
 namespace orbitwarp {
@@ -167,32 +168,48 @@ void EmulatedNetwork::route_packet(Event event) {
   const LinkIndex link = choose_link(event);
   if (link == kNoLink) return;
   const LinkParameters& parameters = get_parameters(link, packet.node);
-  const bool is_new = plan_.epoch > 0 && plan_.links[link].previous_index == kNoLink;
-  if (!is_new || event.time_ns >= plan_.start_ns + parameters.setup_ns) {
+  const TimeNs setup_end_ns = plan_.start_ns + plan_.get_setup_ns(link, packet.node);
+  if (event.time_ns >= setup_end_ns) {
     enqueue_packet(std::move(event), link);
   } else if (parameters.hold_during_setup) {
-    schedule_event(
-        {plan_.start_ns + parameters.setup_ns, std::move(event.packet), held_packet_count_++});
+    schedule_event({setup_end_ns, std::move(event.packet), held_packet_count_++});
   }
+}
+
+std::optional<TimeNs> EmulatedNetwork::reserve_transmitter(const Event& event, LinkIndex link) {
+  const Packet& packet = *event.packet;
+  const LinkParameters& parameters = get_parameters(link, packet.node);
+  const std::size_t index = get_direction_index(link, packet.node);
+  const NodeId receiver = get_receiver(link, packet.node);
+  const TerminalTraces* const traces = scenario_.find_traces(plan_.links[link].node_b);
+  if (const RateTrace* trace =
+          traces == nullptr ? nullptr : traces->rates[get_direction(packet.node, receiver)].get()) {
+    RateTrace::Work& work = busy_works_[{packet.node, receiver}];
+    const RateTrace::Work elapsed_work = trace->get_work(event.time_ns);
+    if (work - elapsed_work > RateTrace::convert_to_work(parameters.queue_bytes))
+      return std::nullopt;
+    work = std::max(work, elapsed_work) + RateTrace::convert_to_work(packet.size_bytes);
+    return trace->find_time_ns(work);
+  }
+  TimeNs& busy_until_ns =
+      is_terminal(receiver) ? downlink_busy_until_ns_[packet.node] : busy_until_ns_[index];
+  const TimeNs wait_ns = std::max(busy_until_ns, event.time_ns) - event.time_ns;
+  if (wait_ns > get_serialization_ns(parameters, parameters.queue_bytes)) return std::nullopt;
+  counters_[index].max_queue_ns = std::max(counters_[index].max_queue_ns, wait_ns);
+  return busy_until_ns =
+             event.time_ns + wait_ns + get_serialization_ns(parameters, packet.size_bytes);
 }
 
 void EmulatedNetwork::enqueue_packet(Event event, LinkIndex link) {
   Packet& packet = *event.packet;
-  const LinkParameters& parameters = get_parameters(link, packet.node);
-  const std::size_t index = get_direction_index(link, packet.node);
-  const NodeId receiver = get_receiver(link, packet.node);
-  TimeNs& busy_until_ns =
-      is_terminal(receiver) ? downlink_busy_until_ns_[packet.node] : busy_until_ns_[index];
-  const TimeNs wait_ns = std::max(busy_until_ns, event.time_ns) - event.time_ns;
-  if (wait_ns > get_serialization_ns(parameters, parameters.queue_bytes)) {
-    ++counters_[index].drops;
+  const std::optional<TimeNs> send_ns = reserve_transmitter(event, link);
+  if (!send_ns) {
+    ++counters_[get_direction_index(link, packet.node)].drops;
     return;
   }
-  counters_[index].max_queue_ns = std::max(counters_[index].max_queue_ns, wait_ns);
-  event.time_ns += wait_ns + get_serialization_ns(parameters, packet.size_bytes);
-  busy_until_ns = event.time_ns;
+  event.time_ns = *send_ns;
   if (event.time_ns < plan_.end_ns) return transmit_packet(std::move(event), link);
-  packet.next_hop = receiver;
+  packet.next_hop = get_receiver(link, packet.node);
   schedule_event(std::move(event));
 }
 
@@ -206,8 +223,10 @@ void EmulatedNetwork::transmit_packet(Event event, LinkIndex link) {
     return;
   }
   counters.bytes += packet.size_bytes;
-  packet.node = get_receiver(link, packet.node);
-  event.time_ns += plan_.get_delay_ns(ephemeris_, plan_.links[link], event.time_ns);
+  const NodeId sender = std::exchange(packet.node, get_receiver(link, packet.node));
+  event.time_ns +=
+      apply_delay_trace(scenario_, sender, packet.node, event.time_ns,
+                        plan_.get_delay_ns(ephemeris_, plan_.links[link], event.time_ns));
   schedule_event(std::move(event));
 }
 

@@ -2,15 +2,18 @@
 
 #include <functional>
 #include <future>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "model/plan/planner.h"
+#include "model/scenario/link_traces.h"
 
 namespace orbitwarp {
 
 /// Carries opaque packets over a scenario's links, queues and routes, cheaply enough for real time.
-/// It follows docs/packet-rules.md without failures, route update delays and handover options.
+/// It follows docs/packet-rules.md without failures, route update delays and handover options. Of
+/// docs/access-link.md, it has only the traces, whose queues it does not carry over a handover.
 class EmulatedNetwork {
  public:
   /// `direction` is that of the endpoint that receives `content`.
@@ -65,6 +68,8 @@ class EmulatedNetwork {
   void schedule_event(Event event);
   void route_packet(Event event);
   void enqueue_packet(Event event, LinkIndex link);
+  /// Returns `send_ns`, or nothing if the queue is full.
+  std::optional<TimeNs> reserve_transmitter(const Event& event, LinkIndex link);
   void transmit_packet(Event event, LinkIndex link);
 
   const Scenario& scenario_;
@@ -86,6 +91,8 @@ class EmulatedNetwork {
   std::vector<LinkCounters> counters_;
   /// By satellite, for the transmitter that its terminals share.
   std::vector<TimeNs> downlink_busy_until_ns_;
+  /// By sender and receiver: RateTrace::get_work when the last queued bit leaves.
+  std::map<std::pair<NodeId, NodeId>, RateTrace::Work> busy_works_;
   std::vector<std::byte> forwarder_states_;
   std::vector<TimeNs> queue_delays_ns_;
 };

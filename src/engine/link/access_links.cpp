@@ -119,13 +119,10 @@ void AccessLinks::update_rates(const Transmitter& transmitter, TimeNs now_ns) {
     return;
   }
 
-  const std::optional<std::int64_t> stated_bps = get_settings(transmitter).schedule->limit_bps;
-  if (direction == kUplink && !stated_bps) return;
-  std::int64_t limit_bps = stated_bps.value_or(scenario_.terminals.downlink_bps);
-  if (direction == kUplink && scenario_.beams) {
-    const CellDownlink& cell = plan.cell_downlinks[plan.get_downlink_index(link_index)];
-    limit_bps = __int128_t{limit_bps} * cell.rate_bps / scenario_.terminals.downlink_bps;
-  }
+  if (direction == kUplink && !get_settings(transmitter).schedule.value().limit_bps) return;
+  const std::int64_t limit_bps = get_limit_bps(
+      scenario_, direction,
+      scenario_.beams ? plan.cell_downlinks[plan.get_downlink_index(link_index)].rate_bps : 0);
   link.limit_bps = scale_rate_bps(scale_rate_bps(limit_bps, parameters.rate_ppm), rate_ppm);
   if (direction == kDownlink) link.limit_bps = std::min(link.limit_bps, link.rate_bps);
 }

@@ -97,6 +97,16 @@ LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeI
       .second;
 }
 
+std::int64_t get_limit_bps(const Scenario& scenario, LinkDirectionIndex direction,
+                           std::int64_t cell_bps) {
+  const SiteTable& terminals = scenario.terminals;
+  const std::int64_t limit_bps =
+      terminals.access.directions[direction].schedule.value().limit_bps.value_or(
+          terminals.downlink_bps);
+  if (direction == kDownlink || !scenario.beams) return limit_bps;
+  return static_cast<std::int64_t>(__int128_t{limit_bps} * cell_bps / terminals.downlink_bps);
+}
+
 LinkClassIndex get_terminal_class(LinkDirectionIndex direction) {
   return direction == kUplink ? kTerminalUplink : kTerminalDownlink;
 }

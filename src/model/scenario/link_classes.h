@@ -72,6 +72,11 @@ inline LinkParameters apply_rate_factor(LinkParameters parameters, std::uint32_t
   return parameters;
 }
 
+/// The nominal `uplink.shared_mbps` or `downlink.peak_mbps` of a scheduled direction, which for a
+/// downlink without one is the rate of a whole beam. `cell_bps` is read only with `[beams]`.
+std::int64_t get_limit_bps(const Scenario& scenario, LinkDirectionIndex direction,
+                           std::int64_t cell_bps);
+
 /// The nominal class of a direction of the terminals' links.
 LinkClassIndex get_terminal_class(LinkDirectionIndex direction);
 

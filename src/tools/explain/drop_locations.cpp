@@ -34,6 +34,8 @@ struct DropContext {
 struct LinkDirection {
   TransmitterId transmitter;
   std::uint64_t drop_count = 0;
+  /// The plan states a set-up, which a link can have even if it is not new.
+  bool is_interrupted = false;
 };
 
 /// The links of one epoch, by sender and then by receiver.
@@ -85,7 +87,8 @@ class EpochDropLocator {
         const NodeId sender = ends[direction];
         if (!has_entry[sender]) continue;
         drops[sender][ends[1 - direction]] = {get_transmitter_id(catalog_, link, sender),
-                                              link.counters[direction].drops};
+                                              link.counters[direction].drops,
+                                              link.attributes.setup_ns > 0};
       }
     }
     return drops;
@@ -104,6 +107,7 @@ class EpochDropLocator {
       if (is_counted_by_link(group.reason))
         return links_[node].at(candidate.neighbor).drop_count == 0;
       return group.reason == Outcome::kLinkSetup &&
+             !links_[node].at(candidate.neighbor).is_interrupted &&
              previous_links_[node].contains(candidate.neighbor);
     });
   }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "model/scenario/model_changes.h"
+#include "tools/explain/access_load.h"
 #include "tools/explain/drop_locations.h"
 #include "tools/explain/flow_waits.h"
 #include "tools/export/export.h"
@@ -75,6 +76,7 @@ class Explainer {
   /// The load of all traffic on a transmitter in `epoch`. Null if there was none.
   Json encode_load(TransmitterId id, Epoch epoch) const {
     std::vector<LinkRecord> links = reader_.read_links(epoch);
+    const Json access_load = encode_access_load(scenario_, epoch, links, id);
     std::erase_if(links, [&](const LinkRecord& link) {
       return link.node_a != id.from_node &&
              (link.node_b != id.from_node || link.node_a != id.to_node);
@@ -86,6 +88,7 @@ class Explainer {
                  {"end_ns", catalog_.get_boundary_ns(epoch + 1)},
                  {"rate_bps", record->rate_bps},
                  {"utilization", record->utilization}};
+    json.update(access_load);
     if (id.to_node != kNoNode) return json;
     const std::vector<NodeId> terminals = list_served_terminals(links, id);
     json["terminal_count"] = terminals.size();

@@ -47,6 +47,14 @@ std::string format_load(const Json& entry) {
       fmt::format("{}{} of {} Mbit/s used from {} to {}", kContinuation,
                   format_share(load.at("utilization"), 1), load.at("rate_bps").get<double>() / 1e6,
                   format_seconds(load.at("start_ns")), format_seconds(load.at("end_ns")));
+  if (load.contains("rate_factor"))
+    text += fmt::format(", at {} of its nominal rate", format_share(load.at("rate_factor"), 1));
+  if (const auto shared = load.find("shared_uplink"); shared != load.end()) {
+    text += fmt::format("{}{} of the shared uplink of {} Mbit/s used, by {} terminals",
+                        kContinuation, format_share(shared->at("utilization"), 1),
+                        shared->at("rate_bps").get<double>() / 1e6,
+                        shared->at("terminal_count").dump());
+  }
   if (!load.contains("busiest_terminals")) return text;
   std::vector<std::string> names;
   for (const Json& terminal : load.at("busiest_terminals")) names.push_back(format_label(terminal));

@@ -10,6 +10,7 @@
 #include "tools/export/derived_tables.h"
 #include "tools/export/node_names.h"
 #include "tools/export/packet_capture.h"
+#include "tools/export/path_traces.h"
 #include "tools/export/transmitters.h"
 
 namespace orbitwarp {
@@ -210,13 +211,13 @@ void export_series(const ExportRequest& request) {
   });
 }
 
-void export_pcap(const ExportRequest& request) {
-  if (!request.filter.flow) throw InputError("the pcap table needs --flow");
-  write_packet_capture(request.reader, request.filter, request.sink);
+template <auto kWriteFlow>
+void export_one_flow(const ExportRequest& request) {
+  kWriteFlow(request.reader, request.filter, request.sink);
 }
 
 struct ExportTable {
-  enum class Filters { kNone, kTime, kTimeAndFlow };
+  enum class Filters { kNone, kTime, kTimeAndFlow, kOneFlow, kOneDirection };
 
   std::string_view name;
   Filters filters;
@@ -238,7 +239,9 @@ constexpr ExportTable kTables[] = {
     {"tcp", kTimeAndFlow, export_tcp, true},
     {"transfers", kTimeAndFlow, export_transfers, true},
     {"series", kTimeAndFlow, export_series},
-    {"pcap", kTimeAndFlow, export_pcap},
+    {"pcap", kOneFlow, export_one_flow<write_packet_capture>},
+    {"rate_trace", kOneDirection, export_one_flow<write_rate_trace>},
+    {"delay_trace", kOneDirection, export_one_flow<write_delay_trace>},
 };
 
 }  // namespace
@@ -273,7 +276,11 @@ void export_table(const RunReader& reader, std::string_view table, const ExportF
   if (entry->filters == kNone && (filter.from_ns > 0 || filter.to_ns < kInfiniteTime)) {
     throw InputError("--from-s and --to-s do not apply to the {} table", table);
   }
-  if (filter.flow && entry->filters != kTimeAndFlow) {
+  if (!filter.flow && entry->filters >= kOneFlow)
+    throw InputError("the {} table needs --flow", table);
+  if (filter.is_reverse && entry->filters != kOneDirection)
+    throw InputError("--reverse does not apply to the {} table", table);
+  if (filter.flow && entry->filters < kTimeAndFlow) {
     throw InputError("--flow does not apply to the {} table", table);
   }
   if (format == ExportFormat::kBinary && !entry->has_binary_format) {

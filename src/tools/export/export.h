@@ -15,6 +15,8 @@ struct ExportFilter {
   TimeNs from_ns = 0;
   TimeNs to_ns = kInfiniteTime;
   std::optional<FlowId> flow;
+  /// For a trace: the direction from the flow's destination.
+  bool is_reverse = false;
 
   bool includes_time(TimeNs time_ns) const { return time_ns >= from_ns && time_ns < to_ns; }
   FlowRange get_flows() const { return flow ? FlowRange{*flow, *flow + 1} : FlowRange{}; }

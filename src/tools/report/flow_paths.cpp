@@ -9,7 +9,8 @@
 
 namespace orbitwarp {
 
-std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, FlowId flow_id) {
+std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, FlowId flow_id,
+                                      bool is_reverse) {
   const Flow& flow = reader.get_catalog().flows[flow_id];
   const TimeNs start_ns = reader.get_catalog().get_boundary_ns(epoch);
   std::vector<NodeId> path;
@@ -23,7 +24,8 @@ std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, Flow
     }
     if (path.empty() || hop.packet != packet) continue;
     path.push_back(hop.to_node);
-    if (path.front() == flow.source && path.back() == flow.destination) return path;
+    if (packet % 2 == (is_reverse ? 1 : 0) && path.back() == get_packet_destination(flow, packet))
+      return path;
   }
   return {};
 }

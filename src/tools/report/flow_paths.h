@@ -11,8 +11,9 @@
 namespace orbitwarp {
 
 /// The nodes of the first packet with hop records that left the flow's source and reached its
-/// destination in `epoch`. Empty if there is none.
-std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, FlowId flow_id);
+/// destination in `epoch`, or went the other way. Empty if there is none.
+std::vector<NodeId> find_sampled_path(const RunReader& reader, Epoch epoch, FlowId flow_id,
+                                      bool is_reverse = false);
 
 /// The saved links of one epoch, with their delays at its midpoint.
 class LinkGraph {
