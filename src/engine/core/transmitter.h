@@ -16,10 +16,11 @@ struct LinkEnd {
   /// The sender or the link may fail, the link has no fitted curve, or a packet may arrive within
   /// the calendar bucket in which it is sent.
   static constexpr std::uint32_t kNeedsChecks = 4;
-  /// The rate and the queue limit are those of a cell, not those of `link_class`.
+  /// The rate and the queue limit of a shared downlink are not those of `link_class`.
   static constexpr std::uint32_t kHasCellRate = 8;
   /// AccessLinks has the rate and the queue limit.
   static constexpr std::uint32_t kHasAccessRules = 16;
+  static constexpr std::uint32_t kHasLossBursts = 32;
 
   static constexpr int kFlagBits = 6;
   static constexpr int kIndexBits = 32 - kFlagBits;

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "model/plan/routes/route_target.h"
+#include "model/scenario/limits.h"
 
 namespace orbitwarp {
 namespace {
@@ -38,6 +39,7 @@ void AccessLinks::begin_epoch(TimeNs now_ns) {
   frames_ = {};
   links_.assign(transmitters.size(), {});
   details_.assign(transmitters.size(), {});
+  burst_periods_.assign(transmitters.size(), {});
   traces_.clear();
   held_bytes_.clear();
   for (std::size_t index = 0; index < transmitters.size(); ++index) {
@@ -79,8 +81,13 @@ void AccessLinks::add_ground_link(Transmitter& transmitter, LinkIndex link_index
   link.is_uplink = direction == kUplink;
   link.is_scheduled = settings.schedule && !plan.links[link_index].is_secondary &&
                       !conditions.has_rate_trace[direction];
-  if (!link.is_scheduled && !settings.burst_loss && !conditions.has_rate_trace[direction] &&
-      !conditions.has_rate_change && conditions.rate_ppm[direction] == kNominalRatePpm) {
+  if (settings.burst_loss) transmitter.link.flags |= LinkEnd::kHasLossBursts;
+  const bool has_constant_rate =
+      !conditions.has_rate_trace[direction] && !conditions.has_rate_change;
+  // TransmitterTable has applied a constant factor to the downlink of a terminal.
+  if (!link.is_scheduled && has_constant_rate &&
+      (conditions.rate_ppm[direction] == kNominalRatePpm ||
+       transmitter.has_flag(LinkEnd::kHasCellRate))) {
     return;
   }
   transmitter.link.flags |= LinkEnd::kHasAccessRules;
@@ -147,7 +154,7 @@ void AccessLinks::advance_frame(LinkDirectionIndex direction, TimeNs now_ns) {
 TimeNs AccessLinks::get_next_request_ns(const Transmitter& transmitter) const {
   const Link& link = get_link(transmitter);
   const FrameSchedule& schedule =
-      scenario_.terminals.access.directions[link.is_uplink].schedule.value();
+      scenario_.terminals.access.directions[link.is_uplink ? kUplink : kDownlink].schedule.value();
   const TimeNs own_ns = get_own_busy_until_ns(transmitter, link) - schedule.grant_delay_ns;
   return std::max((own_ns / schedule.frame_ns - 1) * schedule.frame_ns,
                   link.last_send_ns - schedule.get_horizon_ns() + 1);
@@ -180,35 +187,41 @@ TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, Ti
 }
 
 void AccessLinks::update_burst_period(const Transmitter& transmitter, TimeNs time_ns) {
-  BurstPeriod period{.end_ns = kInfiniteTime};
-  if (get_settings(transmitter).burst_loss)
-    period =
-        find_burst_period(scenario_, get_site(transmitter), get_direction(transmitter), time_ns);
-  Link& link = get_link(transmitter);
-  link.period_start_ns = time_ns;
-  link.period_length_ns = std::min<TimeNs>(period.end_ns - time_ns, UINT32_MAX);
-  link.is_burst = period.is_burst;
+  constexpr int kTickBits = CachedPeriod::kTickBits;
+  static_assert(kMaxEpochNs >> kTickBits < INT32_MAX);
+  const EpochPlan& plan = table_.get_plan();
+  const BurstPeriod period =
+      find_burst_period(scenario_, get_site(transmitter), get_direction(transmitter), time_ns);
+  const TimeNs first_tick =
+      ((std::max(period.start_ns, plan.start_ns) - plan.start_ns - 1) >> kTickBits) + 1;
+  const TimeNs end_tick = (std::min(period.end_ns, plan.end_ns) - plan.start_ns) >> kTickBits;
+  burst_periods_[get_index(transmitter)] = {
+      static_cast<std::uint32_t>(first_tick),
+      static_cast<std::uint32_t>(std::max<TimeNs>(0, end_tick - first_tick)),
+      period.is_burst ? 1U : 0U};
 }
 
 HopMask AccessLinks::find_lossy_hops(const HopBatch& batch,
                                      HopBatch::Column<double>& probabilities) {
   HopMask lossy_hops = 0;
-  HopMask access_hops = 0;
-  for_each_hop(batch.accepted, [&](std::size_t hop) {
+  for_each_hop(has_class_loss_ ? batch.accepted : 0, [&](std::size_t hop) {
     probabilities[hop] = model_.link_classes[batch.links[hop].link_class].loss_probability;
     lossy_hops |= static_cast<HopMask>(probabilities[hop] > 0) << hop;
-    access_hops |= static_cast<HopMask>((batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0)
-                   << hop;
   });
-  for_each_hop(access_hops, [&](std::size_t hop) {
+  for_each_hop(batch.accepted & batch.burst_hops, [&](std::size_t hop) {
     const Transmitter& transmitter = *batch.transmitters[hop];
-    const Link& link = get_link(transmitter);
+    const CachedPeriod& period = burst_periods_[get_index(transmitter)];
     const TimeNs send_ns = batch.send_ns[hop];
-    if (static_cast<std::uint64_t>(send_ns - link.period_start_ns) >= link.period_length_ns)
+    const std::uint64_t tick = (send_ns - batch.start_ns) >> CachedPeriod::kTickBits;
+    if (tick - period.first_tick >= period.tick_count) [[unlikely]] {
+      // The epoch in which the packet leaves decides on its loss.
+      if (send_ns >= batch.end_ns) return;
       update_burst_period(transmitter, send_ns);
-    if (!link.is_burst) return;
-    probabilities[hop] = get_settings(transmitter).burst_loss.value().loss_probability;
-    lossy_hops |= HopMask{1} << hop;
+    }
+    if (period.is_burst != 0) [[unlikely]] {
+      probabilities[hop] = get_settings(transmitter).burst_loss.value().loss_probability;
+      lossy_hops |= HopMask{1} << hop;
+    }
   });
   return lossy_hops;
 }

@@ -11,7 +11,7 @@
 
 namespace orbitwarp {
 
-/// The rates, frames, traces and loss bursts of the transmitters with LinkEnd::kHasAccessRules. See
+/// The rates, frames, traces and loss bursts of ground links. See
 /// docs/access-link.md. It computes times, and AccessQueues moves the packets.
 class AccessLinks {
  public:
@@ -41,12 +41,13 @@ class AccessLinks {
   /// Returns false if a packet that is offered during a set-up is lost or finds the buffer full.
   bool admit_held_packet(const Event& packet, const Transmitter& transmitter);
 
-  /// Starts loading what try_accept_hop will read for the first `count` hops.
-  void prefetch_links(const HopBatch& batch, std::size_t count) const {
-    for (std::size_t hop = 0; hop < count; ++hop) {
-      const bool has_rules = (batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0;
-      prefetch(links_.data() + (has_rules ? get_index(*batch.transmitters[hop]) : 0));
-    }
+  /// Starts loading what try_accept_hop and find_lossy_hops will read.
+  void prefetch_links(const HopBatch& batch) const {
+    for_each_hop(batch.access_hops,
+                 [&](std::size_t hop) { prefetch(&get_link(*batch.transmitters[hop])); });
+    for_each_hop(batch.burst_hops, [&](std::size_t hop) {
+      prefetch(&burst_periods_[get_index(*batch.transmitters[hop])]);
+    });
   }
 
   /// Sets the `send_ns` of a hop and counts its bytes, or returns false if it needs queue_packet.
@@ -85,6 +86,10 @@ class AccessLinks {
   /// Must follow each change of whether Details::stored_packets is empty.
   void update_path(const Transmitter& transmitter);
 
+  bool has_link_loss() const {
+    return has_class_loss_ || scenario_.gateways.access.has_burst_loss() ||
+           scenario_.terminals.access.has_burst_loss();
+  }
   /// Returns the accepted hops that may be lost, and sets their `probabilities`.
   HopMask find_lossy_hops(const HopBatch& batch, HopBatch::Column<double>& probabilities);
 
@@ -109,18 +114,23 @@ class AccessLinks {
     TimeNs last_send_ns = 0;
     /// Only for the others: the serialization time of a full queue.
     TimeNs max_wait_ns = 0;
-    /// A part of a BurstPeriod.
-    TimeNs period_start_ns = 0;
-    std::uint32_t period_length_ns = 0;
     /// For an uplink: LinkEnd::queue_index of the terminal's downlink.
-    std::uint32_t shared_index : LinkEnd::kIndexBits = 0;
-    std::uint32_t is_uplink : 1 = 0;
-    std::uint32_t is_scheduled : 1 = 0;
-    std::uint32_t is_burst : 1 = 0;
+    std::uint32_t shared_index = 0;
+    bool is_uplink = false;
+    bool is_scheduled = false;
     /// It has a trace or stored packets, or its rate changes later in the epoch.
-    std::uint32_t needs_details : 1 = 0;
+    bool needs_details = false;
   };
   static_assert(sizeof(Link) == kCacheLineBytes);
+
+  /// A part of a BurstPeriod, in *ticks* of 2^kTickBits ns from the start of the epoch.
+  struct CachedPeriod {
+    static constexpr int kTickBits = 16;
+
+    std::uint32_t first_tick = 0;
+    std::uint32_t tick_count : 31 = 0;
+    std::uint32_t is_burst : 1 = 0;
+  };
 
   /// The frame of one direction that contains the clock.
   struct Frame {
@@ -171,7 +181,7 @@ class AccessLinks {
 
   TimeNs request_grant(Transmitter& transmitter, Link& link, TimeNs enqueue_ns, TimeNs now_ns,
                        std::int32_t size_bytes) {
-    const Frame& frame = frames_[link.is_uplink];
+    const Frame& frame = frames_[link.is_uplink ? kUplink : kDownlink];
     if (now_ns >= frame.end_ns) [[unlikely]] {
       advance_frame(link.is_uplink ? kUplink : kDownlink, now_ns);
     }
@@ -208,6 +218,9 @@ class AccessLinks {
   TransmitterTable& table_;
   const UnitTable& units_;
   bool is_used_ = scenario_.has_link_conditions();
+  bool has_class_loss_ = std::ranges::any_of(model_.link_classes, [](const LinkClass& link_class) {
+    return link_class.loss_probability > 0;
+  });
   const Transmitter* array_ = nullptr;
   std::optional<SiteConditions> sites_;
   TimeNs last_setup_end_ns_ = 0;
@@ -215,6 +228,7 @@ class AccessLinks {
   // The remaining members are by the index of a transmitter.
   LargeVector<Link> links_;
   LargeVector<Details> details_;
+  LargeVector<CachedPeriod> burst_periods_;
   std::unordered_map<std::size_t, TraceState> traces_;
   /// What the transmitter has held in this epoch, if it has `interruption_buffer_bytes`.
   std::unordered_map<std::size_t, std::int64_t> held_bytes_;

@@ -23,12 +23,7 @@ class LinkPropagator {
         scheduler_(scheduler),
         packet_ends_(packet_ends),
         exchange_(exchange),
-        has_link_loss_(std::ranges::any_of(state.model.link_classes,
-                                           [](const LinkClass& link_class) {
-                                             return link_class.loss_probability > 0;
-                                           }) ||
-                       state.model.scenario.gateways.access.has_burst_loss() ||
-                       state.model.scenario.terminals.access.has_burst_loss()) {}
+        has_link_loss_(state.access_links.has_link_loss()) {}
 
   void begin_epoch();
 

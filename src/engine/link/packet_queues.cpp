@@ -106,7 +106,7 @@ inline std::size_t PacketQueues::execute_batch(std::size_t batch_start, std::siz
         break;
       }
       Transmitter& transmitter = *transmitters[hop];
-      if (kHasAccessRules && (batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0) {
+      if (kHasAccessRules && (batch.access_hops >> hop & 1) != 0) {
         if (kHasBypassLimits && state_.transmitters.needs_decision(transmitter, now_ns)) break;
         if (!state_.access_links.try_accept_hop(batch, hop)) [[unlikely]] {
           break;
@@ -172,8 +172,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       stopped_hops_ = propagator_.load_sorted_batch(
           sorted.events.subspan(batch_start, batch_end_ - batch_start), transmitters_ + batch_start,
           stop_flags_);
-      if (state_.access_links.is_used())
-        state_.access_links.prefetch_links(batch, batch_end_ - batch_start);
+      if (state_.access_links.is_used()) state_.access_links.prefetch_links(batch);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }

@@ -131,11 +131,15 @@ void TransmitterTable::attach_downlink(LinkIndex link) {
   const NodeId satellite = plan_->links[link].node_a;
   LinkEnd& link_end = transmitters_.back().link;
   link_end.queue_index = get_shared_downlink_index(satellite, 0);
-  if (!model_.scenario.beams) return;
-  link_end.queue_index = &get_cell_queue(plan_->cell_downlinks[plan_->get_downlink_index(link)]) -
-                         transmitters_.data();
+  if (model_.scenario.beams) {
+    link_end.queue_index = &get_cell_queue(plan_->cell_downlinks[plan_->get_downlink_index(link)]) -
+                           transmitters_.data();
+  } else if (plan_->conditions.empty() ||
+             plan_->conditions[link].rate_ppm[kDownlink] == kNominalRatePpm) {
+    return;
+  }
   link_end.flags |= LinkEnd::kHasCellRate;
-  const LinkParameters parameters = plan_->get_class_parameters(link, satellite);
+  const LinkParameters parameters = plan_->get_parameters(link, satellite);
   cell_max_waits_ns_.resize(transmitters_.size());
   cell_max_waits_ns_.back() = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   transmitters_.back().store_cell_rate(parameters.rate_bps, cell_max_waits_ns_.back());

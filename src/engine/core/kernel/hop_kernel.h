@@ -79,6 +79,8 @@ class HopKernel {
     const Words queue_table = broadcast_address(batch.queue_table);
     HopMask cell_hops = 0;
     HopMask plain_hops = 0;
+    HopMask access_hops = 0;
+    HopMask burst_hops = 0;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
       const Words link = load_columns(transmitters + first, 3)[1];
@@ -93,11 +95,17 @@ class HopKernel {
       store_words(static_cast<void*>(&batch.parameters[first]), parameters);
       cell_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasCellRate))
                    << first;
+      access_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasAccessRules))
+                     << first;
+      burst_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasLossBursts))
+                    << first;
       plain_hops |= get_zero_bits(link & std::uint64_t{stop_flags} << kFlagShift) << first;
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
     }
-    for_each_hop(cell_hops & plain_hops, [&](std::size_t hop) {
+    batch.access_hops = access_hops;
+    batch.burst_hops = burst_hops;
+    for_each_hop(cell_hops & plain_hops & ~access_hops, [&](std::size_t hop) {
       batch.parameters[hop] =
           &(batch.cell_parameters[hop] = transmitters[hop]->compute_cell_parameters(
                 (batch.positions[hop] & kSizeMask) >> kSizeShift));

@@ -85,6 +85,9 @@ struct alignas(kCacheLineBytes) HopBatch {
   /// The hops that have their `send_ns`, and await complete_hops.
   HopMask accepted = 0;
   HopMask known_arrivals = 0;
+  /// From load_hops: the hops with kHasAccessRules, and those with kHasLossBursts.
+  HopMask access_hops = 0;
+  HopMask burst_hops = 0;
   /// The bounds of the epoch.
   TimeNs start_ns = 0;
   TimeNs end_ns = 0;
