@@ -30,10 +30,11 @@ class ProbeSeries(NamedTuple):
         return ProbeSeries(*(np.array_split(column, 2)[index] for column in self))
 
     def find_boundary_probes(self) -> NDArray[np.bool_]:
-        return np.abs((self.times_s + EPOCH_S / 2) % EPOCH_S - EPOCH_S / 2) < BOUNDARY_WINDOW_S
+        phases_s: Array = (self.times_s + BOUNDARY_WINDOW_S) % EPOCH_S
+        return phases_s < 2 * BOUNDARY_WINDOW_S
 
     def list_spikes_ms(self) -> Array:
-        """By boundary: the greatest delay at it, less the higher median of the seconds beside it."""
+        """By boundary: its greatest delay, less the higher median of the seconds beside it."""
         spikes_ms = []
         first_s = np.ceil((self.times_s[0] + 2) / EPOCH_S) * EPOCH_S
         for boundary_s in np.arange(first_s, self.times_s[-1] - 2, EPOCH_S):
@@ -107,4 +108,5 @@ def read_leocc_rates_mbps(path: Path) -> Array:
 def read_wetlinks_rates_mbps(path: Path) -> Array:
     """The mean download rate of each measurement of 15 s."""
     with path.open() as file:
-        return np.array([float(row["download"]) for row in csv.DictReader(file) if row["download"]]) / 1e6
+        fields = [row["download"] for row in csv.DictReader(file)]
+    return np.array([float(field) / 1e6 for field in fields if field])

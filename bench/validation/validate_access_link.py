@@ -49,7 +49,7 @@ class Row(NamedTuple):
             difference = f"{self.simulated - self.measured:+.1f} points"
         if not self.is_within_tolerance():
             difference = f"**{difference}**"
-        values = " | ".join(f"{value:.3g}" for value in (self.fitted, self.measured, self.simulated))
+        values = f"{self.fitted:.3g} | {self.measured:.3g} | {self.simulated:.3g}"
         return f"| {self.name} | {values} | {difference} |"
 
 
@@ -61,18 +61,19 @@ def format_toml(value: Any) -> str:
     return f"{value:.4g}" if isinstance(value, float) else json.dumps(value)
 
 
-def export_rows(terminals: Table, table: str, seed: int) -> list[dict[str, str]]:
+def export_rows(terminals: Table, table: str, overrides: Table) -> list[dict[str, str]]:
     settings = {f"terminals.{key}": format_toml(value) for key, value in terminals.items()}
-    with run_scenario(SCENARIO, settings | {"seed": str(seed)}) as directory:
+    with run_scenario(SCENARIO, settings | overrides) as directory:
         return list(csv.DictReader(io.StringIO(run_command(ORBITWARP, "export", directory, table))))
 
 
-def simulate_pings(terminals: Table, seed: int = 1) -> PingSeries:
-    rows = export_rows(terminals, "packets", seed)
+def simulate_pings(terminals: Table, **overrides: int) -> PingSeries:
+    rows = export_rows(terminals, "packets", overrides)
     ids = np.array([int(row["packet"]) for row in rows])
     created_s, delays_ms = np.full((2, ids.max() // 2 * 2 + 2), np.nan)
     created_s[ids] = [int(row["created_ns"]) / 1e9 for row in rows]
-    ended_s = [int(row["ended_ns"]) / 1e9 if row["outcome"] == "delivered" else math.nan for row in rows]
+    is_delivered = np.array([row["outcome"] == "delivered" for row in rows])
+    ended_s = np.where(is_delivered, [int(row["ended_ns"]) / 1e9 for row in rows], np.nan)
     delays_ms[ids] = 1000 * (ended_s - created_s[ids])
     # The last probes may be in flight.
     end = -200
@@ -81,9 +82,10 @@ def simulate_pings(terminals: Table, seed: int = 1) -> PingSeries:
 
 def simulate_rates_mbps(terminals: Table) -> Array:
     """By epoch: the rate of the terminal's uplink."""
-    rows = export_rows(terminals, "transmitters", seed=2)
+    rows = export_rows(terminals, "transmitters", {"seed": 2})
     terminal = max(int(row["from_node"]) for row in rows)
-    return np.array([int(row["rate_bps"]) / 1e6 for row in rows if int(row["from_node"]) == terminal])
+    rates_bps = [int(row["rate_bps"]) for row in rows if int(row["from_node"]) == terminal]
+    return np.array(rates_bps) / 1e6
 
 
 def fit_frame_ms(series: ProbeSeries) -> float:
@@ -161,17 +163,24 @@ def fit_rates(rates_mbps: Array, nominal_mbps: float, quantiles: list[float]) ->
     return {"rate_quantiles": make_quantile_rows("fraction", fractions, quantiles)}
 
 
+def describe_quantiles(name: str, unit: str, values: Array) -> dict[str, float]:
+    return {
+        f"{name}, p{100 * quantile:.0f}, {unit}": float(np.quantile(values, quantile))
+        for quantile in REPORTED_QUANTILES
+    }
+
+
 def describe_delays(series: ProbeSeries) -> dict[str, float]:
     spikes_ms = series.list_spikes_ms()
     return {
         "boundaries with a spike, %": 100 * float((spikes_ms >= MIN_SPIKE_MS).mean()),
-        **{f"spike, p{100 * q:.0f}, ms": np.quantile(spikes_ms, q) for q in REPORTED_QUANTILES},
+        **describe_quantiles("spike", "ms", spikes_ms),
         "change between RTTs, ms": series.compute_mean_change_ms(),
     }
 
 
 def describe_leocc(series: ProbeSeries) -> dict[str, float]:
-    return describe_delays(series) | {"median RTT, ms": np.nanmedian(series.delays_ms)}
+    return describe_delays(series) | {"median RTT, ms": float(np.nanmedian(series.delays_ms))}
 
 
 def describe_irtt(series: ProbeSeries) -> dict[str, float]:
@@ -181,14 +190,11 @@ def describe_irtt(series: ProbeSeries) -> dict[str, float]:
     }
 
 
-def describe_rates(rates_mbps: Array) -> dict[str, float]:
-    return {f"rate, p{100 * q:.0f}, Mbit/s": np.quantile(rates_mbps, q) for q in REPORTED_QUANTILES}
-
-
 def make_rows(source: str, *columns: dict[str, float]) -> list[Row]:
+    fitted, measured, simulated = columns
     return [
-        Row(f"{source}: {name}", columns[0][name], columns[1][name], columns[2][name], "spike, %" in name)
-        for name in columns[0]
+        Row(f"{source}: {name}", fitted[name], measured[name], simulated[name], "spike, %" in name)
+        for name in fitted
     ]
 
 
@@ -209,13 +215,14 @@ def validate_wetlinks(measured_mbps: Array) -> list[Row]:
     halves = np.array_split(measured_mbps, 2)
     table = fit_rates(halves[0], BEAM_MBPS, FITTED_QUANTILES)
     rates_mbps = simulate_rates_mbps({"uplink_mbps": BEAM_MBPS, "uplink": table})
-    return make_rows("WetLinks", *map(describe_rates, [*halves, rates_mbps]))
+    columns = [describe_quantiles("rate", "Mbit/s", values) for values in (*halves, rates_mbps)]
+    return make_rows("WetLinks", *columns)
 
 
-def describe_preset() -> dict[str, float]:
+def describe_preset(**overrides: int) -> dict[str, float]:
     preset = tomllib.loads(run_command(ORBITWARP, "init", "starlink-measured", "--output", "-"))
     terminals = {key: value for key, value in preset["terminals"].items() if key != "count"}
-    series = simulate_pings(terminals, seed=2).round_trip
+    series = simulate_pings(terminals, seed=2, **overrides).round_trip
     return describe_leocc(series) | describe_irtt(series)
 
 

@@ -1,9 +1,11 @@
 """Interruptions, frames, changing rates, loss bursts and traces of docs/access-link.md."""
 
+import importlib
+
 import numpy as np
 import pytest
 from equatorial_ring import MILLISECOND, PAIR, SECOND, SOURCE, TARGET, RingRun
-from program import run_orbitwarp
+from program import PROGRAM, REPOSITORY, run_orbitwarp
 from reference_comparison import compare_random_scenario
 from small_runs import SMALL_SCENARIO, explain_run
 from unit_comparison import compare_scattered_units
@@ -206,6 +208,65 @@ def test_mahimahi_trace_sends_at_its_opportunities(tmp_path):
     assert set(np.ceil(hops.send_ns / MILLISECOND) % 10) == {0, 3}
     assert count_sent_mbit(hops, 1, 3) == pytest.approx(2 * 3.6, rel=0.005)
     assert set(hops.arrive_ns - hops.send_ns) == {20 * MILLISECOND}
+
+
+def test_exported_traces_describe_the_path_and_replay(tmp_path):
+    fade = "[[fades]]\nstart_s = 2.5\nstop_s = 3\nfraction = 0.5\n"
+    settings = ["terminals.setup_ms=200", "terminals.uplink_mbps=24", "terminals.access_delay_ms=9"]
+    run = run_ring(tmp_path, *settings, "terminals.downlink.peak_mbps=12", tables=fade)
+
+    def export_trace(table, *options):
+        text = run_orbitwarp("export", run.output_directory, table, "--flow=0", *options).stdout
+        (tmp_path / table).write_text(text)
+        return np.array(text.split(), dtype=int)
+
+    edges_ms = np.array([0, 1000, 1200, 2500, 3000, 4000]) + 0.5
+    counts = np.histogram(export_trace("rate_trace", "--reverse"), edges_ms)[0]
+    assert list(counts) == [1000, 0, 1300, 250, 1000]
+    assert list(export_trace("rate_trace", "--from-s=1.1", "--to-s=1.202")) == [101, 102]
+    packets = run.export_table("packets").query("created_ns > 3.2e9")
+    delays_ms = export_trace("delay_trace")
+    assert len(delays_ms) == 400
+    serialization_ms = 0.4 + 2 * 0.096 + 0.8
+    expected_ms = (packets.ended_ns - packets.created_ns).mean() / MILLISECOND - serialization_ms
+    assert delays_ms[-1] == pytest.approx(expected_ms, abs=1)
+
+    export_trace("rate_trace")
+    (tmp_path / "replay").mkdir()
+    trace = '[[traces]]\nterminal = "source"\nrate_file = "../rate_trace"\n'
+    replay = run_ring(tmp_path / "replay", tables=trace, traffic=make_traffic(2000))
+    hops = replay.export_table("hops").query("hop == 0")
+    assert count_sent_mbit(hops, 1, 3) == pytest.approx(12 * 1.55, rel=0.01)
+
+
+def test_explain_names_the_shared_uplink_and_the_interrupted_link(tmp_path):
+    settings = ["terminals.uplink={shared_mbps=8,interruption_loss_probability=1}"]
+    settings += ["terminals.interruption=every_epoch", "terminals.setup_ms=10"]
+    traffic = make_traffic(800, pairs=format_pairs(range(3)))
+    run = run_cell(tmp_path, 3, *settings, "fades=[{fraction=0.5}]", traffic=traffic)
+    locations = explain_run(run.output_directory, "--flow=1")["drop_locations"]
+    by_reason = {location["reason"]: location for location in locations}
+    assert by_reason["link_setup"]["transmitter"]["to_node"] == 0
+    load = by_reason["queue_full"]["load"]
+    assert load["rate_factor"] == 0.5 and load["shared_uplink"]["terminal_count"] == 3
+    assert load["shared_uplink"]["utilization"] > 0.98
+    text = run_orbitwarp("explain", run.output_directory).stdout
+    assert "of the shared uplink of 8 Mbit/s used, by 3 terminals" in text
+
+
+def test_preset_gives_the_measured_delays_and_loss(monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "bench/validation")
+    validation = importlib.import_module("validate_access_link")
+    for module in (validation, importlib.import_module("validation_runs")):
+        monkeypatch.setattr(module, "ORBITWARP", PROGRAM)
+    values = validation.describe_preset(duration_s=1800)
+    expected = {
+        "median RTT, ms": 22,
+        "change between RTTs, ms": 1.76,
+        "spike, p50, ms": 79,
+        "loss at boundaries, %": 16.3,
+    }
+    assert {name: values[name] for name in expected} == pytest.approx(expected, rel=0.2)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ SATELLITE_COUNTS = {
     "small": 288,
     "starlink": 1584,
     "starlink-beams": 10608,
+    "starlink-measured": 1584,
     "telesat": 351,
 }
 

@@ -48,6 +48,10 @@ class AccessLinks {
     for_each_hop(batch.burst_hops, [&](std::size_t hop) {
       prefetch(&burst_periods_[get_index(*batch.transmitters[hop])]);
     });
+    // These loads miss the cache together, instead of one by one in the queue rule.
+    for_each_hop(batch.access_hops, [&](std::size_t hop) {
+      prefetch(&links_[get_link(*batch.transmitters[hop]).shared_index]);
+    });
   }
 
   /// Sets the `send_ns` of a hop and counts its bytes, or returns false if it needs queue_packet.
