@@ -1,19 +1,20 @@
 #include "flow_balancer.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace orbitwarp::traffic_engineering {
 namespace {
 
 constexpr double kMaxRoundCount = 200;
-constexpr double kMaxWork = 1e9;
+constexpr double kMaxWork = 4e8;
 /// Limits the searches of one round, so that a large network still gets several rounds.
 constexpr std::size_t kSearchedLinksPerRound = 20'000'000;
 constexpr std::size_t kMinSearchCount = 16;
 constexpr int kPassesPerRound = 4;
 /// The work of a sequential visit, relative to one that the threads share.
-constexpr double kSequentialWork = 1;
+constexpr double kSequentialWork = 2;
 /// A path must be cheaper by this factor to attract flows.
 constexpr double kCostTolerance = 0.999;
 /// The search ends after a round that moves less than this share of all bytes.
@@ -55,6 +56,7 @@ void FlowBalancer::group_demands() {
     group.root = is_root_ingress ? ingress : target;
     group.is_root_ingress = is_root_ingress;
     group.commodities.push_back({is_root_ingress ? target : ingress,
+                                 flow_count,
                                  static_cast<double>(bytes) / flow_count,
                                  {Path{{}, flow_count, true}}});
   }
@@ -73,6 +75,7 @@ void FlowBalancer::trace_next_hops(Group& group) const {
         break;
       }
       links.push_back(graph_.find_link(std::exchange(router, next_hop), next_hop));
+      commodity.shortest_delay_ns += graph_.delays_ns[links.back()];
     }
   }
   std::erase_if(group.commodities,
@@ -85,17 +88,30 @@ void FlowBalancer::visit_groups(std::span<Group* const> groups,
                            [&](std::size_t index) { (this->*task)(*groups[index]); });
 }
 
+/// It grows with the rejected share, which spreads the rejections over the demands. The network
+/// drops packets in proportion too, so it then comes closer to the plan.
+double FlowBalancer::get_rejection_cost(const Commodity& commodity, double rejected_count) const {
+  constexpr double kRejectionSlope = 4;
+  return commodity.shortest_delay_ns +
+         prices_.get_full_link_penalty() *
+             (1 + kRejectionSlope * rejected_count / commodity.flow_count);
+}
+
+/// Also offers the rejection to each commodity that overloads a link, which needs no search.
 void FlowBalancer::update_priority(Group& group) const {
-  for (const Commodity& commodity : group.commodities) {
+  for (Commodity& commodity : group.commodities) {
+    const double rejection_cost = get_rejection_cost(commodity, 0);
+    bool is_overloaded = false;
+    bool has_rejection = false;
     for (const Path& path : commodity.paths) {
-      double penalty = 0;
-      for (const LinkId link : path.links)
-        penalty += prices_.get_costs()[link] - graph_.delays_ns[link];
-      // A detour may have become needless.
-      if (!path.follows_next_hops) penalty += prices_.get_path_cost(path.links);
-      group.priority += penalty * commodity.bytes_per_flow * path.flow_count;
+      const double cost = get_cost(commodity, path);
+      is_overloaded |= cost > rejection_cost;
+      has_rejection |= path.links.empty();
+      const double excess_cost = std::min(cost, rejection_cost) - commodity.shortest_delay_ns;
+      group.priority += excess_cost * commodity.bytes_per_flow * path.flow_count;
       group.work += path.links.size();
     }
+    if (is_overloaded && !has_rejection) commodity.paths.emplace_back();
   }
 }
 
@@ -108,10 +124,10 @@ void FlowBalancer::search_paths(Group& group) const {
   const PathTree tree(graph_, prices_.get_costs(), group.root, group.is_root_ingress, leaves);
   for (Commodity& commodity : group.commodities) {
     const double new_cost = tree.get_cost(commodity.leaf);
-    const auto is_dearer = [&](const Path& path) {
-      return new_cost < kCostTolerance * prices_.get_path_cost(path.links);
+    const auto is_more_expensive = [&](const Path& path) {
+      return new_cost < kCostTolerance * get_cost(commodity, path);
     };
-    if (!std::ranges::all_of(commodity.paths, is_dearer)) continue;
+    if (!std::ranges::all_of(commodity.paths, is_more_expensive)) continue;
     LinkPath links = tree.get_path(commodity.leaf);
     if (links.size() < kMaxPathRouters) commodity.paths.push_back({std::move(links)});
   }
@@ -128,15 +144,19 @@ void FlowBalancer::subtract_path(const LinkPath& path, const LinkPath& other_pat
   for (const LinkId link : other_path) link_flags_[link] = 0;
 }
 
-double FlowBalancer::move_flows(Path& source, Path& destination, double bytes_per_flow) {
+double FlowBalancer::move_flows(const Commodity& commodity, Path& source, Path& destination) {
+  const double bytes_per_flow = commodity.bytes_per_flow;
+  const auto predict_cost = [&](const Path& path, const LinkPath& own_links, double added_count) {
+    return path.links.empty() ? get_rejection_cost(commodity, path.flow_count + added_count)
+                              : prices_.predict_path_cost(own_links, added_count * bytes_per_flow);
+  };
   subtract_path(source.links, destination.links, released_links_);
   subtract_path(destination.links, source.links, acquired_links_);
   // Compares the costs when half of the flow with that ordinal has moved.
   const auto is_beneficial = [&](std::uint32_t ordinal) {
-    const double bytes = (ordinal + 0.5) * bytes_per_flow;
     work_ += kSequentialWork * static_cast<double>(released_links_.size() + acquired_links_.size());
-    return prices_.predict_path_cost(acquired_links_, bytes) <
-           prices_.predict_path_cost(released_links_, -bytes);
+    return predict_cost(destination, acquired_links_, ordinal + 0.5) <
+           predict_cost(source, released_links_, -(ordinal + 0.5));
   };
   if (!is_beneficial(0)) return 0;
   // Most moves are small, so the bound doubles before the bisection.
@@ -163,26 +183,40 @@ double FlowBalancer::move_flows(Path& source, Path& destination, double bytes_pe
 }
 
 double FlowBalancer::move_flows(Commodity& commodity) {
-  const auto get_cost = [&](const Path& path) {
+  const auto measure_cost = [&](const Path& path) {
     work_ += kSequentialWork * static_cast<double>(path.links.size());
-    return prices_.get_path_cost(path.links);
+    return get_cost(commodity, path);
   };
-  Path& cheapest = *std::ranges::min_element(commodity.paths, {}, get_cost);
+  Path& cheapest = *std::ranges::min_element(commodity.paths, {}, measure_cost);
   double moved_bytes = 0;
   for (Path& path : commodity.paths) {
     if (&path != &cheapest && path.flow_count > 0 &&
-        get_cost(cheapest) < kCostTolerance * get_cost(path))
-      moved_bytes += move_flows(path, cheapest, commodity.bytes_per_flow);
+        measure_cost(cheapest) < kCostTolerance * measure_cost(path))
+      moved_bytes += move_flows(commodity, path, cheapest);
   }
   return moved_bytes;
+}
+
+/// Keeps the cheapest path with links if all flows are rejected.
+void FlowBalancer::remove_unused_paths(Commodity& commodity) const {
+  std::vector<Path>& paths = commodity.paths;
+  const auto is_used = [](const Path& path) { return path.flow_count > 0; };
+  auto first = paths.begin();
+  if (std::ranges::none_of(
+          paths, [&](const Path& path) { return is_used(path) && !path.links.empty(); })) {
+    std::iter_swap(first++, std::ranges::min_element(paths, {}, [&](const Path& path) {
+                     return std::pair(path.links.empty(), prices_.get_path_cost(path.links));
+                   }));
+  }
+  paths.erase(std::remove_if(first, paths.end(), std::not_fn(is_used)), paths.end());
 }
 
 double FlowBalancer::run_round() {
   std::span<Group*> searched_groups = ranked_groups_;
   const std::size_t search_count =
       std::max(kMinSearchCount, kSearchedLinksPerRound / graph_.links.size());
+  visit_groups(ranked_groups_, &FlowBalancer::update_priority);
   if (searched_groups.size() > search_count) {
-    visit_groups(ranked_groups_, &FlowBalancer::update_priority);
     std::ranges::stable_sort(ranked_groups_, std::greater(), &Group::priority);
     searched_groups = searched_groups.first(search_count);
   }
@@ -196,11 +230,17 @@ double FlowBalancer::run_round() {
     }
   }
   double moved_bytes = 0;
+  std::vector<Commodity*> moving_commodities = split_commodities;
   for (int pass = 0; pass < kPassesPerRound; ++pass) {
-    for (Commodity* commodity : split_commodities) moved_bytes += move_flows(*commodity);
+    std::size_t moving_count = 0;
+    for (Commodity* const commodity : moving_commodities) {
+      const double bytes = move_flows(*commodity);
+      moved_bytes += bytes;
+      if (bytes > 0) moving_commodities[moving_count++] = commodity;
+    }
+    moving_commodities.resize(moving_count);
   }
-  for (Commodity* commodity : split_commodities)
-    std::erase_if(commodity->paths, [](const Path& path) { return path.flow_count == 0; });
+  for (Commodity* commodity : split_commodities) remove_unused_paths(*commodity);
   return moved_bytes;
 }
 
@@ -221,8 +261,11 @@ void FlowBalancer::add_paths(RoutingContext& context) const {
       if (commodity.paths.size() == 1 && commodity.paths.front().follows_next_hops) continue;
       for (const Path& path : commodity.paths) router_count += path.links.size() + 1;
       if (router_count > kMaxTotalPathRouters) return;
-      for (const Path& path : commodity.paths)
-        context.add_path(graph_.list_routers(path.links), path.flow_count);
+      // The rejected flows take the other paths, in proportion.
+      for (const Path& path : commodity.paths) {
+        if (!path.links.empty())
+          context.add_path(graph_.list_routers(path.links), std::max(path.flow_count, 1U));
+      }
     }
   }
 }

@@ -28,6 +28,7 @@ class FlowBalancer {
 
  private:
   struct Path {
+    /// Empty for the *rejection*, which holds the flows that the network cannot carry.
     LinkPath links;
     std::uint32_t flow_count = 0;
     bool follows_next_hops = false;
@@ -37,8 +38,10 @@ class FlowBalancer {
   struct Commodity {
     /// Its end that is not the root of its group.
     NodeId leaf = 0;
+    std::uint32_t flow_count = 0;
     double bytes_per_flow = 0;
     std::vector<Path> paths{};
+    double shortest_delay_ns = 0;
   };
 
   /// The commodities that one PathTree serves.
@@ -46,7 +49,8 @@ class FlowBalancer {
     NodeId root = 0;
     bool is_root_ingress = false;
     std::vector<Commodity> commodities{};
-    /// The penalty that its bytes pay, summed over the rounds since its last search.
+    /// The cost of its bytes beyond the shortest delay, summed over the rounds since its last
+    /// search.
     double priority = 0;
     /// The links that its tasks have visited in this round.
     std::size_t work = 0;
@@ -56,12 +60,18 @@ class FlowBalancer {
   void trace_next_hops(Group& group) const;
   /// Calls `task(group)` on the planner's threads.
   void visit_groups(std::span<Group* const> groups, void (FlowBalancer::*task)(Group&) const) const;
+  double get_rejection_cost(const Commodity& commodity, double rejected_count) const;
+  double get_cost(const Commodity& commodity, const Path& path) const {
+    return path.links.empty() ? get_rejection_cost(commodity, path.flow_count)
+                              : prices_.get_path_cost(path.links);
+  }
+  void remove_unused_paths(Commodity& commodity) const;
   void update_priority(Group& group) const;
   void search_paths(Group& group) const;
   /// These return the bytes that have moved.
   double run_round();
   double move_flows(Commodity& commodity);
-  double move_flows(Path& source, Path& destination, double bytes_per_flow);
+  double move_flows(const Commodity& commodity, Path& source, Path& destination);
   /// Sets `result` to the links of `path` that `other_path` lacks.
   void subtract_path(const LinkPath& path, const LinkPath& other_path, LinkPath& result);
 

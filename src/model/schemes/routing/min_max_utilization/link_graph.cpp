@@ -1,8 +1,10 @@
 #include "link_graph.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <queue>
+#include <utility>
 
 namespace orbitwarp::traffic_engineering {
 
@@ -42,15 +44,22 @@ PathTree::PathTree(const LinkGraph& graph, std::span<const double> link_costs, N
   std::vector<std::uint8_t> leaf_flags(graph.get_router_count());
   for (const NodeId leaf : leaves) leaf_flags[leaf] = 1;
   std::size_t remaining_count = leaves.size();
-  // The router breaks ties, so the order does not depend on the library's heap.
-  using Entry = std::pair<double, NodeId>;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> frontier;
-  frontier.emplace(costs_[root] = 0, root);
+  // An entry has the router in place of the low bits of its cost. Integers compare faster than
+  // pairs, and no two differing entries tie, so the order does not depend on the library's heap.
+  constexpr std::uint64_t kRouterMask = (1 << 24) - 1;
+  const auto make_entry = [&](NodeId router) {
+    return (std::bit_cast<std::uint64_t>(costs_[router]) & ~kRouterMask) | router;
+  };
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> frontier;
+  costs_[root] = 0;
+  frontier.push(make_entry(root));
   while (!frontier.empty() && remaining_count > 0) {
-    const auto [cost, router] = frontier.top();
+    const std::uint64_t entry = frontier.top();
     frontier.pop();
-    if (cost > costs_[router]) continue;
-    remaining_count -= leaf_flags[router];
+    const NodeId router = entry & kRouterMask;
+    if (entry != make_entry(router)) continue;
+    const double cost = costs_[router];
+    remaining_count -= std::exchange(leaf_flags[router], 0);
     if (router != root && graph.relay_flags[router] == 0) continue;
     for (LinkId id = graph.first_links[router]; id < graph.first_links[router + 1]; ++id) {
       const LinkGraph::Link& link = graph.links[id];
@@ -58,7 +67,8 @@ PathTree::PathTree(const LinkGraph& graph, std::span<const double> link_costs, N
       ++visited_link_count_;
       if (neighbor_cost >= costs_[link.to]) continue;
       parent_links_[link.to] = id;
-      frontier.emplace(costs_[link.to] = neighbor_cost, link.to);
+      costs_[link.to] = neighbor_cost;
+      frontier.push(make_entry(link.to));
     }
   }
 }

@@ -24,6 +24,8 @@ class LinkPrices {
     return utilizations_.empty() ? 0 : std::ranges::max(utilizations_);
   }
 
+  double get_full_link_penalty() const { return compute_penalty(1); }
+
   /// The penalty is `max_penalty_ns` at `utilization`, which is in (0, 1].
   void set_reference_utilization(double utilization) {
     scale_ = 1 / utilization;
@@ -51,27 +53,24 @@ class LinkPrices {
 
  private:
   /// The 64th power approximates the maximum, and the 8th keeps headroom where it costs little
-  /// delay. On a full link, each further byte is one lost byte, so the penalty hardly grows:
-  /// equalizing overloads would spread them over several links of a path.
-  double predict_cost(LinkId link, double added_bytes) const {
+  /// delay.
+  double compute_penalty(double utilization) const {
     constexpr double kHeadroomShare = 0.1;
-    constexpr double kOverloadSlope = 0.1;
-    // Keeps the powers finite.
-    constexpr double kMaxRatio = 2;
-    const double utilization =
-        utilizations_[link] + added_bytes * graph_.utilizations_per_byte[link];
+    // These keep the powers finite and normal.
+    constexpr double kMinRatio = 1e-3;
+    constexpr double kMaxRatio = 100;
     const auto raise_to_8th = [](double value) {
       value *= value;
       value *= value;
       return value * value;
     };
-    // Smaller ratios would give subnormal powers, which are slow.
-    constexpr double kMinRatio = 1e-3;
-    const double power =
-        raise_to_8th(std::clamp(std::min(utilization, 1.0) * scale_, kMinRatio, kMaxRatio));
-    const double penalty = kHeadroomShare * power + (1 - kHeadroomShare) * raise_to_8th(power) +
-                           kOverloadSlope * std::max(utilization - 1, 0.0);
-    return graph_.delays_ns[link] + max_penalty_ns_ * penalty;
+    const double power = raise_to_8th(std::clamp(utilization * scale_, kMinRatio, kMaxRatio));
+    return max_penalty_ns_ * (kHeadroomShare * power + (1 - kHeadroomShare) * raise_to_8th(power));
+  }
+
+  double predict_cost(LinkId link, double added_bytes) const {
+    return graph_.delays_ns[link] +
+           compute_penalty(utilizations_[link] + added_bytes * graph_.utilizations_per_byte[link]);
   }
 
   const LinkGraph& graph_;
