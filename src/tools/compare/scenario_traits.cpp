@@ -9,9 +9,6 @@
 namespace orbitwarp {
 namespace {
 
-/// The plan of epoch k sees the load of epoch k - 2.
-constexpr Epoch kEpochsWithoutLoad = 2;
-
 /// True if `key` selects `scheme` through `selector_key`, or is one of its options.
 bool is_scheme_key(const std::string& key, const std::string& selector_key,
                    const std::string& scheme) {
@@ -51,6 +48,8 @@ ScenarioTraits get_scenario_traits(const Scenario& scenario) {
       if (scheme.registration.kind == kind && scheme.description.name == name &&
           (scheme.description.needs_link_counters || scheme.description.needs_demand)) {
         traits.load_aware_schemes[key] = name;
+        if (scheme.description.needs_demand)
+          traits.epochs_without_load = scenario.routing.demand_age;
       }
     }
   };
@@ -64,13 +63,14 @@ ScenarioTraits get_scenario_traits(const Scenario& scenario) {
 }
 
 std::optional<std::string> describe_missing_warmup(const ScenarioTraits& traits) {
-  const TimeNs required_ns = kEpochsWithoutLoad * traits.epoch_ns;
+  const TimeNs required_ns = traits.epochs_without_load * traits.epoch_ns;
   if (traits.load_aware_schemes.empty() || traits.warmup_ns >= required_ns) return std::nullopt;
   return fmt::format(
       "{} has no measured load in the first {} epochs, which the metrics include; set "
       "output.warmup_s = {} or more{}",
-      traits.load_aware_schemes.begin()->second, kEpochsWithoutLoad, 1.0 * required_ns / kSecond,
-      traits.epoch_count > kEpochsWithoutLoad ? "" : ", and a longer duration_s");
+      traits.load_aware_schemes.begin()->second, traits.epochs_without_load,
+      1.0 * required_ns / kSecond,
+      traits.epoch_count > traits.epochs_without_load ? "" : ", and a longer duration_s");
 }
 
 std::optional<std::string> explain_ineffective_setting(const ScenarioTraits& traits,
@@ -88,11 +88,12 @@ std::optional<std::string> explain_ineffective_setting(const ScenarioTraits& tra
   if (is_option_of_unused_scheme(traits, key))
     return key + " belongs to a scheme that is not in use";
   for (const auto& [selector_key, scheme] : traits.load_aware_schemes) {
-    if (traits.epoch_count > kEpochsWithoutLoad || !is_scheme_key(key, selector_key, scheme))
+    if (traits.epoch_count > traits.epochs_without_load ||
+        !is_scheme_key(key, selector_key, scheme))
       continue;
     return fmt::format(
         "{} has no measured load in the first {} epochs, so duration_s must exceed {}", scheme,
-        kEpochsWithoutLoad, 1.0 * kEpochsWithoutLoad * traits.epoch_ns / kSecond);
+        traits.epochs_without_load, 1.0 * traits.epochs_without_load * traits.epoch_ns / kSecond);
   }
   return std::nullopt;
 }

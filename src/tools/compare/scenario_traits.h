@@ -23,6 +23,8 @@ struct ScenarioTraits {
   std::map<std::string, std::string> schemes;
   /// Those of them that are built in and react to the measured load.
   std::map<std::string, std::string> load_aware_schemes;
+  /// The plan of epoch k sees the load of epoch k - 2, and the demand of `routing.demand_age`.
+  Epoch epochs_without_load = 2;
 };
 
 /// Loads no plugin.
