@@ -28,6 +28,7 @@ enum class SnapshotKind : std::uint8_t {
   // kPacketSources or kFlowEndpoints.
   kSinglePacketSource = 16,
   kSingleFlowEndpoint,
+  kAccessLink = 48,
 };
 
 constexpr bool is_single_endpoint(SnapshotKind kind) {

@@ -18,14 +18,15 @@ namespace {
 
 }  // namespace
 
-void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter) {
+void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter, TimeNs setup_end_ns) {
   const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
-  const TimeNs setup_end_ns = state_.start_ns + link_class.setup_ns;
   // Only the end of the run can precede that of a set-up.
-  if (!link_class.hold_during_setup || (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns))
+  if (!link_class.hold_during_setup ||
+      (!packet.is_flow_packet() && setup_end_ns >= state_.end_ns) ||
+      !state_.access_links.admit_held_packet(packet, transmitter))
     return scheduler_.schedule_drop(packet, packet.time_ns, Outcome::kLinkSetup);
   if (packet.is_flow_packet())
-    setup_backlogs_.add_held_packet(packet, transmitter, link_class.setup_ns);
+    setup_backlogs_.add_held_packet(packet, transmitter, setup_end_ns - state_.start_ns);
   if (scheduler_.drop_at_failure(packet, setup_end_ns)) return;
   packet.time_ns = setup_end_ns;
   if (!packet.is_flow_packet()) packet.key = make_control_key(packet.node, held_packet_count_++);
@@ -64,10 +65,15 @@ inline bool PacketQueues::admit_packet(const Event& packet, Transmitter& transmi
 }
 
 void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
-  const LinkClass& link_class = state_.model.link_classes[transmitter.link.link_class];
-  if (packet.time_ns < state_.start_ns + link_class.setup_ns &&
+  const AccessLinks& access_links = state_.access_links;
+  if (packet.time_ns < access_links.get_last_setup_end_ns() &&
       transmitter.has_flag(LinkEnd::kHasSetup)) {
-    return hold_packet(packet, transmitter);
+    const TimeNs setup_end_ns = access_links.get_setup_end_ns(transmitter);
+    if (packet.time_ns < setup_end_ns) return hold_packet(packet, transmitter, setup_end_ns);
+  }
+  if (transmitter.has_flag(LinkEnd::kHasAccessRules)) {
+    if (!access_queues_.offer_packet(packet, transmitter)) drop_at_full_queue(packet, transmitter);
+    return;
   }
   Transmitter& queue = state_.transmitters.get_queue(transmitter);
   if (!admit_packet(packet, transmitter, queue.get_wait_ns(packet.time_ns))) return;
@@ -84,7 +90,7 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   propagator_.send_packet(packet, transmitter, send_ns);
 }
 
-template <bool kHasBypassLimits>
+template <bool kHasBypassLimits, bool kHasAccessRules>
 inline std::size_t PacketQueues::execute_batch(std::size_t batch_start, std::size_t hop,
                                                std::size_t end_hop, TimeNs& limit_ns) {
   HopBatch& batch = propagator_.get_sorted_batch();
@@ -99,8 +105,16 @@ inline std::size_t PacketQueues::execute_batch(std::size_t batch_start, std::siz
       if (now_ns >= end_ns || now_ns < clock_ns) [[unlikely]] {
         break;
       }
-      Transmitter& shared = *batch.queues[hop];
       Transmitter& transmitter = *transmitters[hop];
+      if (kHasAccessRules && (batch.links[hop].flags & LinkEnd::kHasAccessRules) != 0) {
+        if (kHasBypassLimits && state_.transmitters.needs_decision(transmitter, now_ns)) break;
+        if (!state_.access_links.try_accept_hop(batch, hop)) [[unlikely]] {
+          break;
+        }
+        clock_ns = now_ns;
+        continue;
+      }
+      Transmitter& shared = *batch.queues[hop];
       const QueueParameters& parameters = *batch.parameters[hop];
       const TimeNs wait_ns = shared.get_wait_ns(now_ns);
       if (kHasBypassLimits && wait_ns > state_.transmitters.get_bypass_limit_ns(transmitter)) break;
@@ -138,9 +152,13 @@ ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t 
                                                                     std::size_t end_hop,
                                                                     TimeNs& limit_ns) {
   end_hop = std::min<std::size_t>(end_hop, hop + std::countr_zero(stopped_hops_ >> hop));
-  return state_.model.has_packet_decisions
-             ? execute_batch<true>(batch_start, hop, end_hop, limit_ns)
-             : execute_batch<false>(batch_start, hop, end_hop, limit_ns);
+  const bool has_decisions = state_.model.has_packet_decisions;
+  if (state_.access_links.is_used()) {
+    return has_decisions ? execute_batch<true, true>(batch_start, hop, end_hop, limit_ns)
+                         : execute_batch<false, true>(batch_start, hop, end_hop, limit_ns);
+  }
+  return has_decisions ? execute_batch<true, false>(batch_start, hop, end_hop, limit_ns)
+                       : execute_batch<false, false>(batch_start, hop, end_hop, limit_ns);
 }
 
 bool PacketQueues::fill_batches(TimeNs limit_ns) {
@@ -154,6 +172,8 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       stopped_hops_ = propagator_.load_sorted_batch(
           sorted.events.subspan(batch_start, batch_end_ - batch_start), transmitters_ + batch_start,
           stop_flags_);
+      if (state_.access_links.is_used())
+        state_.access_links.prefetch_links(batch, batch_end_ - batch_start);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }
@@ -167,7 +187,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
     const Event& packet = sorted.get_next_event();
     Transmitter& transmitter = *batch.transmitters[hop];
     if (packet.time_ns >= limit_ns) return false;
-    if (transmitter.has_flag(stop_flags_) ||
+    if (transmitter.has_flag(stop_flags_ | LinkEnd::kHasAccessRules) ||
         state_.transmitters.needs_decision(transmitter, packet.time_ns)) {
       return true;
     }
