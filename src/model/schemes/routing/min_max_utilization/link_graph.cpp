@@ -43,6 +43,7 @@ PathTree::PathTree(const LinkGraph& graph, std::span<const double> link_costs, N
       parent_links_(graph.get_router_count()) {
   std::vector<std::uint8_t> leaf_flags(graph.get_router_count());
   for (const NodeId leaf : leaves) leaf_flags[leaf] = 1;
+  std::vector<std::uint8_t> settled_flags(graph.get_router_count());
   std::size_t remaining_count = leaves.size();
   // An entry has the router in place of the low bits of its cost. Integers compare faster than
   // pairs, and no two differing entries tie, so the order does not depend on the library's heap.
@@ -54,18 +55,18 @@ PathTree::PathTree(const LinkGraph& graph, std::span<const double> link_costs, N
   costs_[root] = 0;
   frontier.push(make_entry(root));
   while (!frontier.empty() && remaining_count > 0) {
-    const std::uint64_t entry = frontier.top();
+    const NodeId router = frontier.top() & kRouterMask;
     frontier.pop();
-    const NodeId router = entry & kRouterMask;
-    if (entry != make_entry(router)) continue;
+    // Nearly equal costs leave the heap in any order. Correcting those could take exponential time.
+    if (std::exchange(settled_flags[router], 1) != 0) continue;
     const double cost = costs_[router];
-    remaining_count -= std::exchange(leaf_flags[router], 0);
+    remaining_count -= leaf_flags[router];
     if (router != root && graph.relay_flags[router] == 0) continue;
     for (LinkId id = graph.first_links[router]; id < graph.first_links[router + 1]; ++id) {
       const LinkGraph::Link& link = graph.links[id];
       const double neighbor_cost = cost + link_costs[is_root_ingress ? id : link.reverse];
       ++visited_link_count_;
-      if (neighbor_cost >= costs_[link.to]) continue;
+      if (neighbor_cost >= costs_[link.to] || settled_flags[link.to] != 0) continue;
       parent_links_[link.to] = id;
       costs_[link.to] = neighbor_cost;
       frontier.push(make_entry(link.to));

@@ -56,9 +56,10 @@ class LinkPrices {
   /// delay.
   double compute_penalty(double utilization) const {
     constexpr double kHeadroomShare = 0.1;
-    // These keep the powers finite and normal.
+    // Smaller ratios give subnormal powers. After a greater one, a path's delays would vanish in
+    // the rounding of its cost.
     constexpr double kMinRatio = 1e-3;
-    constexpr double kMaxRatio = 100;
+    constexpr double kMaxRatio = 1.2;
     const auto raise_to_8th = [](double value) {
       value *= value;
       value *= value;
