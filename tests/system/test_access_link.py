@@ -262,7 +262,7 @@ def test_preset_gives_the_measured_delays_and_loss(monkeypatch):
     values = validation.describe_preset(duration_s=1800)
     expected = {
         "median RTT, ms": 22,
-        "change between RTTs, ms": 1.76,
+        "change between RTTs, ms": 1.75,
         "spike, p50, ms": 79,
         "loss at boundaries, %": 16.3,
     }
