@@ -10,6 +10,8 @@ namespace {
 constexpr double kLocalEventS = 45e-9;
 constexpr double kPartitionedEventS = 75e-9;
 
+constexpr double kReplicaCoreShare = 0.75;
+
 constexpr double kFrameHandlingS = 60e-6;
 /// A lookahead waits for the slowest frame between any two machines: this many round
 /// trips times the square root of the machine count.
@@ -34,7 +36,7 @@ double ExecutionModel::predict_one_machine_s() const {
 }
 
 double ExecutionModel::predict_replicated_s() const {
-  return predict_one_machine_s() * (1 + 1.0 / machine_count);
+  return predict_one_machine_s() * load_per_event * (1 + 1.0 / machine_count) / kReplicaCoreShare;
 }
 
 double ExecutionModel::predict_computing_s() const {

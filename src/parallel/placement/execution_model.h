@@ -31,6 +31,8 @@ struct ExecutionModel {
   double stall_delay = compute_stall_delay(kTypicalStallShare);
   /// The mean speed of the machines, relative to the median node.
   double speed = 1;
+  /// The predicted load over `event_rate`. It also counts the work at the ends of the flows.
+  double load_per_event = 1;
 
   double predict_one_machine_s() const;
   double predict_replicated_s() const;

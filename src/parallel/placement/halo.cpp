@@ -48,30 +48,30 @@ Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns,
   Halo halo;
   for (const UnitEdge& edge : cut_edges_[machine])
     halo.lookahead_ns = std::min(halo.lookahead_ns, edge.min_delay_ns);
-  if (halo.lookahead_ns >= depth_ns) return halo;
+  // In one layer, edges without a delay could lead both to and from the owners: a deadlock.
+  const bool needs_two_layers = halo.lookahead_ns == 0 && depth_ns > kShortLinkNs;
+  if (halo.lookahead_ns >= depth_ns || (needs_two_layers && max_layer_count < 2)) return halo;
 
   const TimeNs first_lag_ns = std::exchange(halo.lookahead_ns, kInfiniteTime);
   const TimeNs layer_count =
       std::min(count_useful_layers(depth_ns - first_lag_ns), max_layer_count);
   for (TimeNs index = 0; index < layer_count; ++index)
     halo.layers.push_back({first_lag_ns + (depth_ns - first_lag_ns) * index / layer_count});
+  // Short edges between machines form no cycle, and must form none with the first layer either.
+  if (first_lag_ns < kShortLinkNs && layer_count > 1)
+    halo.layers[1].lag_ns = std::min(halo.layers[1].lag_ns, kShortLinkNs);
 
   // By layer: the senders that may have at most its lag. Dijkstra's algorithm, with these buckets.
   std::vector<std::vector<UnitId>> candidates(layer_count);
   std::vector<std::pair<UnitId, TimeNs>> distant_senders;
-  const auto add_senders = [&](std::span<const UnitEdge> edges, TimeNs receiver_lag_ns) {
-    for (const UnitEdge& edge : edges) {
-      if (owner_machines_[edge.sender] == machine) continue;
-      const TimeNs lag_ns = receiver_lag_ns + edge.min_delay_ns;
-      if (lag_ns >= depth_ns) {
-        distant_senders.emplace_back(edge.sender, lag_ns);
-        continue;
-      }
-      const auto next_layer = std::ranges::upper_bound(halo.layers, lag_ns, {}, &HaloLayer::lag_ns);
-      candidates[next_layer - halo.layers.begin() - 1].push_back(edge.sender);
-    }
+  const auto add_sender = [&](const UnitEdge& edge, TimeNs receiver_lag_ns) {
+    if (owner_machines_[edge.sender] == machine) return;
+    const TimeNs lag_ns = receiver_lag_ns + edge.min_delay_ns;
+    if (lag_ns >= depth_ns) return distant_senders.push_back({edge.sender, lag_ns});
+    const auto next_layer = std::ranges::upper_bound(halo.layers, lag_ns, {}, &HaloLayer::lag_ns);
+    candidates[next_layer - halo.layers.begin() - 1].push_back(edge.sender);
   };
-  add_senders(cut_edges_[machine], 0);
+  for (const UnitEdge& edge : cut_edges_[machine]) add_sender(edge, 0);
   std::vector<bool> is_copied(units_.get_unit_count());
   std::vector<bool> has_searched_router(units_.router_count);
   for (std::size_t index = 0; index < halo.layers.size(); ++index) {
@@ -82,12 +82,17 @@ Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns,
       if (is_copied[unit]) continue;
       is_copied[unit] = true;
       layer.units.push_back(unit);
-      add_senders(unit_inputs_[unit], layer.lag_ns);
+      for (const UnitEdge& edge : unit_inputs_[unit]) add_sender(edge, layer.lag_ns);
       const NodeId router = units_.get_router(unit);
-      if (units_.get_kind(unit) == UnitKind::kTerminalGroup || has_searched_router[router])
-        continue;
+      if (has_searched_router[router]) continue;
       has_searched_router[router] = true;
-      add_senders(router_inputs_[router], layer.lag_ns);
+      for (const UnitEdge& edge : router_inputs_[router]) {
+        if (units_.may_reach(edge.sender, unit)) {
+          add_sender(edge, layer.lag_ns);
+        } else {
+          has_searched_router[router] = false;
+        }
+      }
     }
   }
 

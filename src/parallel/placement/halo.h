@@ -30,7 +30,7 @@ struct Halo {
   std::vector<HaloLayer> layers;
   /// How far the owners may run ahead of other machines.
   TimeNs lookahead_ns = kInfiniteTime;
-  /// The owners that get no units, and so leave their cores to the replicas.
+  /// The owners that get no units, and so leave their cores to the replicas and the network.
   std::uint32_t idle_owner_count = 0;
 
   template <typename Archive>

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 namespace orbitwarp {
 namespace {
 
-/// What the relay and the kernel's network work take of a spare core.
-constexpr double kNetworkCoreCount = 0.7;
+/// What the relay and the kernel's network work need, if the run has a spare core. With less, they
+/// preempt an owner, and so delay all: journal/halo.md.
+constexpr double kMaxNetworkCoreCount = 1.5;
+constexpr double kNetworkCoreShare = kMaxNetworkCoreCount / 8;
 /// The time of a copy's event over that of an owner's. Most of its packets arrive encoded.
 constexpr double kCopyCost = 1.3;
 
@@ -15,31 +18,36 @@ constexpr double kCopyCost = 1.3;
 double predict_time(const MachineCapacity& capacity, std::uint32_t owner_count,
                     double replica_time) {
   if (owner_count > capacity.core_count) return (1 + replica_time) / capacity.core_count;
-  // Replicas without a core of their own delay one owner, and so all.
+  const double network_core_count =
+      capacity.owner_count < capacity.core_count
+          ? std::min(kNetworkCoreShare * capacity.core_count, kMaxNetworkCoreCount)
+          : 0;
+  const double free_core_count = capacity.core_count - owner_count - network_core_count;
+  // Replicas without a core of their own delay one owner.
   const double sharing_time = 1.0 / owner_count + replica_time;
-  const double replica_core_count =
-      capacity.core_count - owner_count -
-      (capacity.owner_count < capacity.core_count) * kNetworkCoreCount;
-  if (replica_core_count <= 0) return sharing_time;
-  return std::clamp(replica_time / replica_core_count, 1.0 / owner_count, sharing_time);
+  if (free_core_count <= 0) return sharing_time / (1 + free_core_count);
+  return std::clamp(replica_time / free_core_count, 1.0 / owner_count, sharing_time);
+}
+
+/// Returns the least time, and the number of idle owners that gives it.
+std::pair<double, std::uint32_t> find_least_time(const MachineCapacity& capacity,
+                                                 double replica_time) {
+  const bool may_idle_owners =
+      capacity.may_idle_owners && capacity.owner_count <= capacity.core_count;
+  std::pair best(predict_time(capacity, capacity.owner_count, replica_time), 0U);
+  for (std::uint32_t count = 1; may_idle_owners && count < capacity.owner_count; ++count)
+    best =
+        std::min(best, {predict_time(capacity, capacity.owner_count - count, replica_time), count});
+  return best;
 }
 
 }  // namespace
 
 double divide_cores(const MachineCapacity& capacity, std::span<const double> layer_shares,
                     Halo& halo) {
-  const double replica_time = kCopyCost * std::reduce(layer_shares.begin(), layer_shares.end());
-  double least_time = predict_time(capacity, capacity.owner_count, replica_time);
-  const bool may_idle_owners =
-      capacity.may_idle_owners && capacity.owner_count <= capacity.core_count;
-  for (std::uint32_t idle_count = 1; may_idle_owners && idle_count < capacity.owner_count;
-       ++idle_count) {
-    const double time = predict_time(capacity, capacity.owner_count - idle_count, replica_time);
-    if (time >= least_time) continue;
-    least_time = time;
-    halo.idle_owner_count = idle_count;
-  }
-
+  double least_time = 0;
+  std::tie(least_time, halo.idle_owner_count) =
+      find_least_time(capacity, kCopyCost * std::reduce(layer_shares.begin(), layer_shares.end()));
   const auto get_process_time = [&](const HaloLayer& layer) {
     return kCopyCost * layer_shares[&layer - halo.layers.data()] / layer.replica_count;
   };
@@ -52,7 +60,7 @@ double divide_cores(const MachineCapacity& capacity, std::span<const double> lay
     }
     ++busiest_layer.replica_count;
   }
-  return least_time / predict_time(capacity, capacity.owner_count, 0);
+  return least_time / find_least_time(capacity, 0).first;
 }
 
 }  // namespace orbitwarp

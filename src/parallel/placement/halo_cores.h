@@ -1,4 +1,4 @@
-// Divides the cores of a machine between its owners and the replicas that run its halo.
+// Divides the cores of a machine among its owners, the replicas of its halo and the network.
 #pragma once
 
 #include <cstdint>

@@ -9,7 +9,7 @@ constexpr std::array kCandidateDepthsMs = {0.0,  2.0, 2.5, 3.0, 3.25, 3.5, 3.75,
                                            4.25, 4.5, 5.0, 5.5, 6.0,  7.0, 8.0};
 /// By DepthEstimate::level: the slowdown up to which each machine deepens its halo. Halos of equal
 /// depth differ by several times in their work, and the machine with the most would delay all.
-constexpr std::array kMaxSlowdowns = {0.0, 1.01, 1.1, 1.2, 1.45, 1.8, 2.5, 4.0, 8.0};
+constexpr std::array kMaxSlowdowns = {0.0, 1.01, 1.1, 1.21, 1.51, 2.01, 3.01, 5.0, 8.0};
 /// Loads and stalls change too little in a shorter time.
 constexpr TimeNs kSelectionIntervalNs = 5 * kSecond;
 constexpr std::size_t kArenaBytes = std::size_t{4} << 30;
@@ -21,6 +21,7 @@ struct Candidate {
   // See DepthEstimate.
   double slowdown = 1;
   double input_rate_pps = 0;
+  TimeNs lookahead_ns = 0;
 };
 
 /// Adds to `assignment` a division of each router that a halo would otherwise copy whole.
@@ -63,7 +64,8 @@ class CandidateBuilder {
         unit_loads_(get_unit_loads(graph.get_plan(), load_, units_)),
         output_rates_pps_(owners_.size()),
         owned_loads_(capacities.size(), 1),
-        cut_rates_pps_(capacities.size()) {
+        cut_rates_pps_(capacities.size()),
+        cycle_lookahead_ns_(assignment.cycle_lookahead_ns) {
     for (UnitId unit = 0; unit < owners_.size(); ++unit)
       owned_loads_[owners_[unit]] += unit_loads_[unit];
     for (const UnitEdge& edge : edges_) {
@@ -88,6 +90,7 @@ class CandidateBuilder {
       }
     }
     candidate.slowdown = divide_cores(capacities_[machine], layer_shares, candidate.halo);
+    candidate.lookahead_ns = std::max(candidate.halo.lookahead_ns, cycle_lookahead_ns_);
     return candidate;
   }
 
@@ -105,6 +108,7 @@ class CandidateBuilder {
   // By machine.
   std::vector<double> owned_loads_;
   std::vector<double> cut_rates_pps_;
+  TimeNs cycle_lookahead_ns_;
 };
 
 /// `candidates` is indexed by machine.
@@ -115,8 +119,8 @@ DepthEstimate combine_candidates(const RouterGraph& graph, std::size_t level,
   DepthEstimate estimate{level, kMaxLookaheadNs, 1, 0, graph.get_load().event_rate};
   TimeNs lookahead_sum_ns = 0;
   for (const Candidate& candidate : candidates) {
-    lookahead_sum_ns += std::min(candidate.halo.lookahead_ns, kMaxLookaheadNs);
-    estimate.lookahead_ns = std::min(estimate.lookahead_ns, candidate.halo.lookahead_ns);
+    lookahead_sum_ns += std::min(candidate.lookahead_ns, kMaxLookaheadNs);
+    estimate.lookahead_ns = std::min(estimate.lookahead_ns, candidate.lookahead_ns);
     estimate.slowdown = std::max(estimate.slowdown, candidate.slowdown);
     estimate.input_rate_pps = std::max(estimate.input_rate_pps, candidate.input_rate_pps);
   }
@@ -161,8 +165,10 @@ DepthEstimate HaloPlanner::add_halos(const RouterGraph& graph, MachineAssignment
     // The first machine's halo is deeper than the others.
     std::ranges::fill(depths_ns_, get_cycled_depth_ns(plan.epoch) % kCompleteHaloNs);
     depths_ns_.front() *= 2;
-  } else if (plan.start_ns >= next_selection_ns_) {
-    next_selection_ns_ = plan.start_ns + kSelectionIntervalNs;
+  } else if (plan.start_ns <= selection_ns_ ||
+             plan.start_ns >= selection_ns_ + kSelectionIntervalNs) {
+    // An epoch can be placed again, with newer timings.
+    selection_ns_ = plan.start_ns;
     select_depths(graph, assignment);
   }
   Arena arena(kArenaBytes);
@@ -179,7 +185,8 @@ DepthEstimate HaloPlanner::add_halos(const RouterGraph& graph, MachineAssignment
 }
 
 void HaloPlanner::add_timing(Epoch epoch, const EpochTiming& timing) {
-  if (const auto entry = estimates_.extract(epoch)) selector_.add_timing(entry.mapped(), timing);
+  estimates_.erase(estimates_.begin(), estimates_.lower_bound(epoch));
+  if (estimates_.contains(epoch)) selector_.add_timing(estimates_[epoch], timing);
 }
 
 }  // namespace orbitwarp

@@ -31,8 +31,9 @@ class HaloPlanner {
   DepthSelector selector_;
   /// By machine.
   std::vector<TimeNs> depths_ns_ = std::vector<TimeNs>(capacities_.size());
-  TimeNs next_selection_ns_ = 0;
-  /// Of the epochs that have no timing yet.
+  /// The start of the epoch for which `depths_ns_` were selected.
+  TimeNs selection_ns_ = kInfiniteTime;
+  /// Of the last epoch with a timing, and the later ones.
   std::map<Epoch, DepthEstimate> estimates_;
 };
 

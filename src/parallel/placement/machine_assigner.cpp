@@ -61,7 +61,10 @@ bool MachineAssigner::choose_replication(const RouterGraph& graph, TimeNs lookah
   if (is_failpoint_active("cycle_halo_depth"))
     return get_cycled_depth_ns(graph.get_plan().epoch) == kCompleteHaloNs;
   ExecutionModel model = model_;
-  model.event_rate = graph.get_load().event_rate;
+  const PredictedLoad& load = graph.get_load();
+  model.event_rate = load.event_rate;
+  model.load_per_event =
+      std::reduce(load.router_events.begin(), load.router_events.end()) / load.event_rate;
   model.lookahead_ns = lookahead_ns;
   return model.predict_replicated_s() < model.predict_partitioned_s();
 }

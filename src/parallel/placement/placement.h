@@ -50,7 +50,7 @@ struct Placement {
   TimeNs machine_lookahead_ns = kInfiniteTime;
   /// If machines depend on each other, the least `worker_lookahead_ns` of any of them.
   TimeNs global_worker_lookahead_ns = kInfiniteTime;
-  /// The last owners, which have no units and leave their cores to the replicas.
+  /// The last owners, which have no units and leave their cores to the replicas and the network.
   std::uint32_t idle_owner_count = 0;
   /// By owner: its predicted events per second. Empty unless LoadMeter compares them with times.
   std::span<const double> predicted_loads;

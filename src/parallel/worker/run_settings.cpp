@@ -56,7 +56,7 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   is_replicated = resolve_replication(*this);
   // Only a run that has the whole machine knows which cores are its own.
   const cpu_set_t cores = get_thread_affinity();
-  has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
+  const bool has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
   // With a core each, pinned workers would all wait for one that another program preempts.
   if (is_replicated == false && layout.owner_count >= 2 * core_count && has_all_cores) {
     const unsigned network_core_count =

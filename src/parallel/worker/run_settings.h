@@ -19,8 +19,6 @@ struct RunSettings {
   unsigned core_count = 1;
   /// Empty if the load of each epoch decides.
   std::optional<bool> is_replicated;
-  /// True if the affinity of the machine process holds just the cores of the run.
-  bool has_all_cores = false;
   /// True if replica `i` runs only on core `i` in a replicated epoch.
   bool pins_replicas = false;
   /// Estimated packet events per simulated second, over all machines.

@@ -34,7 +34,8 @@ double WorkerRole::estimate_events_per_second() const {
 }
 
 bool WorkerRole::is_idle(const Placement& placement) const {
-  return worker_ >= count_active_owners(placement) && placement.workers[worker_].nodes.empty();
+  return worker_ >= machine_.settings.layout.owner_count - placement.idle_owner_count &&
+         placement.workers[worker_].nodes.empty();
 }
 
 void WorkerRole::enter_phase(const Placement& placement, TimeCategory category) const {
@@ -42,40 +43,23 @@ void WorkerRole::enter_phase(const Placement& placement, TimeCategory category) 
                      : set_time_category(is_owner() ? category : TimeCategory::kReplicating);
 }
 
-unsigned WorkerRole::count_owner_cores(const Placement& placement) const {
-  const std::uint32_t pinned_core_count = machine_.settings.layout.pinned_core_count;
-  return pinned_core_count > 0
-             ? pinned_core_count
-             : std::min(count_active_owners(placement), machine_.settings.core_count);
-}
-
 void WorkerRole::set_affinity(const Placement& placement) const {
-  const RunSettings& settings = machine_.settings;
-  if (is_owner() || !settings.has_all_cores) return;
+  if (is_owner() || !machine_.settings.pins_replicas) return;
   set_thread_affinity(machine_cores_);
-  const unsigned owner_core_count = count_owner_cores(placement);
-  if (placement.node_map.is_replicated) {
-    if (settings.pins_replicas) pin_thread(worker_ - settings.layout.owner_count);
-  } else if (owner_core_count < settings.core_count) {
-    // The kernel then moves the owners to the other cores.
-    pin_thread(owner_core_count, settings.core_count - owner_core_count);
-  }
+  if (placement.node_map.is_replicated) pin_thread(worker_ - machine_.settings.layout.owner_count);
 }
 
 unsigned WorkerRole::count_polling_processes_per_core(const Placement& placement) const {
-  const MachineLayout& layout = machine_.settings.layout;
-  const bool is_replicated = placement.node_map.is_replicated;
-  if ((is_owner() && is_replicated) || placement.workers[worker_].nodes.empty()) return 0;
-  std::span workers = placement.workers.subspan(is_replicated ? layout.owner_count : 0);
-  unsigned core_count = machine_.settings.core_count;
-  const unsigned owner_core_count = count_owner_cores(placement);
-  if (!is_replicated && owner_core_count < core_count) {
-    workers = is_owner() ? workers.first(layout.owner_count) : workers.subspan(layout.owner_count);
-    core_count = is_owner() ? core_count : core_count - owner_core_count;
-  }
+  // The replicas of a partial halo sleep. The kernel then wakes them, and the network's threads, on
+  // the cores that the owners leave idle.
+  if (is_owner() == placement.node_map.is_replicated || placement.workers[worker_].nodes.empty())
+    return 0;
+  const RunSettings& settings = machine_.settings;
+  const std::uint32_t owner_count = settings.layout.owner_count;
   const auto count = std::ranges::count_if(
-      workers, [](const WorkerPlacement& other) { return !other.nodes.empty(); });
-  return (count + core_count - 1) / core_count;
+      is_owner() ? placement.workers.first(owner_count) : placement.workers.subspan(owner_count),
+      [](const WorkerPlacement& other) { return !other.nodes.empty(); });
+  return (count + settings.core_count - 1) / settings.core_count;
 }
 
 bool WorkerRole::sends_snapshots(const Placement& placement) const {

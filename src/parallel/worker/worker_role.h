@@ -28,7 +28,7 @@ class WorkerRole {
   /// Sets the time category of the thread. An owner's is `category`.
   void enter_phase(const Placement& placement, TimeCategory category) const;
 
-  /// Keeps a replica on the cores that `placement` leaves to it.
+  /// Pins a replica to its core, or releases it.
   void set_affinity(const Placement& placement) const;
   /// See Waiter.
   unsigned count_polling_processes_per_core(const Placement& placement) const;
@@ -39,11 +39,6 @@ class WorkerRole {
   bool is_only_receiver(const NodeMap& next_map, NodeId site) const;
 
  private:
-  std::uint32_t count_active_owners(const Placement& placement) const {
-    return machine_.settings.layout.owner_count - placement.idle_owner_count;
-  }
-  unsigned count_owner_cores(const Placement& placement) const;
-
   const MachineContext& machine_;
   PartitionIndex worker_;
   cpu_set_t machine_cores_ = get_thread_affinity();

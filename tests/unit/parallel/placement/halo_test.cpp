@@ -53,6 +53,11 @@ TEST(Halo, ThinLayersEndAChainOfLinksThatOneLayerWouldCopyWhole) {
   EXPECT_EQ(whole_chain.lookahead_ns, kInfiniteTime);
 }
 
+TEST(Halo, KeepsTheSendersOfLongLinksOutOfTheLayerWithoutLag) {
+  EXPECT_EQ(list_layers(find_line_halo({0, 1500, 9000}, 8000, 2)), (Layers{{1}, {2}}));
+  EXPECT_TRUE(find_line_halo({0, 1500, 9000}, 8000, 1).layers.empty());
+}
+
 TEST(Halo, EveryLinkLetsItsReceiverRunAtItsLag) {
   constexpr NodeId kRouterCount = 60;
   constexpr std::uint32_t kMachineCount = 5;
@@ -95,9 +100,9 @@ TEST(HaloCores, IdlesOwnersInProportionToTheHalo) {
     divide_cores({7, 6, 8, may_idle_owners}, std::span(&share, 1), halo);
     return std::pair(halo.idle_owner_count, halo.layers[0].replica_count);
   };
-  EXPECT_EQ(divide(0.01), std::pair(0U, 1U));
-  EXPECT_EQ(divide(0.1), std::pair(1U, 1U));
-  EXPECT_EQ(divide(0.6), std::pair(3U, 4U));
+  EXPECT_EQ(divide(0.01), std::pair(1U, 1U));
+  EXPECT_EQ(divide(0.15), std::pair(2U, 1U));
+  EXPECT_EQ(divide(0.6), std::pair(3U, 3U));
   EXPECT_EQ(divide(0.6, false).first, 0);
 }
 
