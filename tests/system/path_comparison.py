@@ -6,6 +6,7 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
+from application_comparison import add_applications
 from plugin_comparison import build_arbitrary_library
 from reference_comparison import compare_random_scenario, main
 from unit_comparison import allow_divisions, draw_scattered_layout
@@ -20,6 +21,9 @@ PATH_SCHEMES = [
 
 
 def select_path_scheme(library, scheme, seed, settings):
+    """One scenario in four gets applications, whose packets differ in size."""
+    if seed % 4 == 1:
+        add_applications(settings)
     settings["plugins"] = [str(library)]
     settings["routing"] |= {
         "scheme": scheme,

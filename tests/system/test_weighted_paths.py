@@ -62,7 +62,7 @@ def test_cluster_agrees_with_reference_simulator(tmp_path_factory, library):
 
 
 def test_paths_without_demand_run_in_time_ranges(tmp_path, library):
-    select_scheme = partial(select_path_scheme, library, "arbitrary_paths_per_packet", 1)
+    select_scheme = partial(select_path_scheme, library, "arbitrary_paths_per_packet", 0)
     compare_time_ranges(tmp_path, 1, edit_settings=select_scheme)
 
 
