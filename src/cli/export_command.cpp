@@ -17,12 +17,13 @@ struct ExportArguments {
   std::string table;
   IntervalOptions interval;
   std::optional<FlowId> flow;
+  bool is_reverse = false;
   bool is_binary = false;
 };
 
 void run_export(const ExportArguments& arguments) {
   const auto [from_ns, to_ns] = arguments.interval.convert_times();
-  const ExportFilter filter{from_ns, to_ns, arguments.flow};
+  const ExportFilter filter{from_ns, to_ns, arguments.flow, arguments.is_reverse};
 
   // A reader such as `head` may close the pipe early, which is no failure.
   try {
@@ -47,10 +48,12 @@ void add_export_command(CLI::App& app) {
       ->required();
   arguments->interval.add_options(command, "Keep the rows");
   add_flow_option(command, arguments->flow, "Keep the rows of this flow");
+  command.add_flag("--reverse", arguments->is_reverse,
+                   "Write the trace from the flow's destination");
   command.add_flag("--binary", arguments->is_binary,
                    "Write packets, hops, rtt, tcp or transfers as 64-bit integers");
   command.footer(
-      "All tables but pcap are CSV by default.\n\n"
+      "All tables but pcap and the traces are CSV by default.\n\n"
       "Examples:\n"
       "  orbitwarp export results packets --from-s 10 --to-s 20 > packets.csv\n"
       "  orbitwarp export results pcap --flow 7 | tshark -r -");
