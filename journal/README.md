@@ -60,6 +60,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [second-link](second-link.md) | A scheme picks a primary and a secondary satellite, and a rate by elevation is a link class per epoch |
 | [steady-start](steady-start.md) | Schemes that keep a satellite first run through the time before 0. The geostationary arc is a term of a link's margin |
 | [route-revisions](route-revisions.md) | A detected failure gives a whole new route table with the epoch's weights, and a hold-down bounds their number |
+| [traffic-engineering](traffic-engineering.md) | Demand is counted by endpoint and summed at the planned satellites. A packet finds its weighted path by its hop count. `min_max_utilization` plans rejections |
 | [serialization-fraction](serialization-fraction.md) | A transmitter keeps its rounded time, and 32 bits for the fraction of a nanosecond |
 | [timing-noise](timing-noise.md) | A periodic packet is uniform in a slot that shifts every 16 packets, and held packets keep their order |
 | [setup-overflow](setup-overflow.md) | A backlog for each transmitter attributes drops to handovers, at no cost for other hops |
