@@ -46,7 +46,7 @@ second and third figures have two.
 - **A good plan was not enough.** Rejected flows are still sent, and a queue drops them and the others alike. I first blamed the noise of the hash for the remaining gap, but spreading the
   rejections over the demands halved it.
 - **`max_detour_ms`** of 50, 150 and 500 delivered 87.3, 89.1 and 89.5% at 4.5 Tbit/s. I expected 500 to harm TCP. On 1,584 satellites with 4,000 web flows and 30 bulk flows, it gave
-  the most goodput: 2,742 Mbit/s, against 2,681 with 150, 2,608 with 20, 2,319 for `shortest_delay` and 2,108 for `load_aware`.
+  the most goodput: 2,741 Mbit/s, against 2,681 with 150, 2,608 with 20, 2,319 for `shortest_delay` and 2,108 for `load_aware`.
 
 ### A million terminals
 
