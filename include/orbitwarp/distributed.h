@@ -139,6 +139,9 @@ class RouterAgent {
   /// Lists the members that outlast an epoch, as in `archive(table_, count_)`. At every boundary
   /// the engine saves them, and restores them into a newly created agent.
   virtual void declare_state(StateArchive& /*archive*/) {}
+  /// Lists the members that last for one epoch. A checkpoint within an epoch saves and restores them
+  /// too, and calls no begin_epoch. See DistributedScheme::declares_all_agent_state.
+  virtual void declare_epoch_state(StateArchive& /*archive*/) {}
 
   /// The first callback of an agent that has no saved state.
   virtual void start_router(RouterContext& /*context*/) {}
@@ -182,6 +185,10 @@ class DistributedScheme : public RoutingScheme {
   virtual std::unique_ptr<RouterAgent> create_agent() const = 0;
 
   virtual PlanUse get_plan_use() const { return PlanUse::kDistances; }
+
+  /// True if declare_state and declare_epoch_state list every member that affects a later callback.
+  /// Otherwise the run has checkpoints only at epoch boundaries.
+  virtual bool declares_all_agent_state() const { return false; }
 
   /// The approximate size of one agent's declared state, from which the engine predicts memory and
   /// load.

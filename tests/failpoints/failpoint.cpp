@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 
 namespace orbitwarp {
 namespace {
@@ -26,6 +27,14 @@ bool is_failpoint_active(std::string_view name) {
 
 void crash_at_failpoint(std::string_view name) {
   if (unlink(get_failpoint_path(name).c_str()) == 0) raise(SIGKILL);
+}
+
+std::optional<std::uint64_t> read_failpoint_value(std::string_view name) {
+  std::ifstream file(get_failpoint_path(name));
+  if (!file) return std::nullopt;
+  std::uint64_t value = 0;
+  file >> value;
+  return value;
 }
 
 void pause_at_failpoint(std::string_view name) {

@@ -109,6 +109,7 @@ class ArbitraryAgents : public DistributedScheme {
   std::unique_ptr<RouterAgent> create_agent() const override {
     return std::make_unique<ArbitraryAgent>(unit_ns_, fault_);
   }
+  bool declares_all_agent_state() const override { return true; }
 
  private:
   TimeNs unit_ns_;

@@ -144,6 +144,25 @@ class CalendarQueue {
     if (batch < kMaxLinkCount) ring_.prefetch_link((next_bucket_ + 1) & ring_mask_, batch);
     return batch < later_chunks_.size() ? later_chunks_[batch] : nullptr;
   }
+  /// Removes all events, and passes each to `visit(const Event&)`, in any order.
+  void drain_events(auto visit) {
+    for (const Event* event : sorted_.events.subspan(sorted_.position)) visit(*event);
+    for (const SortedCall* call = sorted_.next_call; call->event != nullptr; ++call)
+      visit(*call->event);
+    sorted_ = {};
+    while (!late_events_.empty()) visit(take_late_event());
+    ring_.clear(get_open_list());
+    for (std::uint64_t bucket = next_bucket_; ring_.get_used_capacity() > 0; ++bucket) {
+      ring_.for_each_chunk(bucket & ring_mask_, [&](std::span<const Event> chunk, const Event*) {
+        for (const Event& event : chunk) visit(event);
+      });
+      ring_.clear(bucket & ring_mask_);
+    }
+    for (const auto& [end_ns, bucket] : std::exchange(distant_buckets_, {})) {
+      for (const Event& event : bucket.events) visit(event);
+    }
+  }
+
   /// See ChunkedLists.
   bool prefault_memory() { return ring_.prefault_memory(); }
 

@@ -1,4 +1,4 @@
-// The state of nodes at an epoch boundary, as a sequence of records keyed by node. Handover,
+// The state of nodes at one time, as a sequence of records keyed by node. Handover,
 // migration, replication and checkpoints all move these records, in any order.
 #pragma once
 
@@ -23,6 +23,8 @@ enum class SnapshotKind : std::uint8_t {
   kRouterAgent,
   /// A SnapshotPartHeader, and a part of the payload of a larger record.
   kPart,
+  /// Only within an epoch. It names its queue in the same way as a kTransmitter.
+  kSetupBacklog = 32,
 };
 
 struct SnapshotHeader {

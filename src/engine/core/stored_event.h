@@ -18,6 +18,8 @@ struct StoredEvent {
     /// A control packet whose last bit leaves at `time_ns`.
     kQueuedControl = 5,
     kControlArrival,
+    /// A control packet that waits for a set-up until `time_ns`.
+    kHeldControl,
   };
 
   TimeNs time_ns;
@@ -31,7 +33,8 @@ struct StoredEvent {
   std::uint32_t outcome : 5;
   bool has_payload : 1;
   bool is_hop_sampled : 1;
-  bool unused_forwarding_mark : 1;
+  /// Valid only if is_phase_within_epoch.
+  bool is_forwarded : 1;
   std::uint16_t size_bytes;
   std::uint16_t traffic_table : 10;
   bool unused_route_mark : 1;
@@ -46,7 +49,7 @@ struct StoredEvent {
 };
 static_assert(sizeof(StoredEvent) == 64);
 
-/// What a packet in flight is doing at an epoch boundary.
+/// What a packet in flight is doing at the time of a snapshot.
 enum class PacketPhase : std::uint32_t {
   /// Its event is due at its node.
   kScheduled,
@@ -54,7 +57,16 @@ enum class PacketPhase : std::uint32_t {
   kQueuedOnRemovedLink,
   /// Its event is its arrival.
   kPropagating,
+  // The remaining phases occur only in a snapshot within an epoch.
+  /// Its event was in the calendar queue, so any hop that leads to it has been recorded.
+  kPending = 8,
+  /// It waits for a set-up. `enqueue_ns` is its index among the packets that its node holds.
+  kHeld,
+  /// Its PacketEnd awaits recording.
+  kEnded,
 };
+
+constexpr bool is_phase_within_epoch(PacketPhase phase) { return phase >= PacketPhase::kPending; }
 
 /// Follows the StoredEvent in a snapshot record of kind kPacket, and precedes its attachment.
 struct Transmission {

@@ -74,8 +74,10 @@ void RouterAgents::restore_snapshot(NodeId router, ByteReader& payload) {
 
 void RouterAgents::resume_agents() {
   is_suspended_ = false;
+  const bool begins_epoch = state_.resume_ns == state_.start_ns;
   for (AgentHost& host : hosts_) {
-    run_callbacks(host, state_.start_ns, [&] {
+    // Within an epoch, a change of the status at `resume_ns` is an ordinary event.
+    run_callbacks(host, begins_epoch ? state_.start_ns : state_.resume_ns - 1, [&] {
       if (const Bytes state = std::exchange(host.saved_state, {}); !state.empty()) {
         StateArchive archive(state);
         archive(host.timers, host.known_links);
@@ -85,18 +87,30 @@ void RouterAgents::resume_agents() {
           host.agent = state_.model.distributed_scheme->create_agent();
           archive(*host.agent);
         }
+        if (!begins_epoch) archive_epoch_state(host, archive, /*is_restored=*/true);
       }
-      update_status(host, /*is_resumed=*/true);
+      update_status(host, begins_epoch);
     });
   }
 }
 
-void RouterAgents::save_snapshots(SnapshotWriter& writer) {
+void RouterAgents::archive_epoch_state(AgentHost& host, StateArchive& archive, bool is_restored) {
+  host.agent->declare_epoch_state(archive);
+  for (Transmitter& port : std::span(host.transmitters, host.ports.size())) {
+    TimeNs limit_ns = state_.transmitters.get_bypass_limit_ns(port);
+    archive(limit_ns);
+    if (is_restored) state_.transmitters.set_bypass_limit(port, limit_ns);
+  }
+}
+
+void RouterAgents::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) {
   for (AgentHost& host : hosts_) {
     if (host.agent == nullptr) continue;
     StateArchive archive;
-    run_callbacks(host, state_.end_ns - 1,
-                  [&] { archive(host.timers, host.known_links, *host.agent); });
+    run_callbacks(host, time_ns - 1, [&] {
+      archive(host.timers, host.known_links, *host.agent);
+      if (time_ns < state_.end_ns) archive_epoch_state(host, archive, /*is_restored=*/false);
+    });
     if (state_.options.retains_agents) retained_agents_[host.router] = std::move(host.agent);
     host.agent.reset();
     const ByteView state = archive.get_saved_bytes();
@@ -126,7 +140,7 @@ void RouterAgents::schedule_status_update(const AgentHost& host) {
   if (next_ns < state_.end_ns) state_.queue.schedule(make_wakeup(host.router, next_ns, kStatusKey));
 }
 
-void RouterAgents::update_status(AgentHost& host, bool is_resumed) {
+void RouterAgents::update_status(AgentHost& host, bool begins_epoch) {
   const FailureSchedule& failures = state_.model.failures;
   const TimeNs now_ns = context_.get_time_ns();
   host.is_wakeup_stale = true;
@@ -143,16 +157,16 @@ void RouterAgents::update_status(AgentHost& host, bool is_resumed) {
   }
 
   const bool is_new = host.agent == nullptr;
-  if (is_new || is_resumed) {
+  if (is_new || begins_epoch) {
     for (Transmitter& port : std::span(host.transmitters, host.ports.size()))
       state_.transmitters.set_bypass_limit(port, kNoBypass);
     if (is_new) {
       host.agent = state_.model.distributed_scheme->create_agent();
       host.agent->start_router(context_);
     }
-    addresses_[host.router].agent = host.agent.get();
     host.agent->begin_epoch(context_);
   }
+  addresses_[host.router].agent = host.agent.get();
   report_link_changes(host);
 }
 
@@ -184,7 +198,7 @@ void RouterAgents::execute_event(Event& event) {
       host.agent->handle_message(context_, event.get_control_sender(), content);
     });
   } else if (event.key == kStatusKey) {
-    run_callbacks(host, now_ns, [&] { update_status(host, /*is_resumed=*/false); });
+    run_callbacks(host, now_ns, [&] { update_status(host, /*begins_epoch=*/false); });
   } else {
     if (host.wakeup_ns == now_ns) host.wakeup_ns = kInfiniteTime;
     host.is_wakeup_stale = true;

@@ -25,7 +25,7 @@ class RouterAgents {
   bool is_suspended() const { return is_suspended_; }
   /// Follows the last snapshot, and precedes the first event of the epoch.
   void resume_agents();
-  void save_snapshots(SnapshotWriter& writer);
+  void save_snapshots(SnapshotWriter& writer, TimeNs time_ns);
 
   /// Takes a control packet or a NodeTimer::kAgentWakeup.
   void execute_event(Event& event);
@@ -62,8 +62,10 @@ class RouterAgents {
   /// Runs `call_agent` with the context at `host`, and then schedules the host's next wakeup.
   void run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent);
   void schedule_wakeup(AgentHost& host);
-  /// Applies the failures as of the context's time. `is_resumed` is true at the start of an epoch.
-  void update_status(AgentHost& host, bool is_resumed);
+  /// Applies the failures as of the context's time. `begins_epoch` is true at the start of an epoch.
+  void update_status(AgentHost& host, bool begins_epoch);
+  /// Saves or restores what only a snapshot within an epoch holds.
+  void archive_epoch_state(AgentHost& host, StateArchive& archive, bool is_restored);
   /// Schedules update_status for when the router next fails or recovers, or learns that of a link.
   void schedule_status_update(const AgentHost& host);
   void report_link_changes(AgentHost& host);

@@ -50,4 +50,26 @@ void PacketEndBuffer::record_packets(TimeNs clock_ns) {
   retained_capacity_ = lists_.get_used_capacity();
 }
 
+void PacketEndBuffer::drain_packets(const std::function<void(const Event&, Outcome)>& visit) {
+  for (std::size_t list = 0; list < lists_.get_list_count(); ++list) {
+    lists_.for_each_chunk(list, [&](std::span<const PacketEnd> chunk, const PacketEnd*) {
+      for (const PacketEnd& end : chunk) {
+        const Scenario& scenario = state_.model.scenario;
+        const std::uint16_t table = state_.model.find_traffic_table(end.get_flow());
+        Event packet{.time_ns = end.ended_ns,
+                     .node = end.last_node,
+                     .hop_count = end.hop_count,
+                     .size_bytes = end.size_bytes,
+                     .kind = get_packet_kind(scenario.traffic[table].protocol),
+                     .created_ns = static_cast<std::uint64_t>(end.created_ns),
+                     .key = end.key};
+        packet.set_destination(end.last_node);
+        visit(packet, end.outcome);
+      }
+    });
+    lists_.clear(list);
+  }
+  retained_capacity_ = 0;
+}
+
 }  // namespace orbitwarp

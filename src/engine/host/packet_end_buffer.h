@@ -60,6 +60,14 @@ class PacketEndBuffer {
   /// Records the packets that ended before `clock_ns`. No other packet may still end before it.
   void record_packets(TimeNs clock_ns);
 
+  /// Removes the ends that record_packets has left, and passes each as a packet without a payload.
+  void drain_packets(const std::function<void(const Event&, Outcome)>& visit);
+  /// Takes a packet of drain_packets. Its TCP header has already been recorded.
+  void restore_packet(const Event& packet, Outcome outcome) {
+    if (state_.options.records_output)
+      append_end(packet, packet.time_ns, packet.node, packet.hop_count, outcome);
+  }
+
  private:
   void append_end(const Event& packet, TimeNs ended_ns, NodeId last_node, std::uint8_t hop_count,
                   Outcome outcome) {

@@ -20,17 +20,18 @@ void PacketSources::begin_epoch(const EpochPlan& plan, std::span<const NodeId> n
     std::size_t count = 0;
     for (const NodeId node : nodes) count += model_.sources[node].size();
     arrivals_.reserve(2 * count);
+    initial_arrivals_.reserve(2 * count);
     prototypes_.reserve(2 * count);
   }
   plan_ = &plan;
   packets_per_ns_ = 0;
   next_time_ns_ = kInfiniteTime;
-  initial_packet_counts_.clear();
+  initial_arrivals_.clear();
   for (const ArrivalState& arrival : arrivals_) begin_source(arrival);
 }
 
 inline void PacketSources::begin_source(const ArrivalState& arrival) {
-  initial_packet_counts_.push_back(arrival.packet_count);
+  initial_arrivals_.push_back(arrival);
   if (arrival.next_ns >= plan_->end_ns) return;
   next_time_ns_ = std::min(next_time_ns_, arrival.next_ns);
   packets_per_ns_ += 1 / arrival.mean_gap_ns;
@@ -119,7 +120,7 @@ TimeNs PacketSources::draw_block(std::size_t first_source, TimeNs end_ns, SliceL
   std::size_t unrouted_count = 0;
   for (const std::uint32_t source : std::span(due_sources).first(due_count)) {
     unrouted_prototypes[unrouted_count] = &prototypes_[source];
-    unrouted_count += arrivals_[source].packet_count == initial_packet_counts_[source] ? 1 : 0;
+    unrouted_count += arrivals_[source].packet_count == initial_arrivals_[source].packet_count ? 1 : 0;
     draw_packets(source, end_ns, lists);
   }
   trace_routes(*plan_, model_.unconditional_forwarder,
@@ -202,9 +203,21 @@ bool PacketSources::schedule_ahead(TimeNs clock_ns) {
   return true;
 }
 
+void PacketSources::rewind_sources(TimeNs time_ns) {
+  for (SliceLists& lists : slices_) {
+    for (std::size_t slice = 0; slice < lists.get_list_count(); ++slice) lists.clear(slice);
+  }
+  next_slice_ = end_slice_;
+  for (std::size_t source = 0; source < arrivals_.size(); ++source) {
+    ArrivalState& arrival = arrivals_[source] = initial_arrivals_[source];
+    skip_arrivals(model_.scenario, arrival, time_ns);
+    prototypes_[source].key = make_packet_key(arrival.flow, 2 * arrival.packet_count);
+  }
+}
+
 void PacketSources::record_created_packets() const {
   for (std::size_t index = 0; index < arrivals_.size(); ++index) {
-    const std::uint64_t created = arrivals_[index].packet_count - initial_packet_counts_[index];
+    const std::uint64_t created = arrivals_[index].packet_count - initial_arrivals_[index].packet_count;
     if (created == 0) continue;
     const FlowId flow = arrivals_[index].flow;
     recorder_.record_creations(flow, model_.find_traffic_table(flow), 0, created);

@@ -38,6 +38,8 @@ class PacketSources {
   /// Schedules a slice that is due soon after `clock_ns`, and returns false if there is none.
   bool schedule_ahead(TimeNs clock_ns);
 
+  /// Returns each source to its first packet at or after `time_ns`, and forgets what it has drawn.
+  void rewind_sources(TimeNs time_ns);
   void record_created_packets() const;
   /// Moves the sites that are not kept for the next epoch to `writer`.
   void save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
@@ -91,7 +93,8 @@ class PacketSources {
   LargeVector<ArrivalState> arrivals_;
   /// The next packet that a source creates, apart from its times.
   LargeVector<Event> prototypes_;
-  std::vector<std::uint64_t> initial_packet_counts_;
+  /// As of begin_epoch or of the snapshot.
+  LargeVector<ArrivalState> initial_arrivals_;
 };
 
 }  // namespace orbitwarp

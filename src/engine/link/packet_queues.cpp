@@ -33,12 +33,36 @@ void PacketQueues::hold_packet(Event& packet, const Transmitter& transmitter) {
     return scheduler_.schedule_packet(packet);
   // As separate events, the packets would run in the order of their flows, and the last flows would
   // take all the loss.
-  std::vector<Event>& packets = held_packets_[{setup_end_ns, NodeId{packet.node}}];
+  open_held_list(packet).push_back(packet);
+}
+
+std::vector<Event>& PacketQueues::open_held_list(const Event& packet) {
+  std::vector<Event>& packets = held_packets_[{packet.time_ns, NodeId{packet.node}}];
   if (packets.empty()) {
     state_.queue.schedule(
-        make_node_timer(setup_end_ns, packet.node, NodeTimer::kTransmitterChange));
+        make_node_timer(packet.time_ns, packet.node, NodeTimer::kTransmitterChange));
   }
-  packets.push_back(packet);
+  return packets;
+}
+
+void PacketQueues::suspend_held_packets() {
+  for (const auto& [key, packets] : std::exchange(held_packets_, {})) {
+    TimeNs index = 0;
+    for (const Event& packet : packets)
+      scheduler_.defer_packet(packet, {.enqueue_ns = index++, .phase = PacketPhase::kHeld});
+  }
+}
+
+void PacketQueues::restore_held_packet(const Event& packet, const Transmission& transmission) {
+  if (!packet.is_flow_packet()) {
+    held_packet_count_ = std::max(held_packet_count_, packet.get_packet() + 1);
+    return scheduler_.schedule_packet(packet);
+  }
+  std::vector<TimeNs>& indices = restored_indices_[{packet.time_ns, NodeId{packet.node}}];
+  const auto position = std::ranges::upper_bound(indices, transmission.enqueue_ns) - indices.begin();
+  indices.insert(indices.begin() + position, transmission.enqueue_ns);
+  std::vector<Event>& packets = open_held_list(packet);
+  packets.insert(packets.begin() + position, packet);
 }
 
 void PacketQueues::drop_at_full_queue(const Event& packet, const Transmitter& transmitter) {

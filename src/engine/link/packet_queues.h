@@ -15,7 +15,10 @@ class PacketQueues {
                EndpointDriver& driver)
       : state_(state), scheduler_(scheduler), propagator_(propagator), driver_(driver) {}
 
-  void begin_epoch() { setup_backlogs_.begin_epoch(); }
+  void begin_epoch() {
+    setup_backlogs_.begin_epoch();
+    restored_indices_.clear();
+  }
 
   /// Offers a packet at its time, which is that of the clock.
   void offer_packet(Event& packet, Transmitter& transmitter);
@@ -24,6 +27,12 @@ class PacketQueues {
   std::vector<Event> take_held_packets(NodeId node, TimeNs time_ns) {
     return std::move(held_packets_.extract({time_ns, node}).mapped());
   }
+
+  /// Passes the held packets of flows to PacketScheduler::defer_packet.
+  void suspend_held_packets();
+  /// Takes a packet in the phase kHeld, whose record may precede those of earlier packets.
+  void restore_held_packet(const Event& packet, const Transmission& transmission);
+  SetupBacklogs& get_setup_backlogs() { return setup_backlogs_; }
 
   /// `transmitters` is that of BucketRouter.
   void begin_bucket(Transmitter* const* transmitters, std::uint32_t stop_flags) {
@@ -58,6 +67,8 @@ class PacketQueues {
   /// Returns false, having dropped the packet, if the queue is full.
   bool admit_packet(const Event& packet, Transmitter& transmitter, TimeNs wait_ns);
   void hold_packet(Event& packet, const Transmitter& transmitter);
+  /// The list to which a held packet of a flow belongs.
+  std::vector<Event>& open_held_list(const Event& packet);
   void drop_at_full_queue(const Event& packet, const Transmitter& transmitter);
 
   PartitionState& state_;
@@ -67,11 +78,13 @@ class PacketQueues {
   SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
   /// By the end of the set-up and the node. Each entry has a NodeTimer::kTransmitterChange.
   std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;
+  /// With the same keys: the stored indices of the packets that restore_held_packet has added.
+  std::map<std::pair<TimeNs, NodeId>, std::vector<TimeNs>> restored_indices_;
   Transmitter* const* transmitters_ = nullptr;
   std::uint32_t stop_flags_ = 0;
   /// The position after the last event in the sorted batch.
   std::size_t batch_end_ = 0;
-  /// Orders the held control packets of a router. It reaches no snapshot and no other partition.
+  /// Orders the held control packets of a router. No result depends on its value.
   PacketId held_packet_count_ = 0;
 };
 

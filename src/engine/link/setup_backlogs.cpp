@@ -89,4 +89,19 @@ Outcome SetupBacklogs::attribute_drop(const Event& packet, const Transmitter& tr
   return Outcome::kSetupOverflow;
 }
 
+void SetupBacklogs::save_snapshots(SnapshotWriter& writer) const {
+  for (const auto& [index, backlog] : backlogs_) {
+    transmitters_.write_queue_record(writer, SnapshotKind::kSetupBacklog, index, backlog.end_ns,
+                                     view_bytes(std::array{backlog.start_ns, backlog.size_bytes}));
+  }
+}
+
+void SetupBacklogs::restore_snapshot(NodeId node, ByteReader& payload) {
+  const auto [queue, end_ns] = transmitters_.read_queue_record(node, payload);
+  if (queue == nullptr) return;
+  const auto [start_ns, size_bytes] = payload.read_value<std::array<std::int64_t, 2>>();
+  backlogs_[queue - transmitters_.get_array()] = {start_ns, end_ns, size_bytes};
+  latest_end_ns_ = std::max(latest_end_ns_, end_ns);
+}
+
 }  // namespace orbitwarp

@@ -10,7 +10,7 @@ namespace orbitwarp {
 /// once. See "The reason of a full queue" in docs/packet-rules.md. No state outlasts an epoch.
 class SetupBacklogs {
  public:
-  SetupBacklogs(const Scenario& scenario, const TransmitterTable& transmitters)
+  SetupBacklogs(const Scenario& scenario, TransmitterTable& transmitters)
       : scenario_(scenario), transmitters_(transmitters) {}
 
   void begin_epoch();
@@ -20,6 +20,10 @@ class SetupBacklogs {
 
   /// Returns kSetupOverflow or kQueueFull for a packet of a flow that found `transmitter` full.
   Outcome attribute_drop(const Event& packet, const Transmitter& transmitter);
+
+  /// Only for a snapshot within an epoch.
+  void save_snapshots(SnapshotWriter& writer) const;
+  void restore_snapshot(NodeId node, ByteReader& payload);
 
  private:
   /// Up to `size_bytes` of the drops in [start_ns, end_ns] are due to a set-up.
@@ -37,7 +41,7 @@ class SetupBacklogs {
   bool has_neighbor_with_setup(NodeId site) const;
 
   const Scenario& scenario_;
-  const TransmitterTable& transmitters_;
+  TransmitterTable& transmitters_;
   /// By LinkEnd::queue_index.
   std::unordered_map<std::uint32_t, Backlog> backlogs_;
   /// The greatest `end_ns`, which spares later drops the lookup.

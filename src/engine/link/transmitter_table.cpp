@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "model/plan/routes/route_target.h"
+#include "results/trace/link_counters.h"
 
 namespace orbitwarp {
 
@@ -216,31 +217,37 @@ void TransmitterTable::write_counters(std::span<LinkCounters> counters) const {
         std::uint64_t{details.bytes_sent_high} << 32 | transmitter.bytes_sent;
     const TimeNs max_queue_ns = transmitter.max_queue_ns;
     if (bytes > 0 || details.drops > 0 || max_queue_ns > 0)
-      counters[details.counter_index] = {bytes, details.drops, max_queue_ns};
+      merge_link_counters(counters[details.counter_index], {bytes, details.drops, max_queue_ns});
   }
 }
 
-void TransmitterTable::save_snapshots(SnapshotWriter& writer) const {
+void TransmitterTable::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) const {
   for (std::size_t index = 0; index < transmitters_.size(); ++index) {
     const Transmitter& transmitter = transmitters_[index];
-    if (transmitter.busy_until_ns <= plan_->end_ns) continue;
-    const Details& details = details_[index];
-    writer.write_record(details.sender, SnapshotKind::kTransmitter, [&](Bytes& payload) {
-      const bool is_shared = details.counter_index == kNoCounter;
-      append_value(payload, is_shared ? kNoNode : NodeId{transmitter.link.receiver});
-      append_value(payload, transmitter.busy_until_ns);
-      if (is_shared && model_.scenario.beams) {
-        const std::size_t cell_index = get_shared_downlink_index(details.sender, 0) - index;
-        append_value(payload, plan_->get_cell_downlinks(details.sender)[cell_index].cell);
-      }
-      if (transmitter.busy_excess != 0) append_value(payload, transmitter.busy_excess);
-    });
+    if (transmitter.busy_until_ns <= time_ns) continue;
+    write_queue_record(writer, SnapshotKind::kTransmitter, index, transmitter.busy_until_ns,
+                       transmitter.busy_excess != 0 ? view_bytes(transmitter.busy_excess) : ByteView());
   }
 }
 
-void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
+void TransmitterTable::write_queue_record(SnapshotWriter& writer, SnapshotKind kind, std::size_t index,
+                                          TimeNs time_ns, ByteView suffix) const {
+  const Details& details = details_[index];
+  writer.write_record(details.sender, kind, [&](Bytes& payload) {
+    const bool is_shared = details.counter_index == kNoCounter;
+    append_value(payload, is_shared ? kNoNode : NodeId{transmitters_[index].link.receiver});
+    append_value(payload, time_ns);
+    if (is_shared && model_.scenario.beams) {
+      const std::size_t cell_index = get_shared_downlink_index(details.sender, 0) - index;
+      append_value(payload, plan_->get_cell_downlinks(details.sender)[cell_index].cell);
+    }
+    payload += suffix;
+  });
+}
+
+std::pair<Transmitter*, TimeNs> TransmitterTable::read_queue_record(NodeId node, ByteReader& payload) {
   const auto receiver = payload.read_value<NodeId>();
-  const auto busy_until_ns = payload.read_value<TimeNs>();
+  const auto time_ns = payload.read_value<TimeNs>();
   Transmitter* transmitter = nullptr;
   if (receiver != kNoNode) {
     transmitter = find_transmitter(node, receiver);
@@ -249,6 +256,11 @@ void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
   } else {
     transmitter = &transmitters_[get_shared_downlink_index(node, 0)];
   }
+  return {transmitter, time_ns};
+}
+
+void TransmitterTable::restore_snapshot(NodeId node, ByteReader& payload) {
+  const auto [transmitter, busy_until_ns] = read_queue_record(node, payload);
   if (transmitter == nullptr) return;
   transmitter->busy_until_ns = busy_until_ns;
   transmitter->busy_excess = payload.is_empty() ? 0 : payload.read_value<std::uint32_t>();

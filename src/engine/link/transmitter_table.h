@@ -114,12 +114,18 @@ class TransmitterTable {
   /// Makes all transmitters of `node` idle.
   void clear_queues(NodeId node);
 
-  /// Stores the counters of this worker's link directions.
+  /// Adds the counters of this worker's link directions to `counters`.
   void write_counters(std::span<LinkCounters> counters) const;
 
-  /// Saves the transmitters that are busy beyond the end of the epoch.
-  void save_snapshots(SnapshotWriter& writer) const;
+  /// Saves the transmitters that are busy beyond `time_ns`.
+  void save_snapshots(SnapshotWriter& writer, TimeNs time_ns) const;
   void restore_snapshot(NodeId node, ByteReader& payload);
+
+  /// Writes a record that names the queue at `index`, and holds `time_ns` and then `suffix`.
+  void write_queue_record(SnapshotWriter& writer, SnapshotKind kind, std::size_t index,
+                          TimeNs time_ns, ByteView suffix) const;
+  /// Reads such a record up to its suffix. The queue is null if it no longer exists.
+  std::pair<Transmitter*, TimeNs> read_queue_record(NodeId node, ByteReader& payload);
 
  private:
   static constexpr std::uint32_t kNoCounter = std::numeric_limits<std::uint32_t>::max();

@@ -13,7 +13,7 @@ void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
 void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
   for (const NodeId node : nodes) {
     for (const Downtime* failure : model_.failures.get_failures(node)) {
-      if (failure->start_ns < state_.start_ns || failure->start_ns >= state_.end_ns) continue;
+      if (failure->start_ns < state_.resume_ns || failure->start_ns >= state_.end_ns) continue;
       state_.queue.schedule(
           make_node_timer(failure->start_ns, node, NodeTimer::kTransmitterChange));
     }

@@ -11,8 +11,11 @@ bool is_echo(const Event& packet) {
 
 StoredEvent::Kind get_stored_kind(const SuspendedPacket& suspended) {
   using Kind = StoredEvent::Kind;
-  if (!suspended.packet.is_flow_packet())
-    return suspended.packet.is_at_destination() ? Kind::kControlArrival : Kind::kQueuedControl;
+  if (!suspended.packet.is_flow_packet()) {
+    if (suspended.packet.is_at_destination()) return Kind::kControlArrival;
+    return suspended.transmission.phase == PacketPhase::kPending ? Kind::kHeldControl
+                                                                 : Kind::kQueuedControl;
+  }
   if (suspended.drop_reason) return Kind::kDrop;
   return suspended.transmission.phase == PacketPhase::kPropagating ? Kind::kArrival : Kind::kRoute;
 }
@@ -38,10 +41,11 @@ void append_packet_record(PartitionState& state, const SuspendedPacket& suspende
                      .outcome = static_cast<std::uint32_t>(drop_reason.value_or(Outcome{})),
                      .has_payload = packet.kind == EventKind::kTcpPacket || is_echo(packet),
                      .is_hop_sampled = packet.is_hop_sampled,
+                     .is_forwarded = packet.is_forwarded && is_phase_within_epoch(transmission.phase),
                      .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
                      .has_routing_header = packet.has_routing_header};
   if (!packet.is_flow_packet()) {
-    if (!packet.is_at_destination()) stored.time_ns = transmission.send_ns;
+    if (stored.kind == StoredEvent::Kind::kQueuedControl) stored.time_ns = transmission.send_ns;
     stored.has_attachment = true;
     return append_record(records, SnapshotKind::kControlPacket, stored, {},
                          state.attachments.get_attachment(packet));
@@ -80,11 +84,14 @@ SuspendedPacket decode_packet_record(PartitionState& state, const SnapshotRecord
       suspended.transmission = {stored.time_ns, stored.time_ns, stored.destination,
                                 PacketPhase::kQueued};
     }
+    if (stored.kind == StoredEvent::Kind::kHeldControl)
+      suspended.transmission.phase = PacketPhase::kHeld;
     return suspended;
   }
 
   packet.kind = get_packet_kind(state.model.scenario.traffic.at(stored.traffic_table).protocol);
   suspended.transmission = payload.read_value<Transmission>();
+  packet.is_forwarded = stored.is_forwarded && is_phase_within_epoch(suspended.transmission.phase);
   if (stored.kind == StoredEvent::Kind::kDrop)
     suspended.drop_reason = static_cast<Outcome>(stored.outcome);
   if (is_echo(packet)) {

@@ -22,18 +22,36 @@ bool PacketScheduler::drop_at_failure(const Event& packet, TimeNs until_ns) {
 
 void PacketScheduler::defer_packet(const Event& packet, const Transmission& transmission,
                                    std::optional<Outcome> drop_reason) {
-  deferred_packet_count_ += packet.is_flow_packet() ? 1 : 0;
   // No snapshot outlasts the run.
-  if (state_.end_ns < state_.model.scenario.duration_ns)
-    append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
+  const bool is_stored = state_.end_ns < state_.model.scenario.duration_ns ||
+                         is_phase_within_epoch(transmission.phase);
+  (is_stored ? stored_packet_count_ : unstored_packet_count_) += packet.is_flow_packet() ? 1 : 0;
+  if (is_stored) append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
   state_.attachments.release(packet);
+}
+
+void PacketScheduler::suspend_packets(TimeNs time_ns) {
+  state_.queue.drain_events([&](const Event& event) {
+    const bool is_packet = event.is_flow_packet() || event.kind == EventKind::kControlPacket;
+    const bool is_from_source =
+        event.kind == EventKind::kUdpPacket || event.kind == EventKind::kPingPacket;
+    if (is_packet && !(is_from_source && static_cast<TimeNs>(event.created_ns) >= time_ns))
+      defer_packet(event, {.phase = PacketPhase::kPending});
+  });
+  packet_ends_.record_packets(time_ns);
+  packet_ends_.drain_packets([&](const Event& packet, Outcome outcome) {
+    defer_packet(packet, {.phase = PacketPhase::kEnded},
+                 outcome == Outcome::kDelivered ? std::nullopt : std::optional(outcome));
+  });
+  // The rest of the epoch counts those that are still in flight at its end.
+  stored_packet_count_ = 0;
 }
 
 std::uint64_t PacketScheduler::save_snapshots(SnapshotWriter& writer) {
   for_each_snapshot_record(deferred_records_,
                            [&](const SnapshotRecord& record) { writer.write_record(record); });
   deferred_records_.clear();
-  return std::exchange(deferred_packet_count_, 0);
+  return std::exchange(stored_packet_count_, 0) + std::exchange(unstored_packet_count_, 0);
 }
 
 }  // namespace orbitwarp

@@ -28,14 +28,21 @@ class PacketScheduler {
   void defer_packet(const Event& packet, const Transmission& transmission,
                     std::optional<Outcome> drop_reason = std::nullopt);
 
-  /// Moves the deferred packets to `writer`, and returns their number without control packets.
+  /// Defers the packets of the calendar queue and those whose ends await recording, none of which
+  /// may precede `time_ns`. It discards the timers and the packets that sources have created ahead,
+  /// which the restored state schedules again.
+  void suspend_packets(TimeNs time_ns);
+
+  /// Moves the deferred packets to `writer`, and returns an addend of the number of packets of flows
+  /// that are in flight at the end of the epoch.
   std::uint64_t save_snapshots(SnapshotWriter& writer);
 
  private:
   PartitionState& state_;
   PacketEndBuffer& packet_ends_;
   Bytes deferred_records_;
-  std::uint64_t deferred_packet_count_ = 0;
+  std::uint64_t stored_packet_count_ = 0;
+  std::uint64_t unstored_packet_count_ = 0;
 };
 
 }  // namespace orbitwarp

@@ -9,14 +9,15 @@ namespace orbitwarp {
 void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   epoch_ = epoch;
   state_.start_ns = epoch.plan->start_ns;
-  state_.end_ns = epoch.plan->end_ns;
+  state_.end_ns = snapshot_ns_ = epoch.plan->end_ns;
+  state_.resume_ns = std::max(state_.start_ns, epoch.resume_ns);
   state_.load.begin_epoch(epoch.nodes, epoch.host_routers);
   // A small owner imports most of its events, so long buckets cost it few late ones.
   constexpr double kSmallOwnerEventsPerSecond = 50'000;
   constexpr int kSmallOwnerBucketBits = 25;
   const bool is_small_owner =
       epoch.is_fed_by_replicas && epoch.predicted_events_per_second < kSmallOwnerEventsPerSecond;
-  state_.queue.reset(state_.start_ns, epoch.predicted_events_per_second,
+  state_.queue.reset(state_.resume_ns, epoch.predicted_events_per_second,
                      is_small_owner ? kSmallOwnerBucketBits : CalendarQueue::kMaxBucketBits);
   state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, epoch.list_receivers,
                                   state_.queue.get_bucket_ns());
@@ -32,7 +33,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
 bool PartitionSimulator::run_idle_task() {
   const TimeNs clock_ns = state_.queue.get_clock_ns();
   // At the start, snapshots may still be missing.
-  return clock_ns > state_.start_ns && state_.sources.schedule_ahead(clock_ns);
+  return clock_ns > state_.resume_ns && state_.sources.schedule_ahead(clock_ns);
 }
 
 void PartitionSimulator::flush_large_output() {
@@ -42,7 +43,7 @@ void PartitionSimulator::flush_large_output() {
 }
 
 TimeNs PartitionSimulator::take_earliest_time_ns() {
-  if (has_suspended_agents()) return state_.start_ns;
+  if (has_suspended_agents()) return state_.resume_ns;
   // The sources know only the slice of their next packet.
   TimeNs next_ns = state_.queue.get_next_time_ns();
   if (const TimeNs slice_ns = state_.sources.get_next_time_ns(); slice_ns < next_ns) {
@@ -81,6 +82,8 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
       return state_.endpoints.restore_snapshot(node, payload);
     case SnapshotKind::kTransmitter:
       return state_.transmitters.restore_snapshot(node, payload);
+    case SnapshotKind::kSetupBacklog:
+      return queues_.get_setup_backlogs().restore_snapshot(node, payload);
     case SnapshotKind::kForwardingState:
       return state_.next_hops.restore_snapshot(node, payload);
     case SnapshotKind::kRouterAgent:
@@ -95,9 +98,13 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
 
 void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
   auto [packet, transmission, drop_reason] = decode_packet_record(state_, record);
-  if (drop_reason) {
+  if (transmission.phase == PacketPhase::kEnded) {
+    packet_ends_.restore_packet(packet, drop_reason.value_or(Outcome::kDelivered));
+  } else if (transmission.phase == PacketPhase::kHeld) {
+    queues_.restore_held_packet(packet, transmission);
+  } else if (drop_reason) {
     scheduler_.schedule_drop(packet, packet.time_ns, *drop_reason);
-  } else if (transmission.phase == PacketPhase::kScheduled) {
+  } else if (transmission.phase == PacketPhase::kScheduled || transmission.phase == PacketPhase::kPending) {
     scheduler_.schedule_packet(packet);
   } else if (transmission.phase == PacketPhase::kPropagating) {
     propagator_.resume_propagation(packet, transmission);
@@ -125,6 +132,13 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
   packet_ends_.end_packet(packet, Outcome::kLinkDown);
 }
 
+void PartitionSimulator::interrupt_epoch(TimeNs time_ns) {
+  snapshot_ns_ = time_ns;
+  queues_.suspend_held_packets();
+  scheduler_.suspend_packets(time_ns);
+  state_.sources.rewind_sources(time_ns);
+}
+
 std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
   packet_ends_.record_packets(state_.end_ns);
   return state_.endpoints.detach_histories();
@@ -132,12 +146,13 @@ std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
 
 std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
                                                  const KeepsSite& keeps_site) {
-  packet_ends_.record_packets(state_.end_ns);
-  state_.transmitters.save_snapshots(writer);
+  packet_ends_.record_packets(snapshot_ns_);
+  state_.transmitters.save_snapshots(writer, snapshot_ns_);
+  if (snapshot_ns_ < state_.end_ns) queues_.get_setup_backlogs().save_snapshots(writer);
   state_.next_hops.save_snapshots(epoch_.nodes, writer);
   state_.sources.save_snapshots(writer, keeps_site);
   state_.endpoints.save_snapshots(writer, keeps_site);
-  if (agents_ != nullptr) agents_->save_snapshots(writer);
+  if (agents_ != nullptr) agents_->save_snapshots(writer, snapshot_ns_);
   return scheduler_.save_snapshots(writer);
 }
 

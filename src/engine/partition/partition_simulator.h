@@ -18,12 +18,15 @@ struct PartitionEpoch {
   ListLinkReceivers list_receivers;
   double predicted_events_per_second = 0;
   bool is_fed_by_replicas = false;
+  /// The time of the snapshots, if that is within the epoch.
+  TimeNs resume_ns = 0;
 };
 
 /// Simulates the nodes of one partition by the rules of docs/packet-rules.md.
 ///
 /// An epoch is: begin_epoch; start_nodes or restore_snapshots; any sequence of receive_events and
-/// execute_until, up to the end of the epoch; record_totals; and save_snapshots.
+/// execute_until, up to the end of the epoch; record_totals; and save_snapshots. If
+/// interrupt_epoch precedes record_totals, the same sequence continues the epoch from the snapshots.
 class PartitionSimulator {
  public:
   /// Events for other partitions go to `outbox`.
@@ -59,11 +62,15 @@ class PartitionSimulator {
   TimeNs get_batch_interval_ns() const { return state_.queue.get_bucket_ns(); }
   TimeNs take_earliest_time_ns();
 
+  /// Stops at `time_ns`, which is within the epoch. All earlier events of all partitions must have
+  /// been executed, and all events that they sent to this one received.
+  void interrupt_epoch(TimeNs time_ns);
+
   /// Precedes save_snapshots at the end of a time range's segment. See FlowEndpoints.
   std::vector<std::uint64_t> detach_histories();
-  /// Returns the number of packets in the snapshots. The flows of kept sites get no records.
+  /// Returns what PacketScheduler::save_snapshots does. The flows of kept sites get no records.
   std::uint64_t save_snapshots(SnapshotWriter& writer, const KeepsSite& keeps_site);
-  /// Writes the link counters, and records the activity of the flows.
+  /// Adds to the link counters, and records the activity of the flows.
   void record_totals(std::span<LinkCounters> counters);
 
   const LoadSampler& get_load() const { return state_.load; }
@@ -78,6 +85,8 @@ class PartitionSimulator {
   void resume_queued_packet(Event& packet, Transmission transmission);
 
   PartitionEpoch epoch_;
+  /// The end of the epoch, or the argument of interrupt_epoch.
+  TimeNs snapshot_ns_ = 0;
   PartitionState state_;
   SnapshotAssembler snapshot_parts_;
   PacketEndBuffer packet_ends_{state_};

@@ -28,6 +28,8 @@ struct PartitionState {
   /// The bounds of the current epoch.
   TimeNs start_ns = 0;
   TimeNs end_ns = 0;
+  /// Where execution starts: `start_ns`, or the time of a snapshot within the epoch.
+  TimeNs resume_ns = 0;
 
   CalendarQueue queue;
   TransmitterTable transmitters;

@@ -37,15 +37,15 @@ double run_calibration_loop() {
 
 }  // namespace
 
-void LoadMeter::measure_epoch(const EpochContext& context) {
+void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {
   WorkerLoad total{.executed_events = 1, .events_s = 1e-3};
   for (const WorkerLoad& load : context.owner_loads)
     total = {total.executed_events + load.executed_events, total.events_s + load.events_s};
   speed_ = count_busy_cores(machine_.settings) * total.executed_events / total.events_s;
-  if (!context.flow_packet_counts.empty()) measure_flows(context);
+  if (!context.flow_packet_counts.empty()) measure_flows(context, end_ns);
 }
 
-void LoadMeter::measure_flows(const EpochContext& context) {
+void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
   const EpochPlan& plan = context.plan;
   const std::span<std::uint32_t> packet_counts = context.flow_packet_counts;
   if (exchange_ != nullptr) {
@@ -59,7 +59,7 @@ void LoadMeter::measure_flows(const EpochContext& context) {
   for (FlowId id = 0; id < packet_counts.size(); ++id) {
     const Flow& flow = machine_.scenario.flows[id];
     const TimeNs active_ns =
-        std::min(flow.stop_ns, plan.end_ns) - std::max(flow.start_ns, plan.start_ns);
+        std::min(flow.stop_ns, end_ns) - std::max(flow.start_ns, context.start_ns);
     if (active_ns <= 0) continue;
     const float rate_pps =
         static_cast<float>(packet_counts[id]) * kSecond / static_cast<float>(active_ns);
@@ -72,7 +72,7 @@ std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
   if (!settings.is_compute_bound) return {};
   // The first two epochs are placed before any has been executed.
-  if (epoch == settings.job.first_epoch) {
+  if (speed_ == 0) {
     std::vector<double> speeds(count_busy_cores(settings));
     run_in_parallel(speeds.size(), speeds.size(),
                     [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });

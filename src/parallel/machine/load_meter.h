@@ -15,8 +15,8 @@ class LoadMeter {
   LoadMeter(const MachineContext& machine, MachineExchange* exchange)
       : machine_(machine), exchange_(exchange) {}
 
-  /// Follows the hand-off of the epoch by all local workers.
-  void measure_epoch(const EpochContext& context);
+  /// Follows the execution of the stage, up to `end_ns`, by all local workers.
+  void measure_epoch(const EpochContext& context, TimeNs end_ns);
   /// See predict_load.
   std::span<const float> get_flow_rates() const { return flow_rates_pps_; }
 
@@ -25,7 +25,7 @@ class LoadMeter {
   std::vector<double> gather_speeds(Epoch epoch);
 
  private:
-  void measure_flows(const EpochContext& context);
+  void measure_flows(const EpochContext& context, TimeNs end_ns);
 
   const MachineContext& machine_;
   MachineExchange* exchange_;

@@ -24,7 +24,7 @@ class MessageTransport {
 
 /// What the planner threads exchange in each epoch. Values for all machines follow a tree whose
 /// root is the first machine, so no machine exchanges them with more than kMaxChildCount + 1
-/// others. All machines must make the same calls, one per kind and epoch.
+/// others. All machines must make the same calls in the same order.
 class MachineExchange {
  public:
   static constexpr std::uint32_t kMaxChildCount = 8;

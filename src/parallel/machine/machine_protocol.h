@@ -66,11 +66,14 @@ struct EpochTimes {
 inline constexpr Epoch kMaxTimedEpochCount = 128;
 
 /// This machine's share of a segment is durable on its disk. All machines report the same sequence
-/// of epoch ranges.
+/// of end times.
 struct SegmentWritten {
+  /// The epochs that contain its start and `end_ns`.
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
   TimeNs end_ns = 0;
+  /// True if it has output of `end_epoch`.
+  bool ends_within_epoch = false;
   /// The sum over all machines, modulo 2^64, is Segment::digest.
   std::uint64_t digest = 0;
   /// Hashes of the packets that owners sent, less those that owners received or still hold. The
@@ -121,7 +124,10 @@ MachineFailed::Kind classify_exception(const std::exception& error);
 
 using MachineReport = std::variant<WorkersStarted, Heartbeat, SegmentWritten, MachineFailed>;
 
-/// After each commit the control plane writes the segment's `end_epoch` as a decimal line.
+/// With this line, the control plane asks the first machine to end a segment soon.
+inline constexpr std::string_view kCheckpointRequestLine = "checkpoint";
+
+/// After each commit the control plane writes the segment's `end_ns` as a decimal line.
 /// Execution blocks while this many reported segments are unacknowledged.
 inline constexpr unsigned kMaxUncommittedSegments = 8;
 

@@ -68,15 +68,16 @@ EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
   if (plans_routes_ahead_ && epoch + 1 < end_epoch_)
     next_epoch_ = route_thread_.submit_task([this, epoch] { return plan_routes(epoch + 1, true); });
   if (keep_state) kept_states_[epoch] = std::move(planned.previous_state);
+  if (epoch >= 3) kept_states_.erase(epoch - 3);
   return planned.plan;
 }
 
-Bytes PlanSequence::take_checkpoint(Epoch epoch) {
-  return serialize_values(kept_states_.extract(epoch).mapped(), counters_);
+Bytes PlanSequence::encode_checkpoint(Epoch epoch) const {
+  return serialize_values(kept_states_.at(epoch), counters_);
 }
 
-void PlanSequence::restore_checkpoint(ByteView checkpoint) {
-  Bytes planner_state;
+void PlanSequence::restore_checkpoint(Epoch epoch, ByteView checkpoint) {
+  Bytes& planner_state = kept_states_[epoch];
   deserialize_values(checkpoint, planner_state, counters_);
   planner_.restore_state(planner_state);
 }

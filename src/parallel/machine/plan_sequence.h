@@ -16,7 +16,8 @@ namespace orbitwarp {
 ///
 /// The checkpoint after epoch `k` holds the planner as it was before epoch `k`, and the counters of
 /// epochs `k - 2` to `k`. A restart plans epoch `k` again, because routers may still use its
-/// routes. The state before epoch 0 includes the result of the steady start.
+/// routes. The state before epoch 0 includes the result of the steady start. A checkpoint within an
+/// epoch holds the same as that before it, and one within epoch 0 the state before that epoch.
 class PlanSequence {
  public:
   /// Maps shared memory, so it must precede the fork of the workers.
@@ -28,16 +29,17 @@ class PlanSequence {
   void add_counters(Epoch epoch, std::vector<LinkCounters> counters);
 
   /// Epochs are planned in order. The routes overwrite the arena of the epoch's slot. `keep_state`
-  /// allows take_checkpoint(epoch).
+  /// allows encode_checkpoint(epoch).
   EpochPlan plan_epoch(Epoch epoch, bool keep_state);
   /// Holds the links of a planned `epoch`, and has room for its other data. Unlike the slot, it
   /// stays valid until plan_epoch(epoch + 3).
   Arena& get_link_arena(Epoch epoch) { return link_arenas_[epoch % link_arenas_.size()]; }
 
-  /// The checkpoint after `epoch`, whose counters were the last to be added.
-  Bytes take_checkpoint(Epoch epoch);
-  /// Prepares plan_epoch for the epoch that ended at `checkpoint`.
-  void restore_checkpoint(ByteView checkpoint);
+  /// The checkpoint after `epoch`, which is among the last three to have been planned. No later
+  /// counters may have been added.
+  Bytes encode_checkpoint(Epoch epoch) const;
+  /// Prepares plan_epoch(epoch), from the result of encode_checkpoint(epoch).
+  void restore_checkpoint(Epoch epoch, ByteView checkpoint);
 
  private:
   struct PlannedLinks {

@@ -11,6 +11,11 @@ void ProgressSender::add_epoch(const SliceGrid& slices, const PeerChannel& chann
                        {channel.senders.begin(), channel.senders.end()}});
 }
 
+void ProgressSender::cut_epoch(TimeNs cut_ns) {
+  std::erase_if(channels_, [&](const EpochChannel& channel) { return channel.start_ns > cut_ns; });
+  if (!channels_.empty()) channels_.back().end_ns = std::min(channels_.back().end_ns, cut_ns);
+}
+
 std::optional<MachineProgress> ProgressSender::take_due_progress(const MachineBus& bus,
                                                                  Epoch handoff_count) {
   bool is_due = std::exchange(sent_.handoff_count, handoff_count) != handoff_count;

@@ -26,6 +26,9 @@ class ProgressSender {
   void add_epoch(const SliceGrid& slices, const PeerChannel& channel,
                  TimeNs promises_per_lookahead);
 
+  /// Ends the epoch that contains `cut_ns` there, and forgets the later ones.
+  void cut_epoch(TimeNs cut_ns);
+
   /// Returns the progress if it is worth a frame. `handoff_count` is that of all owners.
   std::optional<MachineProgress> take_due_progress(const MachineBus& bus, Epoch handoff_count);
 

@@ -38,13 +38,18 @@ Relay::Relay(const RunSettings& settings, const MachineBus& bus)
 
 void Relay::add_epoch(Epoch epoch, const Placement& placement) {
   const std::scoped_lock lock(mutex_);
-  new_node_maps_.emplace(epoch, placement.node_map);
+  new_node_maps_.insert_or_assign(epoch, placement.node_map);
   if (settings_.job.options.sync == SyncMode::kWindow) return;
   // More promises cost frames, and fewer cost lookahead.
   const TimeNs promises_per_lookahead = settings_.is_compute_bound ? 8 : 4;
   for (MachineIndex machine = 0; machine < peers_.size(); ++machine)
     peers_[machine].sender.add_epoch(placement.slices, placement.peers[machine],
                                      promises_per_lookahead);
+}
+
+void Relay::cut_epoch(TimeNs cut_ns) {
+  const std::scoped_lock lock(mutex_);
+  for (PeerState& peer : peers_) peer.sender.cut_epoch(cut_ns);
 }
 
 void Relay::send_message(const Frame& frame) {
@@ -58,7 +63,7 @@ Bytes Relay::receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) {
   const std::tuple key(kind, epoch, sender);
   std::unique_lock lock(mutex_);
   message_received_.wait(lock, [&] { return messages_.contains(key); });
-  return std::move(messages_.extract(key).mapped());
+  return std::move(messages_.extract(messages_.lower_bound(key)).mapped());
 }
 
 std::uint64_t Relay::take_round_count() {
@@ -132,7 +137,8 @@ void Relay::adopt_new_epochs() {
   {
     const std::scoped_lock lock(mutex_);
     if (new_node_maps_.empty()) return;
-    node_maps_.merge(new_node_maps_);
+    new_node_maps_.merge(node_maps_);
+    node_maps_ = std::exchange(new_node_maps_, {});
   }
   for (const auto& [epoch, frames] : std::exchange(early_frames_, {})) {
     for_each_frame(frames, [this](const Frame& frame) { accept_frame(frame); });
@@ -160,7 +166,7 @@ void Relay::accept_frame(const Frame& frame) {
   } else {
     peers_[frame.machine].message_parts.add_frame(frame, [this](const Frame& message) {
       const std::scoped_lock lock(mutex_);
-      messages_[{message.kind, message.epoch, message.machine}] = message.payload;
+      messages_.emplace(std::tuple(message.kind, message.epoch, message.machine), message.payload);
       message_received_.notify_all();
     });
   }

@@ -28,8 +28,11 @@ class Relay final : public MessageTransport {
   [[noreturn]] void forward_frames();
 
   // For the planner thread.
-  /// Must precede the publication of the epoch to the workers.
+  /// Must precede the publication of the stage `epoch` to the workers.
   void add_epoch(Epoch epoch, const Placement& placement);
+  /// Ends the current stage at `cut_ns`. An add_epoch must then replace the next stage, before any
+  /// machine lets its workers reach the cut.
+  void cut_epoch(TimeNs cut_ns);
   void send_message(const Frame& frame) override;
   Bytes receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) override;
   /// The most promises and window reductions sent to one peer since the last call.
@@ -73,8 +76,8 @@ class Relay final : public MessageTransport {
   std::mutex mutex_;
   std::condition_variable message_received_;
   std::map<Epoch, NodeMap> new_node_maps_;
-  /// By kind, epoch and sender.
-  std::map<std::tuple<FrameKind, Epoch, MachineIndex>, Bytes> messages_;
+  /// By kind, epoch and sender, and then in the order of their arrival.
+  std::multimap<std::tuple<FrameKind, Epoch, MachineIndex>, Bytes> messages_;
 };
 
 }  // namespace orbitwarp

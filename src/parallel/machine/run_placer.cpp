@@ -11,7 +11,7 @@ RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchang
       job_(machine.settings.job),
       relay_(relay),
       exchange_(exchange),
-      placer_(machine.scenario, machine.settings.layout, job_.options.partition,
+      placer_(std::in_place, machine.scenario, machine.settings.layout, job_.options.partition,
               machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
 }
@@ -22,20 +22,39 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
+  if (context.follows_cut()) graph.set_cut_number(context.stage);
   std::vector<double> speeds = load_meter_.gather_speeds(epoch);
   if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
-  context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
+  context.placement = placer_->place_next_epoch(graph, directive.assignment, arena);
   if (relay_ != nullptr && !context.placement.node_map.has_replicas())
     exchange_worker_maps(epoch, graph, context.placement, arena);
+  allocate_measurements(context, arena);
+  mode_ = context.placement.node_map.has_replicas() ? ExecutionMode::kReplicated
+                                                    : ExecutionMode::kPartitioned;
+}
+
+void RunPlacer::continue_placement(EpochContext& context, Arena& arena) const {
+  Placement& placement = context.placement;
+  placement.node_map.continues_replicas = placement.node_map.has_replicas();
+  placement.migrated_satellites = 0;
+  allocate_measurements(context, arena);
+}
+
+void RunPlacer::allocate_measurements(EpochContext& context, Arena& arena) const {
+  const Scenario& scenario = machine_.scenario;
   const MachineLayout& layout = machine_.settings.layout;
   const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario.has_tcp();
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario.flows.size() : 0);
-  mode_ = context.placement.node_map.has_replicas() ? ExecutionMode::kReplicated
-                                                    : ExecutionMode::kPartitioned;
+}
+
+void RunPlacer::restore_history(const History& history) {
+  if (history.assigner) assigner_.emplace(*history.assigner);
+  placer_.emplace(history.placer);
+  mode_ = history.mode;
 }
 
 std::size_t RunPlacer::count_balanced_parts() const {
@@ -103,7 +122,7 @@ void RunPlacer::exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Plac
 
 void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {
   SnapshotSender(bus, SnapshotSender::Source::kExternal, [] {
-  }).send_records(context.plan.epoch, context.placement.node_map, records);
+  }).send_records(context.stage, context.placement.node_map, records);
 }
 
 }  // namespace orbitwarp

@@ -17,11 +17,24 @@ class RunPlacer {
   /// `relay` and `exchange` are null in a run on one machine.
   RunPlacer(const MachineContext& machine, Relay* relay, MachineExchange* exchange);
 
-  /// Sets the placement of `context`, which has its plan, and allocates its load measurements.
+  /// Sets the placement of `context`, which has its plan, and allocates its load measurements. It
+  /// may follow a cut, whose time is not yet known.
   /// Throws Error if the plan differs from that of the first machine.
   void place_epoch(EpochContext& context, Arena& arena);
-  /// Follows the execution of `context` by all local workers.
-  void measure_epoch(const EpochContext& context) { load_meter_.measure_epoch(context); }
+  /// Lets `context`, a copy of the previous stage's, keep its placement after a cut.
+  void continue_placement(EpochContext& context, Arena& arena) const;
+  /// Follows the execution of `context`, up to `end_ns`, by all local workers.
+  void measure_epoch(const EpochContext& context, TimeNs end_ns) { load_meter_.measure_epoch(context, end_ns); }
+
+  /// What a placement remembers of the earlier ones. A cut inserts a stage before one that has
+  /// already been placed, so it returns to an earlier state.
+  struct History {
+    std::optional<MachineAssigner> assigner;
+    WorkerPlacer placer;
+    ExecutionMode mode;
+  };
+  History save_history() const { return {assigner_, *placer_, mode_}; }
+  void restore_history(const History& history);
 
   /// The mode of the last placement.
   ExecutionMode get_mode() const { return mode_; }
@@ -43,6 +56,7 @@ class RunPlacer {
   };
 
   bool is_first_machine() const { return job_.machine_index == 0; }
+  void allocate_measurements(EpochContext& context, Arena& arena) const;
   std::size_t count_balanced_parts() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
@@ -56,7 +70,7 @@ class RunPlacer {
   std::vector<std::uint32_t> process_counts_;
   LoadMeter load_meter_{machine_, exchange_};
   std::optional<MachineAssigner> assigner_;
-  WorkerPlacer placer_;
+  std::optional<WorkerPlacer> placer_;
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };
 

@@ -25,13 +25,18 @@ class SparseVector {
 
   /// Overwrites those elements of `values`. Throws Error if an index is out of range.
   void copy_to(std::span<Value> values) const {
+    merge_into(values, [](Value& element, const Value& value) { element = value; });
+  }
+
+  /// Like copy_to, but calls `merge(element, value)` instead of assigning.
+  void merge_into(std::span<Value> values, auto merge) const {
     ByteReader reader(value_bytes_);
     std::size_t index = 0;
     for (const std::uint32_t gap : index_gaps_) {
       index += gap;
       if (index >= values.size())
         throw Error("a machine sent index {} for a vector of {} values", index, values.size());
-      values[index] = reader.read_value<Value>();
+      merge(values[index], reader.read_value<Value>());
     }
   }
 

@@ -21,7 +21,10 @@ class SliceGrid {
         slice_count_(std::clamp<TimeNs>((end_ns - start_ns) / kSecond, 1, kMaxSliceCount)),
         slice_ns_((end_ns - start_ns + slice_count_ - 1) / slice_count_) {}
 
-  TimeNs get_start_ns() const { return start_ns_; }
+  /// Makes a cut at `time_ns` the start. The slices stay as they are.
+  void start_at_cut(TimeNs time_ns) { cut_ns_ = time_ns; }
+
+  TimeNs get_start_ns() const { return std::max(start_ns_, cut_ns_); }
   TimeNs get_end_ns() const { return end_ns_; }
   std::size_t get_slice_count() const { return slice_count_; }
   std::size_t get_slice(TimeNs time_ns) const { return (time_ns - start_ns_) / slice_ns_; }
@@ -33,6 +36,7 @@ class SliceGrid {
  private:
   TimeNs start_ns_ = 0;
   TimeNs end_ns_ = 0;
+  TimeNs cut_ns_ = 0;
   TimeNs slice_count_ = 1;
   TimeNs slice_ns_ = 1;
 };

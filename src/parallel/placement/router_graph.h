@@ -35,6 +35,10 @@ class RouterGraph {
         measured_rates_pps_(measured_rates_pps) {}
 
   const EpochPlan& get_plan() const { return plan_; }
+  /// 0 for the placement at the start of the epoch. Otherwise a number that differs between the
+  /// placements at its cuts, each of which should divide the load anew.
+  std::uint32_t get_cut_number() const { return cut_number_; }
+  void set_cut_number(std::uint32_t number) { cut_number_ = number; }
   NodeId get_router_count() const { return scenario_.get_router_count(); }
   std::vector<NodeId> list_routers() const {
     std::vector<NodeId> routers(get_router_count());
@@ -97,6 +101,7 @@ class RouterGraph {
   std::size_t process_count_;
   unsigned thread_count_;
   std::span<const float> measured_rates_pps_;
+  std::uint32_t cut_number_ = 0;
   mutable std::optional<std::vector<RouterEdge>> edges_;
   mutable std::optional<PredictedLoad> load_;
 };

@@ -28,6 +28,9 @@ enum class FrameKind : std::uint16_t {
   kProgress,
   kWindowTime,
   kCheckpointDecision,
+  kCutDecision,
+  kCutTime,
+  kOwnerTimes,
   kEpochDirective,
   kWorkerMap,
   kWorkerLookahead,
@@ -50,6 +53,7 @@ struct FrameHeader {
 
 struct Frame {
   FrameKind kind;
+  /// To and from a worker, the number of a Stage.
   Epoch epoch = 0;
   ByteView payload;
   std::uint16_t machine = 0;

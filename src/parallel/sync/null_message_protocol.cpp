@@ -7,8 +7,6 @@ namespace {
 
 /// A shorter step costs more in promises than it gains in overlap.
 constexpr TimeNs kMinStepNs = 250 * kMicrosecond;
-/// Keeps the reported progress moving.
-constexpr TimeNs kMaxStepNs = 100 * kMillisecond;
 /// The wake-up intervals by which an owner may lag a replica.
 constexpr TimeNs kMaxLagIntervals = 4;
 
@@ -29,7 +27,7 @@ Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_
     const Promise promise = context.bus.get_progress(input.sender).promise;
     const bool has_started = promise >= make_running_promise(slices.get_start_ns());
     TimeNs sent_ns = get_promised_time_ns(promise);
-    if (is_fed_by_replicas && sent_ns < slices.get_end_ns())
+    if (is_fed_by_replicas && sent_ns < get_stage_end_ns(context))
       sent_ns = std::max(sent_ns & -context.holding_interval_ns, slices.get_start_ns());
     const TimeNs safe_time_ns =
         has_started ? input.lookahead.get_safe_time_ns(slices, std::max(sent_ns, idle_end_ns))
@@ -55,6 +53,21 @@ TimeNs begin_wakeup_interval(const SyncContext& context, TimeNs clock_ns) {
     }
   }
   return (interval + 1) * context.wakeup_interval_ns;
+}
+
+/// Follows the worker's own finished promise.
+void receive_events_before_cut(const SyncContext& context, TimeNs cut_ns) {
+  const MachineBus& bus = context.bus;
+  bus.notify_all(get_progress_topic(context.worker));
+  for (const Channel& input : context.placement.workers[context.worker].inputs) {
+    context.waiter.wait_until(get_progress_topic(input.sender), [&] {
+      return bus.get_progress(input.sender).promise >= make_finished_promise(cut_ns);
+    });
+  }
+  context.process.receive_events();
+  // The hand-off may give the worker earlier events than those that it has published.
+  publish_activity(bus.get_activity(context.worker), cut_ns,
+                   context.process.get_received_frame_count());
 }
 
 }  // namespace
@@ -94,13 +107,13 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     }
     counts.promises += dependents.size();
   };
-  for (TimeNs clock_ns = context.placement.slices.get_start_ns(); clock_ns < end_ns;
+  for (TimeNs clock_ns = context.placement.slices.get_start_ns(); clock_ns < get_stage_end_ns(context);
        ++counts.rounds) {
     publish_promise(make_running_promise(clock_ns));
     if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
     const TimeNs horizon_ns = reductions.get_horizon_ns();
     if (clock_ns == horizon_ns) {
-      clock_ns = idle_end_ns = reductions.skip_idle_time();
+      clock_ns = idle_end_ns = context.process.claim_time_ns(reductions.skip_idle_time());
       continue;
     }
     Limit limit = find_limit(context, idle_end_ns, horizon_ns);
@@ -112,15 +125,17 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     }
     // The promises were read first, so the inbox has every event that precedes them.
     context.process.receive_events();
-    clock_ns =
-        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns));
+    clock_ns = context.process.claim_time_ns(
+        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns)));
     if (context.process.execute_until(clock_ns) || !skips_idle_time) continue;
     const TimeNs next_event_ns = std::min(context.process.take_earliest_time_ns(), end_ns);
     publish_activity(bus.get_activity(context.worker), next_event_ns,
                      context.process.get_received_frame_count());
     if (next_event_ns > limit.safe_time_ns) idle_end_ns = find_idle_end_ns(bus, idle_end_ns);
   }
-  publish_promise(make_finished_promise(end_ns));
+  const TimeNs stage_end_ns = get_stage_end_ns(context);
+  publish_promise(make_finished_promise(stage_end_ns));
+  if (stage_end_ns < end_ns) receive_events_before_cut(context, stage_end_ns);
   return counts;
 }
 

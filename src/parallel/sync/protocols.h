@@ -24,6 +24,14 @@ struct SyncContext {
   TimeNs steps_per_lookahead = 2;
 };
 
+/// Keeps the reported progress moving, and lets a cut take effect soon.
+inline constexpr TimeNs kMaxStepNs = 16 * kMillisecond;
+
+/// The end of the epoch, or its cut.
+inline TimeNs get_stage_end_ns(const SyncContext& context) {
+  return std::min(context.placement.slices.get_end_ns(), context.process.get_cut_ns());
+}
+
 struct SyncCounts {
   std::uint64_t rounds = 0;
   /// Promises made to other workers, with or without events.
@@ -32,7 +40,8 @@ struct SyncCounts {
 
 // Each executes all of the worker's events of the epoch. The process must have sent the packets
 // that were queued across the boundary. All workers that depend on each other must use the same
-// protocol.
+// protocol. If the epoch is cut, each stops there, and returns once the process has received all
+// events that others sent before the cut.
 
 /// Chandy-Misra-Bryant: executes up to the least safe time of the neighbors' promises.
 SyncCounts run_null_message_protocol(const SyncContext& context);

@@ -33,16 +33,17 @@ SyncCounts run_window_protocol(const SyncContext& context) {
   for (;; ++counts.rounds) {
     // Senders account for the events in transit, which have all arrived after the reduction.
     const TimeNs earliest_ns = reduce_time_ns(context, context.process.take_earliest_time_ns());
-    if (earliest_ns >= slices.get_end_ns()) break;
+    const TimeNs claimed_ns = context.process.claim_time_ns(earliest_ns);
     context.process.receive_events();
-    TimeNs bound_ns = slices.get_end_ns();
+    if (claimed_ns >= get_stage_end_ns(context)) break;
+    TimeNs bound_ns = std::min(slices.get_end_ns(), earliest_ns + kMaxStepNs);
     for (const Channel& input : context.placement.workers[context.worker].inputs) {
       bound_ns = std::min(bound_ns, input.lookahead.get_safe_time_ns(slices, earliest_ns));
     }
     promise = make_running_promise(earliest_ns);
-    context.process.execute_until(bound_ns);
+    context.process.execute_until(context.process.claim_time_ns(bound_ns));
   }
-  promise = make_finished_promise(slices.get_end_ns());
+  promise = make_finished_promise(get_stage_end_ns(context));
   return counts;
 }
 

@@ -17,17 +17,26 @@ enum class CheckpointChunkKind : std::uint8_t {
   kPlanner,
   /// Only from a time range: the results of PartitionSimulator::detach_histories.
   kHighestPackets,
+  /// Only within an epoch: what one machine has added to the totals of the EpochContext.
+  kEpochTotals,
 };
 
-/// `epoch` is the one that starts from the checkpoint.
-Bytes encode_checkpoint_header(Epoch epoch);
+/// The time of a checkpoint.
+struct CheckpointPosition {
+  /// The epoch that starts or continues from it.
+  Epoch epoch = 0;
+  /// Since the start of that epoch.
+  TimeNs offset_ns = 0;
+};
+
+Bytes encode_checkpoint_header(CheckpointPosition position);
 Bytes encode_checkpoint_chunk(CheckpointChunkKind kind, ByteView content);
 
 /// Calls `visit` with the content of each chunk of `kind`. Throws Error if `object` is corrupt, or
-/// belongs to another format version or epoch, or to a later model version.
-void for_each_checkpoint_chunk(ByteView object, Epoch epoch, CheckpointChunkKind kind,
+/// belongs to another position, or to a later format or model version.
+void for_each_checkpoint_chunk(ByteView object, CheckpointPosition position, CheckpointChunkKind kind,
                                const std::function<void(ByteView)>& visit);
 /// The same contents, decompressed on all cores.
-std::vector<Bytes> read_checkpoint_chunks(ByteView object, Epoch epoch, CheckpointChunkKind kind);
+std::vector<Bytes> read_checkpoint_chunks(ByteView object, CheckpointPosition position, CheckpointChunkKind kind);
 
 }  // namespace orbitwarp

@@ -13,7 +13,8 @@ EventExchange::EventExchange(const Scenario& scenario, const MachineBus& bus, Pa
       make_progress_(std::move(make_progress)),
       outbox_(layout_.get_worker_count(), worker < layout_.owner_count ? 0 : layout_.owner_count) {}
 
-void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placement) {
+void EventExchange::begin_epoch(Epoch stage, const EpochPlan& plan, const Placement& placement) {
+  stage_ = stage;
   plan_ = &plan;
   placement_ = &placement;
   rings_.begin_epoch(placement);
@@ -82,7 +83,7 @@ void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
 void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> events) {
   if (receiver < layout_.get_worker_count())
     return frames_.push_back(
-        {receiver, {FrameKind::kEvents, plan_->epoch, view_range_bytes(events)}});
+        {receiver, {FrameKind::kEvents, stage_, view_range_bytes(events)}});
   OutgoingStream& stream = streams_[receiver - layout_.get_worker_count()];
   if (encoded_frames_.size() <= frames_.size()) encoded_frames_.resize(frames_.size() + 1);
   Bytes& payload = encoded_frames_[frames_.size()];
@@ -90,7 +91,7 @@ void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> eve
   stream.encoder.encode_events(events, payload);
   frames_.push_back({layout_.get_machine_partition(stream.machine),
                      {.kind = FrameKind::kEncodedEvents,
-                      .epoch = plan_->epoch,
+                      .epoch = stage_,
                       .payload = payload,
                       .sending_worker = static_cast<std::uint16_t>(worker_),
                       .receiving_worker = static_cast<std::uint16_t>(stream.worker)}});

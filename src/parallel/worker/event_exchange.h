@@ -20,8 +20,8 @@ class EventExchange {
   EventExchange(const Scenario& scenario, const MachineBus& bus, PartitionIndex worker,
                 std::function<void()> make_progress);
 
-  /// The arguments must outlive the epoch.
-  void begin_epoch(const EpochPlan& plan, const Placement& placement);
+  /// `stage` is the `epoch` of the frames. The other arguments must outlive the stage.
+  void begin_epoch(Epoch stage, const EpochPlan& plan, const Placement& placement);
 
   Outbox& get_outbox() { return outbox_; }
   /// A ListLinkReceivers for that outbox.
@@ -54,6 +54,7 @@ class EventExchange {
   const MachineLayout& layout_;
   PartitionIndex worker_;
   std::function<void()> make_progress_;
+  Epoch stage_ = 0;
   const EpochPlan* plan_ = nullptr;
   const Placement* placement_ = nullptr;
 

@@ -32,6 +32,6 @@ MachineContext::MachineContext(const MachineJob& job)
       planner(scenario, ephemeris, settings.core_count),
       model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
-      slots(scenario) {}
+      slots(scenario, settings.layout.get_worker_count()) {}
 
 }  // namespace orbitwarp

@@ -20,7 +20,7 @@ struct ExecutionOptions {
   PartitionMode partition = PartitionMode::kDynamic;
   /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
   double halo_ms = -1;
-  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See CutSchedule.
   double checkpoint_interval_s = 1;
 
   std::optional<bool> get_forced_replication() const {
@@ -85,7 +85,14 @@ struct MachineJob {
   /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
-  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary. A time range
+  /// If one of these times is within those epochs, the job starts or ends there instead.
+  TimeNs start_ns = 0;
+  TimeNs stop_ns = kInfiniteTime;
+  /// False if segments may end only at epoch boundaries.
+  bool cuts_epochs = false;
+  /// For tests: cuts the epochs at times that are drawn from this seed.
+  std::optional<std::uint64_t> cut_seed;
+  /// Unless the job starts at time 0: all objects of these kinds in the manifest at its start. A time range
   /// gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;

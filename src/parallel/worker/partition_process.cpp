@@ -68,17 +68,18 @@ PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex
 
 void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
   context_ = &context;
-  epoch_ = context.plan.epoch;
+  epoch_ = context.stage;
+  stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
   has_remote_links_ =
       settings_.layout.machine_count > 1 && !context.placement.node_map.has_replicas();
-  exchange_.begin_epoch(context.plan, context.placement);
-  simulator_.begin_epoch({&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+  exchange_.begin_epoch(context.stage, context.plan, context.placement);
+  simulator_.begin_epoch({&context.plan, context.previous_plan ? &*context.previous_plan : nullptr, placement.nodes,
                           context.placement.node_map.host_routers,
                           std::bind_front(&EventExchange::list_receivers, &exchange_),
                           events_per_second_,
-                          role_.is_owner() && context.placement.node_map.has_replicas()});
+                          role_.is_owner() && context.placement.node_map.has_replicas(), context.start_ns});
   if (starts_nodes) simulator_.start_nodes();
   begun_epoch_count_ = epoch_ + 1;
   if (const auto early = early_frames_.extract(epoch_)) {
@@ -109,7 +110,6 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
                          settings_.is_compute_bound ? 8 : 2};
   event_frame_count_ = 0;
   holding_end_ns_ = 0;
-  end_ns_ = context.plan.end_ns;
   const SyncCounts counts =
       uses_windows ? run_window_protocol(sync) : run_null_message_protocol(sync);
   profile.rounds = counts.rounds;
@@ -118,7 +118,7 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
   if (role_.is_owner())
     profile.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
   events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
-                       static_cast<double>(context.plan.end_ns - context.plan.start_ns);
+                       static_cast<double>(stage_end_->get_end_ns() - context.start_ns);
 }
 
 std::uint64_t PartitionProcess::send_snapshots(
@@ -177,11 +177,15 @@ void PartitionProcess::receive_events() {
   exchange_.receive_ring_events(simulator_);
 }
 
+TimeNs PartitionProcess::claim_time_ns(TimeNs time_ns) {
+  return stage_end_->claim_time_ns(slots_.get_claims()[index_], time_ns, waiter_);
+}
+
 bool PartitionProcess::execute_until(TimeNs bound_ns) {
   flush_rows_together();
   simulator_.execute_until(bound_ns);
-  const bool includes_owners = bound_ns >= holding_end_ns_;
-  holding_end_ns_ = std::min((bound_ns & -holding_interval_ns_) + holding_interval_ns_, end_ns_);
+  const bool includes_owners = bound_ns >= std::min(holding_end_ns_, stage_end_->get_end_ns());
+  holding_end_ns_ = (bound_ns & -holding_interval_ns_) + holding_interval_ns_;
   const std::size_t frame_count =
       time_transfer([&] { return exchange_.send_events(includes_owners); });
   event_frame_count_ += frame_count;

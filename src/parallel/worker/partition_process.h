@@ -20,7 +20,7 @@ class PartitionProcess final : private LogicalProcess {
   /// Returns when the worker has the state of its nodes: the initial one if `starts_nodes`, and
   /// otherwise their snapshots. `context` must outlive the hand-off.
   void begin_epoch(const EpochContext& context, bool starts_nodes);
-  /// Executes all events of the epoch, and sets the counts of `profile`.
+  /// Executes all events of the stage, and sets the counts of `profile`.
   void execute_epoch(ExecutionProfile& profile);
 
   /// Passes each record of the worker's state to `save_record`, unless that is empty, and sends it
@@ -38,6 +38,8 @@ class PartitionProcess final : private LogicalProcess {
   void flush_rows_together();
 
   void receive_events() override;
+  TimeNs claim_time_ns(TimeNs time_ns) override;
+  TimeNs get_cut_ns() const override { return stage_end_->get_end_ns(); }
   bool execute_until(TimeNs bound_ns) override;
   TimeNs get_batch_interval_ns() const override { return simulator_.get_batch_interval_ns(); }
   TimeNs take_earliest_time_ns() override { return simulator_.take_earliest_time_ns(); }
@@ -56,12 +58,13 @@ class PartitionProcess final : private LogicalProcess {
   PartitionSimulator simulator_;
 
   const EpochContext* context_ = nullptr;
+  const StageEnd* stage_end_ = nullptr;
+  /// Like the epoch of a frame, this is the number of a Stage.
   Epoch epoch_ = 0;
   /// Frames of this epoch and later ones wait in `early_frames_`.
   Epoch begun_epoch_count_ = 0;
   std::map<Epoch, Bytes> early_frames_;
 
-  TimeNs end_ns_ = 0;
   // See SyncContext.
   TimeNs holding_interval_ns_ = 1;
   TimeNs holding_end_ns_ = 0;

@@ -37,11 +37,14 @@ std::optional<bool> resolve_replication(const RunSettings& settings) {
 
 RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
     : job(std::move(machine_job)),
+      start_ns(std::max(job.start_ns, scenario.get_boundary_ns(job.first_epoch))),
+      end_ns(std::min(job.stop_ns, scenario.get_boundary_ns(job.end_epoch))),
       layout{.owner_count = job.machines.at(job.machine_index).process_count,
              .machine_count = static_cast<std::uint32_t>(job.machines.size()),
              .machine = job.machine_index},
       core_count(job.machines[job.machine_index].core_count),
       events_per_second(estimate_run(scenario).packet_events * kSecond / scenario.duration_ns) {
+  job.end_epoch = (end_ns - 1) / scenario.epoch_ns + 1;
   if (layout.machine_count > kMaxMachinesPerRun) {
     throw Error("the run has {} machines; the limit is {}", layout.machine_count,
                 kMaxMachinesPerRun);

@@ -13,6 +13,9 @@ struct RunSettings {
   RunSettings(MachineJob machine_job, const Scenario& scenario);
 
   MachineJob job;
+  /// The simulated times between which the job executes. Its last epoch contains `end_ns - 1`.
+  TimeNs start_ns;
+  TimeNs end_ns;
   MachineLayout layout;
   unsigned core_count = 1;
   /// Empty if the load of each epoch decides.

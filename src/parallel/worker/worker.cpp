@@ -25,39 +25,25 @@ class Worker {
         recorder_(
             machine.scenario,
             [this](ByteView block) {
-              bus_.send_to_collector(index_, {FrameKind::kTraceBlock, epoch_, block});
+              bus_.send_to_collector(index_, {FrameKind::kTraceBlock, stage_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        process_(machine, index, recorder_) {}
+        process_(machine, index, recorder_), epoch_ns_(machine.scenario.epoch_ns) {}
 
-  void run_epochs() {
-    for (epoch_ = settings_.job.first_epoch; epoch_ < settings_.job.end_epoch; ++epoch_) {
-      pause_at_failpoint("before_epoch_" + std::to_string(epoch_));
-      profile_ = {.role = role_.get_profile_role()};
-      const EpochContext& context = wait_for_context(epoch_);
-      role_.enter_phase(context.placement, TimeCategory::kHandoff);
-      if (is_owner_) recorder_.begin_epoch(epoch_);
-      process_.begin_epoch(
-          context, epoch_ == settings_.job.first_epoch && settings_.job.checkpoints.empty());
-      charge_time(profile_.handoff_s);
-      role_.enter_phase(context.placement, TimeCategory::kComputing);
-      process_.execute_epoch(profile_);
-      charge_time(profile_.events_s);
-      executed_s_ = read_clock_s();
-      role_.enter_phase(context.placement, TimeCategory::kHandoff);
-      crash_at_failpoint("before_handoff");
-      if (is_owner_) record_totals(context);
-      // The planner would stall the lockstep, so it starts while the workers write their output.
-      bus_.get_progress(index_).executed_count = epoch_ + 1;
-      bus_.get_planner_notifier().notify(get_progress_topic(index_));
-      if (settings_.job.is_episode()) {
-        report_before_handoff(context);
-        continue;
+  void run_stages() {
+    for (TimeNs time_ns = settings_.start_ns; time_ns < settings_.end_ns; ++stage_) {
+      if (time_ns % epoch_ns_ == 0) {
+        pause_at_failpoint("before_epoch_" + std::to_string(time_ns / epoch_ns_));
+        profile_ = {.role = role_.get_profile_role()};
       }
-      const std::uint64_t packets_in_flight = send_snapshots(context);
-      bus_.publish_handoff(index_, epoch_ + 2);
+      const EpochContext& context = wait_for_context(stage_);
+      role_.enter_phase(context.placement, TimeCategory::kHandoff);
+      if (is_owner_) recorder_.begin_epoch(context.plan.epoch);
+      process_.begin_epoch(context, time_ns == settings_.start_ns && settings_.job.checkpoints.empty());
       charge_time(profile_.handoff_s);
-      report_epoch(packets_in_flight);
+      const WorkerLoad load = execute_stage(context);
+      time_ns = end_ns_;
+      finish_stage(context, load);
     }
     set_thread_idle();
   }
@@ -70,16 +56,44 @@ class Worker {
     phase_s += stopwatch_.restart() - waiting_s;
   }
 
-  const EpochContext& wait_for_context(Epoch epoch) {
-    waiter_.wait_until(kPlanTopic, [&] { return slots_.is_published(epoch); });
-    return slots_.get_context(epoch);
+  const EpochContext& wait_for_context(Stage stage) {
+    waiter_.wait_until(kPlanTopic, [&] { return slots_.is_published(stage); });
+    return slots_.get_context(stage);
+  }
+
+  WorkerLoad execute_stage(const EpochContext& context) {
+    role_.enter_phase(context.placement, TimeCategory::kComputing);
+    ExecutionProfile stage;
+    process_.execute_epoch(stage);
+    charge_time(stage.events_s);
+    profile_.add_execution(stage);
+    executed_s_ = read_clock_s();
+    end_ns_ = slots_.get_stage_end(stage_).get_end_ns();
+    return {stage.executed_events, stage.events_s};
+  }
+
+  void finish_stage(const EpochContext& context, const WorkerLoad& load) {
+    role_.enter_phase(context.placement, TimeCategory::kHandoff);
+    crash_at_failpoint("before_handoff");
+    const bool is_cut = end_ns_ < context.plan.end_ns;
+    if (is_cut) simulator_.interrupt_epoch(end_ns_);
+    waiter_.wait_until(kPlanTopic, [&] { return slots_.are_totals_writable(stage_); });
+    if (is_owner_) record_totals(context, load);
+    // The planner would stall the lockstep, so it starts while the workers write their output.
+    bus_.get_progress(index_).executed_count = stage_ + 1;
+    bus_.get_planner_notifier().notify(get_progress_topic(index_));
+    if (settings_.job.is_episode()) return report_before_handoff(context);
+    const std::uint64_t packets_in_flight =
+        send_snapshots(context, is_owner_ && (is_cut || context.is_checkpointed));
+    bus_.publish_handoff(index_, stage_ + 2);
+    charge_time(profile_.handoff_s);
+    report_stage(packets_in_flight);
   }
 
   /// Null if this worker hands nothing off.
   const NodeMap* wait_for_next_map(const EpochContext& context) {
-    const bool hands_off =
-        epoch_ + 1 < settings_.job.end_epoch && role_.sends_snapshots(context.placement);
-    return hands_off ? &wait_for_context(epoch_ + 1).placement.node_map : nullptr;
+    const bool hands_off = end_ns_ < settings_.end_ns && role_.sends_snapshots(context.placement);
+    return hands_off ? &wait_for_context(stage_ + 1).placement.node_map : nullptr;
   }
 
   /// Ends an epoch whose report the next plan depends on. The snapshots wait for that plan.
@@ -88,33 +102,32 @@ class Worker {
     const std::uint64_t packets_in_flight =
         process_.send_snapshots(nullptr, [&](ByteView record) { records += record; });
     charge_time(profile_.handoff_s);
-    report_epoch(packets_in_flight);
+    report_stage(packets_in_flight);
     if (const NodeMap* next_map = wait_for_next_map(context))
       process_.send_saved_snapshots(*next_map, records);
-    bus_.publish_handoff(index_, epoch_ + 2);
+    bus_.publish_handoff(index_, stage_ + 2);
   }
 
   /// Sends each node's snapshot to all that run it next, and returns the number of packets in
   /// flight.
-  std::uint64_t send_snapshots(const EpochContext& context) {
-    if (is_owner_ && context.is_checkpointed && settings_.job.is_time_range())
+  std::uint64_t send_snapshots(const EpochContext& context, bool writes_checkpoint) {
+    if (writes_checkpoint && settings_.job.is_time_range())
       checkpoint_.set_highest_packets(simulator_.detach_histories());
     std::function<void(ByteView)> save_record;
-    if (is_owner_ && context.is_checkpointed)
-      save_record = std::bind_front(&CheckpointWriter::add_record, &checkpoint_);
+    if (writes_checkpoint) save_record = std::bind_front(&CheckpointWriter::add_record, &checkpoint_);
     return process_.send_snapshots(wait_for_next_map(context), save_record);
   }
 
-  void record_totals(const EpochContext& context) {
+  void record_totals(const EpochContext& context, const WorkerLoad& load) {
     recorder_.set_tcp_packet_counts(context.flow_packet_counts);
     simulator_.record_totals(context.counters);
-    context.owner_loads[index_] = {profile_.executed_events, profile_.events_s};
+    context.owner_loads[index_] = load;
   }
 
-  void report_epoch(std::uint64_t packets_in_flight) {
+  void report_stage(std::uint64_t packets_in_flight) {
     const double handed_off_s = read_clock_s();
     const ScopedTimeCategory category(TimeCategory::kOutput);
-    const std::uint64_t state_digest = checkpoint_.send_to_collector(bus_, index_, epoch_);
+    const std::uint64_t state_digest = checkpoint_.send_to_collector(bus_, index_, stage_);
     charge_time(profile_.checkpoint_s);
     const Bytes statistics = is_owner_ ? recorder_.finish_epoch(packets_in_flight) : Bytes();
     charge_time(profile_.output_s);
@@ -124,7 +137,7 @@ class Worker {
         state_digest, packet_events - std::exchange(reported_packet_events_, packet_events),
         executed_s_,  handed_off_s};
     bus_.send_to_collector(
-        index_, {FrameKind::kEpochReport, epoch_, Bytes(view_bytes(report)) + statistics});
+        index_, {FrameKind::kEpochReport, stage_, Bytes(view_bytes(report)) + statistics});
   }
 
   const RunSettings& settings_;
@@ -139,10 +152,14 @@ class Worker {
   Waiter& waiter_ = process_.get_waiter();
   PartitionSimulator& simulator_ = process_.get_simulator();
 
-  Epoch epoch_ = 0;
+  const TimeNs epoch_ns_;
+  Stage stage_ = settings_.job.first_epoch;
+  /// Of the last executed stage.
+  TimeNs end_ns_ = 0;
   std::uint64_t reported_packet_events_ = 0;
   double executed_s_ = 0;
-  ExecutionProfile profile_;
+  /// Of the epoch so far.
+  ExecutionProfile profile_{.role = role_.get_profile_role()};
   Stopwatch stopwatch_;
 };
 
@@ -153,7 +170,7 @@ void run_worker(const MachineContext& machine, PartitionIndex worker) {
   start_thread_timer(machine.bus.get_worker_times(worker), layout.get_worker_count(),
                      layout.machine);
   if (worker < layout.owner_count) set_time_category(TimeCategory::kLoading);
-  Worker(machine, worker).run_epochs();
+  Worker(machine, worker).run_stages();
 }
 
 }  // namespace orbitwarp

@@ -7,6 +7,7 @@ namespace orbitwarp {
 
 /// The start of a kEpochReport frame. An owner appends the result of EpochRecorder::finish_epoch.
 struct EpochReport {
+  /// Of the epoch so far. The other members cover one stage.
   ExecutionProfile profile;
   std::uint64_t transfer_balance = 0;
   std::uint64_t state_digest = 0;
@@ -16,7 +17,7 @@ struct EpochReport {
   double handed_off_s = 0;
 };
 
-/// The body of a worker process: executes its share of each epoch of the job.
+/// The body of a worker process: executes its share of each stage of the job.
 void run_worker(const MachineContext& machine, PartitionIndex worker);
 
 }  // namespace orbitwarp

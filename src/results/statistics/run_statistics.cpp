@@ -48,7 +48,7 @@ Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profil
                             .links_removed = topology.links_removed,
                             .nodes_changed = topology.nodes_changed,
                             .handovers = topology.handovers});
-  EpochProfile total{.machines = 1};
+  EpochProfile total{.machines = profiles.empty() ? 0U : 1U};
   for (const ExecutionProfile& profile : profiles) total.merge(convert_profile(profile));
   total.busiest_machine_events = total.owner_events;
   encoder.add_profile(epoch, total);

@@ -44,6 +44,15 @@ struct ExecutionProfile {
   double handoff_s = 0;
   double output_s = 0;
   double checkpoint_s = 0;
+
+  /// Adds a worker's counts and computing time in a further part of the epoch.
+  void add_execution(const ExecutionProfile& part) {
+    executed_events += part.executed_events;
+    busiest_router_events += part.busiest_router_events;
+    rounds += part.rounds;
+    null_messages += part.null_messages;
+    events_s += part.events_s;
+  }
 };
 
 /// The result of EpochRecorder::finish_epoch.
@@ -56,6 +65,7 @@ struct WorkerEpoch {
 };
 
 /// The statistics that a machine adds to those of its workers. Only one machine has a `topology`.
+/// `profiles` is empty for a part of the epoch that is not its last.
 Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profiles,
                            const TopologyCounts& topology);
 

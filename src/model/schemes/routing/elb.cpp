@@ -157,6 +157,7 @@ class Elb : public DistributedScheme {
   std::unique_ptr<RouterAgent> create_agent() const override {
     return std::make_unique<ElbAgent>(settings_);
   }
+  bool declares_all_agent_state() const override { return true; }
 
  private:
   ElbSettings settings_;

@@ -71,6 +71,7 @@ class FastReroute : public DistributedScheme {
   std::unique_ptr<RouterAgent> create_agent() const override {
     return std::make_unique<FastRerouteAgent>();
   }
+  bool declares_all_agent_state() const override { return true; }
   PlanUse get_plan_use() const override { return PlanUse::kRevisedDistances; }
 };
 

@@ -85,6 +85,7 @@ class Geographic : public DistributedScheme {
   std::unique_ptr<RouterAgent> create_agent() const override {
     return std::make_unique<GeographicAgent>(recovers_);
   }
+  bool declares_all_agent_state() const override { return true; }
   PlanUse get_plan_use() const override { return PlanUse::kNextHops; }
 
  private:

@@ -141,6 +141,10 @@ class LinkStateAgent : public RouterAgent {
     archive(database_, adjacencies_, is_timer_set_);
   }
 
+  void declare_epoch_state(StateArchive& archive) override {
+    archive(routes_, are_routes_stale_, next_routes_ns_, partial_advertisements_);
+  }
+
   void start_router(RouterContext& context) override {
     database_.resize(context.get_router_count());
   }
@@ -338,7 +342,7 @@ class LinkStateAgent : public RouterAgent {
   std::map<NodeId, Adjacency> adjacencies_;
   std::array<bool, 2> is_timer_set_{};
 
-  // Every epoch starts without routes, so these are not declared as state.
+  // Every epoch starts without routes, so these last for one epoch.
   std::vector<PortIndex> routes_;
   bool are_routes_stale_ = false;
   TimeNs next_routes_ns_ = 0;
@@ -366,6 +370,7 @@ class LinkState : public DistributedScheme {
   std::unique_ptr<RouterAgent> create_agent() const override {
     return std::make_unique<LinkStateAgent>(settings_);
   }
+  bool declares_all_agent_state() const override { return true; }
   PlanUse get_plan_use() const override { return PlanUse::kNone; }
   std::size_t estimate_state_bytes(NodeId router_count) const override {
     constexpr std::size_t kBytesPerOriginWithFourLinks = 68;
