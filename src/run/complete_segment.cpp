@@ -1,6 +1,7 @@
 #include "run/complete_segment.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -12,6 +13,9 @@ void CompleteSegment::check_consistency(Epoch expected_first_epoch) const {
     if (share.first_epoch != expected_first_epoch || share.end_epoch != get_end_epoch()) {
       throw Error("a machine wrote epochs [{}, {}), expected [{}, {})", share.first_epoch,
                   share.end_epoch, expected_first_epoch, get_end_epoch());
+    }
+    if (share.end_ns != get_end_ns()) {
+      throw Error("a machine's segment ends at {} ns, expected {} ns", share.end_ns, get_end_ns());
     }
     transfer_balance += share.transfer_balance;
   }
@@ -43,8 +47,11 @@ std::vector<ObjectInfo> advance_manifest(Manifest& manifest,
                                          std::span<const CompleteSegment> segments) {
   std::vector<ObjectInfo> superseded = manifest.list_state_objects();
   for (const CompleteSegment& segment : segments) {
-    Segment& output =
-        manifest.segments.emplace_back(segment.shares.front().first_epoch, segment.get_end_epoch());
+    const SegmentWritten& first = segment.shares.front();
+    if (!std::exchange(manifest.has_partial_epoch, first.ends_within_epoch))
+      manifest.segments.emplace_back(first.first_epoch);
+    Segment& output = manifest.segments.back();
+    output.end_epoch = first.end_epoch + (first.ends_within_epoch ? 1 : 0);
     for (const SegmentWritten& share : segment.shares) {
       output.digest += share.digest;
       output.traces.push_back(share.trace);
@@ -54,7 +61,7 @@ std::vector<ObjectInfo> advance_manifest(Manifest& manifest,
     }
   }
   const CompleteSegment& last = segments.back();
-  manifest.committed_ns = last.shares.front().end_ns;
+  manifest.committed_ns = last.get_end_ns();
   manifest.execution.discarded_packet_events += last.discarded_packet_events;
   manifest.statistics.clear();
   manifest.checkpoints.clear();

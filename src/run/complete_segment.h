@@ -32,8 +32,9 @@ struct CompleteSegment {
   std::uint64_t discarded_packet_events = 0;
 
   Epoch get_end_epoch() const { return shares.front().end_epoch; }
+  TimeNs get_end_ns() const { return shares.front().end_ns; }
 
-  /// Throws Error unless the machines agree on the epochs and on the packets that they exchanged.
+  /// Throws Error unless the machines agree on the times and on the packets that they exchanged.
   void check_consistency(Epoch expected_first_epoch) const;
 
   /// The statistics and the checkpoints at its end.

@@ -20,8 +20,11 @@ class Execution {
   /// `timeout` or until a failure.
   virtual std::vector<CompleteSegment> take_segments(Milliseconds timeout) = 0;
 
-  /// All segments up to `end_epoch` are committed.
-  virtual void acknowledge_commit(Epoch end_epoch) = 0;
+  /// All segments up to `end_ns` are committed.
+  virtual void acknowledge_commit(TimeNs end_ns) = 0;
+
+  /// Asks for a segment that ends soon. The request may be lost.
+  virtual void request_checkpoint() {}
 
   /// The reason why the generation must end, if there is one.
   virtual std::optional<MachineFailed> get_failure() const = 0;

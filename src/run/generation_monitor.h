@@ -20,12 +20,25 @@ std::string create_generation_name(std::uint32_t counter);
 /// The counter of the generation name within `text`, such as the name of an object.
 std::optional<std::uint32_t> find_generation_counter(std::string_view text);
 
+/// The end of a segment.
+struct RunPosition {
+  /// The first epoch that is not complete.
+  Epoch epoch = 0;
+  TimeNs time_ns = 0;
+
+  auto operator<=>(const RunPosition&) const = default;
+};
+
+inline RunPosition get_committed_position(const Manifest& manifest) {
+  return {manifest.get_end_epoch(), manifest.committed_ns};
+}
+
 /// Derives complete segments, progress and failure from the reports of a generation's machine
 /// processes. Thread-safe.
 class GenerationMonitor {
  public:
-  /// Ignores the segments that end by `first_epoch`.
-  GenerationMonitor(const std::vector<MachineInfo>& machines, Epoch first_epoch);
+  /// Ignores the segments that end by `start`.
+  GenerationMonitor(const std::vector<MachineInfo>& machines, RunPosition start);
 
   /// Call several times a second for each machine, even without reports.
   void record_reports(std::size_t machine_index, const std::vector<MachineReport>& reports);
@@ -87,18 +100,19 @@ class GenerationMonitor {
   mutable std::mutex mutex_;
   ConditionVariable condition_;
   std::vector<Machine> machines_;
-  const Epoch first_epoch_;
-  Epoch next_epoch_ = first_epoch_;
+  const RunPosition start_;
+  Epoch next_epoch_ = start_.epoch;
   std::vector<CompleteSegment> segments_;
   std::deque<ProgressSample> samples_;
   std::optional<MachineFailed> failure_;
   SteadyClock::time_point failure_time_;
 };
 
-/// The first epoch of a generation is always a segment of its own, so even a generation that
-/// crashes before its first regular checkpoint commits that.
-inline bool has_passed_first_epoch(Epoch first_epoch, Epoch committed_epoch) {
-  return committed_epoch > first_epoch + 1;
+/// The first epochs of a generation are always segments of their own, so even a generation that
+/// crashes before its first regular checkpoint commits those. A cut is a regular checkpoint.
+inline bool has_regular_checkpoint(RunPosition start, RunPosition committed) {
+  return committed.epoch == start.epoch ? committed.time_ns > start.time_ns
+                                        : committed.epoch > start.epoch + kInitialSegmentCount;
 }
 
 /// Decides whether a run replays after the failure of a generation.
@@ -107,12 +121,12 @@ class RestartPolicy {
   /// A run fails after this many crashes without progress between them.
   static constexpr unsigned kMaxCrashCount = 5;
 
-  /// `progress_epoch` is the end of the last segment that was processed. Returns the reason for
+  /// `progress` is the end of the last segment that was processed. Returns the reason for
   /// which the run fails, or nothing if it replays.
-  std::optional<std::string> record_failure(const MachineFailed& failure, Epoch progress_epoch);
+  std::optional<std::string> record_failure(const MachineFailed& failure, RunPosition progress);
 
  private:
-  Epoch crash_epoch_ = 0;
+  RunPosition crash_position_;
   unsigned crash_count_ = 0;
 };
 

@@ -10,15 +10,15 @@ namespace orbitwarp {
 class LocalGeneration final : public Execution {
  public:
   explicit LocalGeneration(const MachineJob& job)
-      : machine_(job), monitor_(job.machines, job.first_epoch), end_epoch_(job.end_epoch) {}
+      : machine_(job), monitor_(job.machines, {job.first_epoch, job.start_ns}), end_ns_(job.stop_ns) {}
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
     monitor_.record_reports(0, machine_.read_reports(timeout));
     return monitor_.take_segments(0ms);
   }
-  void acknowledge_commit(Epoch end_epoch) override {
-    machine_.acknowledge_segment(end_epoch);
-    if (end_epoch == end_epoch_) machine_.request_exit();
+  void acknowledge_commit(TimeNs end_ns) override {
+    machine_.acknowledge_segment(end_ns);
+    if (end_ns == end_ns_) machine_.request_exit();
   }
   std::optional<MachineFailed> get_failure() const override { return monitor_.get_failure(); }
   void update_status(RunStatus& status) const override { monitor_.update_status(status); }
@@ -29,7 +29,7 @@ class LocalGeneration final : public Execution {
  private:
   MachineHandle machine_;
   GenerationMonitor monitor_;
-  const Epoch end_epoch_;
+  const TimeNs end_ns_;
 };
 
 }  // namespace orbitwarp

@@ -102,6 +102,7 @@ class LocalRun {
         options_(request.options.execution),
         action_file_(request.action_file),
         retains_agents_(request.retains_agents),
+        cut_seed_(request.cut_seed),
         observer_(observer),
         end_epoch_(request.end_epoch.value_or(scenario_.get_epoch_count())),
         layout_(choose_local_layout(loaded.scenario, request.options)),
@@ -135,11 +136,11 @@ class LocalRun {
       const std::optional<MachineFailed> failure = execute_generation();
       profiler_.end_generation(failure);
       directory_.remove_unreferenced_files(manifest_);
-      if (!failure) break;
+      if (!failure) continue;
       if (failure->kind == MachineFailed::Kind::kDiskFull) {
         throw Error("{}; free disk space, then continue with --resume", failure->message);
       }
-      if (const auto reason = restart_policy.record_failure(*failure, manifest_.get_end_epoch())) {
+      if (const auto reason = restart_policy.record_failure(*failure, get_committed_position(manifest_))) {
         write_summary();
         throw Error("the run failed: {}", *reason);
       }
@@ -152,8 +153,11 @@ class LocalRun {
   }
 
  private:
-  /// Returns nothing if the run finished or was stopped.
+  /// Returns nothing if the generation finished or was stopped.
   std::optional<MachineFailed> execute_generation() {
+    // Time ranges start only at epoch boundaries.
+    const bool uses_ranges = layout_.time_ranges && !manifest_.has_partial_epoch;
+    const Epoch end_epoch = layout_.time_ranges && !uses_ranges ? manifest_.get_end_epoch() + 1 : end_epoch_;
     const MachineJob job{.generation = create_generation_name(manifest_.execution.restarts),
                          .machines = {layout_.machine},
                          .options = options_,
@@ -163,16 +167,20 @@ class LocalRun {
                          .action_file = action_file_,
                          .retains_agents = retains_agents_,
                          .first_epoch = manifest_.get_end_epoch(),
-                         .end_epoch = end_epoch_,
+                         .end_epoch = end_epoch,
+.start_ns = manifest_.committed_ns,
+.stop_ns = scenario_.get_boundary_ns(end_epoch),
+.cuts_epochs = !uses_ranges && action_file_.empty() && !retains_agents_,
+.cut_seed = cut_seed_,
                          .checkpoints = manifest_.checkpoints,
                          .statistics = manifest_.statistics};
     profiler_.start_generation(job, read_profile_if_intact(directory_));
     TaskGroup tasks;
-    std::unique_ptr<Execution> execution = start_execution(job, tasks);
+    std::unique_ptr<Execution> execution = start_execution(job, uses_ranges, tasks);
     while (true) {
       if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
         commit_segments(segments);
-        execution->acknowledge_commit(manifest_.get_end_epoch());
+        execution->acknowledge_commit(manifest_.committed_ns);
       }
 
       profiler_.record_progress(*execution);
@@ -180,7 +188,7 @@ class LocalRun {
       RunStatus status = get_status(RunState::kRunning);
       execution->update_status(status);
       is_stopped_ = !observer_(status);
-      if (manifest_.get_end_epoch() == end_epoch_) {
+      if (manifest_.get_end_epoch() == end_epoch) {
         // Unlike time ranges, a single generation writes no file after its last commit.
         if (!layout_.time_ranges) exiting_execution_ = std::move(execution);
         return std::nullopt;
@@ -190,8 +198,8 @@ class LocalRun {
     }
   }
 
-  std::unique_ptr<Execution> start_execution(const MachineJob& job, TaskGroup& tasks) const {
-    if (!layout_.time_ranges) return std::make_unique<LocalGeneration>(job);
+  std::unique_ptr<Execution> start_execution(const MachineJob& job, bool uses_ranges, TaskGroup& tasks) const {
+    if (!uses_ranges) return std::make_unique<LocalGeneration>(job);
     return std::make_unique<RangeExecution>(
         job, *layout_.time_ranges, std::make_unique<LocalRangeHost>(job.object_directory, tasks));
   }
@@ -242,6 +250,7 @@ class LocalRun {
   const ExecutionOptions options_;
   const std::filesystem::path action_file_;
   const bool retains_agents_;
+  const std::optional<std::uint64_t> cut_seed_;
   const StatusObserver& observer_;
   const Epoch end_epoch_;
   const LocalLayout layout_;

@@ -19,6 +19,7 @@ struct LocalRunRequest {
   /// See MachineJob.
   std::filesystem::path action_file;
   bool retains_agents = false;
+  std::optional<std::uint64_t> cut_seed;
 };
 
 /// Runs `loaded` on the cores of the caller's affinity mask, and writes stats/ and run.json for

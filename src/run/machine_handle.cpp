@@ -56,8 +56,13 @@ std::vector<MachineReport> MachineHandle::read_reports(Milliseconds timeout) {
   return reports;
 }
 
-void MachineHandle::acknowledge_segment(Epoch end_epoch) {
-  pending_output_ += fmt::format("{}\n", end_epoch);
+void MachineHandle::acknowledge_segment(TimeNs end_ns) {
+  pending_output_ += fmt::format("{}\n", end_ns);
+  send_pending_output();
+}
+
+void MachineHandle::request_checkpoint() {
+  pending_output_ += fmt::format("{}\n", kCheckpointRequestLine);
   send_pending_output();
 }
 

@@ -22,7 +22,8 @@ class MachineHandle {
   /// Waits at most `timeout` for reports. The death of the process is reported as a crash.
   std::vector<MachineReport> read_reports(std::chrono::milliseconds timeout);
 
-  void acknowledge_segment(Epoch end_epoch);
+  void acknowledge_segment(TimeNs end_ns);
+  void request_checkpoint();
 
   /// Does not wait for the exit, as the destructor does.
   void request_exit();

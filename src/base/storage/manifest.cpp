@@ -11,9 +11,15 @@
 namespace orbitwarp {
 namespace {
 
-constexpr int kManifestFormatVersion = 1;
+constexpr int kManifestFormatVersion = 2;
+/// Version 1 does not have it.
+constexpr const char* kPartialEpochKey = "has_partial_epoch";
 constexpr const char* kSourceRunKey = "source_run";
 constexpr std::array<std::string_view, 3> kModeNames = {"partitioned", "replicated", "time_ranges"};
+
+nlohmann::json read_manifest_json(const std::filesystem::path& path) {
+  return read_json_file(path, kManifestFormatVersion, kManifestFormatVersion - 1);
+}
 
 }  // namespace
 
@@ -65,8 +71,25 @@ void from_json(const nlohmann::json& json, ExecutionMode& mode) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunInfo, processes, machines, wall_s, restarts,
                                                 mode, discarded_packet_events)
 ORBITWARP_DEFINE_JSON_FIELDS(Segment, first_epoch, end_epoch, digest, traces)
-ORBITWARP_DEFINE_JSON_FIELDS(Manifest, model_version, committed_ns, duration_ns, inputs, segments,
-                             statistics, checkpoints, execution)
+
+void to_json(nlohmann::json& json, const Manifest& manifest) {
+  json = {{"model_version", manifest.model_version}, {"committed_ns", manifest.committed_ns},
+          {"duration_ns", manifest.duration_ns}, {"inputs", manifest.inputs}, {"segments", manifest.segments},
+          {"statistics", manifest.statistics}, {"checkpoints", manifest.checkpoints}, {"execution", manifest.execution}};
+  if (manifest.has_partial_epoch) json[kPartialEpochKey] = true;
+}
+
+void from_json(const nlohmann::json& json, Manifest& manifest) {
+  json.at("model_version").get_to(manifest.model_version);
+  json.at("committed_ns").get_to(manifest.committed_ns);
+  json.at("duration_ns").get_to(manifest.duration_ns);
+  json.at("inputs").get_to(manifest.inputs);
+  json.at("segments").get_to(manifest.segments);
+  json.at("statistics").get_to(manifest.statistics);
+  json.at("checkpoints").get_to(manifest.checkpoints);
+  json.at("execution").get_to(manifest.execution);
+  manifest.has_partial_epoch = json.value(kPartialEpochKey, false);
+}
 
 Manifest read_manifest(const std::filesystem::path& run_directory) {
   const std::filesystem::path path = run_directory / kManifestFileName;
@@ -75,7 +98,7 @@ Manifest read_manifest(const std::filesystem::path& run_directory) {
                      kManifestFileName);
   }
   try {
-    return read_json_file(path, kManifestFormatVersion);
+    return read_manifest_json(path);
   } catch (const nlohmann::json::exception& error) {
     throw Error("{} is corrupt: {}", path.string(), error.what());
   }
@@ -89,7 +112,7 @@ void write_manifest(const std::filesystem::path& run_directory, const Manifest& 
 }
 
 std::string read_source_run(const std::filesystem::path& run_directory) {
-  return read_json_file(run_directory / kManifestFileName, kManifestFormatVersion)
+  return read_manifest_json(run_directory / kManifestFileName)
       .value(kSourceRunKey, "");
 }
 

@@ -32,7 +32,8 @@ struct ObjectInfo {
   bool operator==(const ObjectInfo&) const = default;
 };
 
-/// The output of the epochs [first_epoch, end_epoch), which lie between two checkpoints.
+/// The output of the epochs [first_epoch, end_epoch), which lie between two checkpoints at epoch
+/// boundaries. A checkpoint within an epoch leaves the last segment open, and later commits extend it.
 struct Segment {
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
@@ -75,11 +76,16 @@ struct Manifest {
   /// The simulation state at committed_ns. Empty once the run is finished, and after a fetch.
   std::vector<ObjectInfo> checkpoints;
   RunInfo execution;
+  /// True if committed_ns is within the last epoch of the last segment. That epoch then has the
+  /// output of its events before committed_ns, and no link counters.
+  bool has_partial_epoch = false;
 
   bool operator==(const Manifest&) const = default;
 
-  /// The first epoch that is not committed.
-  Epoch get_end_epoch() const { return segments.empty() ? 0 : segments.back().end_epoch; }
+  /// The first epoch that is not completely committed.
+  Epoch get_end_epoch() const {
+    return segments.empty() ? 0 : segments.back().end_epoch - (has_partial_epoch ? 1 : 0);
+  }
   bool is_finished() const { return committed_ns == duration_ns; }
   /// The objects that the next commit supersedes.
   std::vector<ObjectInfo> list_state_objects() const;
@@ -100,7 +106,7 @@ void from_json(const nlohmann::json& json, Segment& segment);
 void to_json(nlohmann::json& json, const Manifest& manifest);
 void from_json(const nlohmann::json& json, Manifest& manifest);
 
-/// Throws InputError without a manifest, and Error if it is corrupt or has another format version.
+/// Throws InputError without a manifest, and Error if it is corrupt or has a later format version.
 Manifest read_manifest(const std::filesystem::path& run_directory);
 /// `source_run` identifies the run on a cluster that the directory was fetched from, if any.
 void write_manifest(const std::filesystem::path& run_directory, const Manifest& manifest,

@@ -45,6 +45,7 @@ struct MachineSessions::Session {
   std::condition_variable changed;
   std::optional<MachineJob> job;
   bool is_stopped = false;
+  bool requests_checkpoint = false;
   SteadyClock::time_point last_poll_time;
   ReportLog reports;
 
@@ -116,15 +117,16 @@ void MachineSessions::supervise_machine(Session& session) const {
   if (session.listener.get() >= 0)
     options.descriptors[kPeerListenerDescriptor] = session.listener.get();
   MachineHandle machine(*session.job, options);
-  for (Epoch acknowledged_epoch = 0;;) {
+  for (TimeNs acknowledged_ns = 0;;) {
     const std::vector<MachineReport> reports = machine.read_reports(kControlInterval);
     const std::scoped_lock report_lock(session.mutex);
     if (session.is_stopped || has_elapsed(session.last_poll_time, kOrphanTimeout)) return;
     for (const MachineReport& report : reports) session.reports.add_report(report);
     if (!reports.empty()) session.changed.notify_all();
-    const Epoch committed_epoch = session.reports.get_committed_epoch();
-    if (std::exchange(acknowledged_epoch, committed_epoch) != committed_epoch)
-      machine.acknowledge_segment(committed_epoch);
+    const TimeNs committed_ns = session.reports.get_committed_ns();
+    if (std::exchange(acknowledged_ns, committed_ns) != committed_ns)
+      machine.acknowledge_segment(committed_ns);
+    if (std::exchange(session.requests_checkpoint, false)) machine.request_checkpoint();
   }
 }
 
@@ -156,7 +158,7 @@ ReportBatch MachineSessions::poll_machine(const PollMachineRequest& request) {
   const std::shared_ptr<Session> session = find_session(request.generation);
   if (!session) return describe_missing_process();
   std::unique_lock lock(session->mutex);
-  session->reports.acknowledge_commit(request.committed_epoch);
+  session->reports.acknowledge_commit(request.committed_ns);
   session->last_poll_time = SteadyClock::now();
   session->changed.wait_for(lock, kMaxReportWait, [&] {
     return session->reports.has_urgent_report(request.first_index) || session->is_stopped;
@@ -168,7 +170,14 @@ ReportBatch MachineSessions::poll_machine(const PollMachineRequest& request) {
 void MachineSessions::acknowledge_commit(const AcknowledgeCommitRequest& request) {
   if (const std::shared_ptr<Session> session = find_session(request.generation)) {
     const std::scoped_lock lock(session->mutex);
-    session->reports.acknowledge_commit(request.committed_epoch);
+    session->reports.acknowledge_commit(request.committed_ns);
+  }
+}
+
+void MachineSessions::end_segment(const EndSegmentRequest& request) {
+  if (const std::shared_ptr<Session> session = find_session(request.generation)) {
+    const std::scoped_lock lock(session->mutex);
+    session->requests_checkpoint = true;
   }
 }
 
@@ -187,7 +196,7 @@ std::vector<ClaimedMachine> MachineSessions::claim_machines(const ClaimMachinesR
     session->last_poll_time = SteadyClock::now();
     machines.push_back({session->run_id, generation,
                         session->job ? encode_machine_job(*session->job) : "",
-                        session->reports.get_committed_epoch()});
+                        session->reports.get_committed_ns()});
   }
   return machines;
 }

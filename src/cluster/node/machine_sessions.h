@@ -18,6 +18,7 @@ class MachineSessions {
   void start_machine(MachineJob job);
   ReportBatch poll_machine(const PollMachineRequest& request);
   void acknowledge_commit(const AcknowledgeCommitRequest& request);
+  void end_segment(const EndSegmentRequest& request);
   void stop_machine(const StopMachineRequest& request);
   std::vector<ClaimedMachine> claim_machines(const ClaimMachinesRequest& request);
   /// From the preparation of a machine process until it has ended.

@@ -15,11 +15,11 @@ void ReportLog::add_report(const MachineReport& report) {
   reports_.emplace(next_index_++, report);
 }
 
-void ReportLog::acknowledge_commit(Epoch end_epoch) {
-  committed_epoch_ = std::max(committed_epoch_, end_epoch);
+void ReportLog::acknowledge_commit(TimeNs end_ns) {
+  committed_ns_ = std::max(committed_ns_, end_ns);
   std::erase_if(reports_, [&](const auto& entry) {
     const auto* segment = std::get_if<SegmentWritten>(&entry.second);
-    return segment != nullptr && segment->end_epoch <= end_epoch;
+    return segment != nullptr && segment->end_ns <= end_ns;
   });
 }
 

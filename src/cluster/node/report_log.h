@@ -15,8 +15,8 @@ inline constexpr Milliseconds kMaxReportWait = 250ms;
 class ReportLog {
  public:
   void add_report(const MachineReport& report);
-  void acknowledge_commit(Epoch end_epoch);
-  Epoch get_committed_epoch() const { return committed_epoch_; }
+  void acknowledge_commit(TimeNs end_ns);
+  TimeNs get_committed_ns() const { return committed_ns_; }
 
   /// Whether a report other than a heartbeat has at least `first_index`.
   bool has_urgent_report(std::uint64_t first_index) const;
@@ -26,7 +26,7 @@ class ReportLog {
   /// By index, which counts all reports of the process.
   std::map<std::uint64_t, MachineReport> reports_;
   std::uint64_t next_index_ = 0;
-  Epoch committed_epoch_ = 0;
+  TimeNs committed_ns_ = 0;
 };
 
 /// The answer to a poll of a process that the node does not run.

@@ -228,16 +228,24 @@ struct PollMachineRequest {
   using Response = ReportBatch;
   std::string generation;
   std::uint64_t first_index = 0;
-  Epoch committed_epoch = 0;
-  ORBITWARP_JSON_MEMBERS(PollMachineRequest, generation, first_index, committed_epoch)
+  TimeNs committed_ns = 0;
+  ORBITWARP_JSON_MEMBERS(PollMachineRequest, generation, first_index, committed_ns)
 };
 
 struct AcknowledgeCommitRequest {
   static constexpr const char* kMethod = "acknowledge_commit";
   using Response = EmptyMessage;
   std::string generation;
-  Epoch committed_epoch = 0;
-  ORBITWARP_JSON_MEMBERS(AcknowledgeCommitRequest, generation, committed_epoch)
+  TimeNs committed_ns = 0;
+  ORBITWARP_JSON_MEMBERS(AcknowledgeCommitRequest, generation, committed_ns)
+};
+
+/// See kCheckpointRequestLine.
+struct EndSegmentRequest {
+  static constexpr const char* kMethod = "end_segment";
+  using Response = EmptyMessage;
+  std::string generation;
+  ORBITWARP_JSON_MEMBERS(EndSegmentRequest, generation)
 };
 
 /// Ignored if the process belongs to a leader of another `term`.
@@ -255,8 +263,8 @@ struct ClaimedMachine {
   /// The encoded MachineJob. Empty if the process was only prepared.
   std::string job;
   /// The latest commit that the process knows of.
-  Epoch committed_epoch = 0;
-  ORBITWARP_JSON_MEMBERS(ClaimedMachine, run_id, generation, job, committed_epoch)
+  TimeNs committed_ns = 0;
+  ORBITWARP_JSON_MEMBERS(ClaimedMachine, run_id, generation, job, committed_ns)
 };
 
 /// Transfers the machine processes of the node to the leader of `term`, apart from those of a later

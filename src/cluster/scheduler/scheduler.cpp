@@ -146,7 +146,7 @@ std::optional<std::string> Scheduler::handle_failure(const RunRecord& record, Ac
   run.next_start_time = SteadyClock::now() + get_restart_delay(failed, leader_.nodes);
   if (fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
                                       failed.get_layout()))
-    return run.restart_policy.record_failure(failure, record.committed_epoch);
+    return run.restart_policy.record_failure(failure, {record.committed_epoch, record.committed_ns});
   if (run.failures.awaits_network_repair()) {
     run.is_blocked = true;
     run.next_start_time = SteadyClock::now() + kNetworkRepairDelay;
@@ -326,8 +326,8 @@ void Scheduler::apply_queue_policy() {
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
     if (decision.suspends) {
-      run.coordinator->request_suspension();
       run.is_preempted = decision.next_layout.empty();
+      run.coordinator->request_suspension(run.is_preempted);
     }
     if (!run.coordinator && run.next_layout.empty()) run.start_index = ++start_count_;
     run.next_layout = decision.next_layout;

@@ -1,7 +1,11 @@
 #include "parallel/machine/epoch_pipeline.h"
 
+#include <cereal/types/utility.hpp>
+#include <thread>
+
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "parallel/machine/epoch_totals.h"
 #include "parallel/worker/checkpoint_format.h"
 #include "results/trace/topology_blocks.h"
 
@@ -11,13 +15,8 @@ namespace {
 /// The number of epochs that are planned before the first one is retired.
 constexpr Epoch kPipelineDepth = 2;
 
-/// A commit rewrites the manifest and the statistics of all earlier epochs. This interval grows
-/// with that cost, so that commits take a bounded share of the time. See journal/long-runs.md.
-double get_min_checkpoint_interval_s(Epoch epoch) {
-  constexpr Epoch kUnlimitedEpochCount = 500;
-  constexpr double kSecondsPerEpoch = 10e-6;
-  return (epoch - std::min(epoch, kUnlimitedEpochCount)) * kSecondsPerEpoch;
-}
+/// How far a machine's workers may advance while the machines agree on a cut.
+constexpr std::chrono::milliseconds kAgreementMargin(50);
 
 Bytes encode_links(const LinkPlan& plan) {
   std::vector<LinkEnds> ends;
@@ -33,8 +32,8 @@ Bytes encode_links(const LinkPlan& plan) {
 
 }  // namespace
 
-EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Collector& collector,
-                             Relay* relay)
+EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, StageArenas& arenas,
+                             Collector& collector, Relay* relay)
     : machine_(machine),
       job_(machine.settings.job),
       scenario_(machine.scenario),
@@ -44,146 +43,313 @@ EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Colle
                     ? std::make_unique<MachineExchange>(machine.settings.layout, *relay)
                     : nullptr),
       plans_(plans),
+      arenas_(arenas),
       placer_(machine, relay, exchange_.get()) {}
 
 void EpochPipeline::run_epochs() {
   if (job_.is_episode()) policy_.emplace(scenario_, job_.action_file);
   prepare_first_epoch();
   for (Epoch epoch = job_.first_epoch + 1; epoch < job_.end_epoch + kPipelineDepth; ++epoch) {
-    if (epoch >= job_.first_epoch + kPipelineDepth) retire_epoch(epoch - kPipelineDepth);
+    if (epoch >= job_.first_epoch + kPipelineDepth) finish_epoch();
     if (policy_ && epoch <= job_.end_epoch) report_to_policy(epoch - 1);
-    if (epoch < job_.end_epoch) prepare_epoch(epoch);
+    if (epoch < job_.end_epoch) publish_stage(prepare_epoch(epoch));
   }
   output_task_.get();
 }
 
 void EpochPipeline::report_to_policy(Epoch epoch) {
   const Statistics statistics = collector_.wait_for_statistics(epoch);
-  const EpochContext& context = machine_.slots.get_context(epoch);
+  const EpochContext& context = stages_.front().context;
   policy_->report_epoch(context.plan, context.counters, statistics);
 }
 
 void EpochPipeline::prepare_first_epoch() {
   const Epoch epoch = job_.first_epoch;
+  const CheckpointPosition position{epoch, machine_.settings.start_ns - scenario_.get_boundary_ns(epoch)};
   std::vector<Bytes> checkpoints;
   for (const ObjectInfo& object : job_.checkpoints) {
     pause_at_failpoint("before_checkpoint_read");
     checkpoints.push_back(read_object(job_.object_directory, object));
-    for_each_checkpoint_chunk(checkpoints.back(), epoch, CheckpointChunkKind::kPlanner,
-                              [&](ByteView state) { plans_.restore_checkpoint(state); });
   }
-  EpochSlots& slots = machine_.slots;
+  const auto for_each_chunk = [&](CheckpointChunkKind kind, const auto& visit) {
+    for (const Bytes& checkpoint : checkpoints) for_each_checkpoint_chunk(checkpoint, position, kind, visit);
+  };
+  for_each_chunk(CheckpointChunkKind::kPlanner,
+                 [&](ByteView state) { plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state); });
   if (epoch > 0) {
-    Arena& arena = slots.get_arena(epoch - 1);
-    const bool needs_previous_plan =
-        slots.get_previous_plan(epoch) != nullptr || plans_.needs_counters();
+    Arena& arena = machine_.slots.get_arena(epoch - 1);
+    const bool needs_previous_plan = machine_.slots.keeps_previous_plan() || plans_.needs_counters();
     if (checkpoints.empty())
       machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
     if (needs_previous_plan) {
-      slots.get_context(epoch - 1).plan = plans_.plan_epoch(epoch - 1, false);
+      last_plan_ = plans_.plan_epoch(epoch - 1, false);
     } else if (!checkpoints.empty()) {
       machine_.planner.skip_epoch(arena);
     }
   }
-  prepare_epoch(epoch);
+  const PlannedStage& stage = prepare_epoch(epoch);
+  const EpochContext& context = stage.context;
+  if (is_first_machine()) {
+    for_each_chunk(CheckpointChunkKind::kEpochTotals,
+                   [&](ByteView totals) { add_epoch_totals(totals, context); });
+  }
+  publish_stage(stage);
 
   const MachineBus& bus = machine_.bus;
-  for (const Bytes& checkpoint : checkpoints) {
-    for_each_checkpoint_chunk(
-        checkpoint, epoch, CheckpointChunkKind::kSnapshots,
-        [&](ByteView records) { send_checkpoint_records(bus, slots.get_context(epoch), records); });
-  }
+  for_each_chunk(CheckpointChunkKind::kSnapshots,
+                 [&](ByteView records) { send_checkpoint_records(bus, context, records); });
   bus.publish_handoff(bus.get_layout().get_machine_partition(job_.machine_index), epoch + 1);
+  schedule_.restart_interval();
 }
 
-void EpochPipeline::prepare_epoch(Epoch epoch) {
+EpochPipeline::PlannedStage& EpochPipeline::prepare_epoch(Epoch epoch) {
   const Stopwatch stopwatch;
-  EpochContext& context = machine_.slots.get_context(epoch);
-  Arena& arena = plans_.get_link_arena(epoch);
+  const Stage number = stages_.empty() ? epoch : stages_.back().context.stage + 1;
+  PlannedStage& stage = stages_.emplace_back();
+  EpochContext& context = stage.context;
+  context.stage = number;
+  context.start_ns = std::max(scenario_.get_boundary_ns(epoch), machine_.settings.start_ns);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
-  bool ends_segment = is_first_machine() && decide_segment_end(epoch);
-  context.plan = plans_.plan_epoch(epoch, ends_segment && has_successor);
-  if (exchange_) exchange_->broadcast_value(FrameKind::kCheckpointDecision, epoch, ends_segment);
-  placer_.place_epoch(context, arena);
+  bool ends_segment = is_first_machine() && schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested());
+  context.plan = plans_.plan_epoch(
+      epoch, (ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
+  if (machine_.slots.keeps_previous_plan()) context.previous_plan = last_plan_;
+  last_plan_ = context.plan;
+  if (machine_.cuts_epochs)
+    stage.seeded_cut_ns = schedule_.draw_cut_ns(context.start_ns, get_planned_end_ns(context));
+  std::pair decision(ends_segment, stage.seeded_cut_ns);
+  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
+  std::tie(ends_segment, stage.seeded_cut_ns) = decision;
+
+  Arena& arena = plans_.get_link_arena(epoch);
+  place_stage(stage, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   context.is_checkpointed = ends_segment && has_successor;
-  outputs_[epoch].profile.planning_s = stopwatch.get_elapsed_s();
+  stage.profile.planning_s = stopwatch.get_elapsed_s();
+  collector_.open_stage(context, get_planned_end_ns(context), ends_segment);
+  return stage;
+}
 
-  collector_.open_epoch(epoch, ends_segment,
-                        job_.is_time_range() ? ExecutionMode::kTimeRanges : placer_.get_mode());
-  if (relay_ != nullptr) relay_->add_epoch(epoch, context.placement);
-  machine_.slots.publish(epoch);
+void EpochPipeline::place_stage(PlannedStage& stage, Arena& arena) {
+  placer_.place_epoch(stage.context, arena);
+  if (machine_.cuts_epochs)
+    stage.history = std::make_shared<const RunPlacer::History>(placer_.save_history());
+}
+
+ExecutionMode EpochPipeline::get_mode(const EpochContext& context) const {
+  return job_.is_time_range() ? ExecutionMode::kTimeRanges : RunPlacer::get_mode(context.placement);
+}
+
+void EpochPipeline::publish_stage(const PlannedStage& stage) {
+  EpochSlots& slots = machine_.slots;
+  EpochContext& context = slots.get_context(stage.context.stage) = stage.context;
+  context.placement.slices.start_at_cut(context.start_ns);
+  const TimeNs end_ns = get_planned_end_ns(context);
+  slots.get_stage_end(context.stage).reset(end_ns, stage.seeded_cut_ns);
+  collector_.record_mode(context.stage, get_mode(context));
+  if (relay_ != nullptr) {
+    relay_->add_epoch(context.stage, context.placement);
+    if (end_ns < context.plan.end_ns) relay_->cut_epoch(end_ns);
+  }
+  slots.publish(context.stage);
   machine_.bus.notify_all(kPlanTopic);
 }
 
-bool EpochPipeline::decide_segment_end(Epoch epoch) {
-  if (epoch + 1 == job_.end_epoch) return true;
-  if (job_.is_episode()) return false;
-  if (job_.is_time_range() && (epoch + 1) % job_.range_boundaries.segment_epochs != 0) return false;
-  // The first epoch is a segment of its own, so that committed time moves at once.
-  const bool is_due =
-      epoch == job_.first_epoch ||
-      (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
-      time_since_segment_end_.get_elapsed_s() >=
-          std::max(job_.options.checkpoint_interval_s, get_min_checkpoint_interval_s(epoch));
-  if (is_due) time_since_segment_end_.restart();
-  return is_due;
+void EpochPipeline::finish_epoch() {
+  while (machine_.cuts_epochs) {
+    CutDecision decision = is_first_machine() ? wait_for_cut() : CutDecision::kNone;
+    broadcast_value(FrameKind::kCutDecision, stages_.front().context.stage, decision);
+    if (decision == CutDecision::kNone || !try_cut_stage(decision)) break;
+    retire_stage();
+    machine_.slots.unlock_totals();
+    machine_.bus.notify_all(kPlanTopic);
+    if (stages_.size() == 1) continue;
+    PlannedStage& next = stages_.back();
+    ++next.context.stage;
+    if (decision == CutDecision::kNewPlacement) {
+      const Stopwatch stopwatch;
+      next.placement_arena.reset();
+      next.placement_arena = arenas_.acquire_arena();
+      place_stage(next, *next.placement_arena);
+      next.profile.planning_s += stopwatch.get_elapsed_s();
+    }
+    publish_stage(next);
+  }
+  retire_stage();
 }
 
-void EpochPipeline::retire_epoch(Epoch epoch) {
+std::optional<PartitionIndex> EpochPipeline::find_busy_worker(Stage stage) const {
   const MachineBus& bus = machine_.bus;
   for (PartitionIndex worker = 0; worker < bus.get_layout().get_worker_count(); ++worker) {
-    const auto has_executed = [&] { return bus.get_progress(worker).executed_count > epoch; };
-    while (!has_executed()) {
-      bus.get_planner_notifier().sleep_unless(get_progress_topic(worker), has_executed);
-    }
+    if (bus.get_progress(worker).executed_count <= stage) return worker;
   }
-
-  const EpochContext& context = machine_.slots.get_context(epoch);
-  if (plans_.needs_counters()) plans_.add_counters(epoch, gather_counters(epoch, context.counters));
-  placer_.measure_epoch(context);
-  MachineEpochOutput output = std::move(outputs_.extract(epoch).mapped());
-  output.profile.migrated_satellites = context.placement.migrated_satellites;
-  output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;
-  output.profile.machine_lookahead_ns = context.placement.machine_lookahead_ns;
-  if (relay_ != nullptr) output.profile.machine_rounds = relay_->take_round_count();
-  Bytes planner_state;
-  if (is_first_machine() && context.is_checkpointed) planner_state = plans_.take_checkpoint(epoch);
-  if (output_task_.valid()) output_task_.get();
-  output_task_ = output_thread_.submit_task(
-      [this, context, output = std::move(output), state = std::move(planner_state)] {
-        send_output(context, output, state);
-      });
+  return std::nullopt;
 }
 
-void EpochPipeline::send_output(const EpochContext& context, MachineEpochOutput output,
-                                const Bytes& planner_state) const {
+EpochPipeline::CutDecision EpochPipeline::wait_for_cut() {
+  const PlannedStage& stage = stages_.front();
+  const EpochContext& context = stage.context;
+  if (stage.seeded_cut_ns != kInfiniteTime) {
+    return schedule_.draw_new_placement(stage.seeded_cut_ns) ? CutDecision::kNewPlacement
+                                                             : CutDecision::kSamePlacement;
+  }
+  const MachineBus& bus = machine_.bus;
+  while (const std::optional<PartitionIndex> worker = find_busy_worker(context.stage)) {
+    const bool has_advanced = bus.get_owner_promise() > make_running_promise(context.start_ns);
+    if (!has_advanced && context.stage == job_.first_epoch) schedule_.restart_interval();
+    if (has_advanced && !schedule_.has_seed() && !collector_.has_commit_backlog()) {
+      if (placer_.is_placement_outdated()) return CutDecision::kNewPlacement;
+      if (collector_.is_checkpoint_requested() || schedule_.is_cut_due(context.plan.epoch))
+        return CutDecision::kSamePlacement;
+    }
+    if (is_failpoint_active("frequent_cuts")) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      continue;
+    }
+    bus.get_planner_notifier().sleep_unless(get_progress_topic(*worker), [&] {
+      return bus.get_progress(*worker).executed_count > context.stage;
+    });
+  }
+  return CutDecision::kNone;
+}
+
+bool EpochPipeline::try_cut_stage(CutDecision decision) {
+  const Stopwatch stopwatch;
+  const PlannedStage& stage = stages_.front();
+  PlannedStage rest = stage;
+  EpochContext& context = rest.context;
+  ++context.stage;
+  // The time of the cut is not yet known.
+  ++context.start_ns;
+  rest.measurement_arena = arenas_.acquire_arena();
+  if (decision == CutDecision::kNewPlacement) {
+    rest.placement_arena = rest.measurement_arena;
+    placer_.restore_history(*stage.history);
+    place_stage(rest, *rest.placement_arena);
+  } else {
+    placer_.continue_placement(context, *rest.measurement_arena);
+  }
+  wait_for_all_senders(context.placement, *rest.measurement_arena);
+  rest.profile.planning_s += stopwatch.get_elapsed_s();
+  collector_.wait_for_backlog();
+
+  const TimeNs cut_ns = context.start_ns = agree_on_cut(stage);
+  const TimeNs end_ns = get_planned_end_ns(context);
+  if (cut_ns < end_ns) {
+    rest.seeded_cut_ns = schedule_.draw_cut_ns(cut_ns, end_ns);
+    broadcast_value(FrameKind::kCheckpointDecision, context.stage, rest.seeded_cut_ns);
+    rest.profile.migrated_satellites += stage.context.placement.migrated_satellites;
+    collector_.cut_stage(stage.context.stage, cut_ns);
+    machine_.slots.lock_totals(context.stage);
+    if (relay_ != nullptr) relay_->cut_epoch(cut_ns);
+    publish_stage(rest);
+    // Every relay must have the new placement before any worker sends snapshots.
+    if (exchange_) exchange_->share_values(FrameKind::kCutTime, context.stage, cut_ns);
+  }
+  machine_.slots.get_stage_end(stage.context.stage).release_limit(cut_ns);
+  machine_.bus.notify_all(kPlanTopic);
+  if (cut_ns >= end_ns) {
+    placer_.restore_history(*stages_.back().history);
+    return false;
+  }
+  stages_.insert(stages_.begin() + 1, std::move(rest));
+  return true;
+}
+
+TimeNs EpochPipeline::agree_on_cut(const PlannedStage& stage) {
+  if (stage.seeded_cut_ns != kInfiniteTime) return stage.seeded_cut_ns;
+  const std::span claims = machine_.slots.get_claims();
+  TimeNs limit_ns = std::max(get_latest_claim_ns(claims), stage.context.start_ns + 1);
+  if (exchange_) {
+    std::this_thread::sleep_for(kAgreementMargin);
+    limit_ns += 2 * std::max<TimeNs>(get_latest_claim_ns(claims) - limit_ns, 0);
+  }
+  const TimeNs earliest_ns = machine_.slots.get_stage_end(stage.context.stage).set_limit(limit_ns, claims);
+  if (!exchange_) return earliest_ns;
+  return std::ranges::max(exchange_->share_values(FrameKind::kCutTime, stage.context.stage, earliest_ns));
+}
+
+void EpochPipeline::wait_for_all_senders(Placement& placement, Arena& arena) const {
+  const MachineLayout& layout = machine_.settings.layout;
+  std::vector<PartitionIndex> partitions;
+  for (PartitionIndex partition = 0; partition < layout.get_partition_count(); ++partition) {
+    if (partition != layout.get_machine_partition(layout.machine)) partitions.push_back(partition);
+  }
+  const auto senders = arena.copy(partitions);
+  const auto workers = arena.copy(placement.workers);
+  for (WorkerPlacement& worker : workers) worker.snapshot_senders = senders;
+  placement.workers = workers;
+}
+
+void EpochPipeline::retire_stage() {
+  const MachineBus& bus = machine_.bus;
+  const Stage number = stages_.front().context.stage;
+  while (const std::optional<PartitionIndex> worker = find_busy_worker(number)) {
+    bus.get_planner_notifier().sleep_unless(get_progress_topic(*worker), [&] {
+      return bus.get_progress(*worker).executed_count > number;
+    });
+  }
+  retired_stage_ = std::move(stages_.front());
+  stages_.pop_front();
+
+  const EpochContext& context = retired_stage_->context;
+  const Epoch epoch = context.plan.epoch;
+  const TimeNs end_ns = machine_.slots.get_stage_end(number).get_end_ns();
+  const bool is_cut = end_ns < context.plan.end_ns;
+  if (is_cut || context.is_checkpointed) {
+    schedule_.record_checkpoint(is_cut);
+    collector_.clear_checkpoint_request();
+  }
+  if (!is_cut && plans_.needs_counters())
+    plans_.add_counters(epoch, gather_counters(epoch, context.counters));
+  Bytes totals = is_cut ? encode_epoch_totals(context) : Bytes();
+  placer_.measure_epoch(context, end_ns);
+  MachineStageOutput output{.profile = retired_stage_->profile};
+  output.profile.migrated_satellites += context.placement.migrated_satellites;
+  output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;
+  output.profile.machine_lookahead_ns = context.placement.machine_lookahead_ns;
+  if (relay_ != nullptr && !is_cut) output.profile.machine_rounds = relay_->take_round_count();
+  Bytes planner_state;
+  if (is_first_machine() && (is_cut || context.is_checkpointed))
+    planner_state = plans_.encode_checkpoint(is_cut && epoch > 0 ? epoch - 1 : epoch);
+  if (output_task_.valid()) output_task_.get();
+  output_task_ = output_thread_.submit_task([this, context, end_ns, output = std::move(output),
+                                             state = std::move(planner_state), totals = std::move(totals)] {
+    send_output(context, end_ns, output, state, totals);
+  });
+}
+
+void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns, MachineStageOutput output,
+                                const Bytes& planner_state, const Bytes& totals) const {
   const LinkPlan& plan = context.plan;
   const Epoch epoch = plan.epoch;
-  output.trace_blocks = encode_link_counter_block(epoch, context.counters);
-  if (is_first_machine()) {
+  if (end_ns == plan.end_ns) {
+    output.trace_blocks = encode_link_counter_block(epoch, context.counters);
+  } else {
+    output.checkpoint_chunks = encode_checkpoint_chunk(CheckpointChunkKind::kEpochTotals, totals);
+  }
+  if (is_first_machine() && !context.follows_cut()) {
     output.topology = {static_cast<std::uint32_t>(plan.links.size()), plan.links_added,
                        plan.links_removed, plan.nodes_changed, plan.handovers};
     output.trace_blocks += encode_links(plan);
     if (epoch == 0) output.trace_blocks += encode_catalog_block(scenario_);
-    if (context.is_checkpointed) {
-      output.state_digest = hash_bytes(planner_state);
-      output.checkpoint_chunks =
-          encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);
-    }
   }
-  collector_.add_machine_output(epoch, std::move(output));
+  if (!planner_state.empty()) {
+    output.state_digest = hash_bytes(planner_state);
+    output.checkpoint_chunks += encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);
+  }
+  collector_.add_machine_output(context.stage, std::move(output));
 }
 
 std::vector<LinkCounters> EpochPipeline::gather_counters(
     Epoch epoch, std::span<const LinkCounters> local_counters) {
-  std::vector<LinkCounters> totals(local_counters.begin(), local_counters.end());
-  if (relay_ == nullptr) return totals;
-  // Only the owner of a link's sender has counters other than 0.
+  if (relay_ == nullptr) return {local_counters.begin(), local_counters.end()};
+  std::vector<LinkCounters> totals(local_counters.size());
+  // Only the machines that have owned a link's sender have counters other than 0.
   for (const auto& counters :
        exchange_->share_values(FrameKind::kLinkCounters, epoch, SparseVector(local_counters)))
-    counters.copy_to(totals);
+    counters.merge_into(totals, merge_link_counters);
   return totals;
 }
 

@@ -32,7 +32,8 @@ class MachineProcess {
     while (!control_.is_closed()) {
       supervise();
       const std::optional<std::string> line = control_.read_line(kHeartbeatInterval);
-      if (line && collector_) collector_->acknowledge_commit(std::stoul(*line));
+      if (!line || !collector_) continue;
+      *line == kCheckpointRequestLine ? collector_->request_checkpoint() : collector_->acknowledge_commit(std::stoll(*line));
     }
     workers_.reset();
     _exit(EXIT_SUCCESS);
@@ -57,6 +58,7 @@ class MachineProcess {
 
   void start_workers() {
     plans_.emplace(*machine_);
+    stage_arenas_.emplace(machine_->scenario, machine_->cuts_epochs);
     loaded_s_ = read_clock_s();
     workers_.emplace(*machine_);
     for (std::uint32_t index = 0; index < machine_->settings.layout.get_worker_count(); ++index) {
@@ -71,7 +73,7 @@ class MachineProcess {
     start_thread([this] { usage_meter_->sample_periodically(); });
     collector_.emplace(*machine_, control_, *usage_meter_);
     start_thread([this] { collector_->receive_frames(); });
-    start_thread([this] { collector_->merge_epochs(); });
+    start_thread([this] { collector_->merge_stages(); });
     start_thread([this] {
       collector_->finish_segments();
       is_job_complete_ = true;
@@ -83,7 +85,7 @@ class MachineProcess {
     start_thread([this] {
       start_thread_timer(machine_->bus.get_planner_times());
       set_time_category(TimeCategory::kPlanning);
-      EpochPipeline(*machine_, *plans_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
+      EpochPipeline(*machine_, *plans_, *stage_arenas_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
       set_thread_idle();
     });
   }
@@ -119,9 +121,8 @@ class MachineProcess {
   Heartbeat make_heartbeat() const {
     if (!workers_) return {.clock_s = read_clock_s()};
     const MachineBus& bus = machine_->bus;
-    const TimeNs start_ns = machine_->scenario.get_boundary_ns(machine_->settings.job.first_epoch);
     Heartbeat heartbeat{
-        .simulated_ns = std::max(start_ns, get_promised_time_ns(bus.get_owner_promise())),
+        .simulated_ns = std::max(machine_->settings.start_ns, get_promised_time_ns(bus.get_owner_promise())),
         .unresponsive_pids = workers_->list_paused_workers(),
         .clock_s = read_clock_s(),
         .loaded_s = loaded_s_};
@@ -147,6 +148,7 @@ class MachineProcess {
   ControlChannel control_;
   std::unique_ptr<MachineContext> machine_;
   std::optional<PlanSequence> plans_;
+  std::optional<StageArenas> stage_arenas_;
   std::optional<WorkerPool> workers_;
   std::optional<UsageMeter> usage_meter_;
   std::optional<Collector> collector_;

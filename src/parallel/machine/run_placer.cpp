@@ -22,7 +22,10 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
-  if (context.follows_cut()) graph.set_cut_number(context.stage);
+  if (context.follows_cut() && context.stage != job_.first_epoch) {
+    cut_stage_ = context.stage;
+    graph.set_cut_number(context.stage);
+  }
   std::vector<double> speeds = load_meter_.gather_speeds(epoch);
   if (is_first_machine()) directive.assignment = assign_machines(graph, std::move(speeds));
   if (relay_ != nullptr) exchange_directive(directive, graph);
@@ -31,8 +34,7 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   if (relay_ != nullptr && !context.placement.node_map.has_replicas())
     exchange_worker_maps(epoch, graph, context.placement, arena);
   allocate_measurements(context, arena);
-  mode_ = context.placement.node_map.has_replicas() ? ExecutionMode::kReplicated
-                                                    : ExecutionMode::kPartitioned;
+  mode_ = get_mode(context.placement);
 }
 
 void RunPlacer::continue_placement(EpochContext& context, Arena& arena) const {
@@ -49,6 +51,23 @@ void RunPlacer::allocate_measurements(EpochContext& context, Arena& arena) const
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario.flows.size() : 0);
+}
+
+void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
+  load_meter_.measure_epoch(context, end_ns);
+  imbalance_.forget_placement();
+  if (end_ns == context.plan.end_ns || cut_stage_ == context.stage + 1 ||
+      job_.options.partition != PartitionMode::kDynamic || context.placement.node_map.has_replicas()) {
+    return;
+  }
+  std::vector<double> computing_s;
+  for (const WorkerLoad& load : context.owner_loads) computing_s.push_back(load.events_s);
+  if (exchange_ != nullptr) {
+    const auto machine_times = exchange_->gather_values(FrameKind::kOwnerTimes, context.stage, computing_s);
+    computing_s.clear();
+    for (const auto& times_s : machine_times) std::ranges::copy(times_s, std::back_inserter(computing_s));
+  }
+  if (is_first_machine()) imbalance_.record_stage(computing_s, cut_stage_ == context.stage);
 }
 
 void RunPlacer::restore_history(const History& history) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "parallel/machine/imbalance_monitor.h"
 #include "parallel/machine/load_meter.h"
 #include "parallel/machine/relay.h"
 #include "parallel/machine/sparse_vector.h"
@@ -24,7 +25,10 @@ class RunPlacer {
   /// Lets `context`, a copy of the previous stage's, keep its placement after a cut.
   void continue_placement(EpochContext& context, Arena& arena) const;
   /// Follows the execution of `context`, up to `end_ns`, by all local workers.
-  void measure_epoch(const EpochContext& context, TimeNs end_ns) { load_meter_.measure_epoch(context, end_ns); }
+  void measure_epoch(const EpochContext& context, TimeNs end_ns);
+  /// Polled on the first machine while an epoch runs. If it is true, the epoch is cut at once, and
+  /// place_epoch places its rest.
+  bool is_placement_outdated() const { return imbalance_.is_imbalanced(); }
 
   /// What a placement remembers of the earlier ones. A cut inserts a stage before one that has
   /// already been placed, so it returns to an earlier state.
@@ -36,8 +40,9 @@ class RunPlacer {
   History save_history() const { return {assigner_, *placer_, mode_}; }
   void restore_history(const History& history);
 
-  /// The mode of the last placement.
-  ExecutionMode get_mode() const { return mode_; }
+  static ExecutionMode get_mode(const Placement& placement) {
+    return placement.node_map.has_replicas() ? ExecutionMode::kReplicated : ExecutionMode::kPartitioned;
+  }
 
  private:
   /// The decisions that the first machine makes for all.
@@ -69,8 +74,12 @@ class RunPlacer {
   MachineExchange* exchange_;
   std::vector<std::uint32_t> process_counts_;
   LoadMeter load_meter_{machine_, exchange_};
+  ImbalanceMonitor imbalance_;
+  /// The last stage that was placed at a cut.
+  std::optional<Stage> cut_stage_;
   std::optional<MachineAssigner> assigner_;
   std::optional<WorkerPlacer> placer_;
+  /// That of the last placement.
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };
 

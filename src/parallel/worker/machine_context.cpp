@@ -2,6 +2,7 @@
 
 #include "model/scenario/loader.h"
 #include "model/scenario/model_changes.h"
+#include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
 namespace {
@@ -32,6 +33,7 @@ MachineContext::MachineContext(const MachineJob& job)
       planner(scenario, ephemeris, settings.core_count),
       model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
-      slots(scenario, settings.layout.get_worker_count()) {}
+      slots(scenario, settings.layout.get_worker_count()),
+cuts_epochs(job.cuts_epochs && (planner.get_distributed_scheme() == nullptr || planner.get_distributed_scheme()->declares_all_agent_state())) {}
 
 }  // namespace orbitwarp

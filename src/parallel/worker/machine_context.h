@@ -19,6 +19,8 @@ struct MachineContext {
   const NetworkModel model;
   const MachineBus bus;
   EpochSlots slots;
+  /// MachineJob::cuts_epochs, unless the routers' agents cannot be saved within an epoch.
+  const bool cuts_epochs;
 };
 
 }  // namespace orbitwarp

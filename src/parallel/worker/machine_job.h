@@ -20,7 +20,7 @@ struct ExecutionOptions {
   PartitionMode partition = PartitionMode::kDynamic;
   /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
   double halo_ms = -1;
-  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See CutSchedule.
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See CheckpointSchedule.
   double checkpoint_interval_s = 1;
 
   std::optional<bool> get_forced_replication() const {
@@ -55,6 +55,9 @@ struct RangeBoundaries {
            epoch / segment_epochs % 4 == 0;
   }
 };
+
+/// Each of this many first epochs of a job ends a segment, however short it is.
+inline constexpr Epoch kInitialSegmentCount = 2;
 
 /// Equal on all machines of a generation, apart from `machine_index` and the directories.
 struct MachineJob {

@@ -25,7 +25,7 @@ void for_each_canonical_record(ByteView records, Visit visit) {
 
 Bytes concatenate_chunks(ByteView checkpoint, Epoch epoch, CheckpointChunkKind kind) {
   Bytes content;
-  for_each_checkpoint_chunk(checkpoint, epoch, kind, [&](ByteView chunk) { content += chunk; });
+  for_each_checkpoint_chunk(checkpoint, {epoch}, kind, [&](ByteView chunk) { content += chunk; });
   return content;
 }
 
@@ -54,7 +54,7 @@ class HighestPackets {
 
 struct CanonicalState {
   CanonicalState(ByteView checkpoint, Epoch epoch)
-      : planner_state(concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kPlanner)),
+      : planner_state(concatenate_chunks(checkpoint, {epoch}, CheckpointChunkKind::kPlanner)),
         highest_packets(
             concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kHighestPackets)),
         chunks(read_checkpoint_chunks(checkpoint, epoch, CheckpointChunkKind::kSnapshots)) {

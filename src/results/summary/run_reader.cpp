@@ -54,9 +54,13 @@ RunReader::RunReader(std::filesystem::path run_directory)
   catalog_ = manifest_.segments.empty()
                  ? load_input_directory(directory_ / kInputDirectoryName).scenario
                  : decode_catalog_block(find_only_block(BlockKind::kCatalog, 0));
+  const TimeNs end_ns = catalog_.get_boundary_ns(get_epoch_count());
+  const bool has_valid_time =
+      manifest_.has_partial_epoch
+          ? manifest_.committed_ns > catalog_.get_boundary_ns(get_complete_epoch_count()) && manifest_.committed_ns < end_ns
+          : manifest_.committed_ns == end_ns;
   if (manifest_.duration_ns != catalog_.duration_ns ||
-      get_epoch_count() > catalog_.get_epoch_count() ||
-      manifest_.committed_ns != catalog_.get_boundary_ns(get_epoch_count())) {
+      get_epoch_count() > catalog_.get_epoch_count() || !has_valid_time) {
     throw Error("the times in the manifest of {} do not match its scenario", directory_.string());
   }
 }
@@ -142,6 +146,12 @@ Statistics RunReader::read_statistics() const {
   Statistics statistics = read_statistics_objects(
       directory_ / kObjectDirectoryName, get_statistics_shape(catalog_), manifest_.statistics);
   if (manifest_.model_version < 5) migrate_statistics(*this, statistics);
+  if (manifest_.has_partial_epoch) {
+    // The workers count the packets in flight at the end of an epoch.
+    const EpochStatistics totals = statistics.sum_epochs(0, get_epoch_count());
+    statistics.epochs[get_complete_epoch_count()].packets_in_flight =
+        totals.packets_created - totals.packets_delivered - totals.packets_dropped;
+  }
   return statistics;
 }
 

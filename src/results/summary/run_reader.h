@@ -33,9 +33,15 @@ class RunReader {
   const Manifest& get_manifest() const { return manifest_; }
   /// The part of the scenario that decode_catalog_block restores.
   const Scenario& get_catalog() const { return catalog_; }
-  /// The number of committed epochs.
+  /// The number of epochs that have output. The last may be partial: see Manifest.
   Epoch get_epoch_count() const {
     return manifest_.segments.empty() ? 0 : manifest_.segments.back().end_epoch;
+  }
+  /// The number of epochs that have link counters.
+  Epoch get_complete_epoch_count() const { return manifest_.get_end_epoch(); }
+  /// The start of `epoch`, or the committed time if that is earlier.
+  TimeNs get_saved_boundary_ns(Epoch epoch) const {
+    return std::min(catalog_.get_boundary_ns(epoch), manifest_.committed_ns);
   }
 
   /// Epochs that are not committed have no blocks.

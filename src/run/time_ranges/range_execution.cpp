@@ -170,7 +170,7 @@ void RangeExecution::start_process(const RangeScheduler::RangeStart& start) {
     job.checkpoints = {get_checkpoint(*start.predecessor, job.first_epoch).object};
   }
   RangeProcess& process = processes_[range];
-  process.monitor = std::make_shared<GenerationMonitor>(job.machines, job.first_epoch);
+  process.monitor = std::make_shared<GenerationMonitor>(job.machines, RunPosition{job.first_epoch});
   process.predecessor = start.predecessor;
   const auto handle_reports = [monitor = process.monitor, wakeup = tasks_.get_wakeup()](
                                   const std::vector<MachineReport>& reports) {
@@ -213,7 +213,7 @@ std::vector<CompleteSegment> RangeExecution::take_segments(Milliseconds timeout)
   return std::exchange(segments_, {});
 }
 
-void RangeExecution::acknowledge_commit(Epoch /*end_epoch*/) {
+void RangeExecution::acknowledge_commit(TimeNs /*end_ns*/) {
   const std::scoped_lock lock(mutex_);
   awaits_acknowledgement_ = false;
   tasks_.get_wakeup()->notify();

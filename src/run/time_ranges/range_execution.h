@@ -17,7 +17,7 @@ class RangeExecution final : public Execution {
   RangeExecution(MachineJob job, const TimeRangePlan& plan, std::unique_ptr<RangeHost> host);
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override;
-  void acknowledge_commit(Epoch end_epoch) override;
+  void acknowledge_commit(TimeNs end_ns) override;
   std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override;
   std::vector<MachineMeasurement> list_measurements() const override;

@@ -17,6 +17,8 @@ using FailureKind = MachineFailed::Kind;
 
 /// Segments and failures end the wait at once; only a fence is noticed this late.
 constexpr Milliseconds kFencePollInterval = 200ms;
+/// A preempted generation that has not committed after this long loses its uncommitted work.
+constexpr Milliseconds kPreemptionTimeout = 10s;
 
 }  // namespace
 
@@ -111,9 +113,9 @@ void Coordinator::start_generation() {
   for (const MachineInfo& machine : job.machines)
     manifest.execution.processes += machine.process_count;
   leader_.append_log(
-      run_id_, fmt::format("generation {} {} at epoch {} with {} processes on {} machines: {}",
+      run_id_, fmt::format("generation {} {} at epoch {}{} with {} processes on {} machines: {}",
                            record_.generation, adopted_job_ ? "is adopted" : "starts",
-                           manifest.get_end_epoch(), manifest.execution.processes,
+                           manifest.get_end_epoch(), manifest.has_partial_epoch ? fmt::format(" ({} ns)", manifest.committed_ns) : "", manifest.execution.processes,
                            job.machines.size(), fmt::join(std::views::keys(layout_), ", ")));
 
   const bool is_complete = locations.has_objects(manifest.list_objects());
@@ -125,12 +127,17 @@ void Coordinator::start_generation() {
 }
 
 MachineJob Coordinator::create_job(const Manifest& manifest) const {
+  // Any later generation may use time ranges, which start only at epoch boundaries.
+  const bool cuts_epochs = !record_.demand.time_ranges;
   MachineJob job{
       .generation = create_generation_name(record_.generation),
       .options = record_.options,
       .model_version = record_.model_version,
       .first_epoch = manifest.get_end_epoch(),
-      .end_epoch = record_.needs_recomputation ? record_.committed_epoch : record_.epoch_count,
+      .end_epoch = record_.needs_recomputation && !cuts_epochs ? record_.committed_epoch : record_.epoch_count,
+      .start_ns = manifest.committed_ns,
+      .stop_ns = record_.needs_recomputation ? record_.committed_ns : record_.duration_ns,
+      .cuts_epochs = cuts_epochs,
       .checkpoints = manifest.checkpoints,
       .statistics = manifest.statistics};
   for (const auto& [name, resources] : layout_) {
@@ -159,7 +166,7 @@ std::unique_ptr<Execution> Coordinator::start_execution(
   }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
   if (!adopted_job_) generation->prepare_machines(record_.input_bundle, objects);
-  generation->start_machines(committer_->get_end_epoch());
+  generation->start_machines(committer_->get_position());
   return generation;
 }
 
@@ -188,7 +195,13 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
   std::vector<CompleteSegment> segments;
   constexpr auto kNever = SteadyClock::time_point::max();
   SteadyClock::time_point first_error_time = kNever;
+  SteadyClock::time_point suspension_time = kNever;
   while (!failure_ && !stop_token.stop_requested() && !is_fenced()) {
+    if (is_suspending_) {
+      if (suspension_time == kNever) execution_->request_checkpoint();
+      suspension_time = std::min(suspension_time, SteadyClock::now());
+      if (is_preempted_ && has_elapsed(suspension_time, kPreemptionTimeout)) return record_suspension();
+    }
     const bool has_backlog = !segments.empty() && first_error_time == kNever;
     std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),
                       std::back_inserter(segments));
@@ -198,16 +211,17 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
       if (!segments.empty()) {
         // Copying all that accumulated during a change of the leader would prolong the stall.
         const bool ends_stall =
-            adopted_job_ && committer_->get_end_epoch() == record_.committed_epoch;
+            adopted_job_ && committer_->get_position().time_ns == record_.committed_ns;
         const std::size_t count = ends_stall ? 1 : committer_->choose_segment_count(segments);
         committer_->commit_segments(std::span(segments).first(count));
         segments.erase(segments.begin(), segments.begin() + count);
-        const bool is_complete = committer_->get_end_epoch() == job_.end_epoch;
-        has_progressed_ =
-            is_complete || has_passed_first_epoch(job_.first_epoch, committer_->get_end_epoch());
+        const RunPosition position = committer_->get_position();
+        const bool is_complete = position.time_ns == job_.stop_ns;
+        has_progressed_ = has_progressed_ || is_complete ||
+                          has_regular_checkpoint({job_.first_epoch, job_.start_ns}, position);
         if (is_complete) return;
         if (is_suspending_) return record_suspension();
-        execution_->acknowledge_commit(committer_->get_end_epoch());
+        execution_->acknowledge_commit(position.time_ns);
       }
       first_error_time = kNever;
     } catch (const UnavailableError& error) {

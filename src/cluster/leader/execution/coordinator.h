@@ -24,15 +24,19 @@ class Coordinator {
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
   FailureOrigin get_failure_origin() const { return failure_origin_; }
-  /// It has committed more than its first epoch, or its last.
+  /// It has committed a regular checkpoint, or its last epoch.
   bool has_progressed() const { return has_progressed_; }
   /// After has_ended(): the next generation will fail too, until space or a lost copy is back.
   bool is_blocked() const { return is_blocked_; }
   /// After has_ended(): the generation was a recomputation that a change of the model prevents.
   bool is_recomputation_impossible() const;
 
-  /// Ends the generation after its next commit, without a failure.
-  void request_suspension() { is_suspending_ = true; }
+  /// Asks for a checkpoint, and ends the generation after its next commit, without a failure. With
+  /// `is_preemption`, it waits only a few seconds for that.
+  void request_suspension(bool is_preemption) {
+    is_preempted_ = is_preemption;
+    is_suspending_ = true;
+  }
   bool is_suspending() const { return is_suspending_; }
 
   /// Adds what the machines report to the status of the run's record.
@@ -74,6 +78,7 @@ class Coordinator {
   bool is_blocked_ = false;
   std::atomic<bool> has_progressed_ = false;
   std::atomic<bool> is_suspending_ = false;
+  std::atomic<bool> is_preempted_ = false;
   std::atomic<bool> has_ended_ = false;
   Thread thread_;
 };

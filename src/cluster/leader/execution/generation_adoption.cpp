@@ -20,10 +20,10 @@ std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
     return std::nullopt;
   MachineJob job = decode_machine_job(first.job);
   const auto can_continue = [&](const LocatedMachine& located) {
-    return located.machine.committed_epoch <= record.committed_epoch;
+    return located.machine.committed_ns <= record.committed_ns;
   };
-  if (job.is_time_range() || job.first_epoch > record.committed_epoch ||
-      job.end_epoch != record.epoch_count || machines.size() != job.machines.size() ||
+  if (job.is_time_range() || job.start_ns > record.committed_ns ||
+      job.stop_ns != record.duration_ns || machines.size() != job.machines.size() ||
       !std::ranges::all_of(machines, can_continue))
     return std::nullopt;
   return job;

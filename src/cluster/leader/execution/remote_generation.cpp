@@ -21,9 +21,9 @@ void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
   });
 }
 
-void RemoteGeneration::start_machines(Epoch committed_epoch) {
-  monitor_.emplace(job_.machines, committed_epoch);
-  if (committed_epoch > job_.first_epoch) acknowledge_commit(committed_epoch);
+void RemoteGeneration::start_machines(RunPosition committed) {
+  monitor_.emplace(job_.machines, committed);
+  if (committed.time_ns > job_.start_ns) acknowledge_commit(committed.time_ns);
   for (std::uint32_t index = 0; index < machines_.size(); ++index) {
     job_.machine_index = index;
     machines_[index].start_process(job_, [this, index](const std::vector<MachineReport>& reports) {
@@ -74,8 +74,8 @@ std::optional<MachineFailed> RemoteGeneration::get_failure() const {
   return monitor_->get_failure(is_cause_known);
 }
 
-void RemoteGeneration::acknowledge_commit(Epoch end_epoch) {
-  for (RemoteMachine& machine : machines_) machine.acknowledge_commit(end_epoch);
+void RemoteGeneration::acknowledge_commit(TimeNs end_ns) {
+  for (RemoteMachine& machine : machines_) machine.acknowledge_commit(end_ns);
 }
 
 }  // namespace orbitwarp

@@ -18,13 +18,14 @@ class RemoteGeneration final : public Execution {
   /// Copies `objects`, which include `input_bundle`, to every node, and lets the nodes choose the
   /// ports of the job. An adopted generation omits this.
   void prepare_machines(const ObjectInfo& input_bundle, const std::vector<LocatedObject>& objects);
-  /// The segments start at `committed_epoch`.
-  void start_machines(Epoch committed_epoch);
+  /// The segments start at `committed`.
+  void start_machines(RunPosition committed);
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
     return monitor_->take_segments(timeout);
   }
-  void acknowledge_commit(Epoch end_epoch) override;
+  void acknowledge_commit(TimeNs end_ns) override;
+  void request_checkpoint() override { machines_.front().request_checkpoint(); }
   std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override { monitor_->update_status(status); }
   std::vector<MachineMeasurement> list_measurements() const override {

@@ -42,7 +42,7 @@ struct RemoteMachine::Supervisor {
   NodeDirectory& nodes;
   const Endpoint endpoint;
   const std::string generation;
-  std::atomic<Epoch> committed_epoch = 0;
+  std::atomic<TimeNs> committed_ns = 0;
   std::atomic<bool> is_unreachable = false;
   std::mutex handler_mutex;
   /// Empty once the RemoteMachine is destroyed.
@@ -70,7 +70,7 @@ struct RemoteMachine::Supervisor {
       if (unsent_start) nodes.call_node(endpoint, *unsent_start, timeout);
       unsent_start.reset();
       const ReportBatch batch = nodes.call_node(
-          endpoint, PollMachineRequest{generation, next_report_index, committed_epoch}, timeout);
+          endpoint, PollMachineRequest{generation, next_report_index, committed_ns}, timeout);
       std::vector<MachineReport> reports(batch.reports.size());
       std::ranges::transform(batch.reports, reports.begin(), decode_machine_report);
       // A node that does not have the process answers at once.
@@ -128,11 +128,15 @@ void RemoteMachine::start_process(const MachineJob& job, ReportHandler handle_re
 
 bool RemoteMachine::is_unreachable() const { return supervisor_->is_unreachable; }
 
-void RemoteMachine::acknowledge_commit(Epoch end_epoch) {
+void RemoteMachine::request_checkpoint() {
+  nodes_.post_request(supervisor_->endpoint, EndSegmentRequest{supervisor_->generation});
+}
+
+void RemoteMachine::acknowledge_commit(TimeNs end_ns) {
   // The next poll repeats it.
-  supervisor_->committed_epoch = end_epoch;
+  supervisor_->committed_ns = end_ns;
   nodes_.post_request(supervisor_->endpoint,
-                      AcknowledgeCommitRequest{supervisor_->generation, end_epoch});
+                      AcknowledgeCommitRequest{supervisor_->generation, end_ns});
 }
 
 }  // namespace orbitwarp

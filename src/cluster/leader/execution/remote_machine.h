@@ -38,8 +38,10 @@ class RemoteMachine {
   /// Whether the node has been unreachable for kUnreachableTimeout. Thread-safe.
   bool is_unreachable() const;
 
-  /// Lets the process continue past its segments up to `end_epoch`. Returns at once. Thread-safe.
-  void acknowledge_commit(Epoch end_epoch);
+  /// Lets the process continue past its segments up to `end_ns`. Returns at once. Thread-safe.
+  void acknowledge_commit(TimeNs end_ns);
+  /// See Execution. Returns at once.
+  void request_checkpoint();
 
  private:
   /// Shared with the polling thread, which may outlast this object.

@@ -3,7 +3,6 @@
 #include "base/failpoint.h"
 #include "cluster/leader/copy_writer.h"
 #include "cluster/leader/replication/object_locations.h"
-#include "run/generation_monitor.h"
 
 namespace orbitwarp {
 namespace {
@@ -114,11 +113,10 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
   std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
   manifest.execution.wall_s = earlier_wall_s_ + get_elapsed_s(start_time_);
 
-  const Epoch end_epoch = manifest.get_end_epoch();
-  if (end_epoch == record_.committed_epoch && sum_digests(manifest) != record_.committed_digest) {
+  if (manifest.committed_ns == record_.committed_ns && sum_digests(manifest) != record_.committed_digest) {
     throw InputError("the recomputed output differs from the committed digest");
   }
-  if (end_epoch >= record_.committed_epoch)
+  if (manifest.committed_ns >= record_.committed_ns)
     superseded.push_back(publish_manifest(manifest, segments.back().shares.front().node_name));
   manifest_ = std::move(manifest);
   remove_superseded_objects(std::move(superseded));

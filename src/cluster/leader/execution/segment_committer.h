@@ -3,6 +3,7 @@
 #include <span>
 
 #include "cluster/leader/leader_context.h"
+#include "run/generation_monitor.h"
 #include "run/profile/run_profiler.h"
 
 namespace orbitwarp {
@@ -44,7 +45,7 @@ class SegmentCommitter {
   SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
                    RunProfiler& profiler, std::optional<std::uint64_t> verified_change_count);
 
-  Epoch get_end_epoch() const { return manifest_.get_end_epoch(); }
+  RunPosition get_position() const { return get_committed_position(manifest_); }
 
   /// How many of the first segments of `backlog`, which is not empty, the next commit should take.
   std::size_t choose_segment_count(std::span<const CompleteSegment> backlog) const;

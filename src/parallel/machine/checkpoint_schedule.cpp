@@ -1,0 +1,84 @@
+#include "parallel/machine/checkpoint_schedule.h"
+
+#include "base/arena.h"
+#include "base/failpoint.h"
+#include "base/random.h"
+
+namespace orbitwarp {
+namespace {
+
+/// Even a job that soon fails again then makes progress, and its load is measured early.
+constexpr double kFirstCutIntervalS = 2;
+constexpr double kCutIntervalS = 10;
+
+}  // namespace
+
+CheckpointSchedule::CheckpointSchedule(const MachineJob& job)
+    : job_(job), seed_(job.cut_seed ? job.cut_seed : read_failpoint_value("seeded_cuts")) {}
+
+/// A commit rewrites the manifest and the statistics of all earlier epochs. The interval grows with
+/// that cost, so that commits take a bounded share of the time. See journal/long-runs.md.
+double CheckpointSchedule::get_boundary_interval_s(Epoch epoch) const {
+  constexpr Epoch kUnlimitedEpochCount = 500;
+  constexpr double kSecondsPerEpoch = 10e-6;
+  return std::max(job_.options.checkpoint_interval_s,
+                  (epoch - std::min(epoch, kUnlimitedEpochCount)) * kSecondsPerEpoch);
+}
+
+bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested) {
+  if (epoch + 1 == job_.end_epoch) return true;
+  if (job_.is_episode()) return false;
+  if (job_.is_time_range() && (epoch + 1) % job_.range_boundaries.segment_epochs != 0) return false;
+  // The first epochs are planned before any time has passed, and committed time should move at once.
+  const Epoch initial_count = job_.is_time_range() ? 1 : kInitialSegmentCount;
+  const bool is_due = epoch < job_.first_epoch + initial_count || is_requested ||
+                      (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
+                      time_since_decision_.get_elapsed_s() >= get_boundary_interval_s(epoch);
+  if (is_due) time_since_decision_.restart();
+  return is_due;
+}
+
+bool CheckpointSchedule::is_cut_due(Epoch epoch) const {
+  if (is_failpoint_active("frequent_cuts")) return true;
+  // If the epochs are short, a boundary comes first.
+  constexpr double kBoundaryMargin = 1.25;
+  return time_since_checkpoint_.get_elapsed_s() >=
+         std::max(has_checkpoint_ ? kCutIntervalS : kFirstCutIntervalS,
+                  kBoundaryMargin * get_boundary_interval_s(epoch));
+}
+
+void CheckpointSchedule::record_checkpoint(bool is_cut) {
+  has_checkpoint_ = true;
+  time_since_checkpoint_.restart();
+  if (is_cut && job_.options.checkpoint_interval_s > kCutIntervalS) time_since_decision_.restart();
+}
+
+TimeNs CheckpointSchedule::draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const {
+  if (!seed_) return kInfiniteTime;
+  const auto bits = draw_random_bits(*seed_, RandomPurpose::kPartition, 0, start_ns);
+  const TimeNs length_ns = end_ns - start_ns;
+  TimeNs offset_ns = length_ns;
+  switch (bits[0] % 5) {
+    case 0:
+      offset_ns = to_bounded_integer(bits[1], length_ns);
+      break;
+    case 1:
+    case 2:
+      // Set-ups and route updates follow the start of an epoch.
+      offset_ns = to_bounded_integer(bits[1], length_ns) >> (bits[0] >> 8) % 12;
+      break;
+    case 3:
+      // Failures, flows and timers tend to start at round times.
+      offset_ns = round_up(start_ns + 1 + to_bounded_integer(bits[1], length_ns), 100 * kMillisecond) - start_ns;
+      break;
+    default:
+      break;
+  }
+  return offset_ns > 0 && offset_ns < length_ns ? start_ns + offset_ns : kInfiniteTime;
+}
+
+bool CheckpointSchedule::draw_new_placement(TimeNs cut_ns) const {
+  return draw_random_bits(seed_.value_or(0), RandomPurpose::kPartition, 1, cut_ns)[0] % 2 == 0;
+}
+
+}  // namespace orbitwarp
