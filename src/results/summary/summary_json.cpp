@@ -124,7 +124,7 @@ Json describe_traffic(const TrafficTotals& totals) {
   return json;
 }
 
-Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> links) {
+Json describe_links(const Scenario& catalog, TimeNs measured_ns, std::span<const EpochLinkSummary> links) {
   double unserved_ns = 0;
   double setup_ns = 0;
   double peak_utilization = 0;
@@ -133,21 +133,19 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
     setup_ns += links[epoch].service.setup_ns;
     peak_utilization = std::max(peak_utilization, links[epoch].peak_utilization);
   }
-  const double measured_ns = catalog.get_boundary_ns(links.size()) - catalog.output.warmup_ns;
   return {{"time_without_service_s", unserved_ns / kSecond},
           {"share_without_service",
-           describe_ratio(unserved_ns, measured_ns * catalog.terminals.sites.size())},
+           describe_ratio(unserved_ns, static_cast<double>(measured_ns) * catalog.terminals.sites.size())},
           {"time_in_setup_s", setup_ns / kSecond},
           {"terminals", catalog.terminals.sites.size()},
           {"peak_link_utilization", peak_utilization}};
 }
 
 Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,
-                              Epoch end_epoch) {
+                              Epoch end_epoch, double measured_ns) {
   const EpochStatistics all = statistics.sum_epochs(0, end_epoch);
   const EpochStatistics measured =
       statistics.sum_epochs(catalog.get_warmup_epoch_count(), end_epoch);
-  const double measured_ns = catalog.get_boundary_ns(end_epoch) - catalog.output.warmup_ns;
   return {{"control_packets", all.control_packets},
           {"control_bytes", all.control_bytes},
           {"control_packets_received", all.control_packets_received},
@@ -178,7 +176,8 @@ bool has_earlier_statistics_files(const std::filesystem::path& directory, TimeNs
 Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links) {
   const Scenario& catalog = reader.get_catalog();
-  const TimeNs simulated_ns = catalog.get_boundary_ns(links.size());
+  const TimeNs simulated_ns = reader.get_manifest().committed_ns;
+  const TimeNs measured_ns = simulated_ns - catalog.output.warmup_ns;
   const EpochStatistics epoch_sums = statistics.sum_epochs(0, links.size());
 
   TrafficTotals all_traffic;
@@ -209,8 +208,8 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
   json["measured_handovers"] =
       statistics.sum_epochs(catalog.get_warmup_epoch_count(), links.size()).handovers;
   json["digest"] = format_digest(epoch_sums.get_digest());
-  json.update(describe_links(catalog, links));
-  json.update(describe_control_packets(catalog, statistics, links.size()));
+  json.update(describe_links(catalog, measured_ns, links));
+  json.update(describe_control_packets(catalog, statistics, links.size(), measured_ns));
   json["traffic"] = std::move(tables);
   json["total"] = describe_traffic(all_traffic);
   return json.dump(2) + '\n';

@@ -72,8 +72,9 @@ class Explainer {
     return terminals;
   }
 
-  /// The load of all traffic on a transmitter in `epoch`. Null if there was none.
+  /// The load of all traffic on a transmitter in `epoch`. Null if there was none, or the epoch is partial.
   Json encode_load(TransmitterId id, Epoch epoch) const {
+    if (epoch >= reader_.get_complete_epoch_count()) return {};
     std::vector<LinkRecord> links = reader_.read_links(epoch);
     std::erase_if(links, [&](const LinkRecord& link) {
       return link.node_a != id.from_node &&
@@ -267,7 +268,7 @@ class Explainer {
       return Json{{"transmitter", encode_transmitter(totals.id)},
                   {"drops", totals.drops},
                   {"start_ns", catalog_.get_boundary_ns(totals.drop_epochs.first)},
-                  {"end_ns", catalog_.get_boundary_ns(totals.drop_epochs.end)},
+                  {"end_ns", reader_.get_saved_boundary_ns(totals.drop_epochs.end)},
                   {"load", encode_load(totals.id, totals.peak_epoch)}};
     });
     std::erase_if(queues, [](const TransmitterTotals& totals) { return totals.max_queue_ns == 0; });

@@ -64,6 +64,7 @@ void export_nodes(const ExportRequest& request) {
 void export_links(const ExportRequest& request) {
   constexpr auto kHeader = "epoch,node_a,node_b,bytes_a_to_b,bytes_b_to_a,drops,max_queue_ns";
   export_epochs(request, kHeader, [&](CsvWriter& csv, Epoch epoch) {
+    if (epoch >= request.reader.get_complete_epoch_count()) return;
     for (const LinkRecord& link : request.reader.read_links(epoch)) {
       const auto& [from_a, from_b] = link.counters;
       csv.write_row(epoch, link.node_a, link.node_b, from_a.bytes, from_b.bytes,
@@ -79,6 +80,7 @@ void export_transmitters(const ExportRequest& request) {
       fmt::format("epoch,from_node,to_node,rate_bps,bytes,drops,utilization,max_queue_ns{}",
                   has_cells ? ",cell" : "");
   export_epochs(request, header, [&](CsvWriter& csv, Epoch epoch) {
+    if (epoch >= request.reader.get_complete_epoch_count()) return;
     for (const TransmitterRecord& record :
          list_transmitters(request.catalog, epoch, request.reader.read_links(epoch))) {
       const TransmitterId& id = record.id;
@@ -280,7 +282,11 @@ void export_table(const RunReader& reader, std::string_view table, const ExportF
     throw InputError("--binary does not apply to the {} table", table);
   }
   if (filter.flow) check_flow_option(catalog, *filter.flow);
-  entry->write_table({reader, catalog, filter, sink, format});
+  // A partial epoch also has the hops that were queued at its end.
+  ExportFilter saved_filter = filter;
+  if (const Manifest& manifest = reader.get_manifest(); manifest.has_partial_epoch)
+    saved_filter.to_ns = std::min(filter.to_ns, manifest.committed_ns);
+  entry->write_table({reader, catalog, saved_filter, sink, format});
 }
 
 }  // namespace orbitwarp

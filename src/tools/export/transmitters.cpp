@@ -136,7 +136,7 @@ class CandidateSelector {
 TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count,
                                  std::size_t max_count) {
   CandidateSelector selector(max_count);
-  run_in_parallel(reader.get_epoch_count(), thread_count,
+  run_in_parallel(reader.get_complete_epoch_count(), thread_count,
                   [&](std::size_t epoch, unsigned) { selector.add_epoch(reader, epoch); });
   return selector.list_candidates();
 }
@@ -185,7 +185,7 @@ std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsign
     transmitters.push_back({.id = id});
   }
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), thread_count, [&](std::size_t epoch, unsigned) {
+  run_in_parallel(reader.get_complete_epoch_count(), thread_count, [&](std::size_t epoch, unsigned) {
     std::vector<std::pair<std::size_t, TransmitterRecord>> records;
     const auto add_direction = [&](const TransmitterRecord& record) {
       if (const auto entry = indices.find(record.id); entry != indices.end())
