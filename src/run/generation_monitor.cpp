@@ -38,7 +38,7 @@ std::optional<std::uint32_t> find_generation_counter(std::string_view text) {
   return counter;
 }
 
-GenerationMonitor::GenerationMonitor(const std::vector<MachineInfo>& machines, RunPosition start)
+GenerationMonitor::GenerationMonitor(const std::vector<MachineInfo>& machines, CommitPosition start)
     : start_(start) {
   for (const MachineInfo& machine : machines) machines_.push_back({.name = machine.name});
 }
@@ -88,7 +88,7 @@ void GenerationMonitor::record_report(Machine& machine, const SegmentWritten& re
   machine.segment_packet_events += report.packet_events;
   SegmentWritten share = report;
   machine.recorder.record_segment(share);
-  if (RunPosition{report.end_epoch, report.end_ns} <= start_) return;
+  if (CommitPosition{report.end_epoch, report.end_ns} <= start_) return;
   machine.shares.push_back(std::move(share));
   if (std::ranges::any_of(machines_, [](const Machine& other) { return other.shares.empty(); })) {
     return;
@@ -240,10 +240,10 @@ GenerationMonitor::ProgressSample GenerationMonitor::sample_progress() const {
 }
 
 std::optional<std::string> RestartPolicy::record_failure(const MachineFailed& failure,
-                                                         RunPosition progress) {
+                                                         CommitPosition progress) {
   if (failure.kind == FailureKind::kFatal) return failure.message;
   if (failure.kind != FailureKind::kCrash) return std::nullopt;
-  const RunPosition previous = std::exchange(crash_position_, progress);
+  const CommitPosition previous = std::exchange(crash_position_, progress);
   if (failure.is_repeatable ? has_regular_checkpoint(previous, progress) : progress != previous)
     crash_count_ = 0;
   if (++crash_count_ < kMaxCrashCount) return std::nullopt;

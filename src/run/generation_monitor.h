@@ -21,15 +21,15 @@ std::string create_generation_name(std::uint32_t counter);
 std::optional<std::uint32_t> find_generation_counter(std::string_view text);
 
 /// The end of a segment.
-struct RunPosition {
+struct CommitPosition {
   /// The first epoch that is not complete.
   Epoch epoch = 0;
   TimeNs time_ns = 0;
 
-  auto operator<=>(const RunPosition&) const = default;
+  auto operator<=>(const CommitPosition&) const = default;
 };
 
-inline RunPosition get_committed_position(const Manifest& manifest) {
+inline CommitPosition get_committed_position(const Manifest& manifest) {
   return {manifest.get_end_epoch(), manifest.committed_ns};
 }
 
@@ -38,7 +38,7 @@ inline RunPosition get_committed_position(const Manifest& manifest) {
 class GenerationMonitor {
  public:
   /// Ignores the segments that end by `start`.
-  GenerationMonitor(const std::vector<MachineInfo>& machines, RunPosition start);
+  GenerationMonitor(const std::vector<MachineInfo>& machines, CommitPosition start);
 
   /// Call several times a second for each machine, even without reports.
   void record_reports(std::size_t machine_index, const std::vector<MachineReport>& reports);
@@ -100,7 +100,7 @@ class GenerationMonitor {
   mutable std::mutex mutex_;
   ConditionVariable condition_;
   std::vector<Machine> machines_;
-  const RunPosition start_;
+  const CommitPosition start_;
   Epoch next_epoch_ = start_.epoch;
   std::vector<CompleteSegment> segments_;
   std::deque<ProgressSample> samples_;
@@ -110,7 +110,7 @@ class GenerationMonitor {
 
 /// The first epochs of a generation are always segments of their own, so even a generation that
 /// crashes before its first regular checkpoint commits those. A cut is a regular checkpoint.
-inline bool has_regular_checkpoint(RunPosition start, RunPosition committed) {
+inline bool has_regular_checkpoint(CommitPosition start, CommitPosition committed) {
   return committed.epoch == start.epoch ? committed.time_ns > start.time_ns
                                         : committed.epoch > start.epoch + kInitialSegmentCount;
 }
@@ -123,10 +123,10 @@ class RestartPolicy {
 
   /// `progress` is the end of the last segment that was processed. Returns the reason for
   /// which the run fails, or nothing if it replays.
-  std::optional<std::string> record_failure(const MachineFailed& failure, RunPosition progress);
+  std::optional<std::string> record_failure(const MachineFailed& failure, CommitPosition progress);
 
  private:
-  RunPosition crash_position_;
+  CommitPosition crash_position_;
   unsigned crash_count_ = 0;
 };
 

@@ -179,7 +179,10 @@ class LocalRun {
     std::unique_ptr<Execution> execution = start_execution(job, uses_ranges, tasks);
     while (true) {
       if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
-        commit_segments(segments);
+        // The test of a crash after the first checkpoint needs a commit of that alone.
+        const bool is_divided = !uses_ranges && segments.size() > 1 && is_failpoint_active("commit_one_segment");
+        if (is_divided) commit_segments(std::span(segments).first(1));
+        commit_segments(std::span(segments).subspan(is_divided ? 1 : 0));
         execution->acknowledge_commit(manifest_.committed_ns);
       }
 
@@ -204,7 +207,7 @@ class LocalRun {
         job, *layout_.time_ranges, std::make_unique<LocalRangeHost>(job.object_directory, tasks));
   }
 
-  void commit_segments(const std::vector<CompleteSegment>& segments) {
+  void commit_segments(std::span<const CompleteSegment> segments) {
     const std::vector<ObjectInfo> superseded_objects = advance_manifest(manifest_, segments);
     manifest_.execution.processes = layout_.machine.process_count;
     manifest_.execution.wall_s = previous_wall_s_ + get_elapsed_s(start_time_);

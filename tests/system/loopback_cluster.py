@@ -10,7 +10,14 @@ from contextlib import contextmanager
 
 from inspection import is_running, read_files, read_json
 from process_signals import send_signal
-from program import FAILPOINT_PROGRAM, PROGRAM, SCENARIOS, run_orbitwarp, wait_until
+from program import (
+    FAILPOINT_PROGRAM,
+    PROGRAM,
+    SCENARIOS,
+    run_orbitwarp,
+    wait_until,
+    write_failpoints,
+)
 
 SHORT_RUN = [SCENARIOS / "small.toml", "--set=duration_s=4", "--set=epoch_s=1"]
 # Outlasts every test, and writes little.
@@ -123,8 +130,7 @@ class FailpointCluster(LoopbackCluster):
 
     def set_failpoints(self, names):
         """Activates `names`, and then deactivates all others."""
-        for name in names:
-            (self.failpoint_directory / name).touch()
+        names = write_failpoints(self.failpoint_directory, names)
         for path in self.failpoint_directory.iterdir():
             if path.name not in names:
                 path.unlink()

@@ -25,6 +25,14 @@ def run_orbitwarp(*arguments, expected_status=0, timeout_s=600, program=PROGRAM,
     return result
 
 
+def write_failpoints(directory, failpoints):
+    """Activates each failpoint, which is `NAME` or `NAME=VALUE`, and returns their names."""
+    values = dict(failpoint.partition("=")[::2] for failpoint in failpoints)
+    for name, value in values.items():
+        (Path(directory) / name).write_text(value)
+    return list(values)
+
+
 def wait_until(condition, timeout_s=120):
     """Polls `condition`, and returns its first true result."""
     deadline = time.monotonic() + timeout_s

@@ -1,7 +1,8 @@
 """Compares the engine with the reference simulator, record for record, on random scenarios.
 
 Each run has a random layout. A local run has one or two crashes, and resumes on another layout
-after each. A cluster run has one crash in a random epoch, and restarts from a checkpoint.
+after each. A cluster run has one crash in a random epoch, and restarts from a checkpoint. Most
+runs also have checkpoints within their epochs.
 """
 
 import argparse
@@ -20,7 +21,7 @@ from itertools import zip_longest
 from pathlib import Path
 
 from loopback_cluster import FailpointCluster
-from program import BUILD_DIRECTORY, FAILPOINT_PROGRAM, run_orbitwarp, wait_until
+from program import BUILD_DIRECTORY, FAILPOINT_PROGRAM, run_orbitwarp, wait_until, write_failpoints
 from random_scenarios import count_satellites, write_random_scenario
 
 TABLES = ["hops", "packets", "rtt", "links"]
@@ -32,8 +33,7 @@ HALO_FAILPOINTS = ["overstate_replica_load", "cycle_replication"]
 def run_with_failpoints(failpoints, *arguments):
     """Runs the program with `failpoints` active, and returns the completed process."""
     with tempfile.TemporaryDirectory() as directory:
-        for failpoint in failpoints:
-            (Path(directory) / failpoint).touch()
+        write_failpoints(directory, failpoints)
         return subprocess.run(
             [FAILPOINT_PROGRAM, *map(str, arguments)],
             env={**os.environ, "ORBITWARP_FAILPOINTS": directory},
@@ -66,9 +66,18 @@ def draw_halo_failpoints(generator):
     return [name for name in HALO_FAILPOINTS if generator.random() < 0.7]
 
 
+def draw_cut_failpoints(generator):
+    """Mostly cuts the epochs: at seeded times, or wherever the workers are every millisecond."""
+    # A copy, so that these draws do not change the layouts.
+    generator = random.Random(hash(generator.getstate()[1]))
+    seeded_cuts = [f"seeded_cuts={generator.getrandbits(32)}"]
+    return generator.choice([[], ["frequent_cuts"], seeded_cuts, seeded_cuts, seeded_cuts])
+
+
 def run_locally(scenario, settings, generator, output, choose_layout=draw_layout):
     for crash in [*generator.choices(CRASH_FAILPOINTS, k=generator.randint(1, 2)), None]:
         failpoints = draw_halo_failpoints(generator) + ([crash] if crash else [])
+        failpoints += draw_cut_failpoints(generator)
         arguments = [scenario, "--output", output, "--resume", *choose_layout(generator, settings)]
         result = run_with_failpoints(failpoints, "run", *arguments)
         expected_statuses = [0, -signal.SIGKILL] if crash else [0]
@@ -131,7 +140,7 @@ def compare_random_scenario(
         machine_count = min(generator.choice([2, 3]), count_satellites(settings["shells"]))
         layout = [f"--machines={machine_count}", *choose_layout(generator, settings, machine_count)]
         crash_epoch = generator.randrange(1, round(settings["duration_s"] / settings["epoch_s"]))
-        failpoints = draw_halo_failpoints(generator)
+        failpoints = draw_halo_failpoints(generator) + draw_cut_failpoints(generator)
         run_on_cluster(cluster, [scenario, *layout], failpoints, crash_epoch, output)
     return compare_with_reference(scenario, output)
 

@@ -35,7 +35,7 @@ constexpr unsigned kParallelDownloads = 4;
 constexpr std::chrono::seconds kDiskTimeout = 30s;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
-constexpr std::array<std::string_view, 18> kVolatileMethods = {
+constexpr std::array<std::string_view, 19> kVolatileMethods = {
     DescribeNodeRequest::kMethod,       ProbeNodeRequest::kMethod,
     ProbeDiskRequest::kMethod,          ListObjectsRequest::kMethod,
     ListMarkersRequest::kMethod,        ReadLogRequest::kMethod,

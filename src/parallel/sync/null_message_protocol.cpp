@@ -27,7 +27,9 @@ Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_
     const Promise promise = context.bus.get_progress(input.sender).promise;
     const bool has_started = promise >= make_running_promise(slices.get_start_ns());
     TimeNs sent_ns = get_promised_time_ns(promise);
-    if (is_fed_by_replicas && sent_ns < get_stage_end_ns(context))
+    // The sender has finished the stage. After a cut, it waits for this worker's hand-off.
+    if (has_started && promise == make_finished_promise(sent_ns)) continue;
+    if (is_fed_by_replicas && sent_ns < slices.get_end_ns())
       sent_ns = std::max(sent_ns & -context.holding_interval_ns, slices.get_start_ns());
     const TimeNs safe_time_ns =
         has_started ? input.lookahead.get_safe_time_ns(slices, std::max(sent_ns, idle_end_ns))

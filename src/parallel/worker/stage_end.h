@@ -39,9 +39,13 @@ class alignas(kCacheLineBytes) StageEnd {
   /// Returns `time_ns`, or the end of the stage if that is earlier. The worker may advance to the
   /// result.
   TimeNs claim_time_ns(TimeClaim& claim, TimeNs time_ns, Waiter& waiter) const {
-    claim.time_ns = time_ns;
+    const TimeNs earlier_ns = claim.time_ns.load(std::memory_order_relaxed);
+    if (time_ns > earlier_ns) claim.time_ns = time_ns;
     waiter.wait_until(kPlanTopic, [&] { return std::min(time_ns, get_end_ns()) < limit_ns_; });
-    return std::min(time_ns, get_end_ns());
+    const TimeNs end_ns = get_end_ns();
+    if (time_ns <= end_ns) return time_ns;
+    claim.time_ns = end_ns;
+    return end_ns;
   }
 
   /// Makes the workers wait before `limit_ns`, and returns the earliest time at which the stage can

@@ -56,10 +56,10 @@ class HighestPackets {
 
 struct CanonicalState {
   CanonicalState(ByteView checkpoint, Epoch epoch)
-      : planner_state(concatenate_chunks(checkpoint, {epoch}, CheckpointChunkKind::kPlanner)),
+      : planner_state(concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kPlanner)),
         highest_packets(
             concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kHighestPackets)),
-        chunks(read_checkpoint_chunks(checkpoint, epoch, CheckpointChunkKind::kSnapshots)) {
+        chunks(read_checkpoint_chunks(checkpoint, {epoch}, CheckpointChunkKind::kSnapshots)) {
     const auto enumerate_records = [&](auto emit) {
       for (const Bytes& chunk : chunks)
         for_each_canonical_record(chunk,

@@ -78,6 +78,8 @@ class EpochDropLocator {
     }
     std::vector<bool> has_entry(catalog_.get_node_count());
     for (const auto& [node, directions] : drops) has_entry[node] = true;
+    // A partial epoch has no counters, so it must rule out no transmitter.
+    const std::uint64_t unknown_count = epoch < reader_.get_complete_epoch_count() ? 0 : UINT32_MAX;
     // The links are sorted, so each insertion appends to its flat_map.
     for (const LinkRecord& link : reader_.read_links(epoch)) {
       const std::array ends = {link.node_a, link.node_b};
@@ -85,7 +87,7 @@ class EpochDropLocator {
         const NodeId sender = ends[direction];
         if (!has_entry[sender]) continue;
         drops[sender][ends[1 - direction]] = {get_transmitter_id(catalog_, link, sender),
-                                              link.counters[direction].drops};
+                                              link.counters[direction].drops + unknown_count};
       }
     }
     return drops;

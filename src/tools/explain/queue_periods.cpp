@@ -48,9 +48,11 @@ QueuePeriodsBySender read_queue_periods(const RunReader& reader, EpochRange epoc
       period->max_queue_ns = std::max(period->max_queue_ns, max_queue_ns);
       period->min_rate_bps = std::min(period->min_rate_bps, rate_bps);
     };
+    // A partial epoch has no counters, so any of its queues may be as long as the epoch.
+    const TimeNs unknown_ns = epoch < reader.get_complete_epoch_count() ? 0 : catalog.epoch_ns;
     for (const LinkRecord& link : links) {
-      add_direction(link, link.node_a, link.node_b, link.counters[0].max_queue_ns);
-      add_direction(link, link.node_b, link.node_a, link.counters[1].max_queue_ns);
+      add_direction(link, link.node_a, link.node_b, link.counters[0].max_queue_ns + unknown_ns);
+      add_direction(link, link.node_b, link.node_a, link.counters[1].max_queue_ns + unknown_ns);
     }
   }
   return periods;

@@ -215,7 +215,7 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
         const std::size_t count = ends_stall ? 1 : committer_->choose_segment_count(segments);
         committer_->commit_segments(std::span(segments).first(count));
         segments.erase(segments.begin(), segments.begin() + count);
-        const RunPosition position = committer_->get_position();
+        const CommitPosition position = committer_->get_position();
         const bool is_complete = position.time_ns == job_.stop_ns;
         has_progressed_ = has_progressed_ || is_complete ||
                           has_regular_checkpoint({job_.first_epoch, job_.start_ns}, position);

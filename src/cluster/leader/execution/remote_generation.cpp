@@ -21,7 +21,7 @@ void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
   });
 }
 
-void RemoteGeneration::start_machines(RunPosition committed) {
+void RemoteGeneration::start_machines(CommitPosition committed) {
   monitor_.emplace(job_.machines, committed);
   if (committed.time_ns > job_.start_ns) acknowledge_commit(committed.time_ns);
   for (std::uint32_t index = 0; index < machines_.size(); ++index) {

@@ -19,7 +19,7 @@ class RemoteGeneration final : public Execution {
   /// ports of the job. An adopted generation omits this.
   void prepare_machines(const ObjectInfo& input_bundle, const std::vector<LocatedObject>& objects);
   /// The segments start at `committed`.
-  void start_machines(RunPosition committed);
+  void start_machines(CommitPosition committed);
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
     return monitor_->take_segments(timeout);

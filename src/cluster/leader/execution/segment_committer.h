@@ -45,7 +45,7 @@ class SegmentCommitter {
   SegmentCommitter(const LeaderContext& leader, RunRecord record, Manifest manifest,
                    RunProfiler& profiler, std::optional<std::uint64_t> verified_change_count);
 
-  RunPosition get_position() const { return get_committed_position(manifest_); }
+  CommitPosition get_position() const { return get_committed_position(manifest_); }
 
   /// How many of the first segments of `backlog`, which is not empty, the next commit should take.
   std::size_t choose_segment_count(std::span<const CompleteSegment> backlog) const;
