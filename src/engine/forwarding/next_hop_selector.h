@@ -9,6 +9,7 @@
 #include "engine/forwarding/local_routes.h"
 #include "engine/forwarding/route_transitions.h"
 #include "engine/link/transmitter_table.h"
+#include "model/plan/routes/path_lookup.h"
 #include "model/plan/routes/revised_routes.h"
 #include "model/plan/routes/route_target.h"
 #include "results/trace/records.h"
@@ -33,6 +34,11 @@ struct PlannedHop {
   /// The packet's target if the routing scheme decides. With a forwarder, `port` is not set.
   NodeId decision_target = kNoNode;
 };
+
+inline PacketPosition get_packet_position(const Event& packet, NodeId target) {
+  return {packet.node, target, get_sending_endpoint(packet.get_flow(), packet.get_packet()),
+          packet.hop_count};
+}
 
 /// Implements "Next hop" of docs/packet-rules.md for the nodes of one worker.
 class NextHopSelector {
@@ -69,6 +75,7 @@ class NextHopSelector {
 
   void prefetch_target(const Event& packet) const {
     prefetch_access_router(*plan_, routes_.router_count, packet.get_destination());
+    prefetch_weighted_path(*plan_, get_sending_endpoint(packet.get_flow(), packet.get_packet()));
   }
 
   /// True at a router other than `target`.
@@ -82,7 +89,9 @@ class NextHopSelector {
     Transmitter* const first = transmitters_.get_first(packet.node);
     if (packet.node >= routes_.router_count)
       return has_route(get_access_router(*plan_, packet.node), target) ? first : nullptr;
-    const PortIndex port = local_routes_.get_next_port(packet.node, routes_.columns[target]);
+    const PortIndex port =
+        apply_weighted_path(*plan_, get_packet_position(packet, target),
+                            local_routes_.get_next_port(packet.node, routes_.columns[target]));
     return port == kNoPort ? nullptr : first + port;
   }
 
@@ -149,7 +158,7 @@ class NextHopSelector {
   PlannedHop follow_current_routes(const Event& packet);
   PlannedHop follow_serving_links(const Event& packet);
   PlannedHop follow_route(const Event& packet, NodeId target);
-  PlannedHop follow_previous_routes(NodeId router, NodeId target, TimeNs time_ns);
+  PlannedHop follow_previous_routes(const Event& packet, NodeId target);
   PlannedHop leave_old_target(Event& packet);
   /// Takes the queue delays from `queue_delays_ns_`.
   PortIndex choose_port(const Event& packet, NodeId target);

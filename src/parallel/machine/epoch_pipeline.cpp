@@ -78,7 +78,7 @@ void EpochPipeline::prepare_first_epoch() {
                  [&](ByteView state) { plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state); });
   if (epoch > 0) {
     Arena& arena = machine_.slots.get_arena(epoch - 1);
-    const bool needs_previous_plan = machine_.slots.keeps_previous_plan() || plans_.needs_counters();
+    const bool needs_previous_plan = machine_.slots.keeps_previous_plan() || plans_.needs_measurements();
     if (checkpoints.empty())
       machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
     if (needs_previous_plan) {
@@ -125,6 +125,8 @@ EpochPipeline::PlannedStage& EpochPipeline::prepare_epoch(Epoch epoch) {
   Arena& arena = plans_.get_link_arena(epoch);
   place_stage(stage, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
+  context.created_bytes =
+      arena.construct<std::uint64_t>(plans_.needs_demand() ? 2 * scenario_.flows.size() : 0);
   context.is_checkpointed = ends_segment && has_successor;
   stage.profile.planning_s = stopwatch.get_elapsed_s();
   collector_.open_stage(context, get_planned_end_ns(context), ends_segment);
@@ -302,7 +304,9 @@ void EpochPipeline::retire_stage() {
     collector_.clear_checkpoint_request();
   }
   if (!is_cut && plans_.needs_counters())
-    plans_.add_counters(epoch, gather_counters(epoch, context.counters));
+    plans_.add_counters(epoch, gather_counters(FrameKind::kLinkCounters, epoch, context.counters));
+  if (!is_cut && plans_.needs_demand())
+    plans_.add_created_bytes(epoch, gather_counters(FrameKind::kCreatedBytes, epoch, context.created_bytes));
   Bytes totals = is_cut ? encode_epoch_totals(context) : Bytes();
   placer_.measure_epoch(context, end_ns);
   MachineStageOutput output{.profile = retired_stage_->profile};
@@ -342,14 +346,15 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns, Mach
   collector_.add_machine_output(context.stage, std::move(output));
 }
 
-std::vector<LinkCounters> EpochPipeline::gather_counters(
-    Epoch epoch, std::span<const LinkCounters> local_counters) {
+template <typename Counter>
+std::vector<Counter> EpochPipeline::gather_counters(FrameKind kind, Epoch epoch,
+                                                    std::span<Counter> local_counters) {
   if (relay_ == nullptr) return {local_counters.begin(), local_counters.end()};
-  std::vector<LinkCounters> totals(local_counters.size());
-  // Only the machines that have owned a link's sender have counters other than 0.
+  std::vector<Counter> totals(local_counters.size());
+  // Only the machines that have owned a link's sender, or an endpoint, have counters other than 0.
   for (const auto& counters :
-       exchange_->share_values(FrameKind::kLinkCounters, epoch, SparseVector(local_counters)))
-    counters.merge_into(totals, merge_link_counters);
+       exchange_->share_values(kind, epoch, SparseVector<Counter>(local_counters)))
+    add_counters(counters, std::span(totals));
   return totals;
 }
 

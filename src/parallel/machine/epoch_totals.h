@@ -8,15 +8,25 @@
 
 namespace orbitwarp {
 
+inline void add_counters(const SparseVector<LinkCounters>& counters, std::span<LinkCounters> totals) {
+  counters.merge_into(totals, merge_link_counters);
+}
+
+inline void add_counters(const SparseVector<std::uint64_t>& counters, std::span<std::uint64_t> totals) {
+  counters.merge_into(totals, [](std::uint64_t& total, std::uint64_t count) { total += count; });
+}
+
 /// The content of a CheckpointChunkKind::kEpochTotals.
 inline Bytes encode_epoch_totals(const EpochContext& context) {
-  return serialize_values(SparseVector<LinkCounters>(context.counters));
+  return serialize_values(SparseVector<LinkCounters>(context.counters), SparseVector<std::uint64_t>(context.created_bytes));
 }
 
 inline void add_epoch_totals(ByteView encoded, const EpochContext& context) {
   SparseVector<LinkCounters> counters;
-  deserialize_values(encoded, counters);
-  counters.merge_into(context.counters, merge_link_counters);
+  SparseVector<std::uint64_t> created_bytes;
+  deserialize_values(encoded, counters, created_bytes);
+  add_counters(counters, context.counters);
+  add_counters(created_bytes, context.created_bytes);
 }
 
 }  // namespace orbitwarp

@@ -35,6 +35,7 @@ enum class FrameKind : std::uint16_t {
   kWorkerMap,
   kWorkerLookahead,
   kLinkCounters,
+  kCreatedBytes,
   kFlowPacketCounts,
   kSpeed,
   kPing,

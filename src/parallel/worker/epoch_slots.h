@@ -33,6 +33,8 @@ struct EpochContext {
   Placement placement;
   /// Two per link, shared by the stages of the epoch. Owners add to them at the end of each stage.
   std::span<LinkCounters> counters;
+  /// See CreatedBytes. Filled in like `counters`, but empty unless the scheme reads the demand.
+  std::span<std::uint64_t> created_bytes;
   // Owners fill in these two at the same time. They cover this stage alone.
   std::span<WorkerLoad> owner_loads;
   /// By flow: the packets that its TCP sender created. Empty if placement does not need them.

@@ -28,7 +28,9 @@ class Worker {
               bus_.send_to_collector(index_, {FrameKind::kTraceBlock, stage_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        process_(machine, index, recorder_), epoch_ns_(machine.scenario.epoch_ns) {}
+        process_(machine, index, recorder_), epoch_ns_(machine.scenario.epoch_ns) {
+    if (is_owner_ && machine.planner.needs_demand()) recorder_.enable_demand_meter();
+  }
 
   void run_stages() {
     for (TimeNs time_ns = settings_.start_ns; time_ns < settings_.end_ns; ++stage_) {
@@ -121,6 +123,8 @@ class Worker {
   void record_totals(const EpochContext& context, const WorkerLoad& load) {
     recorder_.set_tcp_packet_counts(context.flow_packet_counts);
     simulator_.record_totals(context.counters);
+    if (DemandMeter* const meter = recorder_.get_demand_meter())
+      meter->flush_bytes(context.created_bytes);
     context.owner_loads[index_] = load;
   }
 
