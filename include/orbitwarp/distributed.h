@@ -139,8 +139,8 @@ class RouterAgent {
   /// Lists the members that outlast an epoch, as in `archive(table_, count_)`. At every boundary
   /// the engine saves them, and restores them into a newly created agent.
   virtual void declare_state(StateArchive& /*archive*/) {}
-  /// Lists the members that last for one epoch. A checkpoint within an epoch saves and restores them
-  /// too, and calls no begin_epoch. See DistributedScheme::declares_all_agent_state.
+  /// Lists the members that last for one epoch. A checkpoint within an epoch saves and restores
+  /// them too, and calls no begin_epoch. See DistributedScheme::declares_all_agent_state.
   virtual void declare_epoch_state(StateArchive& /*archive*/) {}
 
   /// The first callback of an agent that has no saved state.

@@ -10,7 +10,9 @@ namespace orbitwarp {
 class LocalGeneration final : public Execution {
  public:
   explicit LocalGeneration(const MachineJob& job)
-      : machine_(job), monitor_(job.machines, {job.first_epoch, job.start_ns}), end_ns_(job.stop_ns) {}
+      : machine_(job),
+        monitor_(job.machines, {job.first_epoch, job.start_ns}),
+        end_ns_(job.stop_ns) {}
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
     monitor_.record_reports(0, machine_.read_reports(timeout));

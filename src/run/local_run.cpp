@@ -140,7 +140,8 @@ class LocalRun {
       if (failure->kind == MachineFailed::Kind::kDiskFull) {
         throw Error("{}; free disk space, then continue with --resume", failure->message);
       }
-      if (const auto reason = restart_policy.record_failure(*failure, get_committed_position(manifest_))) {
+      if (const auto reason =
+              restart_policy.record_failure(*failure, get_committed_position(manifest_))) {
         write_summary();
         throw Error("the run failed: {}", *reason);
       }
@@ -157,7 +158,8 @@ class LocalRun {
   std::optional<MachineFailed> execute_generation() {
     // Time ranges start only at epoch boundaries.
     const bool uses_ranges = layout_.time_ranges && !manifest_.has_partial_epoch;
-    const Epoch end_epoch = layout_.time_ranges && !uses_ranges ? manifest_.get_end_epoch() + 1 : end_epoch_;
+    const Epoch end_epoch =
+        layout_.time_ranges && !uses_ranges ? manifest_.get_end_epoch() + 1 : end_epoch_;
     const MachineJob job{.generation = create_generation_name(manifest_.execution.restarts),
                          .machines = {layout_.machine},
                          .options = options_,
@@ -168,10 +170,10 @@ class LocalRun {
                          .retains_agents = retains_agents_,
                          .first_epoch = manifest_.get_end_epoch(),
                          .end_epoch = end_epoch,
-.start_ns = manifest_.committed_ns,
-.stop_ns = scenario_.get_boundary_ns(end_epoch),
-.cuts_epochs = !uses_ranges && action_file_.empty() && !retains_agents_,
-.cut_seed = cut_seed_,
+                         .start_ns = manifest_.committed_ns,
+                         .stop_ns = scenario_.get_boundary_ns(end_epoch),
+                         .cuts_epochs = !uses_ranges && action_file_.empty() && !retains_agents_,
+                         .cut_seed = cut_seed_,
                          .checkpoints = manifest_.checkpoints,
                          .statistics = manifest_.statistics};
     profiler_.start_generation(job, read_profile_if_intact(directory_));
@@ -180,7 +182,8 @@ class LocalRun {
     while (true) {
       if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
         // The test of a crash after the first checkpoint needs a commit of that alone.
-        const bool is_divided = !uses_ranges && segments.size() > 1 && is_failpoint_active("commit_one_segment");
+        const bool is_divided =
+            !uses_ranges && segments.size() > 1 && is_failpoint_active("commit_one_segment");
         if (is_divided) commit_segments(std::span(segments).first(1));
         commit_segments(std::span(segments).subspan(is_divided ? 1 : 0));
         execution->acknowledge_commit(manifest_.committed_ns);
@@ -201,7 +204,8 @@ class LocalRun {
     }
   }
 
-  std::unique_ptr<Execution> start_execution(const MachineJob& job, bool uses_ranges, TaskGroup& tasks) const {
+  std::unique_ptr<Execution> start_execution(const MachineJob& job, bool uses_ranges,
+                                             TaskGroup& tasks) const {
     if (!uses_ranges) return std::make_unique<LocalGeneration>(job);
     return std::make_unique<RangeExecution>(
         job, *layout_.time_ranges, std::make_unique<LocalRangeHost>(job.object_directory, tasks));

@@ -39,6 +39,7 @@ std::optional<std::uint64_t> read_failpoint_value(std::string_view name) {
 
 void pause_at_failpoint(std::string_view name) {
   if (name.starts_with("before_epoch_") && is_failpoint_active("slow_epochs")) usleep(60'000);
+  if (name == "step" && is_failpoint_active("slow_steps")) usleep(10'000);
   while (is_failpoint_active(name)) usleep(10'000);
 }
 

@@ -45,7 +45,9 @@ Manifest run_on_two_machines(const LoadedScenario& loaded, const ExecutionOption
                  .input_directory = directory.get_input_directory(),
                  .object_directory = directory.get_object_directory(),
                  .credentials_directory = parent.get_path() / "credentials",
-                 .end_epoch = loaded.scenario.get_epoch_count()};
+                 .end_epoch = loaded.scenario.get_epoch_count(),
+                 .cuts_epochs = true,
+                 .cut_seed = 1};
   generate_credentials(job.credentials_directory);
   std::vector<FileDescriptor> listeners;
   for (const char* name : {"first", "second"}) {
@@ -59,7 +61,7 @@ Manifest run_on_two_machines(const LoadedScenario& loaded, const ExecutionOption
     ++job.machine_index;
   }
 
-  GenerationMonitor monitor(job.machines, 0);
+  GenerationMonitor monitor(job.machines, {});
   Manifest manifest = create_initial_manifest(loaded);
   while (!manifest.is_finished()) {
     for (std::size_t index = 0; index < machines.size(); ++index)
@@ -68,7 +70,7 @@ Manifest run_on_two_machines(const LoadedScenario& loaded, const ExecutionOption
     const std::vector<CompleteSegment> segments = monitor.take_segments(0ms);
     if (segments.empty()) continue;
     advance_manifest(manifest, segments);
-    for (MachineHandle& machine : machines) machine.acknowledge_segment(manifest.get_end_epoch());
+    for (MachineHandle& machine : machines) machine.acknowledge_segment(manifest.committed_ns);
   }
   return manifest;
 }

@@ -44,6 +44,7 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::start_machine);
   add_handler(&FakeNode::poll_machine);
   add_handler(&FakeNode::acknowledge_commit);
+  add_handler(&FakeNode::end_segment);
   add_handler(&FakeNode::stop_machine);
   add_handler(&FakeNode::claim_machines);
   add_handler(&FakeNode::compare_checkpoints);
@@ -286,15 +287,15 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
     return {};
   }
   process.job = job;
-  process.next_epoch = job.first_epoch;
+  process.time_ns = std::max<TimeNs>(job.first_epoch * kSecond, job.start_ns);
   process.reports.add_report(WorkersStarted{{1}});
   if (job.is_time_range() && job.checkpoints.empty() && job.first_epoch > 0) {
     process.wrong_epoch_count = 1 + draw_index(kMaxWrongEpochs);
     return {};
   }
-  EXPECT_EQ(job.checkpoints.empty(), job.first_epoch == 0);
+  EXPECT_EQ(job.checkpoints.empty(), process.time_ns == 0);
   for (const ObjectInfo& checkpoint : job.checkpoints) {
-    EXPECT_EQ(std::stoul(checkpoint.name) + 1, job.first_epoch);
+    EXPECT_EQ(std::stoul(checkpoint.name), (process.time_ns - 1) / kSecond);
     if (const Bytes* content = find_object(process.run_id, checkpoint.name))
       process.wrong_epoch_count = std::stoull(*content);
     else
@@ -306,7 +307,7 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
 ReportBatch FakeNode::poll_machine(const PollMachineRequest& request) {
   if (!processes_.contains(request.generation)) return describe_missing_process();
   const std::shared_ptr<Process> process = processes_.at(request.generation);
-  process->reports.acknowledge_commit(request.committed_epoch);
+  process->reports.acknowledge_commit(request.committed_ns);
   process->poll_time = SteadyClock::now();
   std::mutex mutex;
   std::unique_lock lock(mutex);
@@ -317,7 +318,12 @@ ReportBatch FakeNode::poll_machine(const PollMachineRequest& request) {
 
 EmptyMessage FakeNode::acknowledge_commit(const AcknowledgeCommitRequest& request) {
   if (processes_.contains(request.generation))
-    processes_.at(request.generation)->reports.acknowledge_commit(request.committed_epoch);
+    processes_.at(request.generation)->reports.acknowledge_commit(request.committed_ns);
+  return {};
+}
+
+EmptyMessage FakeNode::end_segment(const EndSegmentRequest& /*request*/) {
+  ++machine_.checkpoint_request_count;
   return {};
 }
 
@@ -335,7 +341,7 @@ std::vector<ClaimedMachine> FakeNode::claim_machines(const ClaimMachinesRequest&
     process->term = request.term;
     machines.push_back({process->run_id, generation,
                         process->job ? encode_machine_job(*process->job) : "",
-                        process->reports.get_committed_epoch()});
+                        process->reports.get_committed_ns()});
   }
   return machines;
 }
@@ -365,7 +371,7 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
        sleep_for(kStepDuration)) {
     if (!process.job) continue;
     const MachineJob& job = *process.job;
-    Heartbeat heartbeat{.simulated_ns = process.next_epoch * kSecond};
+    Heartbeat heartbeat{.simulated_ns = process.time_ns};
     const std::vector<std::uint32_t> silent_peers = find_silent_peers(job);
     if (silent_peers.empty()) contact_time = SteadyClock::now();
     if (has_elapsed(contact_time, kHeartbeatTimeout))
@@ -377,10 +383,11 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
           get_usage(step_count * std::chrono::duration<double>(kStepDuration).count());
     heartbeat.packet_events = heartbeat.usage.packet_events;
     process.reports.add_report(heartbeat);
-    const Epoch committed_epoch = std::max(job.first_epoch, process.reports.get_committed_epoch());
+    const TimeNs committed_ns = std::max(job.start_ns, process.reports.get_committed_ns());
     if (silent_peers.empty() && step_count % kStepsPerEpoch == 0 &&
-        process.next_epoch < job.end_epoch &&
-        (job.is_time_range() || process.next_epoch < committed_epoch + kMaxUncommittedSegments))
+        process.time_ns < std::min<TimeNs>(job.end_epoch * kSecond, job.stop_ns) &&
+        (job.is_time_range() ||
+         process.time_ns < committed_ns + kMaxUncommittedSegments * get_segment_ns(job)))
       write_segment(process);
   }
 }
@@ -407,6 +414,10 @@ MachineUsage FakeNode::get_usage(double wall_s) const {
   return usage;
 }
 
+TimeNs FakeNode::get_segment_ns(const MachineJob& job) const {
+  return job.cuts_epochs ? kSecond / machine_.segments_per_epoch : kSecond;
+}
+
 void FakeNode::write_segment(Process& process) {
   if (machine_.blocks_segment_writes) return;
   report_added_.notify_all();
@@ -414,12 +425,14 @@ void FakeNode::write_segment(Process& process) {
   if (machine_.is_disk_full)
     return process.reports.add_report(MachineFailed{MachineFailed::Kind::kDiskFull, "disk full"});
   const MachineJob& job = *process.job;
-  const Epoch epoch = process.next_epoch++;
+  const Epoch epoch = process.time_ns / kSecond;
+  const TimeNs start_ns = std::exchange(process.time_ns, process.time_ns + get_segment_ns(job));
   const bool is_wrong = process.wrong_epoch_count > 0;
   process.wrong_epoch_count -= is_wrong;
   const auto write_object = [&](const std::string& kind) {
     const std::string name =
-        fmt::format("{:08}-{}-{}.{}", epoch, job.generation, job.machine_index, kind);
+        fmt::format("{:08}-{}-{}{}.{}", epoch, job.generation, job.machine_index,
+                    start_ns % kSecond == 0 ? "" : fmt::format("-{}", start_ns), kind);
     Bytes content = kind == "checkpoint" ? std::to_string(process.wrong_epoch_count) : kind;
     content.resize(std::max(content.size(), machine_.object_sizes[kind]), ' ');
     store_object(process.run_id, name, content);
@@ -427,9 +440,10 @@ void FakeNode::write_segment(Process& process) {
   };
   process.reports.add_report(SegmentWritten{
       .first_epoch = epoch,
-      .end_epoch = epoch + 1,
-      .end_ns = (epoch + 1) * kSecond,
-      .digest = job.machine_index == 0 ? get_epoch_digest(epoch) + is_wrong : 0,
+      .end_epoch = static_cast<Epoch>(process.time_ns / kSecond),
+      .end_ns = process.time_ns,
+      .ends_within_epoch = process.time_ns % kSecond != 0,
+      .digest = job.machine_index == 0 ? get_digest(start_ns, process.time_ns) + is_wrong : 0,
       .trace = write_object("trace"),
       .statistics = write_object("statistics"),
       .checkpoint = write_object("checkpoint"),

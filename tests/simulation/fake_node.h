@@ -41,6 +41,9 @@ struct FakeMachine {
   std::map<std::string, std::size_t> object_sizes;
   /// Its machine processes send heartbeats, but complete no segment.
   bool blocks_segment_writes = false;
+  /// Of the jobs that cut their epochs. It divides a second, and is equal on all nodes.
+  TimeNs segments_per_epoch = 1;
+  std::size_t checkpoint_request_count = 0;
   std::uint32_t slots_per_core = 1;
   std::uint64_t used_disk_bytes = 0;
   bool is_disk_full = false;
@@ -101,7 +104,7 @@ class FakeNode {
     std::string run_id;
     std::uint64_t term = 0;
     std::optional<MachineJob> job;
-    Epoch next_epoch = 0;
+    TimeNs time_ns = 0;
     ReportLog reports;
     SteadyClock::time_point poll_time = SteadyClock::now();
     /// A time range that starts from an empty network has a wrong state, and writes wrong output,
@@ -112,6 +115,7 @@ class FakeNode {
   template <typename Request>
   void add_handler(typename Request::Response (FakeNode::*handler)(const Request&));
   void wait_for_write();
+  TimeNs get_segment_ns(const MachineJob& job) const;
   void store_object(const std::string& run_id, const std::string& name, ByteView content);
   const Bytes* find_object(const std::string& run_id, const std::string& name);
   std::optional<RunRecord> find_marker(const std::string& run_id);
@@ -136,6 +140,7 @@ class FakeNode {
   EmptyMessage start_machine(const StartMachineRequest& request);
   ReportBatch poll_machine(const PollMachineRequest& request);
   EmptyMessage acknowledge_commit(const AcknowledgeCommitRequest& request);
+  EmptyMessage end_segment(const EndSegmentRequest& request);
   EmptyMessage stop_machine(const StopMachineRequest& request);
   std::vector<ClaimedMachine> claim_machines(const ClaimMachinesRequest& request);
   bool compare_checkpoints(const CompareCheckpointsRequest& request);

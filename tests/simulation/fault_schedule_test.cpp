@@ -156,8 +156,11 @@ struct ScheduleResult {
   bool has_joined_ranges = false;
 };
 
-ScheduleResult execute_schedule(std::uint64_t seed, bool has_time_ranges = false) {
+ScheduleResult execute_schedule(std::uint64_t seed, bool has_time_ranges = false,
+                                TimeNs segments_per_epoch = 1) {
   SimulatedCluster cluster(seed, 3 + seed % 4);
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+    cluster.get_machine(index).segments_per_epoch = segments_per_epoch;
   FaultInjector injector(cluster);
   std::vector<ClientRun> runs;
   // The runs of a first round move to the history during the second.
@@ -187,6 +190,15 @@ TEST(FaultScheduleTest, PromisesHold) {
   for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
     EXPECT_NO_THROW(execute_schedule(seed));
+  }
+}
+
+TEST(FaultScheduleTest, PromisesHoldWithCommitsWithinEpochs) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 4);
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(execute_schedule(seed, false, /*segments_per_epoch=*/4));
   }
 }
 

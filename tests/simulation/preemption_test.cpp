@@ -52,6 +52,18 @@ TEST_F(PreemptionTest, VictimThatCrashesBeforeItsCheckpointWaitsForThePreemptor)
   EXPECT_EQ(cluster.get_status(victim_id).restarts, 1U);
 }
 
+TEST_F(PreemptionTest, VictimThatCannotCheckpointYieldsWithinFifteenSeconds) {
+  const std::string victim_id = submit_run(0, 1000);
+  wait_until("the victim commits", [&] { return cluster.get_status(victim_id).committed_ns > 0; });
+  cluster.get_machine(0).blocks_segment_writes = true;
+  sleep_for(2s);
+  const std::string preemptor_id = submit_run(1, 30);
+  sleep_for(15s);
+  EXPECT_EQ(cluster.get_machine(0).checkpoint_request_count, 1U);
+  EXPECT_EQ(cluster.get_status(victim_id).suspensions, 1U);
+  EXPECT_EQ(cluster.get_status(preemptor_id).state, RunState::kRunning);
+}
+
 TEST_F(PreemptionTest, RunThatCrashesBeforeAGreaterPriorityArrivesWaitsForIt) {
   const std::string victim_id = submit_run(0, 1000);
   wait_until("the victim commits", [&] { return cluster.get_status(victim_id).committed_ns > 0; });

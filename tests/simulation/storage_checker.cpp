@@ -27,9 +27,11 @@ void StorageChecker::check_put(const Transaction::Put& put) {
   const Manifest manifest =
       nlohmann::json::parse(decompress_bytes(run.objects.at(record.manifest.name).content));
   EXPECT_EQ(manifest.committed_ns, record.committed_ns);
-  EXPECT_EQ(manifest.segments.size(), record.committed_epoch);
+  EXPECT_EQ(manifest.get_end_epoch(), record.committed_epoch);
+  EXPECT_EQ(manifest.segments.size(), (record.committed_ns + kSecond - 1) / kSecond);
   for (Epoch epoch = 0; epoch < manifest.segments.size(); ++epoch)
-    EXPECT_EQ(manifest.segments[epoch].digest, get_epoch_digest(epoch));
+    EXPECT_EQ(manifest.segments[epoch].digest,
+              get_digest(epoch * kSecond, std::min((epoch + 1) * kSecond, record.committed_ns)));
   run.saved_names = {record.input_bundle.name, record.initial_manifest.name, record.manifest.name};
   for (const ObjectInfo& object : manifest.list_objects()) run.saved_names.insert(object.name);
   for (const std::string& name : run.saved_names)

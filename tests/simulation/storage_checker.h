@@ -8,7 +8,9 @@
 
 namespace orbitwarp {
 
-inline std::uint64_t get_epoch_digest(Epoch epoch) { return (epoch + 1) * 0x9e3779b97f4a7c15; }
+inline std::uint64_t get_digest(std::uint64_t start_ns, std::uint64_t end_ns) {
+  return (end_ns * end_ns - start_ns * start_ns) * 0x9e3779b97f4a7c15;
+}
 
 /// Sees every write to etcd and to the disks, and fails the test at the instant at which one breaks
 /// a promise.

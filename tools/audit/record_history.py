@@ -105,9 +105,17 @@ class Recorder:
         tables = {f"stats/{path.name}": path.read_bytes() for path in directory.glob("stats/*")}
         if not tables:
             return {"committed_ns": 0, "totals": {}, "blocks": {}, "objects": {}}
-        blocks = {"stats/epochs.csv": hash_row_blocks(tables["stats/epochs.csv"], 1)}
-        for export in self.options.export:
-            tables[export] = self.run_program(["export", str(directory), *shlex.split(export)])
+        epoch_rows = tables["stats/epochs.csv"].splitlines(keepends=True)
+        time_filter = []
+        if json.loads((directory / "manifest.json").read_bytes()).get("has_partial_epoch"):
+            # The rest of that epoch will add rows among these, so only `objects` covers them.
+            partial_epoch = dict(zip(epoch_rows[0].split(b","), epoch_rows.pop().split(b",")))
+            seconds, nanoseconds = divmod(int(partial_epoch[b"start_ns"]), 10**9)
+            time_filter = [f"--to-s={seconds}.{nanoseconds:09}"]
+        blocks = {"stats/epochs.csv": hash_row_blocks(b"".join(epoch_rows), 1)}
+        for export in self.options.export if len(epoch_rows) > 1 else []:
+            arguments = ["export", str(directory), *shlex.split(export), *time_filter]
+            tables[export] = self.run_program(arguments)
             blocks[export] = hash_row_blocks(tables[export], EXPORT_BLOCK_ROWS)
         return {
             "committed_ns": json.loads(tables["stats/summary.json"])["simulated_ns"],

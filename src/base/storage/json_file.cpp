@@ -20,10 +20,12 @@ void write_json_file(const std::filesystem::path& path, int format_version,
   write_file_durably(path, encode_json_file(format_version, std::move(content)));
 }
 
-nlohmann::json read_json_file(const std::filesystem::path& path, int format_version, int earlier_version_count) {
+nlohmann::json read_json_file(const std::filesystem::path& path, int format_version,
+                              int earlier_version_count) {
   try {
     nlohmann::json content = nlohmann::json::parse(read_file(path));
-    if (const int version = content.at("format_version"); version > format_version || version < format_version - earlier_version_count) {
+    if (const int version = content.at("format_version");
+        version > format_version || version < format_version - earlier_version_count) {
       throw Error("{} has format version {}, but this program reads version {}", path.string(),
                   version, format_version);
     }

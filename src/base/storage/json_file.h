@@ -15,6 +15,7 @@ void write_json_file(const std::filesystem::path& path, int format_version, nloh
 
 /// Throws Error, naming the file, if it is corrupt or has a format version other than
 /// `format_version` and the `earlier_version_count` before it.
-nlohmann::json read_json_file(const std::filesystem::path& path, int format_version, int earlier_version_count = 0);
+nlohmann::json read_json_file(const std::filesystem::path& path, int format_version,
+                              int earlier_version_count = 0);
 
 }  // namespace orbitwarp

@@ -74,8 +74,9 @@ ORBITWARP_DEFINE_JSON_FIELDS(Segment, first_epoch, end_epoch, digest, traces)
 
 void to_json(nlohmann::json& json, const Manifest& manifest) {
   json = {{"model_version", manifest.model_version}, {"committed_ns", manifest.committed_ns},
-          {"duration_ns", manifest.duration_ns}, {"inputs", manifest.inputs}, {"segments", manifest.segments},
-          {"statistics", manifest.statistics}, {"checkpoints", manifest.checkpoints}, {"execution", manifest.execution}};
+          {"duration_ns", manifest.duration_ns},     {"inputs", manifest.inputs},
+          {"segments", manifest.segments},           {"statistics", manifest.statistics},
+          {"checkpoints", manifest.checkpoints},     {"execution", manifest.execution}};
   if (manifest.has_partial_epoch) json[kPartialEpochKey] = true;
 }
 
@@ -112,8 +113,7 @@ void write_manifest(const std::filesystem::path& run_directory, const Manifest& 
 }
 
 std::string read_source_run(const std::filesystem::path& run_directory) {
-  return read_manifest_json(run_directory / kManifestFileName)
-      .value(kSourceRunKey, "");
+  return read_manifest_json(run_directory / kManifestFileName).value(kSourceRunKey, "");
 }
 
 }  // namespace orbitwarp

@@ -33,7 +33,8 @@ struct ObjectInfo {
 };
 
 /// The output of the epochs [first_epoch, end_epoch), which lie between two checkpoints at epoch
-/// boundaries. A checkpoint within an epoch leaves the last segment open, and later commits extend it.
+/// boundaries. A checkpoint within an epoch leaves the last segment open, and later commits extend
+/// it.
 struct Segment {
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;

@@ -44,7 +44,8 @@ constexpr std::array<std::string_view, 19> kVolatileMethods = {
     StopMachineRequest::kMethod,        ClaimMachinesRequest::kMethod,
     AcknowledgeCommitRequest::kMethod,  SalvageHistoryRequest::kMethod,
     RevokeLeaseRequest::kMethod,        BeginLeaseRenewalRequest::kMethod,
-    FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod, EndSegmentRequest::kMethod};
+    FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod,
+    EndSegmentRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -217,7 +218,8 @@ class NodeDaemon {
         [this](const auto& request) { machines_.start_machine(decode_machine_job(request.job)); });
     server_.add_handler<StopMachineRequest>(
         std::bind_front(&MachineSessions::stop_machine, &machines_));
-    server_.add_handler<EndSegmentRequest>(std::bind_front(&MachineSessions::end_segment, &machines_));
+    server_.add_handler<EndSegmentRequest>(
+        std::bind_front(&MachineSessions::end_segment, &machines_));
     server_.add_handler<AcknowledgeCommitRequest>(
         std::bind_front(&MachineSessions::acknowledge_commit, &machines_));
     server_.add_handler<ClaimMachinesRequest>(

@@ -146,7 +146,8 @@ std::optional<std::string> Scheduler::handle_failure(const RunRecord& record, Ac
   run.next_start_time = SteadyClock::now() + get_restart_delay(failed, leader_.nodes);
   if (fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
                                       failed.get_layout()))
-    return run.restart_policy.record_failure(failure, {record.committed_epoch, record.committed_ns});
+    return run.restart_policy.record_failure(failure,
+                                             {record.committed_epoch, record.committed_ns});
   if (run.failures.awaits_network_repair()) {
     run.is_blocked = true;
     run.next_start_time = SteadyClock::now() + kNetworkRepairDelay;

@@ -62,7 +62,8 @@ class RouterAgents {
   /// Runs `call_agent` with the context at `host`, and then schedules the host's next wakeup.
   void run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent);
   void schedule_wakeup(AgentHost& host);
-  /// Applies the failures as of the context's time. `begins_epoch` is true at the start of an epoch.
+  /// Applies the failures as of the context's time. `begins_epoch` is true at the start of an
+  /// epoch.
   void update_status(AgentHost& host, bool begins_epoch);
   /// Saves or restores what only a snapshot within an epoch holds.
   void archive_epoch_state(AgentHost& host, StateArchive& archive, bool is_restored);

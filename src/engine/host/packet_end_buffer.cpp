@@ -63,7 +63,8 @@ void PacketEndBuffer::drain_packets(const std::function<void(const Event&, Outco
                      .kind = get_packet_kind(scenario.traffic[table].protocol),
                      .created_ns = static_cast<std::uint64_t>(end.created_ns),
                      .key = end.key};
-        packet.set_destination(get_packet_destination(scenario.flows[end.get_flow()], end.get_packet()));
+        packet.set_destination(
+            get_packet_destination(scenario.flows[end.get_flow()], end.get_packet()));
         visit(packet, end.outcome);
       }
     });

@@ -131,7 +131,8 @@ TimeNs PacketSources::draw_block(std::size_t first_source, TimeNs end_ns, SliceL
   std::size_t unrouted_count = 0;
   for (const std::uint32_t source : std::span(due_sources).first(due_count)) {
     unrouted_prototypes[unrouted_count] = &prototypes_[source];
-    unrouted_count += arrivals_[source].packet_count == initial_arrivals_[source].packet_count ? 1 : 0;
+    unrouted_count +=
+        arrivals_[source].packet_count == initial_arrivals_[source].packet_count ? 1 : 0;
     draw_packets(source, end_ns, lists);
   }
   trace_routes(*plan_, model_.unconditional_forwarder,
@@ -228,7 +229,8 @@ void PacketSources::rewind_sources(TimeNs time_ns) {
 
 void PacketSources::record_created_packets() const {
   for (std::size_t index = 0; index < arrivals_.size(); ++index) {
-    const std::uint64_t created = arrivals_[index].packet_count - initial_arrivals_[index].packet_count;
+    const std::uint64_t created =
+        arrivals_[index].packet_count - initial_arrivals_[index].packet_count;
     if (created == 0) continue;
     const FlowId flow = arrivals_[index].flow;
     recorder_.record_creations(flow, model_.find_traffic_table(flow), 0, created);

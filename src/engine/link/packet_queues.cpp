@@ -59,7 +59,8 @@ void PacketQueues::restore_held_packet(const Event& packet, const Transmission& 
     return scheduler_.schedule_packet(packet);
   }
   std::vector<TimeNs>& indices = restored_indices_[{packet.time_ns, NodeId{packet.node}}];
-  const auto position = std::ranges::upper_bound(indices, transmission.enqueue_ns) - indices.begin();
+  const auto position =
+      std::ranges::upper_bound(indices, transmission.enqueue_ns) - indices.begin();
   indices.insert(indices.begin() + position, transmission.enqueue_ns);
   std::vector<Event>& packets = open_held_list(packet);
   packets.insert(packets.begin() + position, packet);

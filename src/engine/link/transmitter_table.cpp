@@ -233,13 +233,15 @@ void TransmitterTable::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) co
   for (std::size_t index = 0; index < transmitters_.size(); ++index) {
     const Transmitter& transmitter = transmitters_[index];
     if (transmitter.busy_until_ns <= time_ns) continue;
-    write_queue_record(writer, SnapshotKind::kTransmitter, index, transmitter.busy_until_ns,
-                       transmitter.busy_excess != 0 ? view_bytes(transmitter.busy_excess) : ByteView());
+    write_queue_record(
+        writer, SnapshotKind::kTransmitter, index, transmitter.busy_until_ns,
+        transmitter.busy_excess != 0 ? view_bytes(transmitter.busy_excess) : ByteView());
   }
 }
 
-void TransmitterTable::write_queue_record(SnapshotWriter& writer, SnapshotKind kind, std::size_t index,
-                                          TimeNs time_ns, ByteView suffix) const {
+void TransmitterTable::write_queue_record(SnapshotWriter& writer, SnapshotKind kind,
+                                          std::size_t index, TimeNs time_ns,
+                                          ByteView suffix) const {
   const Details& details = details_[index];
   writer.write_record(details.sender, kind, [&](Bytes& payload) {
     const bool is_shared = details.counter_index == kNoCounter;
@@ -253,7 +255,8 @@ void TransmitterTable::write_queue_record(SnapshotWriter& writer, SnapshotKind k
   });
 }
 
-std::pair<Transmitter*, TimeNs> TransmitterTable::read_queue_record(NodeId node, ByteReader& payload) {
+std::pair<Transmitter*, TimeNs> TransmitterTable::read_queue_record(NodeId node,
+                                                                    ByteReader& payload) {
   const auto receiver = payload.read_value<NodeId>();
   const auto time_ns = payload.read_value<TimeNs>();
   const UnitMap& map = units_.get_map();

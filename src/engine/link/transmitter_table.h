@@ -109,7 +109,8 @@ class TransmitterTable {
   /// Writes a record that names the queue at `index`, and holds `time_ns` and then `suffix`.
   void write_queue_record(SnapshotWriter& writer, SnapshotKind kind, std::size_t index,
                           TimeNs time_ns, ByteView suffix) const;
-  /// Reads such a record up to its suffix. The queue is null if it no longer exists, or is not local.
+  /// Reads such a record up to its suffix. The queue is null if it no longer exists, or is not
+  /// local.
   std::pair<Transmitter*, TimeNs> read_queue_record(NodeId node, ByteReader& payload);
 
  private:

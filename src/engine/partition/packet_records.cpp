@@ -31,19 +31,20 @@ void append_record(Bytes& records, SnapshotKind kind, const StoredEvent& stored,
 
 void append_packet_record(PartitionState& state, const SuspendedPacket& suspended, Bytes& records) {
   const auto& [packet, transmission, drop_reason] = suspended;
-  StoredEvent stored{.time_ns = packet.time_ns,
-                     .key = packet.key,
-                     .created_ns = static_cast<TimeNs>(packet.created_ns),
-                     .node = packet.node,
-                     .hop_count = packet.hop_count,
-                     .destination = packet.get_destination(),
-                     .kind = get_stored_kind(suspended),
-                     .outcome = static_cast<std::uint32_t>(drop_reason.value_or(Outcome{})),
-                     .has_payload = packet.kind == EventKind::kTcpPacket || is_echo(packet),
-                     .is_hop_sampled = packet.is_hop_sampled,
-                     .is_forwarded = packet.is_forwarded && is_phase_within_epoch(transmission.phase),
-                     .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
-                     .has_routing_header = packet.has_routing_header};
+  StoredEvent stored{
+      .time_ns = packet.time_ns,
+      .key = packet.key,
+      .created_ns = static_cast<TimeNs>(packet.created_ns),
+      .node = packet.node,
+      .hop_count = packet.hop_count,
+      .destination = packet.get_destination(),
+      .kind = get_stored_kind(suspended),
+      .outcome = static_cast<std::uint32_t>(drop_reason.value_or(Outcome{})),
+      .has_payload = packet.kind == EventKind::kTcpPacket || is_echo(packet),
+      .is_hop_sampled = packet.is_hop_sampled,
+      .is_forwarded = packet.is_forwarded && is_phase_within_epoch(transmission.phase),
+      .size_bytes = static_cast<std::uint16_t>(packet.size_bytes),
+      .has_routing_header = packet.has_routing_header};
   if (!packet.is_flow_packet()) {
     if (stored.kind == StoredEvent::Kind::kQueuedControl) stored.time_ns = transmission.send_ns;
     stored.has_attachment = true;

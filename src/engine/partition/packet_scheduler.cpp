@@ -26,7 +26,8 @@ void PacketScheduler::defer_packet(const Event& packet, const Transmission& tran
   const bool is_stored = state_.end_ns < state_.model.scenario.duration_ns ||
                          is_phase_within_epoch(transmission.phase);
   (is_stored ? stored_packet_count_ : unstored_packet_count_) += packet.is_flow_packet() ? 1 : 0;
-  if (is_stored) append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
+  if (is_stored)
+    append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
   state_.attachments.release(packet);
 }
 

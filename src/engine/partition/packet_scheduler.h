@@ -33,8 +33,8 @@ class PacketScheduler {
   /// which the restored state schedules again.
   void suspend_packets(TimeNs time_ns);
 
-  /// Moves the deferred packets to `writer`, and returns an addend of the number of packets of flows
-  /// that are in flight at the end of the epoch.
+  /// Moves the deferred packets to `writer`, and returns an addend of the number of packets of
+  /// flows that are in flight at the end of the epoch.
   std::uint64_t save_snapshots(SnapshotWriter& writer);
 
  private:

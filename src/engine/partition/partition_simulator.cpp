@@ -132,12 +132,14 @@ bool PartitionSimulator::takes_packet(const Event& packet) {
 void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
   auto [packet, transmission, drop_reason] = decode_packet_record(state_, record);
   if (transmission.phase == PacketPhase::kEnded) {
-    if (holds_packet(packet)) packet_ends_.restore_packet(packet, drop_reason.value_or(Outcome::kDelivered));
+    if (holds_packet(packet))
+      packet_ends_.restore_packet(packet, drop_reason.value_or(Outcome::kDelivered));
   } else if (transmission.phase == PacketPhase::kHeld) {
     if (takes_packet(packet)) queues_.restore_held_packet(packet, transmission);
   } else if (drop_reason) {
     if (holds_packet(packet)) scheduler_.schedule_drop(packet, packet.time_ns, *drop_reason);
-  } else if (transmission.phase == PacketPhase::kScheduled || transmission.phase == PacketPhase::kPending) {
+  } else if (transmission.phase == PacketPhase::kScheduled ||
+             transmission.phase == PacketPhase::kPending) {
     if (takes_packet(packet)) scheduler_.schedule_packet(packet);
   } else if (transmission.phase == PacketPhase::kPropagating) {
     if (takes_packet(packet)) propagator_.resume_propagation(packet, transmission);

@@ -26,7 +26,8 @@ struct PartitionEpoch {
 ///
 /// An epoch is: begin_epoch; start_nodes or restore_snapshots; any sequence of receive_events and
 /// execute_until, up to the end of the epoch; record_totals; and save_snapshots. If
-/// interrupt_epoch precedes record_totals, the same sequence continues the epoch from the snapshots.
+/// interrupt_epoch precedes record_totals, the same sequence continues the epoch from the
+/// snapshots.
 class PartitionSimulator {
  public:
   /// Events for other partitions go to `outbox`.

@@ -29,7 +29,8 @@ bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested) {
   if (epoch + 1 == job_.end_epoch) return true;
   if (job_.is_episode()) return false;
   if (job_.is_time_range() && (epoch + 1) % job_.range_boundaries.segment_epochs != 0) return false;
-  // The first epochs are planned before any time has passed, and committed time should move at once.
+  // The first epochs are planned before any time has passed, and committed time should move at
+  // once.
   const Epoch initial_count = job_.is_time_range() ? 1 : kInitialSegmentCount;
   const bool is_due = epoch < job_.first_epoch + initial_count || is_requested ||
                       (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
@@ -69,7 +70,9 @@ TimeNs CheckpointSchedule::draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const {
       break;
     case 3:
       // Failures, flows and timers tend to start at round times.
-      offset_ns = round_up(start_ns + 1 + to_bounded_integer(bits[1], length_ns), 100 * kMillisecond) - start_ns;
+      offset_ns =
+          round_up(start_ns + 1 + to_bounded_integer(bits[1], length_ns), 100 * kMillisecond) -
+          start_ns;
       break;
     default:
       break;

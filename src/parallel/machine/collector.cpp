@@ -49,7 +49,8 @@ bool Collector::has_commit_backlog() const {
   return uncommitted_ends_ns_.size() >= kMaxUncommittedSegments / 2;
 }
 
-std::shared_ptr<Collector::SegmentFiles> Collector::create_segment(Epoch epoch, std::optional<Stage> stage_after_cut) const {
+std::shared_ptr<Collector::SegmentFiles> Collector::create_segment(
+    Epoch epoch, std::optional<Stage> stage_after_cut) const {
   auto segment = std::make_shared<SegmentFiles>();
   segment->report.first_epoch = epoch;
   segment->name = fmt::format("{:08}-{}-{}", epoch, job_.generation, job_.machine_index);
@@ -66,7 +67,11 @@ void Collector::open_stage(const EpochContext& context, TimeNs end_ns, bool ends
   wait_for_backlog();
   if (!growing_segment_) growing_segment_ = create_segment(context.plan.epoch, std::nullopt);
   lock.lock();
-  open_stages_[context.stage] = {.segment = growing_segment_, .epoch = context.plan.epoch, .end_ns = end_ns, .ends_segment = ends_segment, .planned_s = planned_s};
+  open_stages_[context.stage] = {.segment = growing_segment_,
+                                 .epoch = context.plan.epoch,
+                                 .end_ns = end_ns,
+                                 .ends_segment = ends_segment,
+                                 .planned_s = planned_s};
   if (ends_segment) growing_segment_.reset();
 }
 

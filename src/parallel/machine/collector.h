@@ -31,8 +31,8 @@ class Collector {
  public:
   Collector(const MachineContext& machine, ControlChannel& control, UsageMeter& usage_meter);
 
-  /// Adds the first stage of an epoch, which lasts until `end_ns` unless it is cut. Must precede its
-  /// publication. Calls wait_for_backlog.
+  /// Adds the first stage of an epoch, which lasts until `end_ns` unless it is cut. Must precede
+  /// its publication. Calls wait_for_backlog.
   void open_stage(const EpochContext& context, TimeNs end_ns, bool ends_segment);
   /// Ends the segment of `stage` at `cut_ns`, and inserts the rest of its epoch after it.
   void cut_stage(Stage stage, TimeNs cut_ns);
@@ -92,7 +92,8 @@ class Collector {
   void append_checkpoint_chunks(Stage stage, ByteView chunks);
   void load_statistics();
   /// The segment starts in `epoch`.
-  std::shared_ptr<SegmentFiles> create_segment(Epoch epoch, std::optional<Stage> stage_after_cut) const;
+  std::shared_ptr<SegmentFiles> create_segment(Epoch epoch,
+                                               std::optional<Stage> stage_after_cut) const;
   CheckpointPosition get_end_position(const OpenStage& state) const;
   bool is_timed(Epoch epoch) const;
   bool is_complete(const OpenStage& state) const;
@@ -107,7 +108,8 @@ class Collector {
 
   /// From time 0. Absent in a time range. Only merge_stages uses it.
   std::optional<Statistics> statistics_;
-  /// The segment of the next epoch to open; null if that epoch starts one. Only the planner thread uses it.
+  /// The segment of the next epoch to open; null if that epoch starts one. Only the planner thread
+  /// uses it.
   std::shared_ptr<SegmentFiles> growing_segment_;
 
   /// Guards the members below. It is never held during I/O.

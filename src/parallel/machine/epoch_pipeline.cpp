@@ -65,20 +65,24 @@ void EpochPipeline::report_to_policy(Epoch epoch) {
 
 void EpochPipeline::prepare_first_epoch() {
   const Epoch epoch = job_.first_epoch;
-  const CheckpointPosition position{epoch, machine_.settings.start_ns - scenario_.get_boundary_ns(epoch)};
+  const CheckpointPosition position{epoch,
+                                    machine_.settings.start_ns - scenario_.get_boundary_ns(epoch)};
   std::vector<Bytes> checkpoints;
   for (const ObjectInfo& object : job_.checkpoints) {
     pause_at_failpoint("before_checkpoint_read");
     checkpoints.push_back(read_object(job_.object_directory, object));
   }
   const auto for_each_chunk = [&](CheckpointChunkKind kind, const auto& visit) {
-    for (const Bytes& checkpoint : checkpoints) for_each_checkpoint_chunk(checkpoint, position, kind, visit);
+    for (const Bytes& checkpoint : checkpoints)
+      for_each_checkpoint_chunk(checkpoint, position, kind, visit);
   };
-  for_each_chunk(CheckpointChunkKind::kPlanner,
-                 [&](ByteView state) { plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state); });
+  for_each_chunk(CheckpointChunkKind::kPlanner, [&](ByteView state) {
+    plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state);
+  });
   if (epoch > 0) {
     Arena& arena = machine_.slots.get_arena(epoch - 1);
-    const bool needs_previous_plan = machine_.slots.keeps_previous_plan() || plans_.needs_measurements();
+    const bool needs_previous_plan =
+        machine_.slots.keeps_previous_plan() || plans_.needs_measurements();
     if (checkpoints.empty())
       machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
     if (needs_previous_plan) {
@@ -111,7 +115,8 @@ EpochPipeline::PlannedStage& EpochPipeline::prepare_epoch(Epoch epoch) {
   context.start_ns = std::max(scenario_.get_boundary_ns(epoch), machine_.settings.start_ns);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
-  bool ends_segment = is_first_machine() && schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested());
+  bool ends_segment =
+      is_first_machine() && schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested());
   context.plan = plans_.plan_epoch(
       epoch, (ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
   if (machine_.slots.keeps_previous_plan()) context.previous_plan = last_plan_;
@@ -267,9 +272,11 @@ TimeNs EpochPipeline::agree_on_cut(const PlannedStage& stage) {
     std::this_thread::sleep_for(kAgreementMargin);
     limit_ns += 2 * std::max<TimeNs>(get_latest_claim_ns(claims) - limit_ns, 0);
   }
-  const TimeNs earliest_ns = machine_.slots.get_stage_end(stage.context.stage).set_limit(limit_ns, claims);
+  const TimeNs earliest_ns =
+      machine_.slots.get_stage_end(stage.context.stage).set_limit(limit_ns, claims);
   if (!exchange_) return earliest_ns;
-  return std::ranges::max(exchange_->share_values(FrameKind::kCutTime, stage.context.stage, earliest_ns));
+  return std::ranges::max(
+      exchange_->share_values(FrameKind::kCutTime, stage.context.stage, earliest_ns));
 }
 
 void EpochPipeline::wait_for_all_senders(Placement& placement, Arena& arena) const {
@@ -306,7 +313,8 @@ void EpochPipeline::retire_stage() {
   if (!is_cut && plans_.needs_counters())
     plans_.add_counters(epoch, gather_counters(FrameKind::kLinkCounters, epoch, context.counters));
   if (!is_cut && plans_.needs_demand())
-    plans_.add_created_bytes(epoch, gather_counters(FrameKind::kCreatedBytes, epoch, context.created_bytes));
+    plans_.add_created_bytes(
+        epoch, gather_counters(FrameKind::kCreatedBytes, epoch, context.created_bytes));
   Bytes totals = is_cut ? encode_epoch_totals(context) : Bytes();
   placer_.measure_epoch(context, end_ns);
   MachineStageOutput output{.profile = retired_stage_->profile};
@@ -318,14 +326,14 @@ void EpochPipeline::retire_stage() {
   if (is_first_machine() && (is_cut || context.is_checkpointed))
     planner_state = plans_.encode_checkpoint(is_cut && epoch > 0 ? epoch - 1 : epoch);
   if (output_task_.valid()) output_task_.get();
-  output_task_ = output_thread_.submit_task([this, context, end_ns, output = std::move(output),
-                                             state = std::move(planner_state), totals = std::move(totals)] {
-    send_output(context, end_ns, output, state, totals);
-  });
+  output_task_ = output_thread_.submit_task(
+      [this, context, end_ns, output = std::move(output), state = std::move(planner_state),
+       totals = std::move(totals)] { send_output(context, end_ns, output, state, totals); });
 }
 
-void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns, MachineStageOutput output,
-                                const Bytes& planner_state, const Bytes& totals) const {
+void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
+                                MachineStageOutput output, const Bytes& planner_state,
+                                const Bytes& totals) const {
   const LinkPlan& plan = context.plan;
   const Epoch epoch = plan.epoch;
   if (end_ns == plan.end_ns) {
@@ -341,7 +349,8 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns, Mach
   }
   if (!planner_state.empty()) {
     output.state_digest = hash_bytes(planner_state);
-    output.checkpoint_chunks += encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);
+    output.checkpoint_chunks +=
+        encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);
   }
   collector_.add_machine_output(context.stage, std::move(output));
 }

@@ -8,17 +8,20 @@
 
 namespace orbitwarp {
 
-inline void add_counters(const SparseVector<LinkCounters>& counters, std::span<LinkCounters> totals) {
+inline void add_counters(const SparseVector<LinkCounters>& counters,
+                         std::span<LinkCounters> totals) {
   counters.merge_into(totals, merge_link_counters);
 }
 
-inline void add_counters(const SparseVector<std::uint64_t>& counters, std::span<std::uint64_t> totals) {
+inline void add_counters(const SparseVector<std::uint64_t>& counters,
+                         std::span<std::uint64_t> totals) {
   counters.merge_into(totals, [](std::uint64_t& total, std::uint64_t count) { total += count; });
 }
 
 /// The content of a CheckpointChunkKind::kEpochTotals.
 inline Bytes encode_epoch_totals(const EpochContext& context) {
-  return serialize_values(SparseVector<LinkCounters>(context.counters), SparseVector<std::uint64_t>(context.created_bytes));
+  return serialize_values(SparseVector<LinkCounters>(context.counters),
+                          SparseVector<std::uint64_t>(context.created_bytes));
 }
 
 inline void add_epoch_totals(ByteView encoded, const EpochContext& context) {

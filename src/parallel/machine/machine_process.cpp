@@ -33,7 +33,8 @@ class MachineProcess {
       supervise();
       const std::optional<std::string> line = control_.read_line(kHeartbeatInterval);
       if (!line || !collector_) continue;
-      *line == kCheckpointRequestLine ? collector_->request_checkpoint() : collector_->acknowledge_commit(std::stoll(*line));
+      *line == kCheckpointRequestLine ? collector_->request_checkpoint()
+                                      : collector_->acknowledge_commit(std::stoll(*line));
     }
     workers_.reset();
     _exit(EXIT_SUCCESS);
@@ -85,7 +86,8 @@ class MachineProcess {
     start_thread([this] {
       start_thread_timer(machine_->bus.get_planner_times());
       set_time_category(TimeCategory::kPlanning);
-      EpochPipeline(*machine_, *plans_, *stage_arenas_, *collector_, relay_ ? &*relay_ : nullptr).run_epochs();
+      EpochPipeline(*machine_, *plans_, *stage_arenas_, *collector_, relay_ ? &*relay_ : nullptr)
+          .run_epochs();
       set_thread_idle();
     });
   }
@@ -121,11 +123,11 @@ class MachineProcess {
   Heartbeat make_heartbeat() const {
     if (!workers_) return {.clock_s = read_clock_s()};
     const MachineBus& bus = machine_->bus;
-    Heartbeat heartbeat{
-        .simulated_ns = std::max(machine_->settings.start_ns, get_promised_time_ns(bus.get_owner_promise())),
-        .unresponsive_pids = workers_->list_paused_workers(),
-        .clock_s = read_clock_s(),
-        .loaded_s = loaded_s_};
+    Heartbeat heartbeat{.simulated_ns = std::max(machine_->settings.start_ns,
+                                                 get_promised_time_ns(bus.get_owner_promise())),
+                        .unresponsive_pids = workers_->list_paused_workers(),
+                        .clock_s = read_clock_s(),
+                        .loaded_s = loaded_s_};
     for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
       heartbeat.packet_events += bus.get_progress(worker).packet_events;
     }

@@ -26,16 +26,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RangeBoundaries, segment_epochs, dense_first_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, options,
                                    model_version, input_directory, object_directory,
                                    credentials_directory, action_file, range_boundaries,
-                                   retains_agents, first_epoch, end_epoch, start_ns, stop_ns, cuts_epochs, cut_seed, checkpoints, statistics)
+                                   retains_agents, first_epoch, end_epoch, start_ns, stop_ns,
+                                   cuts_epochs, cut_seed, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,
                                    planned_s, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochTimes, epoch, planned_s, executed_s, handed_off_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns, ends_within_epoch, digest,
-                                   transfer_balance, trace, statistics, checkpoint, state_digest,
-                                   packet_events, mode, planned_s, executed_s, written_s,
-                                   epoch_times, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns,
+                                   ends_within_epoch, digest, transfer_balance, trace, statistics,
+                                   checkpoint, state_digest, packet_events, mode, planned_s,
+                                   executed_s, written_s, epoch_times, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {

@@ -12,7 +12,8 @@ RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchang
       job_(machine.settings.job),
       relay_(relay),
       exchange_(exchange),
-      placer_(std::in_place, machine.settings.layout, job_.options.partition, machine.settings.core_count) {
+      placer_(std::in_place, machine.settings.layout, job_.options.partition,
+              machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
 }
 
@@ -64,15 +65,18 @@ void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
   load_meter_.measure_epoch(context, end_ns);
   imbalance_.forget_placement();
   if (end_ns == context.plan.end_ns || cut_stage_ == context.stage + 1 ||
-      job_.options.partition != PartitionMode::kDynamic || context.placement.node_map.has_replicas()) {
+      job_.options.partition != PartitionMode::kDynamic ||
+      context.placement.node_map.has_replicas()) {
     return;
   }
   std::vector<double> computing_s;
   for (const WorkerLoad& load : context.owner_loads) computing_s.push_back(load.events_s);
   if (exchange_ != nullptr) {
-    const auto machine_times = exchange_->gather_values(FrameKind::kOwnerTimes, context.stage, computing_s);
+    const auto machine_times =
+        exchange_->gather_values(FrameKind::kOwnerTimes, context.stage, computing_s);
     computing_s.clear();
-    for (const auto& times_s : machine_times) std::ranges::copy(times_s, std::back_inserter(computing_s));
+    for (const auto& times_s : machine_times)
+      std::ranges::copy(times_s, std::back_inserter(computing_s));
   }
   if (is_first_machine()) imbalance_.record_stage(computing_s, cut_stage_ == context.stage);
 }

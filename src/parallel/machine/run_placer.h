@@ -41,7 +41,8 @@ class RunPlacer {
   void restore_history(const History& history);
 
   static ExecutionMode get_mode(const Placement& placement) {
-    return placement.node_map.has_replicas() ? ExecutionMode::kReplicated : ExecutionMode::kPartitioned;
+    return placement.node_map.has_replicas() ? ExecutionMode::kReplicated
+                                             : ExecutionMode::kPartitioned;
   }
 
  private:

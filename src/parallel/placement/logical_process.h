@@ -12,11 +12,11 @@ class LogicalProcess {
   /// Schedules the events that other partitions have sent so far.
   virtual void receive_events() = 0;
 
-  /// Must precede each advance of the clock to `time_ns`. Returns that time, or the end of the stage
-  /// if that is earlier. It may wait for the decision on a cut.
+  /// Must precede each advance of the clock to `time_ns`. Returns that time, or the end of the
+  /// stage if that is earlier. It may wait for the decision on a cut.
   virtual TimeNs claim_time_ns(TimeNs time_ns) { return time_ns; }
-  /// The time at which the epoch is cut, as far as that is decided, or else its end or later. It exceeds
-  /// every result of claim_time_ns that was returned before the decision.
+  /// The time at which the epoch is cut, as far as that is decided, or else its end or later. It
+  /// exceeds every result of claim_time_ns that was returned before the decision.
   virtual TimeNs get_cut_ns() const { return kInfiniteTime; }
 
   /// Executes all scheduled events before `bound_ns`, and sends what they cause elsewhere.

@@ -72,7 +72,8 @@ bool Partitioner::is_outdated(const RouterGraph& graph) const {
   if (mode_ != PartitionMode::kDynamic) return mode_ == PartitionMode::kRandom;
   const TimeNs required_lookahead_ns =
       computed_lookahead_ns_ >= kShortLinkNs ? kShortLinkNs : computed_lookahead_ns_ / 2;
-  return graph.get_cut_number() != 0 || graph.get_plan().start_ns >= computed_ns_ + kRepartitionIntervalNs ||
+  return graph.get_cut_number() != 0 ||
+         graph.get_plan().start_ns >= computed_ns_ + kRepartitionIntervalNs ||
          graph.get_min_cut_delay_ns(parts_) < required_lookahead_ns;
 }
 
@@ -107,7 +108,8 @@ void Partitioner::assign_routers(const RouterGraph& graph,
   if (mode_ == PartitionMode::kRandom) {
     for (std::uint32_t group = 0; group < groups.loads.size(); ++group) {
       const auto bits =
-          draw_random_bits(part_count, RandomPurpose::kPartition, group, graph.get_plan().epoch + (std::uint64_t{graph.get_cut_number()} << 32));
+          draw_random_bits(part_count, RandomPurpose::kPartition, group,
+                           graph.get_plan().epoch + (std::uint64_t{graph.get_cut_number()} << 32));
       group_parts.push_back(to_bounded_integer(bits[0], part_count));
     }
   } else {

@@ -109,8 +109,8 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     }
     counts.promises += dependents.size();
   };
-  for (TimeNs clock_ns = context.placement.slices.get_start_ns(); clock_ns < get_stage_end_ns(context);
-       ++counts.rounds) {
+  for (TimeNs clock_ns = context.placement.slices.get_start_ns();
+       clock_ns < get_stage_end_ns(context); ++counts.rounds) {
     publish_promise(make_running_promise(clock_ns));
     if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
     const TimeNs horizon_ns = reductions.get_horizon_ns();

@@ -60,13 +60,15 @@ static std::vector<ByteView> list_compressed_chunks(ByteView object, CheckpointP
   return chunks;
 }
 
-void for_each_checkpoint_chunk(ByteView object, CheckpointPosition position, CheckpointChunkKind kind,
+void for_each_checkpoint_chunk(ByteView object, CheckpointPosition position,
+                               CheckpointChunkKind kind,
                                const std::function<void(ByteView)>& visit) {
   for (const ByteView compressed : list_compressed_chunks(object, position, kind))
     visit(decompress_bytes(compressed));
 }
 
-std::vector<Bytes> read_checkpoint_chunks(ByteView object, CheckpointPosition position, CheckpointChunkKind kind) {
+std::vector<Bytes> read_checkpoint_chunks(ByteView object, CheckpointPosition position,
+                                          CheckpointChunkKind kind) {
   const std::vector<ByteView> compressed = list_compressed_chunks(object, position, kind);
   std::vector<Bytes> chunks(compressed.size());
   run_in_parallel(chunks.size(), count_available_cores(), [&](std::size_t index, unsigned) {

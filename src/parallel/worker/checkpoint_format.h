@@ -34,9 +34,11 @@ Bytes encode_checkpoint_chunk(CheckpointChunkKind kind, ByteView content);
 
 /// Calls `visit` with the content of each chunk of `kind`. Throws Error if `object` is corrupt, or
 /// belongs to another position, or to a later format or model version.
-void for_each_checkpoint_chunk(ByteView object, CheckpointPosition position, CheckpointChunkKind kind,
+void for_each_checkpoint_chunk(ByteView object, CheckpointPosition position,
+                               CheckpointChunkKind kind,
                                const std::function<void(ByteView)>& visit);
 /// The same contents, decompressed on all cores.
-std::vector<Bytes> read_checkpoint_chunks(ByteView object, CheckpointPosition position, CheckpointChunkKind kind);
+std::vector<Bytes> read_checkpoint_chunks(ByteView object, CheckpointPosition position,
+                                          CheckpointChunkKind kind);
 
 }  // namespace orbitwarp

@@ -82,7 +82,8 @@ class EpochSlots {
   void publish(Stage stage) { published_count_ = stage + 1; }
   bool is_published(Stage stage) const { return stage < published_count_; }
 
-  /// From a cut until the planner has saved the epoch's totals, the next stage must not add to them.
+  /// From a cut until the planner has saved the epoch's totals, the next stage must not add to
+  /// them.
   void lock_totals(Stage stage) { locked_stage_ = stage; }
   void unlock_totals() { locked_stage_ = kNoStage; }
   bool are_totals_writable(Stage stage) const { return stage != locked_stage_; }

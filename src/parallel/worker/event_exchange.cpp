@@ -87,8 +87,7 @@ void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
 
 void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> events) {
   if (receiver < layout_.get_worker_count())
-    return frames_.push_back(
-        {receiver, {FrameKind::kEvents, stage_, view_range_bytes(events)}});
+    return frames_.push_back({receiver, {FrameKind::kEvents, stage_, view_range_bytes(events)}});
   OutgoingStream& stream = streams_[receiver - layout_.get_worker_count()];
   if (encoded_frames_.size() <= frames_.size()) encoded_frames_.resize(frames_.size() + 1);
   Bytes& payload = encoded_frames_[frames_.size()];

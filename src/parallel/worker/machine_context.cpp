@@ -34,6 +34,8 @@ MachineContext::MachineContext(const MachineJob& job)
       model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
       slots(scenario, settings.layout.get_worker_count()),
-cuts_epochs(job.cuts_epochs && (planner.get_distributed_scheme() == nullptr || planner.get_distributed_scheme()->declares_all_agent_state())) {}
+      cuts_epochs(job.cuts_epochs &&
+                  (planner.get_distributed_scheme() == nullptr ||
+                   planner.get_distributed_scheme()->declares_all_agent_state())) {}
 
 }  // namespace orbitwarp

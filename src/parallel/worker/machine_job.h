@@ -20,7 +20,8 @@ struct ExecutionOptions {
   PartitionMode partition = PartitionMode::kDynamic;
   /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
   double halo_ms = -1;
-  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See CheckpointSchedule.
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See
+  /// CheckpointSchedule.
   double checkpoint_interval_s = 1;
 
   std::optional<bool> get_forced_replication() const {
@@ -95,8 +96,8 @@ struct MachineJob {
   bool cuts_epochs = false;
   /// For tests: cuts the epochs at times that are drawn from this seed.
   std::optional<std::uint64_t> cut_seed;
-  /// Unless the job starts at time 0: all objects of these kinds in the manifest at its start. A time range
-  /// gets no statistics, and starts from an empty network if it gets no checkpoints.
+  /// Unless the job starts at time 0: all objects of these kinds in the manifest at its start. A
+  /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
 

@@ -1,5 +1,6 @@
 #include "parallel/worker/partition_process.h"
 
+#include "base/failpoint.h"
 #include "parallel/sync/protocols.h"
 
 namespace orbitwarp {
@@ -69,6 +70,7 @@ PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex
 void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
   context_ = &context;
   epoch_ = context.stage;
+  has_slow_steps_ = is_failpoint_active("slow_steps");
   stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
@@ -181,6 +183,7 @@ void PartitionProcess::receive_events() {
 }
 
 TimeNs PartitionProcess::claim_time_ns(TimeNs time_ns) {
+  if (has_slow_steps_) pause_at_failpoint("step");
   return stage_end_->claim_time_ns(slots_.get_claims()[index_], time_ns, waiter_);
 }
 

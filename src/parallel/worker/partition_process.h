@@ -74,6 +74,7 @@ class PartitionProcess final : private LogicalProcess {
   std::uint64_t event_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;
   bool has_remote_links_ = false;
+  bool has_slow_steps_ = false;
 };
 
 }  // namespace orbitwarp

@@ -28,7 +28,8 @@ class Worker {
               bus_.send_to_collector(index_, {FrameKind::kTraceBlock, stage_, block});
             },
             get_max_buffered_rows(settings_.layout)),
-        process_(machine, index, recorder_), epoch_ns_(machine.scenario.epoch_ns) {
+        process_(machine, index, recorder_),
+        epoch_ns_(machine.scenario.epoch_ns) {
     if (is_owner_ && machine.planner.needs_demand()) recorder_.enable_demand_meter();
   }
 
@@ -41,7 +42,8 @@ class Worker {
       const EpochContext& context = wait_for_context(stage_);
       role_.enter_phase(context.placement, TimeCategory::kHandoff);
       if (is_owner_) recorder_.begin_epoch(context.plan.epoch);
-      process_.begin_epoch(context, time_ns == settings_.start_ns && settings_.job.checkpoints.empty());
+      process_.begin_epoch(context,
+                           time_ns == settings_.start_ns && settings_.job.checkpoints.empty());
       charge_time(profile_.handoff_s);
       const WorkerLoad load = execute_stage(context);
       time_ns = end_ns_;
@@ -116,7 +118,8 @@ class Worker {
     if (writes_checkpoint && settings_.job.is_time_range())
       checkpoint_.set_highest_packets(simulator_.detach_histories());
     std::function<void(ByteView)> save_record;
-    if (writes_checkpoint) save_record = std::bind_front(&CheckpointWriter::add_record, &checkpoint_);
+    if (writes_checkpoint)
+      save_record = std::bind_front(&CheckpointWriter::add_record, &checkpoint_);
     return process_.send_snapshots(wait_for_next_map(context), save_record);
   }
 

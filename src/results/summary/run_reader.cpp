@@ -57,7 +57,8 @@ RunReader::RunReader(std::filesystem::path run_directory)
   const TimeNs end_ns = catalog_.get_boundary_ns(get_epoch_count());
   const bool has_valid_time =
       manifest_.has_partial_epoch
-          ? manifest_.committed_ns > catalog_.get_boundary_ns(get_complete_epoch_count()) && manifest_.committed_ns < end_ns
+          ? manifest_.committed_ns > catalog_.get_boundary_ns(get_complete_epoch_count()) &&
+                manifest_.committed_ns < end_ns
           : manifest_.committed_ns == end_ns;
   if (manifest_.duration_ns != catalog_.duration_ns ||
       get_epoch_count() > catalog_.get_epoch_count() || !has_valid_time) {

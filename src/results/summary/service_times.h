@@ -17,6 +17,7 @@ struct ServiceTimes {
 /// `catalog` has the failures of the run. A link is new unless `previous_links` has it.
 ServiceTimes compute_service_times(const Scenario& catalog, Epoch epoch,
                                    std::span<const LinkRecord> previous_links,
-                                   std::span<const LinkRecord> links, TimeNs saved_ns = kInfiniteTime);
+                                   std::span<const LinkRecord> links,
+                                   TimeNs saved_ns = kInfiniteTime);
 
 }  // namespace orbitwarp

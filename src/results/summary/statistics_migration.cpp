@@ -32,7 +32,7 @@ void count_late_bytes(const RunReader& reader, const TrafficTable& table, TimeNs
   TableCounts& counts = statistics.counts;
   counts.bytes_after_table_stop = counts.bytes_after_last_stop = 0;
   const TimeNs stop_ns = find_last_stop_ns(catalog, flows.first, flows.end);
-  if (table.flow_count == 0 || stop_ns >= catalog.get_boundary_ns(reader.get_epoch_count())) return;
+  if (table.flow_count == 0 || stop_ns >= reader.get_manifest().committed_ns) return;
   // A packet record does not show whether a TCP receiver took its segment as a new one.
   statistics.has_late_bytes = table.protocol != Protocol::kTcp && catalog.output.packet_sample == 1;
   if (!statistics.has_late_bytes) return;

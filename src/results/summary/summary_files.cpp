@@ -34,7 +34,8 @@ void summarize_link_epochs(const RunReader& reader, const Scenario& catalog, Epo
     if (!links.empty()) {
       summary.peak_utilization = std::ranges::max(compute_link_utilizations(catalog, epoch, links));
     }
-    summary.service = compute_service_times(catalog, epoch, previous_links, links, reader.get_manifest().committed_ns);
+    summary.service = compute_service_times(catalog, epoch, previous_links, links,
+                                            reader.get_manifest().committed_ns);
     previous_links = std::move(links);
   }
 }
@@ -122,14 +123,16 @@ void write_epochs(const RunReader& reader, const Statistics& statistics,
                 "peak_link_utilization,acks_delivered,acks_dropped");
   for (Epoch epoch = 0; epoch < links.size(); ++epoch) {
     const EpochStatistics& row = statistics.epochs[epoch];
-    csv.write_row(epoch, row.links, row.links_added, row.links_removed, row.nodes_changed,
-                  row.handovers, row.packet_events, format_digest(row.get_digest()),
-                  reader.get_saved_boundary_ns(epoch), reader.get_saved_boundary_ns(epoch + 1),
-                  row.packets_created, row.packets_delivered, row.packets_dropped,
-                  row.packets_in_flight, row.bytes_delivered,
-                  compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
-                  links[epoch].service.unlinked_terminal_count, epoch < reader.get_complete_epoch_count() ? std::optional(links[epoch].peak_utilization) : std::nullopt,
-                  row.acks_delivered, row.acks_dropped);
+    csv.write_row(
+        epoch, row.links, row.links_added, row.links_removed, row.nodes_changed, row.handovers,
+        row.packet_events, format_digest(row.get_digest()), reader.get_saved_boundary_ns(epoch),
+        reader.get_saved_boundary_ns(epoch + 1), row.packets_created, row.packets_delivered,
+        row.packets_dropped, row.packets_in_flight, row.bytes_delivered,
+        compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
+        links[epoch].service.unlinked_terminal_count,
+        epoch < reader.get_complete_epoch_count() ? std::optional(links[epoch].peak_utilization)
+                                                  : std::nullopt,
+        row.acks_delivered, row.acks_dropped);
   }
   csv.flush();
 }

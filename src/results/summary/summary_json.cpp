@@ -124,7 +124,8 @@ Json describe_traffic(const TrafficTotals& totals) {
   return json;
 }
 
-Json describe_links(const Scenario& catalog, TimeNs measured_ns, std::span<const EpochLinkSummary> links) {
+Json describe_links(const Scenario& catalog, TimeNs measured_ns,
+                    std::span<const EpochLinkSummary> links) {
   double unserved_ns = 0;
   double setup_ns = 0;
   double peak_utilization = 0;
@@ -133,12 +134,13 @@ Json describe_links(const Scenario& catalog, TimeNs measured_ns, std::span<const
     setup_ns += links[epoch].service.setup_ns;
     peak_utilization = std::max(peak_utilization, links[epoch].peak_utilization);
   }
-  return {{"time_without_service_s", unserved_ns / kSecond},
-          {"share_without_service",
-           describe_ratio(unserved_ns, static_cast<double>(measured_ns) * catalog.terminals.sites.size())},
-          {"time_in_setup_s", setup_ns / kSecond},
-          {"terminals", catalog.terminals.sites.size()},
-          {"peak_link_utilization", peak_utilization}};
+  return {
+      {"time_without_service_s", unserved_ns / kSecond},
+      {"share_without_service", describe_ratio(unserved_ns, static_cast<double>(measured_ns) *
+                                                                catalog.terminals.sites.size())},
+      {"time_in_setup_s", setup_ns / kSecond},
+      {"terminals", catalog.terminals.sites.size()},
+      {"peak_link_utilization", peak_utilization}};
 }
 
 Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,

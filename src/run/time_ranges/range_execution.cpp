@@ -170,7 +170,8 @@ void RangeExecution::start_process(const RangeScheduler::RangeStart& start) {
     job.checkpoints = {get_checkpoint(*start.predecessor, job.first_epoch).object};
   }
   RangeProcess& process = processes_[range];
-  process.monitor = std::make_shared<GenerationMonitor>(job.machines, CommitPosition{job.first_epoch});
+  process.monitor =
+      std::make_shared<GenerationMonitor>(job.machines, CommitPosition{job.first_epoch});
   process.predecessor = start.predecessor;
   const auto handle_reports = [monitor = process.monitor, wakeup = tasks_.get_wakeup()](
                                   const std::vector<MachineReport>& reports) {

@@ -72,7 +72,8 @@ class Explainer {
     return terminals;
   }
 
-  /// The load of all traffic on a transmitter in `epoch`. Null if there was none, or the epoch is partial.
+  /// The load of all traffic on a transmitter in `epoch`. Null if there was none, or the epoch is
+  /// partial.
   Json encode_load(TransmitterId id, Epoch epoch) const {
     if (epoch >= reader_.get_complete_epoch_count()) return {};
     std::vector<LinkRecord> links = reader_.read_links(epoch);

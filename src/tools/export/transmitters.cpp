@@ -185,16 +185,17 @@ std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsign
     transmitters.push_back({.id = id});
   }
   std::mutex mutex;
-  run_in_parallel(reader.get_complete_epoch_count(), thread_count, [&](std::size_t epoch, unsigned) {
-    std::vector<std::pair<std::size_t, TransmitterRecord>> records;
-    const auto add_direction = [&](const TransmitterRecord& record) {
-      if (const auto entry = indices.find(record.id); entry != indices.end())
-        records.emplace_back(entry->second, record);
-    };
-    visit_link_directions(reader.get_catalog(), epoch, reader.read_links(epoch), add_direction);
-    const std::scoped_lock lock(mutex);
-    for (const auto& [index, record] : records) add_record(record, epoch, transmitters[index]);
-  });
+  run_in_parallel(
+      reader.get_complete_epoch_count(), thread_count, [&](std::size_t epoch, unsigned) {
+        std::vector<std::pair<std::size_t, TransmitterRecord>> records;
+        const auto add_direction = [&](const TransmitterRecord& record) {
+          if (const auto entry = indices.find(record.id); entry != indices.end())
+            records.emplace_back(entry->second, record);
+        };
+        visit_link_directions(reader.get_catalog(), epoch, reader.read_links(epoch), add_direction);
+        const std::scoped_lock lock(mutex);
+        for (const auto& [index, record] : records) add_record(record, epoch, transmitters[index]);
+      });
   std::ranges::sort(transmitters, std::greater(), [](const TransmitterTotals& totals) {
     return std::tuple(totals.drops, totals.max_queue_ns, totals.peak_utilization, totals.id);
   });

@@ -21,16 +21,19 @@ struct Layout {
   std::string_view description;
   /// Every other layout resets the undeclared members of an agent at each epoch boundary.
   bool retains_agents = false;
+  bool cuts_epochs = false;
 };
 
 /// The first is the reference.
-constexpr std::array<Layout, 4> kLayouts = {{
+constexpr std::array<Layout, 5> kLayouts = {{
     {1, SyncMode::kAuto, PartitionMode::kDynamic, false, "process"},
     {2, SyncMode::kWindow, PartitionMode::kDynamic, true,
      "processes with a restart at every epoch"},
     {5, SyncMode::kNullMessage, PartitionMode::kRandom, false, "processes with random migration"},
     {1, SyncMode::kAuto, PartitionMode::kDynamic, false,
      "process whose agents keep their undeclared members", true},
+    {2, SyncMode::kAuto, PartitionMode::kRandom, false,
+     "processes with checkpoints within the epochs", false, true},
 }};
 
 LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
@@ -51,26 +54,35 @@ LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
   return load_with_default(fmt::format("output.hop_sample={}", hop_sample));
 }
 
-bool has_agents(const Scenario& scenario) {
+/// The layouts for agents test nothing with other schemes.
+bool is_layout_useful(const Layout& layout, const Scenario& scenario) {
+  if (!layout.retains_agents && !layout.cuts_epochs) return true;
   const auto instance =
       SchemeRegistry(scenario.plugins)
           .create_scheme<RoutingScheme>(scenario.routing.scheme, scenario.routing.options);
-  return dynamic_cast<const DistributedScheme*>(instance.scheme.get()) != nullptr;
+  const auto* const scheme = dynamic_cast<const DistributedScheme*>(instance.scheme.get());
+  return scheme != nullptr && (layout.retains_agents || scheme->declares_all_agent_state());
+}
+
+std::string_view get_advice(const Layout& layout) {
+  if (layout.retains_agents) return " An agent must declare a member, or reset it in begin_epoch.";
+  return layout.cuts_epochs ? " An agent must list its other members in declare_epoch_state." : "";
 }
 
 void run_on_layout(const LoadedScenario& loaded, const Layout& layout,
                    const std::filesystem::path& output_directory, const StatusObserver& observer) {
   const Epoch epoch_count = loaded.scenario.get_epoch_count();
   for (Epoch end = layout.restarts_every_epoch ? 1 : epoch_count; end <= epoch_count; ++end) {
-    const RunStatus status =
-        run_locally(loaded,
-                    {.output_directory = output_directory,
-                     .options = {.process_count = layout.process_count,
-                                 .execution = {.sync = layout.sync, .partition = layout.partition}},
-                     .resume = true,
-                     .end_epoch = end,
-                     .retains_agents = layout.retains_agents},
-                    observer);
+    const RunStatus status = run_locally(
+        loaded,
+        {.output_directory = output_directory,
+         .options = {.process_count = layout.process_count,
+                     .execution = {.sync = layout.sync, .partition = layout.partition}},
+         .resume = true,
+         .end_epoch = end,
+         .retains_agents = layout.retains_agents,
+         .cut_seed = layout.cuts_epochs ? std::optional(loaded.scenario.seed) : std::nullopt},
+        observer);
     if (status.committed_ns < loaded.scenario.get_boundary_ns(end))
       throw Error("the test was interrupted");
   }
@@ -86,7 +98,7 @@ void check_determinism(const DeterminismCheckRequest& request, const StatusObser
   const TemporaryDirectory directory;
   for (std::size_t index = 0; index < kLayouts.size(); ++index) {
     Layout layout = kLayouts[index];
-    if (layout.retains_agents && !has_agents(loaded.scenario)) continue;
+    if (!is_layout_useful(layout, loaded.scenario)) continue;
     layout.process_count = std::min(layout.process_count, loaded.scenario.get_satellite_count());
     fmt::print(stderr, "running {} epochs on {} {}\n", epoch_count, layout.process_count,
                layout.description);
@@ -99,9 +111,7 @@ void check_determinism(const DeterminismCheckRequest& request, const StatusObser
           "the result on {} {} differs from that on 1 process, first in\n{}\n"
           "A scheme must keep its state in declare_state or in its node state, and take "
           "random numbers from create_random_stream.{}",
-          layout.process_count, layout.description, *difference,
-          layout.retains_agents ? " An agent must declare a member, or reset it in begin_epoch."
-                                : "");
+          layout.process_count, layout.description, *difference, get_advice(layout));
     }
   }
 }

@@ -116,7 +116,8 @@ class FlowRangeVerifier {
       } else if (path.last_hop.to_node !=
                  get_packet_destination(context_.scenario.flows[flow], packet)) {
         open_paths_.emplace(key, path);
-      } else if (saves_end && path.last_hop.arrive_ns < context_.reader.get_manifest().committed_ns) {
+      } else if (saves_end &&
+                 path.last_hop.arrive_ns < context_.reader.get_manifest().committed_ns) {
         throw Error("packet {} of flow {} reached its destination, but has no record", packet,
                     flow);
       }

@@ -12,7 +12,7 @@ using FailureKind = MachineFailed::Kind;
 
 class GenerationMonitorTest : public testing::Test {
  protected:
-  GenerationMonitor monitor_{{{.name = "alpha"}, {.name = "beta"}}, 0};
+  GenerationMonitor monitor_{{{.name = "alpha"}, {.name = "beta"}}, {}};
 };
 
 TEST_F(GenerationMonitorTest, SegmentNeedsTheShareOfEveryMachine) {
@@ -25,6 +25,23 @@ TEST_F(GenerationMonitorTest, SegmentNeedsTheShareOfEveryMachine) {
   Manifest manifest;
   advance_manifest(manifest, segments);
   EXPECT_EQ(manifest.segments.front().digest, 7U);
+}
+
+TEST_F(GenerationMonitorTest, SegmentsOfOneEpochShareAnEntryOfTheManifest) {
+  Manifest manifest;
+  const auto commit_segment = [&](const SegmentWritten& share) {
+    for (const std::size_t machine : {0, 1}) monitor_.record_reports(machine, {share});
+    advance_manifest(manifest, monitor_.take_segments(0ms));
+    return get_committed_position(manifest);
+  };
+  EXPECT_EQ(commit_segment({.end_ns = 3, .ends_within_epoch = true, .digest = 1}),
+            (CommitPosition{0, 3}));
+  EXPECT_EQ(commit_segment({.end_epoch = 1, .end_ns = 14, .ends_within_epoch = true, .digest = 2}),
+            (CommitPosition{1, 14}));
+  EXPECT_EQ(commit_segment({.first_epoch = 1, .end_epoch = 2, .end_ns = 20, .digest = 4}),
+            (CommitPosition{2, 20}));
+  EXPECT_FALSE(manifest.has_partial_epoch);
+  EXPECT_EQ(manifest.segments, (std::vector<Segment>{{0, 2, 14, std::vector<ObjectInfo>(6)}}));
 }
 
 TEST_F(GenerationMonitorTest, ReportsTheModeOfASegmentThatPrecedesTheHeartbeat) {
@@ -49,6 +66,7 @@ TEST_P(InconsistentShareTest, FailsTheRunWithoutASegment) {
 
 INSTANTIATE_TEST_SUITE_P(Shares, InconsistentShareTest,
                          testing::Values(SegmentWritten{.end_epoch = 3},
+                                         SegmentWritten{.end_epoch = 2, .end_ns = 1},
                                          SegmentWritten{.first_epoch = 1, .end_epoch = 2},
                                          SegmentWritten{.end_epoch = 2, .transfer_balance = 1}));
 
@@ -121,16 +139,24 @@ TEST_F(GenerationMonitorTest, PeerThatIsStillLoadingIsNotSilent) {
   EXPECT_EQ(status.state, RunState::kQueued);
 }
 
-TEST(RestartPolicyTest, CommitOfTheFirstEpochDoesNotExcuseARepeatableCrash) {
+TEST(RestartPolicyTest, CommitsOfTheFirstEpochsDoNotExcuseARepeatableCrash) {
   const MachineFailed crash{FailureKind::kCrash, "signal 6", /*is_repeatable=*/true};
   RestartPolicy policy;
-  for (Epoch epoch = 2; epoch < 40; epoch += 2) EXPECT_FALSE(policy.record_failure(crash, epoch));
-  for (const Epoch epoch : {39, 40, 41}) EXPECT_FALSE(policy.record_failure(crash, epoch));
-  EXPECT_TRUE(policy.record_failure(crash, 42));
+  for (Epoch epoch = 3; epoch < 40; epoch += 3) EXPECT_FALSE(policy.record_failure(crash, {epoch}));
+  for (const Epoch epoch : {41, 43, 44}) EXPECT_FALSE(policy.record_failure(crash, {epoch}));
+  EXPECT_TRUE(policy.record_failure(crash, {46}));
+}
+
+TEST(RestartPolicyTest, CommitWithinAnEpochIsProgress) {
+  for (const bool is_repeatable : {false, true}) {
+    RestartPolicy policy;
+    for (TimeNs time_ns = 1; time_ns < 20; ++time_ns)
+      EXPECT_FALSE(policy.record_failure({FailureKind::kCrash, "", is_repeatable}, {0, time_ns}));
+  }
 }
 
 TEST(RestartPolicyTest, ReplaysAfterAFailedAllocation) {
-  EXPECT_FALSE(RestartPolicy().record_failure({classify_exception(std::bad_alloc())}, 0));
+  EXPECT_FALSE(RestartPolicy().record_failure({classify_exception(std::bad_alloc())}, {}));
 }
 
 TEST(RestartPolicyTest, FailsOnlyAfterRepeatedCrashesAtOneEpoch) {
@@ -138,12 +164,12 @@ TEST(RestartPolicyTest, FailsOnlyAfterRepeatedCrashesAtOneEpoch) {
   RestartPolicy policy;
   for (const Epoch epoch : {0, 1}) {
     for (unsigned count = 1; count < RestartPolicy::kMaxCrashCount; ++count) {
-      EXPECT_FALSE(policy.record_failure(crash, epoch));
-      EXPECT_FALSE(policy.record_failure({FailureKind::kPeerLost}, epoch));
+      EXPECT_FALSE(policy.record_failure(crash, {epoch}));
+      EXPECT_FALSE(policy.record_failure({FailureKind::kPeerLost}, {epoch}));
     }
   }
-  EXPECT_THAT(policy.record_failure(crash, 1), Optional(HasSubstr("signal 11")));
-  EXPECT_EQ(RestartPolicy().record_failure({FailureKind::kFatal, "invalid link"}, 0),
+  EXPECT_THAT(policy.record_failure(crash, {1}), Optional(HasSubstr("signal 11")));
+  EXPECT_EQ(RestartPolicy().record_failure({FailureKind::kFatal, "invalid link"}, {}),
             "invalid link");
 }
 

@@ -65,7 +65,7 @@ TEST(PhaseTimes, CountsTheMachinesThatHadFinished) {
 }
 
 TEST(MachineRecorder, TimesDoNotDependOnTheOriginOfAMachinesClock) {
-  GenerationMonitor monitor({{.name = "early"}, {.name = "late"}}, 0);
+  GenerationMonitor monitor({{.name = "early"}, {.name = "late"}}, {});
   const double before_s = convert_to_clock_s(SteadyClock::now());
   monitor.record_reports(0, {SegmentWritten{.end_epoch = 1, .executed_s = 7, .written_s = 10}});
   monitor.record_reports(1,

@@ -113,10 +113,13 @@ void Coordinator::start_generation() {
   for (const MachineInfo& machine : job.machines)
     manifest.execution.processes += machine.process_count;
   leader_.append_log(
-      run_id_, fmt::format("generation {} {} at epoch {}{} with {} processes on {} machines: {}",
-                           record_.generation, adopted_job_ ? "is adopted" : "starts",
-                           manifest.get_end_epoch(), manifest.has_partial_epoch ? fmt::format(" ({} ns)", manifest.committed_ns) : "", manifest.execution.processes,
-                           job.machines.size(), fmt::join(std::views::keys(layout_), ", ")));
+      run_id_,
+      fmt::format("generation {} {} at epoch {}{} with {} processes on {} machines: {}",
+                  record_.generation, adopted_job_ ? "is adopted" : "starts",
+                  manifest.get_end_epoch(),
+                  manifest.has_partial_epoch ? fmt::format(" ({} ns)", manifest.committed_ns) : "",
+                  manifest.execution.processes, job.machines.size(),
+                  fmt::join(std::views::keys(layout_), ", ")));
 
   const bool is_complete = locations.has_objects(manifest.list_objects());
   committer_.emplace(leader_, record_, std::move(manifest), *profiler_,
@@ -134,7 +137,8 @@ MachineJob Coordinator::create_job(const Manifest& manifest) const {
       .options = record_.options,
       .model_version = record_.model_version,
       .first_epoch = manifest.get_end_epoch(),
-      .end_epoch = record_.needs_recomputation && !cuts_epochs ? record_.committed_epoch : record_.epoch_count,
+      .end_epoch = record_.needs_recomputation && !cuts_epochs ? record_.committed_epoch
+                                                               : record_.epoch_count,
       .start_ns = manifest.committed_ns,
       .stop_ns = record_.needs_recomputation ? record_.committed_ns : record_.duration_ns,
       .cuts_epochs = cuts_epochs,
@@ -200,7 +204,8 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
     if (is_suspending_) {
       if (suspension_time == kNever) execution_->request_checkpoint();
       suspension_time = std::min(suspension_time, SteadyClock::now());
-      if (is_preempted_ && has_elapsed(suspension_time, kPreemptionTimeout)) return record_suspension();
+      if (is_preempted_ && has_elapsed(suspension_time, kPreemptionTimeout))
+        return record_suspension();
     }
     const bool has_backlog = !segments.empty() && first_error_time == kNever;
     std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),

@@ -113,7 +113,8 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
   std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
   manifest.execution.wall_s = earlier_wall_s_ + get_elapsed_s(start_time_);
 
-  if (manifest.committed_ns == record_.committed_ns && sum_digests(manifest) != record_.committed_digest) {
+  if (manifest.committed_ns == record_.committed_ns &&
+      sum_digests(manifest) != record_.committed_digest) {
     throw InputError("the recomputed output differs from the committed digest");
   }
   if (manifest.committed_ns >= record_.committed_ns)

@@ -9,6 +9,7 @@ namespace orbitwarp {
 namespace {
 
 constexpr Epoch kEpoch = 5;
+constexpr CheckpointPosition kPosition{kEpoch, 70};
 
 Bytes make_snapshot_records() {
   Bytes records;
@@ -21,14 +22,14 @@ Bytes make_snapshot_records() {
 }
 
 Bytes make_checkpoint() {
-  return encode_checkpoint_header(kEpoch) +
+  return encode_checkpoint_header(kPosition) +
          encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, "planner") +
          encode_checkpoint_chunk(CheckpointChunkKind::kSnapshots, make_snapshot_records());
 }
 
-Bytes read_snapshots(ByteView checkpoint, Epoch epoch = kEpoch) {
+Bytes read_snapshots(ByteView checkpoint, CheckpointPosition position = kPosition) {
   Bytes records;
-  for_each_checkpoint_chunk(checkpoint, epoch, CheckpointChunkKind::kSnapshots,
+  for_each_checkpoint_chunk(checkpoint, position, CheckpointChunkKind::kSnapshots,
                             [&](ByteView content) { records.append(content); });
   return records;
 }
@@ -56,8 +57,9 @@ TEST(CheckpointFormat, ReturnsTheChunksOfOneKind) {
   EXPECT_EQ(read_snapshots(make_checkpoint()), make_snapshot_records());
 }
 
-TEST(CheckpointFormat, RefusesAnotherEpoch) {
-  EXPECT_THROW(read_snapshots(make_checkpoint(), kEpoch + 1), Error);
+TEST(CheckpointFormat, RefusesAnotherTime) {
+  EXPECT_THROW(read_snapshots(make_checkpoint(), {kEpoch + 1, kPosition.offset_ns}), Error);
+  EXPECT_THROW(read_snapshots(make_checkpoint(), {kEpoch, 0}), Error);
 }
 
 TEST(Decoders, SurviveMutatedInput) {

@@ -38,7 +38,7 @@ struct State {
   std::vector<std::uint64_t> highest_keys;
 
   Bytes encode_checkpoint() const {
-    Bytes checkpoint = encode_checkpoint_header(kEpoch);
+    Bytes checkpoint = encode_checkpoint_header({kEpoch});
     for (const Bytes& record : records)
       checkpoint += encode_checkpoint_chunk(CheckpointChunkKind::kSnapshots, record);
     return checkpoint + encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner) +
