@@ -2,10 +2,12 @@
 
 #include <optional>
 
+#include "parallel/machine/epoch_timer.h"
 #include "parallel/machine/imbalance_monitor.h"
 #include "parallel/machine/load_meter.h"
 #include "parallel/machine/relay.h"
 #include "parallel/machine/sparse_vector.h"
+#include "parallel/placement/halo_planner.h"
 #include "parallel/placement/worker_placer.h"
 #include "results/statistics/run_statistics.h"
 
@@ -41,8 +43,8 @@ class RunPlacer {
   void restore_history(const History& history);
 
   static ExecutionMode get_mode(const Placement& placement) {
-    return placement.node_map.has_replicas() ? ExecutionMode::kReplicated
-                                             : ExecutionMode::kPartitioned;
+    return placement.node_map.is_replicated ? ExecutionMode::kReplicated
+                                            : ExecutionMode::kPartitioned;
   }
 
  private:
@@ -67,6 +69,7 @@ class RunPlacer {
 
   bool is_first_machine() const { return job_.machine_index == 0; }
   void allocate_measurements(EpochContext& context, Arena& arena) const;
+  void measure_imbalance(const EpochContext& context, TimeNs end_ns);
   std::size_t count_balanced_parts() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
@@ -82,6 +85,8 @@ class RunPlacer {
   /// The last stage that was placed at a cut.
   std::optional<Stage> cut_stage_;
   std::optional<MachineAssigner> assigner_;
+  std::optional<HaloPlanner> halo_planner_;
+  EpochTimer timer_{machine_.bus, machine_.settings.core_count};
   std::optional<WorkerPlacer> placer_;
   /// That of the last placement.
   ExecutionMode mode_ = ExecutionMode::kPartitioned;

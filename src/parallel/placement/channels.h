@@ -8,8 +8,8 @@
 
 namespace orbitwarp {
 
-/// Derives from the cut links each worker's inputs and dependents, and the `peers` and
-/// `worker_lookahead_ns` of `placement`. Reads its `node_map` and `slices`.
+/// Derives from the cut links each worker's inputs and dependents, and the peers' senders and
+/// the `worker_lookahead_ns` of `placement`. Reads its `node_map` and `slices`.
 void connect_workers(const RouterGraph& graph, std::span<const UnitEdge> edges, Arena& arena,
                      Placement& placement, std::span<WorkerPlacement> workers);
 

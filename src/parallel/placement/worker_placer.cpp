@@ -1,6 +1,7 @@
 #include "parallel/placement/worker_placer.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/grouped_values.h"
 #include "parallel/placement/channels.h"
@@ -10,12 +11,27 @@ namespace orbitwarp {
 
 static_assert(kNoPart == kNoPartition);
 
-static std::vector<std::uint32_t> count_owners_by_part(const MachineLayout& layout) {
+static std::vector<std::uint32_t> count_owners_by_part(MachineLayout layout,
+                                                       std::uint32_t idle_owner_count = 0) {
+  layout.owner_count -= idle_owner_count;
   std::vector<std::uint32_t> counts(layout.pinned_core_count > 0 ? layout.pinned_core_count
                                                                  : layout.owner_count);
   for (PartitionIndex owner = 0; owner < layout.owner_count; ++owner)
     ++counts[owner % counts.size()];
   return counts;
+}
+
+static void store_copy_machines(std::span<const Halo> halos, Arena& arena, NodeMap& node_map) {
+  const auto machines = group_values<MachineIndex>(node_map.owner_machines.size(), [&](auto emit) {
+    for (MachineIndex machine = 0; machine < halos.size(); ++machine) {
+      for (const HaloLayer& layer : halos[machine].layers) {
+        for (const UnitId unit : layer.units) emit(unit, machine);
+      }
+    }
+  });
+  if (machines.values.empty()) return;
+  node_map.copy_offsets = arena.copy(machines.offsets);
+  node_map.copy_machines = arena.copy(machines.values);
 }
 
 /// By router: each result of `list_partitions(unit)` for any of its units, other than kNoPartition,
@@ -47,10 +63,14 @@ static GroupedValues<NodeId> list_worker_nodes(const NodeMap& node_map) {
         for (const PartitionIndex worker : router_workers[router]) emit(worker, node);
         continue;
       }
-      const PartitionIndex worker = node_map.workers[units.get_node_unit(node)];
-      const PartitionIndex sender = node_map.workers[units.get_primary_downlink_unit(node)];
-      if (worker != kNoPartition) emit(worker, node);
-      if (sender != kNoPartition && sender != worker) emit(sender, node);
+      const NodeMap::WorkerPair workers = node_map.get_workers(units.get_node_unit(node));
+      const NodeMap::WorkerPair senders =
+          node_map.get_workers(units.get_primary_downlink_unit(node));
+      for (std::size_t role = 0; role < workers.size(); ++role) {
+        if (workers[role] != kNoPartition) emit(workers[role], node);
+        if (senders[role] != kNoPartition && senders[role] != workers[role])
+          emit(senders[role], node);
+      }
     }
   });
 }
@@ -58,9 +78,8 @@ static GroupedValues<NodeId> list_worker_nodes(const NodeMap& node_map) {
 WorkerPlacer::WorkerPlacer(const MachineLayout& layout, PartitionMode mode, unsigned core_count)
     : layout_(layout),
       mode_(mode),
-      owner_partitioner_(mode, count_owners_by_part(layout), {core_count}),
-      replica_partitioner_(PartitionMode::kDynamic,
-                           std::vector<std::uint32_t>(layout.replica_count, 1), {core_count}) {
+      core_count_(core_count),
+      owner_partitioner_(mode, count_owners_by_part(layout), {core_count}) {
   if (layout.pinned_core_count == 0) return;
   for (const std::uint32_t owner_count : count_owners_by_part(layout))
     core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1),
@@ -70,6 +89,10 @@ WorkerPlacer::WorkerPlacer(const MachineLayout& layout, PartitionMode mode, unsi
 Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
   const EpochPlan& plan = graph.get_plan();
+  Halo halo = assignment.halos.empty() ? Halo() : assignment.halos[layout_.machine];
+  if (assignment.is_replicated) halo.layers = {{0, graph.list_routers(), layout_.replica_count}};
+  if (std::exchange(idle_owner_count_, halo.idle_owner_count) != halo.idle_owner_count)
+    owner_partitioner_ = {mode_, count_owners_by_part(layout_, idle_owner_count_), {core_count_}};
   const UnitMap units = graph.divide_routers(assignment.divisions, arena);
   const auto unit_workers = arena.copy(place_owners(graph, units, assignment));
   const std::vector<UnitEdge> edges =
@@ -77,13 +100,20 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
   const auto workers = arena.construct<WorkerPlacement>(layout_.get_worker_count());
   Placement placement{.node_map = {layout_, units, unit_workers},
                       .slices = SliceGrid(plan.start_ns, plan.end_ns),
-                      .workers = workers};
+                      .workers = workers,
+                      .peers = arena.construct<PeerChannel>(layout_.machine_count),
+                      .idle_owner_count = idle_owner_count_};
 
-  placement.node_map.owner_machines = arena.copy(assignment.owners);
-  if (assignment.is_replicated) {
-    place_replicas(graph, arena, placement.node_map);
-  } else if (layout_.machine_count > 1) {
-    placement.machine_lookahead_ns = find_min_cut_delay_ns(units, edges, assignment.owners);
+  NodeMap& node_map = placement.node_map;
+  node_map.replicas = place_replicas(graph, units, halo.layers, arena);
+  node_map.is_replicated = assignment.is_replicated;
+  node_map.continues_replicas = assignment.is_replicated && !previous_replicas_.empty();
+  node_map.owner_machines = arena.copy(assignment.owners);
+  store_copy_machines(assignment.halos, arena, node_map);
+  for (MachineIndex machine = 0; machine < assignment.halos.size(); ++machine) {
+    const TimeNs lookahead_ns = assignment.halos[machine].lookahead_ns;
+    placement.peers[machine].lookahead_ns = lookahead_ns;
+    placement.machine_lookahead_ns = std::min(placement.machine_lookahead_ns, lookahead_ns);
   }
   if (has_cut_links()) connect_workers(graph, edges, arena, placement, workers);
 
@@ -113,17 +143,36 @@ std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
     for (const NodeId router : routers)
       owners[router] = core + ranks[router] * layout_.pinned_core_count;
   }
-  owners.resize(units.get_unit_count(), kNoPartition);
+  for (UnitId unit = units.router_count; unit < units.get_unit_count(); ++unit) {
+    owners.push_back(assignment.owners[unit] == layout_.machine ? owners[units.get_router(unit)]
+                                                                : kNoPartition);
+  }
   if (mode_ == PartitionMode::kRandom)
-    scatter_units(graph, units, assignment.owners, layout_.machine, layout_.owner_count, owners);
+    scatter_units(graph, units, assignment.owners, layout_.machine,
+                  layout_.owner_count - idle_owner_count_, owners);
   return owners;
 }
 
-void WorkerPlacer::place_replicas(const RouterGraph& graph, Arena& arena, NodeMap& node_map) {
-  const auto replicas = arena.copy(replica_partitioner_.update(graph, graph.list_routers()));
-  for (PartitionIndex& replica : replicas) replica += layout_.owner_count;
-  node_map.replicas = replicas;
-  node_map.continues_replicas = !previous_replicas_.empty();
+std::span<const PartitionIndex> WorkerPlacer::place_replicas(const RouterGraph& graph,
+                                                             const UnitMap& units,
+                                                             std::span<const HaloLayer> layers,
+                                                             Arena& arena) {
+  if (layers.empty()) return {};
+  const auto replicas = arena.construct<PartitionIndex>(units.get_unit_count(), kNoPartition);
+  PartitionIndex first_replica = layout_.owner_count;
+  for (const HaloLayer& layer : layers) {
+    const auto entry = layer_partitioners_.try_emplace(layer.replica_count, PartitionMode::kDynamic,
+                                                       std::vector(layer.replica_count, 1U),
+                                                       PartResources{core_count_});
+    std::set<NodeId> routers;
+    for (const UnitId unit : layer.units) routers.insert(routers.end(), units.get_router(unit));
+    const std::vector<std::uint32_t>& parts =
+        entry.first->second.update(graph, std::vector(routers.begin(), routers.end()));
+    for (const UnitId unit : layer.units)
+      replicas[unit] = first_replica + parts[units.get_router(unit)];
+    first_replica += layer.replica_count;
+  }
+  return replicas;
 }
 
 /// A node's state is with its previous owner, and packets on their way to it are with the previous
@@ -177,7 +226,9 @@ std::uint32_t WorkerPlacer::remember_owners(const RouterGraph& graph,
   const bool is_first_epoch = previous_host_routers_.empty();
   previous_host_routers_.assign(node_map.units.host_routers.begin(),
                                 node_map.units.host_routers.end());
-  previous_replicas_.assign(node_map.replicas.begin(), node_map.replicas.end());
+  previous_replicas_.clear();
+  if (node_map.is_replicated)
+    previous_replicas_.assign(node_map.replicas.begin(), node_map.replicas.end());
   if (has_cut_links()) previous_edges_ = graph.get_edges();
   previous_secondary_links_.clear();
   for (const LinkIndex index : graph.get_plan().secondary_links) {

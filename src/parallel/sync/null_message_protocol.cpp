@@ -20,16 +20,18 @@ struct Limit {
 /// No worker executes an event before `idle_end_ns`. The result is at most `horizon_ns`.
 Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_ns) {
   const SliceGrid& slices = context.placement.slices;
-  const bool is_fed_by_replicas = context.placement.node_map.has_replicas() &&
+  const bool is_fed_by_replicas = context.placement.node_map.is_replicated &&
                                   context.worker < context.bus.get_layout().owner_count;
   Limit limit{horizon_ns};
   for (const Channel& input : context.placement.workers[context.worker].inputs) {
     const Promise promise = context.bus.get_progress(input.sender).promise;
     const bool has_started = promise >= make_running_promise(slices.get_start_ns());
     TimeNs sent_ns = get_promised_time_ns(promise);
-    // The sender has finished the stage. After a cut, it waits for this worker's hand-off.
-    if (has_started && promise == make_finished_promise(sent_ns)) continue;
-    if (is_fed_by_replicas && sent_ns < slices.get_end_ns())
+    // The sender has finished the stage. Another machine can do so before this one knows of a cut.
+    if (sent_ns >= get_stage_end_ns(context) ||
+        (has_started && promise == make_finished_promise(sent_ns)))
+      continue;
+    if (is_fed_by_replicas)
       sent_ns = std::max(sent_ns & -context.holding_interval_ns, slices.get_start_ns());
     const TimeNs safe_time_ns =
         has_started ? input.lookahead.get_safe_time_ns(slices, std::max(sent_ns, idle_end_ns))
@@ -97,9 +99,9 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
   };
 
-  TimeNs wakeup_ns = context.placement.node_map.has_replicas() ? 0 : kInfiniteTime;
+  TimeNs wakeup_ns = context.placement.node_map.is_replicated ? 0 : kInfiniteTime;
   const bool skips_idle_time = context.placement.machine_lookahead_ns == kInfiniteTime &&
-                               !context.placement.node_map.has_replicas();
+                               !context.placement.node_map.is_replicated;
   TimeNs idle_end_ns = 0;
   SyncCounts counts;
   const auto publish_promise = [&](Promise promise) {

@@ -67,7 +67,7 @@ class Worker {
 
   WorkerLoad execute_stage(const EpochContext& context) {
     role_.enter_phase(context.placement, TimeCategory::kComputing);
-    ExecutionProfile stage;
+    ExecutionProfile stage{.role = role_.get_profile_role()};
     process_.execute_epoch(stage);
     charge_time(stage.events_s);
     profile_.add_execution(stage);

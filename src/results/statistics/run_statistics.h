@@ -19,7 +19,7 @@ struct TopologyCounts {
 
 /// How one process executed one epoch. It goes to run.json, never to stats/.
 struct ExecutionProfile {
-  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kMachineProcess };
+  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kIdleWorker, kMachineProcess };
   Role role = Role::kOwnerWorker;
 
   /// The events in which a worker sent or ended a packet: the measure of its load.
@@ -47,6 +47,7 @@ struct ExecutionProfile {
 
   /// Adds a worker's counts and computing time in a further part of the epoch.
   void add_execution(const ExecutionProfile& part) {
+    role = part.role;
     executed_events += part.executed_events;
     busiest_router_events += part.busiest_router_events;
     rounds += part.rounds;
