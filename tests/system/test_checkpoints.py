@@ -54,8 +54,8 @@ def test_commands_read_a_run_that_ends_within_an_epoch(tmp_path, epoch):
     run_orbitwarp("run", ALL_OPTIONS, "--output", finished)
     committed_ns = stop_within_epoch(output, [ALL_OPTIONS], epoch)
     assert_saved_part_is_final(output, finished)
-    for table in [["transmitters"], ["beams"], ["pcap", "--flow=0", "--output", tmp_path / "pcap"]]:
-        run_orbitwarp("export", output, *table)
+    for table in [["transmitters"], ["beams"], ["pcap", "--flow=0"]]:
+        run_orbitwarp("export", output, *table, errors="replace")
     explanation = json.loads(run_orbitwarp("explain", output, "--json").stdout)
     assert explanation["simulated_ns"] == committed_ns
     run_orbitwarp("explain", output)

@@ -41,13 +41,15 @@ TEST(Handoff, AWorkerExecutesTheNextEpochWhileADistantOneIsDelayed) {
                           .object_directory = directory.get_path(),
                           .end_epoch = 2});
   PlanSequence plans(machine);
+  StageArenas arenas(machine.scenario, machine.cuts_epochs);
   ControlChannel control;
   UsageMeter usage_meter(machine, {}, /*start_time_s=*/0, /*loaded_time_s=*/0);
   Collector collector(machine, control, usage_meter);
 
   std::latch resume_latch(1);
   std::vector<std::jthread> threads;
-  threads.emplace_back([&] { EpochPipeline(machine, plans, collector, nullptr).run_epochs(); });
+  threads.emplace_back(
+      [&] { EpochPipeline(machine, plans, arenas, collector, nullptr).run_epochs(); });
   for (PartitionIndex worker = 0; worker < kWorkerCount; ++worker) {
     threads.emplace_back([&, worker] {
       if (worker == kDelayedWorker) handoff_latch = &resume_latch;
@@ -73,6 +75,9 @@ TEST(Handoff, AWorkerExecutesTheNextEpochWhileADistantOneIsDelayed) {
 
 // These replace the empty failpoints of the base library.
 bool is_failpoint_active(std::string_view /*name*/) { return false; }
+std::optional<std::uint64_t> read_failpoint_value(std::string_view /*name*/) {
+  return std::nullopt;
+}
 
 void pause_at_failpoint(std::string_view /*name*/) {}
 
