@@ -30,6 +30,7 @@ enum class SnapshotKind : std::uint8_t {
   kSingleFlowEndpoint,
   /// Only within an epoch. It names its queue in the same way as a kTransmitter.
   kSetupBacklog = 32,
+  kAccessLink = 48,
 };
 
 constexpr bool is_single_endpoint(SnapshotKind kind) {

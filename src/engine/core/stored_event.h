@@ -57,6 +57,8 @@ enum class PacketPhase : std::uint32_t {
   kQueuedOnRemovedLink,
   /// Its event is its arrival.
   kPropagating,
+  /// It waits for a grant. `send_ns` is its index among the packets that its link has stored.
+  kStored,
   // The remaining phases occur only in a snapshot within an epoch.
   /// Its event was in the calendar queue, so any hop that leads to it has been recorded.
   kPending = 8,

@@ -23,8 +23,7 @@ bool PacketScheduler::drop_at_failure(const Event& packet, TimeNs until_ns) {
 void PacketScheduler::defer_packet(const Event& packet, const Transmission& transmission,
                                    std::optional<Outcome> drop_reason) {
   // No snapshot outlasts the run.
-  const bool is_stored = state_.end_ns < state_.model.scenario.duration_ns ||
-                         is_phase_within_epoch(transmission.phase);
+  const bool is_stored = state_.end_ns < state_.model.scenario.duration_ns || is_suspended_;
   (is_stored ? stored_packet_count_ : unstored_packet_count_) += packet.is_flow_packet() ? 1 : 0;
   if (is_stored)
     append_packet_record(state_, {packet, transmission, drop_reason}, deferred_records_);
@@ -32,6 +31,7 @@ void PacketScheduler::defer_packet(const Event& packet, const Transmission& tran
 }
 
 void PacketScheduler::suspend_packets(TimeNs time_ns) {
+  is_suspended_ = true;
   state_.queue.drain_events([&](const Event& event) {
     const bool is_packet = event.is_flow_packet() || event.kind == EventKind::kControlPacket;
     const bool is_from_source =
@@ -44,14 +44,14 @@ void PacketScheduler::suspend_packets(TimeNs time_ns) {
     defer_packet(packet, {.phase = PacketPhase::kEnded},
                  outcome == Outcome::kDelivered ? std::nullopt : std::optional(outcome));
   });
-  // The rest of the epoch counts those that are still in flight at its end.
-  stored_packet_count_ = 0;
 }
 
 std::uint64_t PacketScheduler::save_snapshots(SnapshotWriter& writer) {
   for_each_snapshot_record(deferred_records_,
                            [&](const SnapshotRecord& record) { writer.write_record(record); });
   deferred_records_.clear();
+  // The rest of the epoch counts the stored packets that are still in flight at its end.
+  if (std::exchange(is_suspended_, false)) stored_packet_count_ = 0;
   return std::exchange(stored_packet_count_, 0) + std::exchange(unstored_packet_count_, 0);
 }
 

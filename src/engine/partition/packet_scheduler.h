@@ -40,6 +40,8 @@ class PacketScheduler {
  private:
   PartitionState& state_;
   PacketEndBuffer& packet_ends_;
+  /// From suspend_packets to save_snapshots.
+  bool is_suspended_ = false;
   Bytes deferred_records_;
   std::uint64_t stored_packet_count_ = 0;
   std::uint64_t unstored_packet_count_ = 0;

@@ -102,6 +102,8 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
       return state_.transmitters.restore_snapshot(node, payload);
     case SnapshotKind::kSetupBacklog:
       return queues_.get_setup_backlogs().restore_snapshot(node, payload);
+    case SnapshotKind::kAccessLink:
+      return state_.access_links.restore_snapshot(payload);
     case SnapshotKind::kForwardingState:
       return state_.next_hops.restore_snapshot(node, payload);
     case SnapshotKind::kRouterAgent:
@@ -151,6 +153,20 @@ void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
 void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transmission) {
   const NodeId receiver = transmission.peer;
   const UnitId unit = epoch_.units->find_transmitter_unit(*epoch_.plan, packet.node, receiver);
+  AccessQueues& access_queues = queues_.get_access_queues();
+  if (state_.resume_ns == state_.start_ns && access_queues.recall_packet(packet, transmission)) {
+    if (takes_packet(packet)) access_queues.add_restored_packet(packet, transmission, true);
+    return;
+  }
+  if (transmission.phase == PacketPhase::kStored) {
+    if (unit == kNoUnit) {
+      if (holds_packet(packet))
+        scheduler_.schedule_drop(packet, state_.start_ns, Outcome::kLinkDown);
+    } else if (state_.units.is_local(unit)) {
+      access_queues.add_restored_packet(packet, transmission, false);
+    }
+    return;
+  }
   if (transmission.phase == PacketPhase::kQueued && unit != kNoUnit) {
     if (!state_.units.is_local(unit)) return;
     packet.time_ns = transmission.enqueue_ns;
@@ -177,8 +193,8 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
 
 void PartitionSimulator::interrupt_epoch(TimeNs time_ns) {
   snapshot_ns_ = time_ns;
-  queues_.suspend_held_packets();
   scheduler_.suspend_packets(time_ns);
+  queues_.suspend_held_packets();
   state_.sources.rewind_sources(time_ns);
 }
 
@@ -190,6 +206,7 @@ std::vector<std::uint64_t> PartitionSimulator::detach_histories() {
 std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
                                                  const KeepsSite& keeps_site) {
   packet_ends_.record_packets(snapshot_ns_);
+  queues_.get_access_queues().save_snapshots(writer, snapshot_ns_);
   state_.transmitters.save_snapshots(writer, snapshot_ns_);
   if (snapshot_ns_ < state_.end_ns) queues_.get_setup_backlogs().save_snapshots(writer);
   state_.next_hops.save_snapshots(epoch_.nodes, writer);

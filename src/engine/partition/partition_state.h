@@ -4,6 +4,7 @@
 #include "engine/forwarding/next_hop_selector.h"
 #include "engine/host/flow_endpoints.h"
 #include "engine/host/packet_sources.h"
+#include "engine/link/access_links.h"
 #include "engine/partition/attachment_table.h"
 #include "engine/partition/load_sampler.h"
 
@@ -34,6 +35,7 @@ struct PartitionState {
   CalendarQueue queue;
   UnitTable units;
   TransmitterTable transmitters;
+  AccessLinks access_links{model, transmitters, units};
   NextHopSelector next_hops;
   PacketSources sources;
   FlowEndpoints endpoints;
