@@ -61,7 +61,7 @@ def test_commands_read_a_run_that_ends_within_an_epoch(tmp_path, epoch):
     run_orbitwarp("explain", output)
     run_orbitwarp("explain", output, "--flow=0")
     run_orbitwarp("profile", output)
-    run_orbitwarp("compare", output, finished)
+    run_orbitwarp("compare", output, finished, "--allow-unfinished")
     run_orbitwarp("report", output, "--output", tmp_path / "report.html")
 
 

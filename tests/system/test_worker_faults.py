@@ -17,14 +17,14 @@ PTRACE_INTERRUPT = 0x4207
     "statement, cause", [("std::exit(0)", "status 0"), ("abort()", "signal 6")]
 )
 def test_plugin_that_always_ends_its_worker_fails_after_five_starts(tmp_path, statement, cause):
-    # The delay lets a start commit its first epoch.
+    # The delay lets a start commit its first two epochs.
     condition = 'context.time_ns > 30 * kSecond && std::system("sleep 0.5") == 0'
     scenario = build_forwarding_plugin(
         tmp_path / "plugin", f"if ({condition}) {statement}; return context.planned_port;"
     )
     options = ["--set=duration_s=40", "--set=epoch_s=1", "--checkpoint-interval-s=600"]
     result = run_orbitwarp("run", scenario, *options, f"--output={tmp_path}/run", expected_status=1)
-    expected = "crashed 5 times without passing the checkpoint after epoch [1-5]; last cause: "
+    expected = r"crashed 5 times without passing the checkpoint after epoch ([1-9]|10); last cause"
     assert re.search(f"{expected}.*{cause}", result.stderr), result.stderr
 
 

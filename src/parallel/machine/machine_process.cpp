@@ -59,7 +59,7 @@ class MachineProcess {
 
   void start_workers() {
     plans_.emplace(*machine_);
-    stage_arenas_.emplace(machine_->scenario, machine_->cuts_epochs);
+    stage_arenas_.emplace(*machine_);
     loaded_s_ = read_clock_s();
     workers_.emplace(*machine_);
     for (std::uint32_t index = 0; index < machine_->settings.layout.get_worker_count(); ++index) {

@@ -5,19 +5,22 @@
 
 #include "base/arena.h"
 #include "base/errors.h"
-#include "model/plan/plan_capacity.h"
+#include "parallel/worker/machine_context.h"
 
 namespace orbitwarp {
 
 /// The shared memory of the placements that cuts add. Constructed before the workers are forked.
 class StageArenas {
  public:
-  StageArenas(const Scenario& scenario, bool has_cuts) {
+  explicit StageArenas(const MachineContext& machine) {
     // The last retired stage may hold two. The current one, the next one, and a stage that a cut
     // inserts or places again each hold one more.
     constexpr std::size_t kMaxLiveCount = 5;
-    while (has_cuts && arenas_.size() < kMaxLiveCount) {
-      arenas_.push_back(std::make_shared<Arena>(get_link_capacity_bytes(scenario),
+    const std::size_t partition_count = machine.settings.layout.get_partition_count();
+    // Address space for what a placement stores by link, by flow and by pair of partitions.
+    const std::size_t capacity_bytes = (64 << 20) + 1024 * bound_link_count(machine.scenario) + 64 * machine.scenario.flows.size() + 256 * partition_count * partition_count;
+    while (machine.cuts_epochs && arenas_.size() < kMaxLiveCount) {
+      arenas_.push_back(std::make_shared<Arena>(capacity_bytes,
                                                 Arena::Sharing::kSharedWithChildren));
     }
   }

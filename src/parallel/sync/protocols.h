@@ -25,7 +25,7 @@ struct SyncContext {
 };
 
 /// Keeps the reported progress moving, and lets a cut take effect soon.
-inline constexpr TimeNs kMaxStepNs = 16 * kMillisecond;
+inline constexpr TimeNs kMaxStepNs = 20 * kMillisecond;
 
 /// The end of the epoch, or its cut.
 inline TimeNs get_stage_end_ns(const SyncContext& context) {

@@ -41,7 +41,7 @@ TEST(Handoff, AWorkerExecutesTheNextEpochWhileADistantOneIsDelayed) {
                           .object_directory = directory.get_path(),
                           .end_epoch = 2});
   PlanSequence plans(machine);
-  StageArenas arenas(machine.scenario, machine.cuts_epochs);
+  StageArenas arenas(machine);
   ControlChannel control;
   UsageMeter usage_meter(machine, {}, /*start_time_s=*/0, /*loaded_time_s=*/0);
   Collector collector(machine, control, usage_meter);
