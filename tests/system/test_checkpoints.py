@@ -62,7 +62,7 @@ def test_commands_read_a_run_that_ends_within_an_epoch(tmp_path, epoch):
     run_orbitwarp("explain", output, "--flow=0")
     run_orbitwarp("profile", output)
     run_orbitwarp("compare", output, finished, "--allow-unfinished")
-    run_orbitwarp("report", output, "--output", tmp_path / "report.html")
+    run_orbitwarp("compare", output, "--output", tmp_path / "report.html")
 
 
 def test_time_ranges_continue_a_run_that_ends_within_an_epoch(tmp_path):

@@ -71,6 +71,8 @@ class RunPlacer {
   void allocate_measurements(EpochContext& context, Arena& arena) const;
   void measure_imbalance(const EpochContext& context, TimeNs end_ns);
   std::size_t count_balanced_parts() const;
+  /// The workers of all machines, or 0 if some of them share cores.
+  std::size_t count_concurrent_workers() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
   void exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena);

@@ -18,10 +18,12 @@ class StageArenas {
     constexpr std::size_t kMaxLiveCount = 5;
     const std::size_t partition_count = machine.settings.layout.get_partition_count();
     // Address space for what a placement stores by link, by flow and by pair of partitions.
-    const std::size_t capacity_bytes = (64 << 20) + 1024 * bound_link_count(machine.scenario) + 64 * machine.scenario.flows.size() + 256 * partition_count * partition_count;
+    const std::size_t capacity_bytes = (64 << 20) + 1024 * bound_link_count(machine.scenario) +
+                                       64 * machine.scenario.flows.size() +
+                                       256 * partition_count * partition_count;
     while (machine.cuts_epochs && arenas_.size() < kMaxLiveCount) {
-      arenas_.push_back(std::make_shared<Arena>(capacity_bytes,
-                                                Arena::Sharing::kSharedWithChildren));
+      arenas_.push_back(
+          std::make_shared<Arena>(capacity_bytes, Arena::Sharing::kSharedWithChildren));
     }
   }
 
