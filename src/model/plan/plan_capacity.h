@@ -13,7 +13,7 @@ inline std::size_t bound_link_count(const Scenario& scenario) {
 
 /// Address space for the links of one epoch, with their counters, its demand and the placement.
 inline std::size_t get_link_capacity_bytes(const Scenario& scenario) {
-  return (1 << 28) + 1024 * bound_link_count(scenario) +
+  return (1 << 27) + 1024 * bound_link_count(scenario) +
          2 * sizeof(std::uint64_t) * scenario.flows.size();
 }
 
