@@ -205,6 +205,21 @@ TEST(RangeScheduler, LosesAtMost15PercentToCheckpointsIfRangesDoNotJoin) {
   }
 }
 
+TEST(RangeScheduler, FrontOmitsBoundariesIfAnAbandonedRangeIsAheadOfIt) {
+  Simulation simulation(80, 1, 2);
+  simulation.draw_convergence_length = [] { return 1000; };
+  // The second range starts two epochs ahead, and gets further by the end of the trial.
+  simulation.count_segment_ticks = [&](RangeId range) {
+    return range == simulation.graph.find_front() ? 2 : 1;
+  };
+  while (simulation.tick_count < 24) simulation.advance_tick();
+  const RangeId front = simulation.graph.find_front();
+  ASSERT_GT(simulation.graph.list_leading_chains().size(), 1);
+  ASSERT_TRUE(simulation.graph[front].is_sparse);
+  for (Epoch epoch = simulation.graph[front].first_epoch + 1; epoch < 80; ++epoch)
+    EXPECT_EQ(simulation.boundaries[front].is_required(epoch), epoch % 4 == 0) << epoch;
+}
+
 TEST(RangeScheduler, GainsOnOneMachineIfRangesKeepJoining) {
   EXPECT_LT(Simulation(400, 1, 4).measure_time(), 0.95 * 400);
 }
