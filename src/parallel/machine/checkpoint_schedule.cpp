@@ -1,5 +1,8 @@
 #include "parallel/machine/checkpoint_schedule.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/arena.h"
 #include "base/failpoint.h"
 #include "base/random.h"
@@ -9,7 +12,11 @@ namespace {
 
 /// Even a job that soon fails again then makes progress, and its load is measured early.
 constexpr double kFirstCutIntervalS = 2;
-constexpr double kCutIntervalS = 10;
+constexpr double kMinCutIntervalS = 10;
+/// With the pause and the commit, a crash then loses less than 30 s.
+constexpr double kMaxCutIntervalS = 24;
+/// Between those limits, the workers pause for this share of the time.
+constexpr double kPauseShare = 0.025;
 
 }  // namespace
 
@@ -44,14 +51,24 @@ bool CheckpointSchedule::is_cut_due(Epoch epoch) const {
   // If the epochs are short, a boundary comes first.
   constexpr double kBoundaryMargin = 1.25;
   return time_since_checkpoint_.get_elapsed_s() >=
-         std::max(has_checkpoint_ ? kCutIntervalS : kFirstCutIntervalS,
-                  kBoundaryMargin * get_boundary_interval_s(epoch));
+         std::max(get_cut_interval_s(), kBoundaryMargin * get_boundary_interval_s(epoch));
+}
+
+double CheckpointSchedule::get_cut_interval_s() const {
+  if (!has_checkpoint_) return kFirstCutIntervalS;
+  return std::clamp(pause_s_ / kPauseShare, kMinCutIntervalS, kMaxCutIntervalS);
+}
+
+void CheckpointSchedule::record_progress() {
+  if (std::exchange(is_paused_, false)) pause_s_ = time_since_checkpoint_.get_elapsed_s();
 }
 
 void CheckpointSchedule::record_checkpoint(bool is_cut) {
   has_checkpoint_ = true;
+  is_paused_ = is_cut;
   time_since_checkpoint_.restart();
-  if (is_cut && job_.options.checkpoint_interval_s > kCutIntervalS) time_since_decision_.restart();
+  if (is_cut && job_.options.checkpoint_interval_s > kMinCutIntervalS)
+    time_since_decision_.restart();
 }
 
 TimeNs CheckpointSchedule::draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const {

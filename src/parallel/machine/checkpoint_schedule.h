@@ -18,6 +18,8 @@ class CheckpointSchedule {
   void restart_interval() { time_since_checkpoint_.restart(); }
   /// Called when the workers have reached the end of a segment.
   void record_checkpoint(bool is_cut);
+  /// Called whenever the workers are seen beyond the start of their stage.
+  void record_progress();
 
   // With a seed, these two replace is_cut_due.
   bool has_seed() const { return seed_.has_value(); }
@@ -28,10 +30,14 @@ class CheckpointSchedule {
 
  private:
   double get_boundary_interval_s(Epoch epoch) const;
+  double get_cut_interval_s() const;
 
   const MachineJob& job_;
   std::optional<std::uint64_t> seed_;
   bool has_checkpoint_ = false;
+  bool is_paused_ = false;
+  /// From the last cut until the workers advanced again.
+  double pause_s_ = 0;
   /// Boundaries are decided about two epochs before they are reached.
   Stopwatch time_since_decision_;
   Stopwatch time_since_checkpoint_;

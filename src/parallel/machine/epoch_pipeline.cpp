@@ -205,6 +205,7 @@ EpochPipeline::CutDecision EpochPipeline::wait_for_cut() {
   while (const std::optional<PartitionIndex> worker = find_busy_worker(context.stage)) {
     const bool has_advanced = bus.get_owner_promise() > make_running_promise(context.start_ns);
     if (!has_advanced && context.stage == job_.first_epoch) schedule_.restart_interval();
+    if (has_advanced) schedule_.record_progress();
     if (has_advanced && !schedule_.has_seed() && !collector_.has_commit_backlog()) {
       if (placer_.is_placement_outdated()) return CutDecision::kNewPlacement;
       if (collector_.is_checkpoint_requested() || schedule_.is_cut_due(context.plan.epoch))

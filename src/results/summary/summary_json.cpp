@@ -221,8 +221,10 @@ Bytes format_interval_summary_json(const RunReader& reader, const Statistics& st
                {"total", describe_interval_traffic(
                              all_traffic, all_earlier, all_traffic.bytes_after_last_stop,
                              compute_total_goodput(reader, statistics), start_ns, end_ns)}};
-  json.update(describe_links(catalog, summarize_links(reader, epochs), epochs.first, end_ns - start_ns));
-  json.update(describe_control_packets(catalog, statistics, epochs.first, epochs.end, end_ns - start_ns));
+  json.update(
+      describe_links(catalog, summarize_links(reader, epochs), epochs.first, end_ns - start_ns));
+  json.update(
+      describe_control_packets(catalog, statistics, epochs.first, epochs.end, end_ns - start_ns));
   return json.dump();
 }
 

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/parallel.h"
 #include "model/scenario/model_changes.h"
+#include "tools/explain/access_load.h"
 #include "tools/explain/drop_locations.h"
 #include "tools/explain/flow_waits.h"
 #include "tools/export/export.h"
@@ -91,6 +92,7 @@ class Explainer {
   Json encode_load(TransmitterId id, Epoch epoch) const {
     if (epoch >= reader_.get_complete_epoch_count()) return {};
     std::vector<LinkRecord> links = reader_.read_links(epoch);
+    const Json access_load = encode_access_load(scenario_, epoch, links, id);
     std::erase_if(links, [&](const LinkRecord& link) {
       return link.node_a != id.from_node &&
              (link.node_b != id.from_node || link.node_a != id.to_node);
@@ -102,6 +104,7 @@ class Explainer {
                  {"end_ns", catalog_.get_boundary_ns(epoch + 1)},
                  {"rate_bps", record->rate_bps},
                  {"utilization", record->utilization}};
+    json.update(access_load);
     if (id.to_node != kNoNode) return json;
     const std::vector<NodeId> terminals = list_served_terminals(links, id);
     json["terminal_count"] = terminals.size();
