@@ -20,6 +20,8 @@ class CheckpointSchedule {
   void record_checkpoint(bool is_cut);
   /// Called whenever the workers are seen beyond the start of their stage.
   void record_progress();
+  /// From a cut until that call.
+  bool is_paused() const { return is_paused_; }
 
   // With a seed, these two replace is_cut_due.
   bool has_seed() const { return seed_.has_value(); }

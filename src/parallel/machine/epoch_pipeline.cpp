@@ -211,7 +211,7 @@ EpochPipeline::CutDecision EpochPipeline::wait_for_cut() {
       if (collector_.is_checkpoint_requested() || schedule_.is_cut_due(context.plan.epoch))
         return CutDecision::kSamePlacement;
     }
-    if (is_failpoint_active("frequent_cuts")) {
+    if (schedule_.is_paused() || is_failpoint_active("frequent_cuts")) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
       continue;
     }
