@@ -64,15 +64,14 @@ void LoadMeter::store_predicted_loads(const RouterGraph& graph, Arena& arena,
   placement.predicted_loads = loads;
 }
 
-void LoadMeter::measure_epoch(const EpochContext& context) {
-  if (!context.placement.predicted_loads.empty()) measure_owners(context);
-  if (!context.flow_packet_counts.empty()) measure_flows(context);
+void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {
+  if (!context.placement.predicted_loads.empty()) measure_owners(context, end_ns);
+  if (!context.flow_packet_counts.empty()) measure_flows(context, end_ns);
 }
 
-void LoadMeter::measure_owners(const EpochContext& context) {
+void LoadMeter::measure_owners(const EpochContext& context, TimeNs end_ns) {
   const std::span<const double> loads = context.placement.predicted_loads;
-  const double duration_s =
-      static_cast<double>(context.plan.end_ns - context.plan.start_ns) / kSecond;
+  const double duration_s = static_cast<double>(end_ns - context.start_ns) / kSecond;
   owner_work_.resize(loads.size());
   Work total{1, 1e-3};
   for (std::size_t owner = 0; owner < loads.size(); ++owner) {
@@ -102,7 +101,7 @@ std::vector<double> LoadMeter::get_owner_speeds() const {
   return speeds;
 }
 
-void LoadMeter::measure_flows(const EpochContext& context) {
+void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
   const EpochPlan& plan = context.plan;
   const std::span<std::uint32_t> packet_counts = context.flow_packet_counts;
   if (exchange_ != nullptr) {
@@ -116,7 +115,7 @@ void LoadMeter::measure_flows(const EpochContext& context) {
   for (FlowId id = 0; id < packet_counts.size(); ++id) {
     const Flow& flow = machine_.scenario.flows[id];
     const TimeNs active_ns =
-        std::min(flow.stop_ns, plan.end_ns) - std::max(flow.start_ns, plan.start_ns);
+        std::min(flow.stop_ns, end_ns) - std::max(flow.start_ns, context.start_ns);
     if (active_ns <= 0) continue;
     const float rate_pps =
         static_cast<float>(packet_counts[id]) * kSecond / static_cast<float>(active_ns);
@@ -129,7 +128,7 @@ std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
   if (!settings.is_compute_bound) return {};
   // The first two epochs are placed before any has been executed.
-  if (epoch == settings.job.first_epoch) {
+  if (speed_ == 0) {
     std::vector<double> speeds(count_busy_cores(settings));
     run_in_parallel(speeds.size(), speeds.size(),
                     [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });

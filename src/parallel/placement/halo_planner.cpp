@@ -163,9 +163,10 @@ DepthEstimate HaloPlanner::add_halos(const RouterGraph& graph, MachineAssignment
     std::ranges::fill(depths_ns_, *forced_depth_ns_);
   } else if (is_failpoint_active("cycle_halo_depth")) {
     // The first machine's halo is deeper than the others.
-    std::ranges::fill(depths_ns_, get_cycled_depth_ns(plan.epoch) % kCompleteHaloNs);
+    std::ranges::fill(depths_ns_,
+                      get_cycled_depth_ns(plan.epoch + graph.get_cut_number()) % kCompleteHaloNs);
     depths_ns_.front() *= 2;
-  } else if (plan.start_ns <= selection_ns_ ||
+  } else if (plan.start_ns <= selection_ns_ || graph.get_cut_number() != 0 ||
              plan.start_ns >= selection_ns_ + kSelectionIntervalNs) {
     // An epoch can be placed again, with newer timings.
     selection_ns_ = plan.start_ns;

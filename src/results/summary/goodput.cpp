@@ -9,7 +9,7 @@ namespace {
 Goodput compute_goodput(const RunReader& reader, const Statistics& statistics, FlowRange flows,
                         std::optional<std::uint64_t> late_bytes) {
   const Scenario& catalog = reader.get_catalog();
-  const TimeNs committed_ns = catalog.get_boundary_ns(reader.get_epoch_count());
+  const TimeNs committed_ns = reader.get_manifest().committed_ns;
   Goodput goodput{.start_ns = committed_ns, .end_ns = committed_ns};
   for (FlowId id = flows.first; id < flows.end; ++id) {
     const Flow& flow = catalog.flows[id];
