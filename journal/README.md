@@ -30,6 +30,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
 | [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
+| [hot-nodes](hot-nodes.md) | Splitting routers by port, with short links cut in one direction, lowers the busiest of 224 workers from 13 to 1.1 times the mean |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
 | [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
