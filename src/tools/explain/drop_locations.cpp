@@ -34,6 +34,8 @@ struct DropContext {
 struct LinkDirection {
   TransmitterId transmitter;
   std::uint64_t drop_count = 0;
+  /// The plan states a set-up, which a link can have even if it is not new.
+  bool is_interrupted = false;
 };
 
 /// The links of one epoch, by sender and then by receiver.
@@ -85,7 +87,8 @@ class EpochDropLocator {
         const NodeId sender = ends[direction];
         if (!has_entry[sender]) continue;
         drops[sender][ends[1 - direction]] = {get_transmitter_id(catalog_, link, sender),
-                                              link.counters[direction].drops};
+                                              link.counters[direction].drops,
+                                              link.attributes.setup_ns > 0};
       }
     }
     return drops;
@@ -104,6 +107,7 @@ class EpochDropLocator {
       if (is_counted_by_link(group.reason))
         return links_[node].at(candidate.neighbor).drop_count == 0;
       return group.reason == Outcome::kLinkSetup &&
+             !links_[node].at(candidate.neighbor).is_interrupted &&
              previous_links_[node].contains(candidate.neighbor);
     });
   }
@@ -316,7 +320,7 @@ bool is_transmitter_drop(Outcome reason) {
 }
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
-                                                              FlowRange flows,
+                                                              EpochRange epochs, FlowRange flows,
                                                               const DowntimeIndex& downtimes) {
   const Scenario& scenario = downtimes.get_scenario();
   DropContext context{reader, downtimes, {scenario, reader.get_catalog().epoch_ns}};
@@ -324,8 +328,9 @@ std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& r
   const DropGroupReader group_reader(reader, downtimes, context.route_periods);
   DropsByLocation drops;
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), reader.choose_link_thread_count(),
-                  [&](std::size_t epoch, unsigned /*thread_index*/) {
+  run_in_parallel(epochs.end - epochs.first, reader.choose_link_thread_count(),
+                  [&](std::size_t index, unsigned /*thread_index*/) {
+                    const Epoch epoch = epochs.first + index;
                     const auto epoch_drops =
                         EpochDropLocator(context, epoch, group_reader.read_groups(epoch, flows))
                             .locate_groups();
