@@ -1,5 +1,6 @@
 #include "parallel/worker/partition_process.h"
 
+#include "base/failpoint.h"
 #include "parallel/sync/protocols.h"
 
 namespace orbitwarp {
@@ -69,18 +70,20 @@ PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex
 
 void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
   context_ = &context;
-  epoch_ = context.plan.epoch;
+  epoch_ = context.stage;
+  has_slow_steps_ = is_failpoint_active("slow_steps");
+  stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   role_.set_affinity(context.placement);
   waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
   has_remote_links_ =
       settings_.layout.machine_count > 1 && !context.placement.node_map.is_replicated;
-  exchange_.begin_epoch(context.plan, context.placement);
+  exchange_.begin_epoch(context.stage, context.plan, context.placement);
   simulator_.begin_epoch(
-      {&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+      {&context.plan, context.previous_plan ? &*context.previous_plan : nullptr, placement.nodes,
        &context.placement.node_map.units, std::bind_front(&EventExchange::runs_unit, &exchange_),
        std::bind_front(&EventExchange::list_receivers, &exchange_), events_per_second_,
-       role_.is_owner() && context.placement.node_map.is_replicated});
+       role_.is_owner() && context.placement.node_map.is_replicated, context.start_ns});
   if (starts_nodes) simulator_.start_nodes();
   begun_epoch_count_ = epoch_ + 1;
   if (const auto early = early_frames_.extract(epoch_)) {
@@ -112,7 +115,6 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
                          settings_.is_compute_bound ? 8 : 2};
   event_frame_count_ = 0;
   holding_end_ns_ = 0;
-  end_ns_ = context.plan.end_ns;
   const SyncCounts counts =
       uses_windows ? run_window_protocol(sync) : run_null_message_protocol(sync);
   if (role_.is_idle(context.placement)) profile.role = ExecutionProfile::Role::kIdleWorker;
@@ -124,7 +126,7 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
     profile.split_routers = count_split_routers(context.placement.node_map, index_);
   }
   events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
-                       static_cast<double>(context.plan.end_ns - context.plan.start_ns);
+                       static_cast<double>(stage_end_->get_end_ns() - context.start_ns);
 }
 
 std::uint64_t PartitionProcess::send_snapshots(
@@ -186,11 +188,16 @@ void PartitionProcess::receive_events() {
   exchange_.receive_ring_events(simulator_);
 }
 
+TimeNs PartitionProcess::claim_time_ns(TimeNs time_ns) {
+  if (has_slow_steps_) pause_at_failpoint("step");
+  return stage_end_->claim_time_ns(slots_.get_claims()[index_], time_ns, waiter_);
+}
+
 bool PartitionProcess::execute_until(TimeNs bound_ns) {
   flush_rows_together();
   simulator_.execute_until(bound_ns);
-  const bool includes_owners = bound_ns >= holding_end_ns_;
-  holding_end_ns_ = std::min((bound_ns & -holding_interval_ns_) + holding_interval_ns_, end_ns_);
+  const bool includes_owners = bound_ns >= std::min(holding_end_ns_, stage_end_->get_end_ns());
+  holding_end_ns_ = (bound_ns & -holding_interval_ns_) + holding_interval_ns_;
   const std::size_t frame_count =
       time_transfer([&] { return exchange_.send_events(includes_owners); });
   event_frame_count_ += frame_count;

@@ -144,10 +144,10 @@ class ServiceNetwork {
 
 ServiceTimes compute_service_times(const Scenario& catalog, Epoch epoch,
                                    std::span<const LinkRecord> previous_links,
-                                   std::span<const LinkRecord> links) {
+                                   std::span<const LinkRecord> links, TimeNs saved_ns) {
   if (catalog.terminals.sites.empty()) return {};
   const TimeNs start_ns = catalog.get_boundary_ns(epoch);
-  const TimeNs end_ns = catalog.get_boundary_ns(epoch + 1);
+  const TimeNs end_ns = std::min(catalog.get_boundary_ns(epoch + 1), saved_ns);
   std::map<TimeNs, std::vector<std::pair<const Downtime*, int>>> changes = {{end_ns, {}}};
   for (const Downtime& failure : catalog.failures) {
     const TimeNs first_ns = std::max(failure.start_ns, start_ns);
