@@ -15,6 +15,7 @@
 #include "base/parallel.h"
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
+#include "parallel/placement/hot_routers.h"
 #include "parallel/placement/unit_partition.h"
 #include "parallel/placement/worker_placer.h"
 
@@ -98,10 +99,16 @@ class LayoutTrial {
     }
     const UnitMap map = graph.divide_routers(assignment.divisions, arena);
     const std::vector<UnitEdge> edges = list_unit_edges(graph, map);
-    const UnitSet units{map, edges, get_unit_loads(plan, graph.get_load(), map)};
+    UnitSet units{map, edges, get_unit_loads(plan, graph.get_load(), map)};
+    add_short_link_loads(graph, map, units.loads, [&](UnitId unit_a, UnitId unit_b) {
+      return workers[unit_a] == workers[unit_b];
+    });
     if (placers_.size() > 1)
       add_level("machines", graph, units, assignment.owners, placers_.size(), machine_nodes_);
     add_level("workers", graph, units, workers, process_count, worker_nodes_);
+    const double total_load = std::reduce(units.loads.begin(), units.loads.end());
+    figures_.add_value("heaviest unit over the workers' mean",
+                       std::ranges::max(units.loads) * process_count / total_load);
     figures_.add_value("divided routers", static_cast<double>(assignment.divisions.size()));
     figures_.add_value("most consecutive ordered edges", depth);
     figures_.add_value("CPU ms to predict the load", prediction_ms);

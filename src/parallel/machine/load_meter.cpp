@@ -55,8 +55,11 @@ void LoadMeter::store_predicted_loads(const RouterGraph& graph, Arena& arena,
       needs_fine_balance(settings.events_per_second / layout.owner_count / layout.machine_count);
   const NodeMap& node_map = placement.node_map;
   if (node_map.is_replicated || !(has_busy_owners || settings.is_compute_bound)) return;
-  const std::vector<double> unit_loads =
+  std::vector<double> unit_loads =
       get_unit_loads(graph.get_plan(), graph.get_load(), node_map.units);
+  add_short_link_loads(graph, node_map.units, unit_loads, [&](UnitId unit_a, UnitId unit_b) {
+    return node_map.workers[unit_a] == node_map.workers[unit_b];
+  });
   const auto loads = arena.construct<double>(layout.owner_count);
   for (UnitId unit = 0; unit < unit_loads.size(); ++unit) {
     if (node_map.workers[unit] != kNoPartition) loads[node_map.workers[unit]] += unit_loads[unit];

@@ -70,4 +70,20 @@ std::vector<RouterDivision> divide_hot_routers(const RouterGraph& graph, std::si
   return divisions;
 }
 
+void add_short_link_loads(const RouterGraph& graph, const UnitMap& units, std::span<double> loads,
+                          const std::function<bool(UnitId, UnitId)>& are_together) {
+  // About the length of a busy worker's bucket.
+  constexpr TimeNs kMaxDelayNs = 20 * kMicrosecond;
+  constexpr double kAddedHopCost = 2.5;
+  const EpochPlan& plan = graph.get_plan();
+  for (const auto& [router_a, router_b, link, delay_ns] : graph.get_edges()) {
+    if (delay_ns > kMaxDelayNs || plan.has_terminal(plan.links[link]) ||
+        !(units.is_divided(router_a) || units.is_divided(router_b)))
+      continue;
+    const UnitId unit = units.find_transmitter_unit(plan, router_a, router_b);
+    if (are_together(unit, units.find_transmitter_unit(plan, router_b, router_a)))
+      loads[unit] += kAddedHopCost * graph.get_load().link_packets[link];
+  }
+}
+
 }  // namespace orbitwarp

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "parallel/placement/cut_order.h"
+#include "parallel/placement/hot_routers.h"
 #include "parallel/placement/load_leveling.h"
 
 namespace orbitwarp {
@@ -58,7 +59,13 @@ std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, con
   const std::size_t worker_count = partitioner.get_speeds().size();
   const UnitBundles bundles =
       bundle_for_workers(units, partitioner.get_speeds(), graph.allows_zero_delay());
-  const RouterGraph bundle_graph = make_bundle_graph(graph, units, bundles);
+  UnitSet weighted_units = units;
+  add_short_link_loads(graph, units.map, weighted_units.loads, [&](UnitId unit_a, UnitId unit_b) {
+    return units.contains(unit_a) && units.contains(unit_b) &&
+           (bundles.vertices[unit_a] == bundles.vertices[unit_b] ||
+            std::ranges::count(bundles.ordered_vertices, bundles.vertices[unit_a]) == 0);
+  });
+  const RouterGraph bundle_graph = make_bundle_graph(graph, weighted_units, bundles);
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   separate_vertices(bundles.ordered_vertices, bundle_graph.get_load().router_events, worker_count,
                     parts);
@@ -72,8 +79,10 @@ std::vector<std::uint32_t> partition_among_machines(const RouterGraph& graph, co
   const double machine_load = std::reduce(units.loads.begin(), units.loads.end()) *
                               std::ranges::max(speeds) / std::reduce(speeds.begin(), speeds.end());
   const UnitBundles bundles = bundle_for_machines(units, machine_load, graph.allows_zero_delay());
-  std::vector<std::uint32_t> parts =
-      partition_bundles(make_bundle_graph(graph, units, bundles), bundles, partitioner);
+  const RouterGraph bundle_graph = make_bundle_graph(graph, units, bundles);
+  std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
+  // Leveling costs peers and lookahead, which a router on several machines has lowered already.
+  if (!bundles.has_whole_routers) level_loads(bundle_graph, speeds, {}, parts);
   // A bundle returns to the machine of its router if it would close a cycle.
   std::vector<CutEdge> edges;
   for (const NodeId vertex : bundles.ordered_vertices) {
