@@ -52,6 +52,7 @@ struct ExecutionProfile {
     role = part.role;
     executed_events += part.executed_events;
     busiest_router_events += part.busiest_router_events;
+    split_routers = part.split_routers;
     rounds += part.rounds;
     null_messages += part.null_messages;
     events_s += part.events_s;
