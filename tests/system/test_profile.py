@@ -16,8 +16,9 @@ from small_runs import SMALL_SCENARIO, run_scenario
 
 NO_TRACE = [f"--set=output.{key}=0" for key in ("packet_sample", "hop_sample", "series_flows")]
 BUSY_TRAFFIC = [*NO_TRACE, "--set=traffic.peer.rate_pps=200", "--set=lasers.rate_mbps=1000"]
-# Its first epoch outlasts every test.
+# Its first epoch outlasts every test, and has no checkpoint.
 LONG_EPOCH = ["--set=duration_s=3600", "--set=epoch_s=300", "--set=traffic.peer.rate_pps=20000"]
+LONG_EPOCH += ["--checkpoint-interval-s=3600"]
 PHASES = ["planning", "execution", "handoff", "checkpoint", "commit"]
 # Few sites are below it, so its satellites get almost no packets.
 IDLE_SHELL = """

@@ -35,7 +35,7 @@ constexpr unsigned kParallelDownloads = 4;
 constexpr std::chrono::seconds kDiskTimeout = 30s;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
-constexpr std::array<std::string_view, 18> kVolatileMethods = {
+constexpr std::array<std::string_view, 19> kVolatileMethods = {
     DescribeNodeRequest::kMethod,       ProbeNodeRequest::kMethod,
     ProbeDiskRequest::kMethod,          ListObjectsRequest::kMethod,
     ListMarkersRequest::kMethod,        ReadLogRequest::kMethod,
@@ -44,7 +44,8 @@ constexpr std::array<std::string_view, 18> kVolatileMethods = {
     StopMachineRequest::kMethod,        ClaimMachinesRequest::kMethod,
     AcknowledgeCommitRequest::kMethod,  SalvageHistoryRequest::kMethod,
     RevokeLeaseRequest::kMethod,        BeginLeaseRenewalRequest::kMethod,
-    FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod};
+    FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod,
+    EndSegmentRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -217,6 +218,8 @@ class NodeDaemon {
         [this](const auto& request) { machines_.start_machine(decode_machine_job(request.job)); });
     server_.add_handler<StopMachineRequest>(
         std::bind_front(&MachineSessions::stop_machine, &machines_));
+    server_.add_handler<EndSegmentRequest>(
+        std::bind_front(&MachineSessions::end_segment, &machines_));
     server_.add_handler<AcknowledgeCommitRequest>(
         std::bind_front(&MachineSessions::acknowledge_commit, &machines_));
     server_.add_handler<ClaimMachinesRequest>(

@@ -1,4 +1,4 @@
-// The state of nodes at an epoch boundary, as a sequence of records keyed by node. Handover,
+// The state of nodes at one time, as a sequence of records keyed by node. Handover,
 // migration, replication and checkpoints all move these records, in any order.
 #pragma once
 
@@ -28,6 +28,8 @@ enum class SnapshotKind : std::uint8_t {
   // kPacketSources or kFlowEndpoints.
   kSinglePacketSource = 16,
   kSingleFlowEndpoint,
+  /// Only within an epoch. It names its queue in the same way as a kTransmitter.
+  kSetupBacklog = 32,
   kAccessLink = 48,
 };
 

@@ -12,7 +12,8 @@ RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchang
       job_(machine.settings.job),
       relay_(relay),
       exchange_(exchange),
-      placer_(machine.settings.layout, job_.options.partition, machine.settings.core_count) {
+      placer_(std::in_place, machine.settings.layout, job_.options.partition,
+              machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
 }
 
@@ -22,6 +23,10 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
+  if (context.follows_cut() && context.stage != job_.first_epoch) {
+    cut_stage_ = context.stage;
+    graph.set_cut_number(context.stage);
+  }
   // The checkpoints of time ranges are compared record by record.
   if (!job_.is_time_range())
     graph.allow_divisions(machine_.model, job_.options.sync != SyncMode::kWindow);
@@ -35,18 +40,54 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
-  placer_.set_owner_speeds(load_meter_.get_owner_speeds());
-  context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
+  placer_->set_owner_speeds(load_meter_.get_owner_speeds());
+  context.placement = placer_->place_next_epoch(graph, directive.assignment, arena);
   load_meter_.store_predicted_loads(graph, arena, context.placement);
   if (relay_ != nullptr && !context.placement.node_map.is_replicated)
     exchange_worker_maps(epoch, context.placement, arena);
+  allocate_measurements(context, arena);
+  mode_ = get_mode(context.placement);
+}
+
+void RunPlacer::continue_placement(EpochContext& context, Arena& arena) const {
+  Placement& placement = context.placement;
+  placement.node_map.continues_replicas = placement.node_map.is_replicated;
+  placement.migrated_satellites = 0;
+  allocate_measurements(context, arena);
+}
+
+void RunPlacer::allocate_measurements(EpochContext& context, Arena& arena) const {
+  const Scenario& scenario = machine_.scenario;
   const MachineLayout& layout = machine_.settings.layout;
   const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario.has_tcp();
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario.flows.size() : 0);
-  mode_ = context.placement.node_map.is_replicated ? ExecutionMode::kReplicated
-                                                   : ExecutionMode::kPartitioned;
+}
+
+void RunPlacer::measure_imbalance(const EpochContext& context, TimeNs end_ns) {
+  if (end_ns == context.plan.end_ns || job_.options.partition != PartitionMode::kDynamic ||
+      context.placement.node_map.is_replicated) {
+    return;
+  }
+  std::vector<double> computing_s;
+  for (const WorkerLoad& load :
+       context.owner_loads.first(context.owner_loads.size() - context.placement.idle_owner_count))
+    computing_s.push_back(load.events_s);
+  if (exchange_ != nullptr) {
+    const auto machine_times =
+        exchange_->gather_values(FrameKind::kOwnerTimes, context.stage, computing_s);
+    computing_s.clear();
+    for (const auto& times_s : machine_times)
+      std::ranges::copy(times_s, std::back_inserter(computing_s));
+  }
+  if (is_first_machine()) imbalance_.record_stage(computing_s, cut_stage_ == context.stage);
+}
+
+void RunPlacer::restore_history(const History& history) {
+  if (history.assigner) assigner_.emplace(*history.assigner);
+  placer_.emplace(history.placer);
+  mode_ = history.mode;
 }
 
 std::size_t RunPlacer::count_balanced_parts() const {
@@ -84,12 +125,16 @@ MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vect
   return assigner_->assign_routers(graph, std::move(speeds), count_concurrent_workers());
 }
 
-void RunPlacer::measure_epoch(const EpochContext& context) {
-  load_meter_.measure_epoch(context);
+void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
+  load_meter_.measure_epoch(context, end_ns);
+  imbalance_.forget_placement();
+  // The measurements of a placement that has just been replaced decide nothing.
+  const bool is_replaced = cut_stage_ == context.stage + 1 && end_ns < context.plan.end_ns;
+  if (!is_replaced) measure_imbalance(context, end_ns);
   if (relay_ == nullptr || job_.options.get_forced_depth_ns()) return;
   const EpochPlan& plan = context.plan;
-  const EpochTiming timing = timer_.take_timing(plan.end_ns - plan.start_ns);
-  if (context.placement.node_map.is_replicated) return;
+  const EpochTiming timing = timer_.take_timing(end_ns - context.start_ns);
+  if (context.placement.node_map.is_replicated || is_replaced) return;
   const auto timings = exchange_->gather_values(FrameKind::kEpochTiming, plan.epoch, timing);
   if (is_first_machine())
     halo_planner_->add_timing(plan.epoch, std::ranges::max(timings, {}, &EpochTiming::computing_s));
@@ -150,7 +195,7 @@ void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& a
 
 void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {
   SnapshotSender(bus, SnapshotSender::Source::kExternal, [] {
-  }).send_records(context.plan.epoch, context.placement.node_map, records);
+  }).send_records(context.stage, context.placement.node_map, records);
 }
 
 }  // namespace orbitwarp
