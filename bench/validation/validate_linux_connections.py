@@ -78,11 +78,11 @@ def list_cases(algorithm: str) -> list[Case]:
     ]
 
 
-def write_scenario(directory: Path, case: Case) -> Path:
+def write_scenario(directory: Path, constellation: str, case: Case) -> Path:
     """Cases that differ only in what they measure share a scenario."""
     text = SCENARIO.format(
-        shell=", ".join(f"{key} = {value}" for key, value in SHELLS["walker"].items()),
-        pairs=json.dumps([pair.split("-") for pair in PAIRS["walker"].split()]),
+        shell=", ".join(f"{key} = {value}" for key, value in SHELLS[constellation].items()),
+        pairs=json.dumps([pair.split("-") for pair in PAIRS[constellation].split()]),
         **case._asdict(),
     )
     for path in directory.glob("*.toml"):
@@ -128,6 +128,7 @@ def main() -> int:
     parser.add_argument(
         "--output", type=Path, required=True, help="keeps the kernel's results, and reuses them"
     )
+    parser.add_argument("--constellation", choices=SHELLS, default="kuiper")
     parser.add_argument("--algorithms", nargs="+", default=["cubic", "bbr"])
     parser.add_argument("--jobs", type=int, default=8, help="scenarios that run at once")
     arguments = parser.parse_args()
@@ -136,7 +137,7 @@ def main() -> int:
     build_plugin(arguments.output / "requests")
 
     cases = [case for algorithm in arguments.algorithms for case in list_cases(algorithm)]
-    scenarios = [write_scenario(arguments.output, case) for case in cases]
+    scenarios = [write_scenario(arguments.output, arguments.constellation, case) for case in cases]
     distinct_scenarios = list(dict.fromkeys(scenarios))
     with ThreadPoolExecutor(arguments.jobs) as pool:
         linux = dict(zip(distinct_scenarios, pool.map(measure_linux, distinct_scenarios)))
