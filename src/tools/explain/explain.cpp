@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/parallel.h"
 #include "model/scenario/model_changes.h"
+#include "tools/explain/access_load.h"
 #include "tools/explain/drop_locations.h"
 #include "tools/explain/flow_waits.h"
 #include "tools/export/export.h"
@@ -89,6 +90,7 @@ class Explainer {
   /// The load of all traffic on a transmitter in `epoch`. Null if there was none.
   Json encode_load(TransmitterId id, Epoch epoch) const {
     std::vector<LinkRecord> links = reader_.read_links(epoch);
+    const Json access_load = encode_access_load(scenario_, epoch, links, id);
     std::erase_if(links, [&](const LinkRecord& link) {
       return link.node_a != id.from_node &&
              (link.node_b != id.from_node || link.node_a != id.to_node);
@@ -100,6 +102,7 @@ class Explainer {
                  {"end_ns", catalog_.get_boundary_ns(epoch + 1)},
                  {"rate_bps", record->rate_bps},
                  {"utilization", record->utilization}};
+    json.update(access_load);
     if (id.to_node != kNoNode) return json;
     const std::vector<NodeId> terminals = list_served_terminals(links, id);
     json["terminal_count"] = terminals.size();
