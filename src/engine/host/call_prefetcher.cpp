@@ -42,11 +42,14 @@ ORBITWARP_HOT_LOOP void CallPrefetcher::prefetch_heap_state() {
   }
   const ReassemblyBuffer** buffer_end = buffers_.data();
   for (const Responder* receiver : std::span(receivers_.data(), receiver_count_)) {
-    if (receiver->endpoint.has_application()) [[unlikely]] {
-      receiver->endpoint.get_role<ApplicationHost>().prefetch_hot_state();
-      continue;
+    const TcpEndpoint& endpoint = receiver->endpoint;
+    const ReassemblyBuffer* buffer = nullptr;
+    if (endpoint.has_application()) [[unlikely]] {
+      endpoint.get_role<ApplicationHost>().prefetch_hot_state();
+      buffer = endpoint.get_role<ApplicationHost>().get_buffer();
+    } else {
+      buffer = endpoint.get_role<TcpReceiver>().get_buffer();
     }
-    const ReassemblyBuffer* const buffer = receiver->endpoint.get_role<TcpReceiver>().get_buffer();
     *buffer_end = buffer;
     buffer_end += buffer != nullptr ? 1 : 0;
   }

@@ -131,7 +131,8 @@ void ApplicationHost::update_cached_state() {
   timer_ns_ = application_timer_ns_;
   if (!connection_) return;
   timer_ns_ = std::min(timer_ns_, connection_->get_timer_ns());
-  busy_transfer_ = connection_->get_busy_transfer();
+  prefetch_address_ = connection_->is_client() ? static_cast<const void*>(connection_->get_buffer())
+                                               : connection_->get_busy_transfer();
 }
 
 void ApplicationHost::serialize_state(FlowContext context, TcpStateArchive& archive) {

@@ -21,13 +21,19 @@ class ApplicationHost {
     return connection_ && connection_->is_client() ? connection_->count_buffered_bytes(context) : 0;
   }
 
-  /// Starts loading what most calls read, apart from get_transfer.
+  /// Starts loading what most calls read, apart from get_transfer and get_buffer.
   void prefetch_hot_state() const {
     TcpConnection::prefetch_hot_state(connection_ ? static_cast<const void*>(connection_.get())
                                                   : application_.get());
   }
-  /// Null unless the connection has unacknowledged data.
-  const TcpTransfer* get_transfer() const { return busy_transfer_; }
+  /// Only for the server. Null unless the connection has unacknowledged data.
+  const TcpTransfer* get_transfer() const {
+    return static_cast<const TcpTransfer*>(prefetch_address_);
+  }
+  /// Only for the client. Null unless the received data has a gap.
+  const ReassemblyBuffer* get_buffer() const {
+    return static_cast<const ReassemblyBuffer*>(prefetch_address_);
+  }
 
   // `direction` is that of the constructor.
   void expire_timer(FlowContext context, unsigned direction, TimeNs now_ns, TcpOutput& output);
@@ -47,7 +53,8 @@ class ApplicationHost {
   TimeNs application_timer_ns_ = kInfiniteTime;
   // These two follow from the other members.
   TimeNs timer_ns_ = kInfiniteTime;
-  const TcpTransfer* busy_transfer_ = nullptr;
+  /// The result of get_transfer or get_buffer. A TcpEndpoint has no room for two pointers.
+  const void* prefetch_address_ = nullptr;
 };
 
 }  // namespace orbitwarp

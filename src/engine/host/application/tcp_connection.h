@@ -19,6 +19,7 @@ class TcpConnection : public PooledState {
   bool is_client() const { return is_client_; }
   /// Null unless it has unacknowledged data.
   const TcpTransfer* get_busy_transfer() const { return is_sending_ ? transfer_.get() : nullptr; }
+  const ReassemblyBuffer* get_buffer() const { return receiver_.get_buffer(); }
   /// True while a message is partly sent or partly received.
   bool is_busy() const { return is_sending_ || first_byte_ns_ != kInfiniteTime; }
   /// The payload behind the gaps.
