@@ -37,6 +37,10 @@ class RouterGraph {
         measured_rates_pps_(measured_rates_pps) {}
 
   const EpochPlan& get_plan() const { return plan_; }
+  /// 0 for the placement at the start of the epoch. Otherwise a number that differs between the
+  /// placements at its cuts, each of which should divide the load anew.
+  std::uint32_t get_cut_number() const { return cut_number_; }
+  void set_cut_number(std::uint32_t number) { cut_number_ = number; }
   NodeId get_router_count() const { return scenario_.get_router_count() + extra_routers_.size(); }
   /// By vertex after the scenario's routers: the router that it is a part of.
   std::span<const NodeId> get_extra_routers() const { return extra_routers_; }
@@ -137,6 +141,7 @@ class RouterGraph {
   std::size_t process_count_;
   unsigned thread_count_;
   std::span<const float> measured_rates_pps_;
+  std::uint32_t cut_number_ = 0;
   const NetworkModel* model_ = nullptr;
   bool allows_zero_delay_ = false;
   mutable std::shared_ptr<Arena> arena_;

@@ -3,6 +3,7 @@
 #include "model/scenario/applications.h"
 #include "model/scenario/loader.h"
 #include "model/scenario/model_changes.h"
+#include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
 namespace {
@@ -35,6 +36,9 @@ MachineContext::MachineContext(const MachineJob& job)
       planner(scenario, ephemeris, settings.core_count),
       model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
-      slots(scenario) {}
+      slots(scenario, settings.layout.get_worker_count()),
+      cuts_epochs(job.cuts_epochs &&
+                  (planner.get_distributed_scheme() == nullptr ||
+                   planner.get_distributed_scheme()->declares_all_agent_state())) {}
 
 }  // namespace orbitwarp

@@ -24,7 +24,8 @@ struct ExecutionOptions {
   PartitionMode partition = PartitionMode::kDynamic;
   /// The depth of the halos, or kCompleteHaloMs. Negative selects the fastest in each epoch.
   double halo_ms = -1;
-  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See
+  /// CheckpointSchedule.
   double checkpoint_interval_s = 1;
   /// False if an automatic depth must not be the complete one, for which memory is not reserved.
   bool may_replicate = true;
@@ -69,6 +70,9 @@ struct RangeBoundaries {
   }
 };
 
+/// Each of this many first epochs of a job ends a segment, however short it is.
+inline constexpr Epoch kInitialSegmentCount = 2;
+
 /// Equal on all machines of a generation, apart from `machine_index` and the directories.
 struct MachineJob {
   /// Unique per start of the run, and usable in a file name. Peers of another generation are
@@ -98,8 +102,15 @@ struct MachineJob {
   /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
-  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary. A time range
-  /// gets no statistics, and starts from an empty network if it gets no checkpoints.
+  /// If one of these times is within those epochs, the job starts or ends there instead.
+  TimeNs start_ns = 0;
+  TimeNs stop_ns = kInfiniteTime;
+  /// False if segments may end only at epoch boundaries.
+  bool cuts_epochs = false;
+  /// For tests: cuts the epochs at times that are drawn from this seed.
+  std::optional<std::uint64_t> cut_seed;
+  /// Unless the job starts at time 0: all objects of these kinds in the manifest at its start. A
+  /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
 

@@ -118,7 +118,7 @@ void RunFiles::visit_run_json(const JsonVisitor& visit_epoch,
     return translate_json_errors(path, [&] { visit_totals(parse_run_json(path, visit_epoch)); });
   }
   const auto& [reader, statistics] = *snapshot_;
-  const auto profiles = std::span(statistics.profiles).first(reader.get_epoch_count());
+  const auto profiles = std::span(statistics.profiles).first(reader.get_complete_epoch_count());
   for (Epoch epoch = 0; epoch < profiles.size(); ++epoch)
     visit_epoch(nlohmann::json::parse(format_epoch_profile(epoch, profiles[epoch])));
   visit_totals(nlohmann::json::parse(
