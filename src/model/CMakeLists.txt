@@ -6,7 +6,8 @@ orbitwarp_embed_files(orbitwarp_model data ${PROJECT_SOURCE_DIR}/data cities.csv
 file(GLOB constellations CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/data/presets/*.toml)
 orbitwarp_embed_files(orbitwarp_model preset ${PROJECT_SOURCE_DIR} ${constellations}
                       scenarios/backbone.toml scenarios/reference.toml scenarios/small.toml
-                      scenarios/starlink-beams.toml scenarios/subscribers.toml)
+                      scenarios/starlink-beams.toml scenarios/subscribers.toml
+                      scenarios/subscribers-applications.toml)
 target_compile_options(orbitwarp_model PRIVATE -fopenmp-simd)
 
 add_subdirectory(schemes)

@@ -502,6 +502,18 @@ def test_execution_shows_the_profile(open_report, finished_sweep):
     assert open_report(run).get_text("#execution .profile").split() == expected.split()
 
 
+def test_summary_and_table_have_the_metrics_of_applications(open_report, tmp_path):
+    options = ["--set=duration_s=5", "--set=output.warmup_s=0", "--vary=terminals.downlink_mbps=30,3"]
+    scenario = REPOSITORY / "scenarios/applications.toml"
+    run_orbitwarp("sweep", scenario, *options, "--seeds=2", "--output", tmp_path / "sweep")
+    page = open_report(tmp_path / "sweep")
+    for label in ("video: Stalled share", "web: Mean page load", "calls: Call quality"):
+        assert label in page.get_text("#summary")
+    page.select_option("nav", "Traffic", "calls")
+    assert "video" not in page.get_text("#summary")
+    assert "Call quality (MOS)" in page.get_text("#table") and "worst 5%" in page.get_text("#table")
+
+
 def test_run_of_version_1_is_drawn(open_report):
     page = open_report(REPOSITORY / "tests/samples/tcp-sweep-v1")
     assert "no RTT distribution for TCP" in page.get_text("#warnings")

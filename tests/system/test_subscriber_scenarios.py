@@ -30,10 +30,11 @@ REPLACEMENTS = {
 }
 
 
-@pytest.mark.parametrize("preset", ["subscribers", "backbone"])
+@pytest.mark.parametrize("preset", ["subscribers", "subscribers-applications", "backbone"])
 def test_reduced_preset_agrees_with_reference_simulator(tmp_path, preset):
     text = run_orbitwarp("init", preset, "--output", "-").stdout
     assert text == (SCENARIOS / f"{preset}.toml").read_text()
+    text = text.replace("think_s = 24", "think_s = 2")
     for original, replacement in REPLACEMENTS.items():
         assert original in text
         text = text.replace(original, replacement)

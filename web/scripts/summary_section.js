@@ -1,6 +1,6 @@
 // For each variant, the headline metrics that are better or worse than the baseline's.
 
-import { variants } from "data";
+import { ALL_TRAFFIC, trafficNames, variants } from "data";
 import { createBadge, createElement, createNote, createTable, setContent } from "dom";
 import { formatChange, formatCount, formatQuantity, formatVerdict } from "format";
 import { baselineChoice, trafficChoice } from "selection";
@@ -62,16 +62,29 @@ function createFindingCells(findings) {
   ].map((children, index) => createElement("td", { title: HEADINGS[index + 1] }, ...children));
 }
 
+/** Each metric has the name of its `traffic`. All traffic begins with one metric per application. */
+function listHeadlineMetrics(results, selectedTraffic) {
+  const listMetrics = (traffic) =>
+    results
+      .listMetrics(traffic)
+      .filter((metric) => metric.is_headline)
+      .map((metric) => ({ ...metric, traffic }));
+  const applicationMetrics = (selectedTraffic === ALL_TRAFFIC ? trafficNames : [])
+    .flatMap((traffic) => listMetrics(traffic).find((metric) => metric.is_application) ?? [])
+    .map((metric) => ({ ...metric, label: `${metric.traffic}: ${metric.label}` }));
+  return [...applicationMetrics, ...listMetrics(selectedTraffic)];
+}
+
 export function drawSummary() {
-  const [results, traffic] = [baselineChoice.getItem(), trafficChoice.getItem()];
-  const metrics = results.listMetrics(traffic).filter((metric) => metric.is_headline);
+  const results = baselineChoice.getItem();
+  const metrics = listHeadlineMetrics(results, trafficChoice.getItem());
   const rows = variants.map((variant) => {
     const findings = metrics.map((metric) => ({
       metric,
-      result: results.findResult(traffic, metric.key, variant),
-      baselineResult: results.findResult(traffic, metric.key, results.baseline),
+      result: results.findResult(metric.traffic, metric.key, variant),
+      baselineResult: results.findResult(metric.traffic, metric.key, results.baseline),
     }));
-    const bestMetrics = metrics.filter((metric) => results.isBest(traffic, metric, variant));
+    const bestMetrics = metrics.filter((metric) => results.isBest(metric.traffic, metric, variant));
     return [
       createVariantCell(variant, bestMetrics),
       ...createFindingCells(findings.filter(({ result }) => result)),

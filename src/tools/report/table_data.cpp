@@ -128,6 +128,7 @@ ReportJson encode_tables(const Comparison& comparison, std::size_t max_bytes) {
                                  {"unit", metric.unit},
                                  {"is_delay", metric.group == MetricGroup::kDelay ||
                                                   metric.group == MetricGroup::kRoundTrip},
+                                 {"is_application", metric.group == MetricGroup::kApplication},
                                  {"is_headline", metric.is_headline},
                                  {"goal", kGoalNames.at(static_cast<std::size_t>(metric.goal))}});
   }
