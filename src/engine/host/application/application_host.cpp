@@ -89,6 +89,9 @@ void ApplicationHost::expire_timer(FlowContext context, unsigned direction, Time
     call_application(context, direction, now_ns, nullptr, output);
   if (connection_) connection_->expire_timers(context, now_ns, output);
   update_cached_state();
+  // The simulated time would stand still.
+  if (timer_ns_ <= now_ns)
+    throw Error("flow {}: the timer of {} ns is still due", context.flow, now_ns);
 }
 
 void ApplicationHost::receive_packet(FlowContext context, unsigned direction, const TcpCall& call,
