@@ -24,16 +24,19 @@ struct Neighbor {
 class LoadLeveler {
  public:
   LoadLeveler(const RouterGraph& graph, std::span<const double> speeds,
-              std::span<const NodeId> fixed_vertices, std::span<std::uint32_t> parts)
+              std::span<const NodeId> exclusive_vertices, std::span<std::uint32_t> parts)
       : loads_(graph.get_load().router_events),
         parts_(parts),
         capacities_(speeds.begin(), speeds.end()),
-        is_fixed_(parts.size()) {
+        has_exclusive_vertex_(speeds.size()),
+        is_fixed_(parts.size()),
+        is_exclusive_(parts.size()) {
     for (NodeId vertex = 0; vertex < parts.size(); ++vertex)
       mean_load_ += parts[vertex] == kNoPart ? 0 : loads_[vertex] / speeds.size();
     const double mean_speed = std::reduce(speeds.begin(), speeds.end()) / speeds.size();
     for (double& capacity : capacities_) capacity *= mean_load_ / mean_speed;
-    for (const NodeId vertex : fixed_vertices) is_fixed_[vertex] = true;
+    for (const NodeId vertex : exclusive_vertices)
+      is_exclusive_[vertex] = has_exclusive_vertex_[parts[vertex]] = true;
     neighbors_ = group_values<Neighbor>(parts.size(), [&](auto emit) {
       for (const auto& [vertex_a, vertex_b, link, delay_ns] : graph.get_edges()) {
         if (delay_ns < kShortLinkNs) is_fixed_[vertex_a] = is_fixed_[vertex_b] = true;
@@ -62,6 +65,10 @@ class LoadLeveler {
       for (std::uint32_t part = 0; part < capacities_.size(); ++part)
         has_moved |= relative_loads_[part] > kMaxRelativeLoad && move_best_vertex(part);
     }
+    // Later passes must not undo this one.
+    for (NodeId vertex = 0; vertex < parts_.size(); ++vertex) {
+      if (loads_[vertex] >= min_relative_load * mean_load_) is_fixed_[vertex] = true;
+    }
   }
 
  private:
@@ -74,6 +81,7 @@ class LoadLeveler {
         rates_pps_[parts_[neighbor.vertex]] += neighbor.rate_pps;
       const double load = loads_[vertex];
       for (std::uint32_t to = 0; to < capacities_.size(); ++to) {
+        if (is_exclusive_[vertex] && has_exclusive_vertex_[to]) continue;
         const double gain = load * (relative_loads_[from] - load / capacities_[from] / 2 -
                                     relative_loads_[to] - load / capacities_[to] / 2);
         const double score =
@@ -89,6 +97,10 @@ class LoadLeveler {
     relative_loads_[to] += loads_[vertex] / capacities_[to];
     std::erase(members_[from], vertex);
     parts_[vertex] = to;
+    if (is_exclusive_[vertex]) {
+      has_exclusive_vertex_[from] = false;
+      has_exclusive_vertex_[to] = true;
+    }
     return true;
   }
 
@@ -97,6 +109,7 @@ class LoadLeveler {
   double mean_load_ = 0;
   // By part.
   std::vector<double> capacities_;
+  std::vector<bool> has_exclusive_vertex_;
   std::vector<double> relative_loads_;
   /// The vertices that may still move in this pass.
   std::vector<std::vector<NodeId>> members_;
@@ -104,14 +117,15 @@ class LoadLeveler {
   std::vector<double> rates_pps_;
   // By vertex.
   std::vector<bool> is_fixed_;
+  std::vector<bool> is_exclusive_;
   GroupedValues<Neighbor> neighbors_;
 };
 
 }  // namespace
 
 void level_loads(const RouterGraph& graph, std::span<const double> speeds,
-                 std::span<const NodeId> fixed_vertices, std::span<std::uint32_t> parts) {
-  LoadLeveler leveler(graph, speeds, fixed_vertices, parts);
+                 std::span<const NodeId> exclusive_vertices, std::span<std::uint32_t> parts) {
+  LoadLeveler leveler(graph, speeds, exclusive_vertices, parts);
   for (const double min_relative_load : kMinVertexLoads) leveler.run_pass(min_relative_load);
 }
 

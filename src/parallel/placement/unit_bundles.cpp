@@ -17,7 +17,7 @@ constexpr double kMaxWorkerClusterLoad = 0.5;
 constexpr double kMaxComponentLoad = 0.75;
 constexpr double kMaxOrderedBundleLoad = 0.98;
 /// Bundles may grow to this load so that every short link is cut.
-constexpr double kMaxSeparatingLoad = 1.2;
+constexpr double kMaxSeparatingLoad = 1.5;
 constexpr double kUnlimitedLoad = std::numeric_limits<double>::infinity();
 constexpr double kWorkerBundleLoad = 0.25;
 constexpr double kMaxMachineClusterLoad = 0.8;
