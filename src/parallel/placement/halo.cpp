@@ -13,6 +13,21 @@ namespace {
 constexpr TimeNs kMaxLayerStepNs = kShortLinkNs;
 constexpr TimeNs kMaxLayerCount = 8;
 
+/// Empty layers with lags from `lag_ns` on, and below `depth_ns`.
+std::vector<HaloLayer> make_layers(TimeNs lag_ns, TimeNs depth_ns, std::uint32_t max_count) {
+  // Short edges between machines form no cycle, and must form none with the first layer either.
+  const bool has_short_cut = lag_ns < kShortLinkNs;
+  std::vector<HaloLayer> layers;
+  for (std::uint32_t count =
+           std::min(count_useful_layers(depth_ns - (has_short_cut ? 0 : lag_ns)), max_count);
+       count > 0; --count) {
+    layers.push_back({lag_ns});
+    lag_ns += (depth_ns - lag_ns) / count;
+    if (has_short_cut && layers.size() == 1) lag_ns = std::min(lag_ns, kShortLinkNs);
+  }
+  return layers;
+}
+
 }  // namespace
 
 std::uint32_t count_useful_layers(TimeNs depth_ns) {
@@ -52,17 +67,11 @@ Halo HaloFinder::find_halo(MachineIndex machine, TimeNs depth_ns,
   const bool needs_two_layers = halo.lookahead_ns == 0 && depth_ns > kShortLinkNs;
   if (halo.lookahead_ns >= depth_ns || (needs_two_layers && max_layer_count < 2)) return halo;
 
-  const TimeNs first_lag_ns = std::exchange(halo.lookahead_ns, kInfiniteTime);
-  const TimeNs layer_count =
-      std::min(count_useful_layers(depth_ns - first_lag_ns), max_layer_count);
-  for (TimeNs index = 0; index < layer_count; ++index)
-    halo.layers.push_back({first_lag_ns + (depth_ns - first_lag_ns) * index / layer_count});
-  // Short edges between machines form no cycle, and must form none with the first layer either.
-  if (first_lag_ns < kShortLinkNs && layer_count > 1)
-    halo.layers[1].lag_ns = std::min(halo.layers[1].lag_ns, kShortLinkNs);
+  halo.layers =
+      make_layers(std::exchange(halo.lookahead_ns, kInfiniteTime), depth_ns, max_layer_count);
 
   // By layer: the senders that may have at most its lag. Dijkstra's algorithm, with these buckets.
-  std::vector<std::vector<UnitId>> candidates(layer_count);
+  std::vector<std::vector<UnitId>> candidates(halo.layers.size());
   std::vector<std::pair<UnitId, TimeNs>> distant_senders;
   const auto add_sender = [&](const UnitEdge& edge, TimeNs receiver_lag_ns) {
     if (owner_machines_[edge.sender] == machine) return;
