@@ -18,8 +18,8 @@ class LoadMeter {
 
   /// Gives `placement` the predictions that measure_epoch compares with the workers' times.
   void store_predicted_loads(const RouterGraph& graph, Arena& arena, Placement& placement) const;
-  /// Follows the hand-off of the epoch by all local workers.
-  void measure_epoch(const EpochContext& context);
+  /// Follows the execution of the stage, up to `end_ns`, by all local workers.
+  void measure_epoch(const EpochContext& context, TimeNs end_ns);
   /// See predict_load.
   std::span<const float> get_flow_rates() const { return flow_rates_pps_; }
 
@@ -37,8 +37,8 @@ class LoadMeter {
     double computing_s = 0;
   };
 
-  void measure_owners(const EpochContext& context);
-  void measure_flows(const EpochContext& context);
+  void measure_owners(const EpochContext& context, TimeNs end_ns);
+  void measure_flows(const EpochContext& context, TimeNs end_ns);
 
   const MachineContext& machine_;
   MachineExchange* exchange_;

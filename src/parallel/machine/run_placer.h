@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "parallel/machine/epoch_timer.h"
+#include "parallel/machine/imbalance_monitor.h"
 #include "parallel/machine/load_meter.h"
 #include "parallel/machine/relay.h"
 #include "parallel/machine/sparse_vector.h"
@@ -19,14 +20,32 @@ class RunPlacer {
   /// `relay` and `exchange` are null in a run on one machine.
   RunPlacer(const MachineContext& machine, Relay* relay, MachineExchange* exchange);
 
-  /// Sets the placement of `context`, which has its plan, and allocates its load measurements.
+  /// Sets the placement of `context`, which has its plan, and allocates its load measurements. It
+  /// may follow a cut, whose time is not yet known.
   /// Throws Error if the plan differs from that of the first machine.
   void place_epoch(EpochContext& context, Arena& arena);
-  /// Follows the execution of `context` by all local workers.
-  void measure_epoch(const EpochContext& context);
+  /// Lets `context`, a copy of the previous stage's, keep its placement after a cut.
+  void continue_placement(EpochContext& context, Arena& arena) const;
+  /// Follows the execution of `context`, up to `end_ns`, by all local workers.
+  void measure_epoch(const EpochContext& context, TimeNs end_ns);
+  /// Polled on the first machine while an epoch runs. If it is true, the epoch is cut at once, and
+  /// place_epoch places its rest.
+  bool is_placement_outdated() const { return imbalance_.is_imbalanced(); }
 
-  /// The mode of the last placement.
-  ExecutionMode get_mode() const { return mode_; }
+  /// What a placement remembers of the earlier ones. A cut inserts a stage before one that has
+  /// already been placed, so it returns to an earlier state.
+  struct History {
+    std::optional<MachineAssigner> assigner;
+    WorkerPlacer placer;
+    ExecutionMode mode;
+  };
+  History save_history() const { return {assigner_, *placer_, mode_}; }
+  void restore_history(const History& history);
+
+  static ExecutionMode get_mode(const Placement& placement) {
+    return placement.node_map.is_replicated ? ExecutionMode::kReplicated
+                                            : ExecutionMode::kPartitioned;
+  }
 
  private:
   /// The decisions that the first machine makes for all.
@@ -49,6 +68,8 @@ class RunPlacer {
   };
 
   bool is_first_machine() const { return job_.machine_index == 0; }
+  void allocate_measurements(EpochContext& context, Arena& arena) const;
+  void measure_imbalance(const EpochContext& context, TimeNs end_ns);
   std::size_t count_balanced_parts() const;
   /// The workers of all machines, or 0 if some of them share cores.
   std::size_t count_concurrent_workers() const;
@@ -62,10 +83,14 @@ class RunPlacer {
   MachineExchange* exchange_;
   std::vector<std::uint32_t> process_counts_;
   LoadMeter load_meter_{machine_, exchange_};
+  ImbalanceMonitor imbalance_;
+  /// The last stage that was placed at a cut.
+  std::optional<Stage> cut_stage_;
   std::optional<MachineAssigner> assigner_;
   std::optional<HaloPlanner> halo_planner_;
   EpochTimer timer_{machine_.bus, machine_.settings.core_count};
-  WorkerPlacer placer_;
+  std::optional<WorkerPlacer> placer_;
+  /// That of the last placement.
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };
 

@@ -15,6 +15,9 @@ struct RunSettings {
   MachineCapacity get_capacity(MachineIndex machine) const;
 
   MachineJob job;
+  /// The simulated times between which the job executes. Its last epoch contains `end_ns - 1`.
+  TimeNs start_ns;
+  TimeNs end_ns;
   MachineLayout layout;
   unsigned core_count = 1;
   /// Empty if the load of each epoch decides.

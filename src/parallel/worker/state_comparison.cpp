@@ -27,7 +27,7 @@ void for_each_canonical_record(ByteView records, Visit visit) {
 
 Bytes concatenate_chunks(ByteView checkpoint, Epoch epoch, CheckpointChunkKind kind) {
   Bytes content;
-  for_each_checkpoint_chunk(checkpoint, epoch, kind, [&](ByteView chunk) { content += chunk; });
+  for_each_checkpoint_chunk(checkpoint, {epoch}, kind, [&](ByteView chunk) { content += chunk; });
   return content;
 }
 
@@ -59,7 +59,7 @@ struct CanonicalState {
       : planner_state(concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kPlanner)),
         highest_packets(
             concatenate_chunks(checkpoint, epoch, CheckpointChunkKind::kHighestPackets)),
-        chunks(read_checkpoint_chunks(checkpoint, epoch, CheckpointChunkKind::kSnapshots)) {
+        chunks(read_checkpoint_chunks(checkpoint, {epoch}, CheckpointChunkKind::kSnapshots)) {
     const auto enumerate_records = [&](auto emit) {
       for (const Bytes& chunk : chunks)
         for_each_canonical_record(chunk,

@@ -126,9 +126,9 @@ Json describe_traffic(const TrafficTotals& totals) {
   return json;
 }
 
-/// Covers the epochs of `links` from `first_epoch` on.
+/// Covers the epochs of `links` from `first_epoch` on, which last `measured_ns`.
 Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> links,
-                    Epoch first_epoch) {
+                    Epoch first_epoch, double measured_ns) {
   double unserved_ns = 0;
   double setup_ns = 0;
   double peak_utilization = 0;
@@ -137,8 +137,6 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
     setup_ns += links[epoch].service.setup_ns;
     peak_utilization = std::max(peak_utilization, links[epoch].peak_utilization);
   }
-  const double measured_ns =
-      catalog.get_boundary_ns(links.size()) - catalog.get_boundary_ns(first_epoch);
   return {{"time_without_service_s", unserved_ns / kSecond},
           {"share_without_service",
            describe_ratio(unserved_ns, measured_ns * catalog.terminals.sites.size())},
@@ -148,11 +146,9 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
 }
 
 Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,
-                              Epoch first_epoch, Epoch end_epoch) {
+                              Epoch first_epoch, Epoch end_epoch, double measured_ns) {
   const EpochStatistics all = statistics.sum_epochs(0, end_epoch);
   const EpochStatistics measured = statistics.sum_epochs(first_epoch, end_epoch);
-  const double measured_ns =
-      catalog.get_boundary_ns(end_epoch) - catalog.get_boundary_ns(first_epoch);
   return {{"control_packets", all.control_packets},
           {"control_bytes", all.control_bytes},
           {"control_packets_received", all.control_packets_received},
@@ -199,7 +195,7 @@ Bytes format_interval_summary_json(const RunReader& reader, const Statistics& st
                                    EpochRange epochs) {
   const Scenario& catalog = reader.get_catalog();
   const TimeNs start_ns = catalog.get_boundary_ns(epochs.first);
-  const TimeNs end_ns = catalog.get_boundary_ns(epochs.end);
+  const TimeNs end_ns = reader.get_saved_boundary_ns(epochs.end);
   const std::vector<IntervalTotals> sums =
       sum_intervals(catalog, statistics, epochs.first, epochs.end);
   const std::vector<IntervalTotals> earlier = sum_intervals(catalog, statistics, 0, epochs.first);
@@ -218,15 +214,17 @@ Bytes format_interval_summary_json(const RunReader& reader, const Statistics& st
     if (table.application) tables.back()["application"] = describe_application(table, sums[index]);
   }
   const EpochStatistics epoch_sums = statistics.sum_epochs(epochs.first, epochs.end);
-  Json json = {{"simulated_ns", catalog.get_boundary_ns(reader.get_epoch_count())},
+  Json json = {{"simulated_ns", reader.get_manifest().committed_ns},
                {"digest", format_digest(epoch_sums.get_digest())},
                {"measured_handovers", epoch_sums.handovers},
                {"traffic", std::move(tables)},
                {"total", describe_interval_traffic(
                              all_traffic, all_earlier, all_traffic.bytes_after_last_stop,
                              compute_total_goodput(reader, statistics), start_ns, end_ns)}};
-  json.update(describe_links(catalog, summarize_links(reader, epochs), epochs.first));
-  json.update(describe_control_packets(catalog, statistics, epochs.first, epochs.end));
+  json.update(
+      describe_links(catalog, summarize_links(reader, epochs), epochs.first, end_ns - start_ns));
+  json.update(
+      describe_control_packets(catalog, statistics, epochs.first, epochs.end, end_ns - start_ns));
   return json.dump();
 }
 
@@ -250,7 +248,8 @@ bool has_earlier_statistics_files(const std::filesystem::path& directory, TimeNs
 Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
                           std::span<const EpochLinkSummary> links) {
   const Scenario& catalog = reader.get_catalog();
-  const TimeNs simulated_ns = catalog.get_boundary_ns(links.size());
+  const TimeNs simulated_ns = reader.get_manifest().committed_ns;
+  const TimeNs measured_ns = simulated_ns - catalog.output.warmup_ns;
   const EpochStatistics epoch_sums = statistics.sum_epochs(0, links.size());
 
   TrafficTotals all_traffic;
@@ -285,9 +284,9 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
   json["measured_handovers"] =
       statistics.sum_epochs(catalog.get_warmup_epoch_count(), links.size()).handovers;
   json["digest"] = format_digest(epoch_sums.get_digest());
-  json.update(describe_links(catalog, links, catalog.get_warmup_epoch_count()));
+  json.update(describe_links(catalog, links, catalog.get_warmup_epoch_count(), measured_ns));
   json.update(describe_control_packets(catalog, statistics, catalog.get_warmup_epoch_count(),
-                                       links.size()));
+                                       links.size(), measured_ns));
   json["traffic"] = std::move(tables);
   json["total"] = describe_traffic(all_traffic);
   return json.dump(2) + '\n';

@@ -178,6 +178,7 @@ std::vector<TransmitterRecord> list_transmitters(const Scenario& catalog, Epoch 
 
 std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsigned thread_count,
                                                  EpochRange epochs, std::size_t max_count) {
+  epochs.end = std::clamp(reader.get_complete_epoch_count(), epochs.first, epochs.end);
   std::vector<TransmitterTotals> transmitters;
   tsl::robin_map<TransmitterId, std::size_t, TransmitterHash> indices;
   for (const TransmitterId id : select_candidates(reader, thread_count, epochs, max_count)) {
