@@ -133,7 +133,8 @@ void LinkPropagator::propagate_batch(HopBatch& batch) {
     return batch.packets[std::countr_zero(hops)]->node;
   });
   if (state_.options.records_output) record_hops(batch, results);
-  if (results.exported != 0) exchange_.export_arrivals(batch, results.exported);
+  if (results.exported != 0)
+    exchange_.export_arrivals(batch, results.exported, results.exported_deliveries);
   batch.accepted = batch.known_arrivals = 0;
 }
 

@@ -47,20 +47,29 @@ inline void PacketExchange::export_packet(const Event& packet, const LinkReceive
   state_.attachments.release(packet);
 }
 
-ORBITWARP_HOT_LOOP void PacketExchange::add_slots(const HopBatch& batch, HopMask hops,
-                                                  HopMask port_hops, EntryIndices& entries) {
+ORBITWARP_HOT_LOOP HopMask PacketExchange::add_slots(const HopBatch& batch, HopMask hops,
+                                                     EntryIndices& entries) {
+  HopBatch::Column<std::uint8_t> codes;
+  HopMask local = 0;
+  for_each_hop(hops, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    codes[hop] = packet.get_route_code(packet.hop_count + 1) |
+                 (state_.next_hops.follows_source_routes(batch.arrive_ns[hop]) ? 0 : kEndCode);
+    const ReceiverRow& row = state_.transmitters.get_receiver_row(*batch.transmitters[hop]);
+    local |= HopMask{row.local_codes >> codes[hop] & 1U} << hop;
+  });
   const UnitMap& map = state_.units.get_map();
   HopMask deliveries = 0;
   HopMask downlinks = 0;
   HopMask unrouted = 0;
-  for_each_hop(hops, [&](std::size_t hop) {
-    const Event& packet = *batch.packets[hop];
-    const std::uint32_t code =
-        packet.get_route_code(packet.hop_count + 1) |
-        (state_.next_hops.follows_source_routes(batch.arrive_ns[hop]) ? 0 : kEndCode);
-    entries[hop] += (code + 1) * ((port_hops >> hop) & static_cast<HopMask>(code < kDownlinkCode));
-    deliveries |= static_cast<HopMask>(packet.get_destination() == batch.links[hop].receiver)
-                  << hop;
+  for_each_hop(hops & ~local, [&](std::size_t hop) {
+    const std::uint32_t code = codes[hop];
+    const ReceiverRow& row = state_.transmitters.get_receiver_row(*batch.transmitters[hop]);
+    entries[hop] +=
+        (code + 1) * static_cast<std::uint32_t>(row.has_port_units & (code < kDownlinkCode));
+    deliveries |=
+        static_cast<HopMask>(batch.packets[hop]->get_destination() == batch.links[hop].receiver)
+        << hop;
     downlinks |= static_cast<HopMask>(code == kDownlinkCode) << hop;
     unrouted |= static_cast<HopMask>(code == kEndCode) << hop;
   });
@@ -75,25 +84,24 @@ ORBITWARP_HOT_LOOP void PacketExchange::add_slots(const HopBatch& batch, HopMask
     batch.copy_arrival(hop, arrival);
     entries[hop] += map.get_slot(find_unit(arrival));
   });
+  return local;
 }
 
-ORBITWARP_HOT_LOOP void PacketExchange::export_arrivals(const HopBatch& batch, HopMask hops) {
+ORBITWARP_HOT_LOOP void PacketExchange::export_arrivals(const HopBatch& batch, HopMask hops,
+                                                        HopMask deliveries) {
   // The kinds of links alternate unpredictably, so each kind gets a loop instead of a branch.
   EntryIndices entries;
   HopMask divided = 0;
-  HopMask port_hops = 0;
   for_each_hop(hops, [&](std::size_t hop) {
     const ReceiverRow& row = state_.transmitters.get_receiver_row(*batch.transmitters[hop]);
     entries[hop] = row.first_index;
     divided |= static_cast<HopMask>(row.depends_on_slot) << hop;
-    port_hops |= static_cast<HopMask>(row.has_port_units) << hop;
   });
-  if (divided != 0) add_slots(batch, divided, port_hops, entries);
+  HopMask kept = divided == 0 ? 0 : add_slots(batch, divided, entries);
 
   HopBatch::Column<std::array<ReceiverIndex, 2>> others;
   std::array<HopMask, 2> sent{};
-  HopMask kept = 0;
-  for_each_hop(hops, [&](std::size_t hop) {
+  for_each_hop(hops & ~kept, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
     const LinkReceivers& receivers = state_.units.get_receivers(entries[hop]);
     const auto kept_bit = static_cast<HopMask>(receivers.includes_sender);
@@ -112,11 +120,9 @@ ORBITWARP_HOT_LOOP void PacketExchange::export_arrivals(const HopBatch& batch, H
   });
   for_each_hop(sent[0], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][0]); });
   for_each_hop(sent[1], [&](std::size_t hop) { copy_to_outbox(batch, hop, others[hop][1]); });
-  for_each_hop(kept, [&](std::size_t hop) {
-    const Event& packet = *batch.packets[hop];
-    if (packet.kind != EventKind::kUdpPacket ||
-        packet.get_destination() != batch.links[hop].receiver)
-      return batch.copy_arrival(hop, state_.queue.allocate(batch.arrive_ns[hop]));
+  if (kept == 0) return;
+  kernel_.schedule_arrivals(batch, kept & ~deliveries, state_.queue);
+  for_each_hop(kept & deliveries, [&](std::size_t hop) {
     Event arrival;
     batch.copy_arrival(hop, arrival);
     scheduler_.schedule_arrival(arrival);

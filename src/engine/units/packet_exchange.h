@@ -22,8 +22,9 @@ class PacketExchange {
   /// The unit that takes `packet` at its node and time, which is within the epoch.
   UnitId find_unit(const Event& packet);
 
-  /// Takes the `hops` over transmitters without LinkEnd::kIsLocal.
-  void export_arrivals(const HopBatch& batch, HopMask hops);
+  /// Takes the `hops` over transmitters without LinkEnd::kIsLocal. `deliveries` bring a UDP packet
+  /// to its destination.
+  void export_arrivals(const HopBatch& batch, HopMask hops, HopMask deliveries);
   /// Takes a packet that a detached endpoint has created while it handled the event `cause_key`.
   /// Returns true if this partition must route it too.
   bool export_created_packet(const Event& packet, std::uint16_t export_index,
@@ -44,14 +45,15 @@ class PacketExchange {
   using EntryIndices = HopBatch::Column<std::uint32_t>;
 
   /// Adds the slot of the unit that takes each of the `hops` to its element of `entries`.
-  /// `port_hops` reach a router with a unit for each port.
-  void add_slots(const HopBatch& batch, HopMask hops, HopMask port_hops, EntryIndices& entries);
+  /// Skips and returns those that ReceiverRow::local_codes keeps in this partition.
+  HopMask add_slots(const HopBatch& batch, HopMask hops, EntryIndices& entries);
   /// Sends `packet` to all `receivers` but this partition.
   void export_packet(const Event& packet, const LinkReceivers& receivers);
   void copy_to_outbox(const HopBatch& batch, std::size_t hop, ReceiverIndex receiver);
   void schedule_imported_packets(std::span<const Event> packets);
   void import_response(Event packet);
 
+  const VectorKernel& kernel_ = get_vector_kernel();
   PartitionState& state_;
   PacketScheduler& scheduler_;
   Outbox& outbox_;

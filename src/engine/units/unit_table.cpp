@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "engine/core/event.h"
 
 namespace orbitwarp {
 
@@ -15,6 +16,7 @@ void UnitTable::begin_epoch(const UnitMap& map, const RunsUnit& runs_unit,
   entries_.assign(1, {.includes_sender = true});
   further_receivers_.clear();
   shared_rows_.clear();
+  first_indices_.clear();
   export_entries_.assign(1, 0);
   export_indices_.clear();
 }
@@ -28,6 +30,17 @@ void UnitTable::add_entry(const ReceiverList& list) {
   entry.includes_sender = list.includes_sender;
   further_receivers_.insert(further_receivers_.end(), list.others.begin() + count,
                             list.others.end());
+}
+
+std::uint16_t UnitTable::find_local_codes(NodeId router,
+                                          std::span<const ReceiverList> lists) const {
+  const std::size_t port_count = map_->routers[router].port_count;
+  std::uint16_t codes = 0;
+  for (std::uint32_t code = 0; code < kDownlinkCode; ++code)
+    codes |= (lists[code < port_count ? 1 + code : 0].is_local() ? 1 : 0) << code;
+  const bool has_local_downlinks =
+      std::ranges::all_of(lists.subspan(1 + port_count), &ReceiverList::is_local);
+  return codes | (has_local_downlinks ? 1 : 0) << kDownlinkCode;
 }
 
 ReceiverRow UnitTable::add_row(UnitId sender, UnitId first_unit, bool includes_all) {
@@ -48,14 +61,17 @@ ReceiverRow UnitTable::add_row(UnitId sender, UnitId first_unit, bool includes_a
       (*list_receivers_)(sender, receiver, list);
   }
   const bool is_uniform = std::ranges::count(lists, lists.front()) == std::ssize(lists);
-  if (is_uniform && lists.front().includes_sender && lists.front().others.empty()) return {};
-  const ReceiverRow row{
-      .first_index = static_cast<std::uint32_t>(entries_.size()),
-      .depends_on_slot = !is_uniform,
-      .has_port_units = !is_uniform && map_->routers[first_unit].port_count > 0,
-      .includes_sender = std::ranges::any_of(lists, &ReceiverList::includes_sender)};
-  for (const ReceiverList& list : lists.first(is_uniform ? 1 : count)) add_entry(list);
-  return row;
+  if (is_uniform && lists.front().is_local()) return {};
+  const auto [entry, is_new] = first_indices_.try_emplace(
+      {lists.begin(), is_uniform ? lists.begin() + 1 : lists.end()}, entries_.size());
+  if (is_new) {
+    for (const ReceiverList& list : entry->first) add_entry(list);
+  }
+  return {.first_index = entry->second,
+          .local_codes = is_uniform ? std::uint16_t{0} : find_local_codes(first_unit, lists),
+          .depends_on_slot = !is_uniform,
+          .has_port_units = !is_uniform && map_->routers[first_unit].port_count > 0,
+          .includes_sender = std::ranges::any_of(lists, &ReceiverList::includes_sender)};
 }
 
 ReceiverRow UnitTable::find_row(UnitId sender, NodeId node) {

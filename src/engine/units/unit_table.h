@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -18,7 +19,8 @@ struct ReceiverList {
   std::vector<ReceiverIndex> others;
   bool includes_sender = false;
 
-  bool operator==(const ReceiverList&) const = default;
+  bool is_local() const { return includes_sender && others.empty(); }
+  auto operator<=>(const ReceiverList&) const = default;
 };
 /// Fills `receivers`, which is empty. `sender` runs in this partition, and differs from `receiver`.
 using ListUnitReceivers =
@@ -38,12 +40,14 @@ struct LinkReceivers {
 /// The LinkReceivers of one transmitter. The default row keeps all packets in the partition.
 struct ReceiverRow {
   std::uint32_t first_index = 0;
+  /// Bit `code` is set if only this partition needs the packets with that next route code.
+  std::uint16_t local_codes = 0;
   /// There is an entry for each slot of the next router, instead of one for all.
-  bool depends_on_slot = false;
+  bool depends_on_slot : 1 = false;
   /// That router has a unit for each port.
-  bool has_port_units = false;
+  bool has_port_units : 1 = false;
   /// Some entry includes the sender.
-  bool includes_sender = true;
+  bool includes_sender : 1 = true;
 
   bool is_local() const { return first_index == 0; }
 };
@@ -79,6 +83,8 @@ class UnitTable {
  private:
   /// A row with the receivers of `first_unit`, or of all units of that router if `includes_all`.
   ReceiverRow add_row(UnitId sender, UnitId first_unit, bool includes_all);
+  /// ReceiverRow::local_codes of `lists`, which are indexed by the slots of `router`.
+  std::uint16_t find_local_codes(NodeId router, std::span<const ReceiverList> lists) const;
   void add_entry(const ReceiverList& list);
 
   const UnitMap* map_ = nullptr;
@@ -88,6 +94,8 @@ class UnitTable {
   std::vector<ReceiverIndex> further_receivers_;
   /// By the sender and the receiver, for the units that many terminals share.
   std::unordered_map<std::uint64_t, ReceiverRow> shared_rows_;
+  /// The first entry of each distinct row. Equal rows share their entries, which then stay cached.
+  std::map<std::vector<ReceiverList>, std::uint32_t> first_indices_;
   /// By export index: that in `entries_`.
   std::vector<std::uint32_t> export_entries_;
   /// By endpoint group.

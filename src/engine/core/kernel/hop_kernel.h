@@ -17,8 +17,12 @@ template <typename Lanes>
 class HopKernel {
  public:
   static constexpr VectorKernel make_kernel() {
-    return {&EventIndexer<Lanes>::index_events, &KeySort<Lanes>::sort_keys,
-            &KeySort<Lanes>::separate_calls, &load_hops, &complete_hops};
+    return {&EventIndexer<Lanes>::index_events,
+            &KeySort<Lanes>::sort_keys,
+            &KeySort<Lanes>::separate_calls,
+            &load_hops,
+            &complete_hops,
+            &schedule_arrivals};
   }
 
  private:
@@ -228,7 +232,8 @@ class HopKernel {
             .packet_events = arrived & ~control,
             .sampled = arrived & sampled,
             .exported = arrived & ~local,
-            .delivered = arrived & delivered & local};
+            .delivered = arrived & delivered & local,
+            .exported_deliveries = arrived & delivered & ~local};
   }
 
   template <bool kBypassesCache>
@@ -254,8 +259,9 @@ class HopKernel {
     }
   }
 
-  ORBITWARP_KERNEL static void schedule_arrivals(const HopBatch& batch, HopMask hops,
-                                                 CalendarQueue& queue) {
+  [[gnu::flatten]] ORBITWARP_KERNEL static void schedule_arrivals(const HopBatch& batch,
+                                                                  HopMask hops,
+                                                                  CalendarQueue& queue) {
     const CalendarQueue::Ring ring = queue.get_ring();
     alignas(Words) HopBatch::Column<std::uint64_t> lists;
     HopMask ring_hops = 0;

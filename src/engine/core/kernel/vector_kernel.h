@@ -109,6 +109,8 @@ struct HopResults {
   HopMask exported = 0;
   /// Other hops that bring a UDP packet to its destination.
   HopMask delivered = 0;
+  /// The exported hops that do so.
+  HopMask exported_deliveries = 0;
 };
 
 struct VectorKernel {
@@ -131,6 +133,8 @@ struct VectorKernel {
   /// Completes the accepted hops, and schedules the arrivals within the epoch that are neither
   /// exported nor delivered. The digest is 0 unless `computes_digest`.
   HopResults (*complete_hops)(HopBatch& batch, bool computes_digest, CalendarQueue& queue);
+  /// Follows complete_hops, and schedules the arrivals of further `hops`.
+  void (*schedule_arrivals)(const HopBatch& batch, HopMask hops, CalendarQueue& queue);
 };
 
 extern const VectorKernel kSse2Kernel;
