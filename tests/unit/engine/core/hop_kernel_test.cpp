@@ -143,9 +143,11 @@ void complete_scalar_hop(const HopBatch& batch, std::size_t hop, HopResults& res
                   packet.node, arrival.node, static_cast<std::uint16_t>(packet.size_bytes),
                   static_cast<std::uint8_t>(packet.hop_count)});
   }
+  const bool is_delivery = packet.kind == EventKind::kUdpPacket && arrival.is_at_destination();
   if (!transmitter.has_flag(LinkEnd::kIsLocal)) {
     results.exported |= bit;
-  } else if (packet.kind == EventKind::kUdpPacket && arrival.is_at_destination()) {
+    if (is_delivery) results.exported_deliveries |= bit;
+  } else if (is_delivery) {
     results.delivered |= bit;
   } else {
     arrivals.emplace(view_bytes(arrival));
