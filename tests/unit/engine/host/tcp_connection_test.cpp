@@ -123,6 +123,23 @@ TEST(TcpConnection, SlowStartEndsAtTwiceTheDataInFlight) {
               testing::AnyOf(16, 17));
 }
 
+TEST(TcpConnection, AckAtAnIdleSenderStartsNoPacingTimer) {
+  // The response's ACKs arrive in reverse order, for some times just after a loss probe.
+  for (TimeNs arrival_ns = 150 * kMillisecond; arrival_ns < 500 * kMillisecond;
+       arrival_ns += kMillisecond / 2) {
+    const auto application = std::make_shared<ScriptedApplication>();
+    application->scripts[kClient] = {{0, 100, 10 * kSegmentBytes}};
+    TestNetwork network(
+        make_scenario({.congestion_control = CongestionAlgorithm::kBbr}, application),
+        [&, count = 0](const SentPacket& packet) mutable {
+          if (packet.direction == kServer || packet.time_ns < 3 * kDelayNs) return kDelayNs;
+          return std::max(arrival_ns - packet.time_ns - ++count, kDelayNs);
+        });
+    network.run_until(kInfiniteTime);
+    ASSERT_EQ(application->received, application->sent);
+  }
+}
+
 struct RandomRun {
   std::shared_ptr<ScriptedApplication> application = std::make_shared<ScriptedApplication>();
   std::vector<SentPacket> trace;
