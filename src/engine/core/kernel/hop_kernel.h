@@ -75,6 +75,19 @@ class HopKernel {
     return Words{} + reinterpret_cast<std::uintptr_t>(address);
   }
 
+  /// The loaded hops with one of `flags`. `all_links` is the union of their links in each lane.
+  ORBITWARP_KERNEL static HopMask find_rare_hops(const HopBatch& batch, std::size_t count,
+                                                 Words all_links, std::uint64_t flags) {
+    constexpr HopMask kAllLanes = (1U << kLaneCount) - 1;
+    if (get_zero_bits(all_links & flags << kFlagShift) == kAllLanes) return 0;
+    HopMask hops = 0;
+    for (std::size_t first = 0; first < count; first += kLaneCount) {
+      hops |= (get_zero_bits(load_words(&batch.links[first]) & flags << kFlagShift) ^ kAllLanes)
+              << first;
+    }
+    return hops;
+  }
+
   [[gnu::flatten]] ORBITWARP_KERNEL static HopMask load_hops(HopBatch& batch, std::size_t count,
                                                              std::uint32_t stop_flags) {
     const Event* const* const packets = batch.packets;
@@ -82,10 +95,8 @@ class HopKernel {
     const Words transmitter_array = broadcast_address(batch.transmitter_array);
     const Words queue_table = broadcast_address(batch.queue_table);
     HopMask cell_hops = 0;
-    HopMask plain_hops = 0;
+    Words all_links{};
     HopMask local_hops = 0;
-    HopMask access_hops = 0;
-    HopMask burst_hops = 0;
     for (std::size_t first = 0; first < count; first += kLaneCount) {
       const auto [enqueue_ns, position] = load_columns(packets + first, 0);
       const Words link = load_columns(transmitters + first, 3)[1];
@@ -101,23 +112,20 @@ class HopKernel {
       cell_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasCellRate))
                    << first;
       local_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kIsLocal)) << first;
-      access_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasAccessRules))
-                     << first;
-      burst_hops |= get_bit_mask(link, kFlagShift + std::countr_zero(LinkEnd::kHasLossBursts))
-                    << first;
-      plain_hops |= get_zero_bits(link & std::uint64_t{stop_flags} << kFlagShift) << first;
+      all_links |= link;
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < kLaneCount; ++lane) prefetch(batch.queues[first + lane]);
     }
-    batch.access_hops = access_hops;
-    batch.burst_hops = burst_hops;
-    for_each_hop(cell_hops & plain_hops & ~access_hops, [&](std::size_t hop) {
+    batch.access_hops = find_rare_hops(batch, count, all_links, LinkEnd::kHasAccessRules);
+    batch.burst_hops = find_rare_hops(batch, count, all_links, LinkEnd::kHasLossBursts);
+    const HopMask stopped_hops = find_rare_hops(batch, count, all_links, stop_flags);
+    for_each_hop(cell_hops & ~stopped_hops & ~batch.access_hops, [&](std::size_t hop) {
       batch.parameters[hop] =
           &(batch.cell_parameters[hop] = transmitters[hop]->compute_cell_parameters(
                 (batch.positions[hop] & kSizeMask) >> kSizeShift));
     });
     batch.local_hops = local_hops;
-    return ~plain_hops;
+    return stopped_hops;
   }
 
   [[gnu::flatten]] ORBITWARP_KERNEL static HopResults complete_hops(HopBatch& batch,
