@@ -21,7 +21,7 @@ EpochTiming read_totals(const ThreadTimes& times) {
 
 }  // namespace
 
-EpochTiming EpochTimer::take_timing(TimeNs duration_ns) {
+EpochTiming EpochTimer::take_timing() {
   EpochTiming busiest;
   double total_computing_s = 0;
   for (PartitionIndex worker = 0; worker < totals_.size(); ++worker) {
@@ -36,8 +36,7 @@ EpochTiming EpochTimer::take_timing(TimeNs duration_ns) {
   const double wall_s = busiest.computing_s + busiest.waiting_s;
   const double computing_s =
       std::min(std::max(busiest.computing_s, total_computing_s / core_count_), wall_s);
-  const double duration_s = static_cast<double>(duration_ns) / kSecond;
-  return {computing_s / duration_s, (wall_s - computing_s) / duration_s};
+  return {computing_s, wall_s - computing_s};
 }
 
 }  // namespace orbitwarp

@@ -13,8 +13,8 @@ class EpochTimer {
   EpochTimer(const MachineBus& bus, unsigned core_count)
       : bus_(bus), core_count_(core_count), totals_(bus.get_layout().get_worker_count()) {}
 
-  /// Covers the wall time since the last call, in which the workers executed `duration_ns`.
-  EpochTiming take_timing(TimeNs duration_ns);
+  /// Covers the wall time since the last call, and sets only the two times.
+  EpochTiming take_timing();
 
  private:
   const MachineBus& bus_;

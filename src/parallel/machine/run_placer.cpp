@@ -35,8 +35,7 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
     directive.assignment = assign_machines(graph, std::move(speeds));
     if (job_.options.partition == PartitionMode::kRandom && !directive.assignment.is_replicated)
       divide_random_routers(graph, job_.machines.size(), directive.assignment);
-    if (halo_planner_ && !directive.assignment.is_replicated)
-      halo_planner_->add_halos(graph, directive.assignment);
+    if (halo_planner_) halo_planner_->add_halos(graph, directive.assignment);
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
@@ -133,11 +132,15 @@ void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
   if (!is_replaced) measure_imbalance(context, end_ns);
   if (relay_ == nullptr || job_.options.get_forced_depth_ns()) return;
   const EpochPlan& plan = context.plan;
-  const EpochTiming timing = timer_.take_timing(end_ns - context.start_ns);
+  EpochTiming timing = timer_.take_timing();
   if (context.placement.node_map.is_replicated || is_replaced) return;
+  for (const WorkerLoad& load : context.owner_loads) timing.event_count += load.executed_events;
   const auto timings = exchange_->gather_values(FrameKind::kEpochTiming, plan.epoch, timing);
-  if (is_first_machine())
-    halo_planner_->add_timing(plan.epoch, std::ranges::max(timings, {}, &EpochTiming::computing_s));
+  if (!is_first_machine()) return;
+  const EpochTiming& busiest = *std::ranges::max_element(timings, {}, &EpochTiming::computing_s);
+  EpochTiming total{busiest.computing_s, busiest.waiting_s, 0, end_ns - context.start_ns};
+  for (const EpochTiming& machine_timing : timings) total.event_count += machine_timing.event_count;
+  halo_planner_->add_timing(plan.epoch, end_ns == plan.end_ns, total);
 }
 
 void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph) {

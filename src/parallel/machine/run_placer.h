@@ -30,7 +30,9 @@ class RunPlacer {
   void measure_epoch(const EpochContext& context, TimeNs end_ns);
   /// Polled on the first machine while an epoch runs. If it is true, the epoch is cut at once, and
   /// place_epoch places its rest.
-  bool is_placement_outdated() const { return imbalance_.is_imbalanced(); }
+  bool is_placement_outdated() const {
+    return imbalance_.is_imbalanced() || (halo_planner_ && halo_planner_->is_outdated());
+  }
 
   /// What a placement remembers of the earlier ones. A cut inserts a stage before one that has
   /// already been placed, so it returns to an earlier state.

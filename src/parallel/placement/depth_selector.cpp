@@ -1,24 +1,36 @@
 #include "parallel/placement/depth_selector.h"
 
 #include <algorithm>
-#include <numeric>
+#include <cmath>
 
 namespace orbitwarp {
 namespace {
 
-/// The noise of shared machines changes within minutes, so a level that lost is tried again after
-/// this many epochs, if the present one's times favor it.
-constexpr std::uint64_t kMaxMeasurementAge = 24;
-/// Another level moves satellites between workers, so it must be this much faster.
+// Wall times.
+/// A shorter measurement is mostly noise.
+constexpr double kMinMeasuredS = 1.5;
+constexpr double kHalfLifeS = 30;
+/// The noise of shared machines changes within minutes, so a level that lost may be tried again.
+constexpr double kMaxMeasurementAgeS = 600;
+
+// The speedups that a level needs.
+/// Over the present one, since a change places the epoch again.
 constexpr double kMinSpeedup = 1.05;
+/// For a trial, which may cost a slow stage.
+constexpr double kMinTrialSpeedup = 1.1;
+/// Over a level 0 that is not measured.
+constexpr double kMinUnverifiedSpeedup = 1.3;
+
 /// About 10 bytes at 165 MB/s.
 constexpr double kPacketTransferS = 60e-9;
 
-double count_rounds_per_second(const DepthEstimate& estimate) {
-  return static_cast<double>(kSecond) / static_cast<double>(estimate.lookahead_ns);
-}
-
 }  // namespace
+
+bool DepthSelector::is_measured(std::size_t level) const {
+  const Measurement& measurement = measurements_[level];
+  return measurement.computing_s + measurement.waiting_s >= kMinMeasuredS &&
+         wall_s_ - measurement.end_s < kMaxMeasurementAgeS;
+}
 
 double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
   ExecutionModel model = model_;
@@ -26,34 +38,47 @@ double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
   model.lookahead_ns = estimate.lookahead_ns;
   double computing_s = model.predict_computing_s();
   double waiting_s = model.predict_waiting_s();
-  if (!measurements_.empty()) {
-    const Measurement& measurement = measurements_.at(
-        measurements_.contains(estimate.level) ? estimate.level : last_measured_level_);
-    computing_s = measurement.event_s * estimate.event_rate;
-    waiting_s = measurement.round_s * count_rounds_per_second(estimate);
+  // The nearest measured level decides, and of two the higher.
+  for (std::size_t index = 0; index < 2 * measurements_.size(); ++index) {
+    const std::size_t level =
+        index % 2 == 0 ? estimate.level + index / 2 : estimate.level - index / 2;
+    if (level >= measurements_.size() || !is_measured(level)) continue;
+    const Measurement& measurement = measurements_[level];
+    computing_s = measurement.computing_s / measurement.event_count * estimate.event_rate;
+    waiting_s = measurement.waiting_s / measurement.round_count * kSecond /
+                static_cast<double>(estimate.lookahead_ns);
+    break;
   }
   return std::max(computing_s * estimate.slowdown, estimate.input_rate_pps * kPacketTransferS) +
          waiting_s;
 }
 
-void DepthSelector::select_level(std::span<const DepthEstimate> estimates) {
-  const auto best = std::ranges::min_element(estimates, {}, [&](const DepthEstimate& estimate) {
-    return predict_time_s(estimate) * (estimate.level == selected_level_ ? 1 : kMinSpeedup);
-  });
-  selected_level_ = best->level;
+void DepthSelector::select_level() {
+  const auto get_score = [&](const DepthEstimate& estimate) {
+    const double time_s = predict_time_s(estimate) * (estimate.level == level_ ? 1 : kMinSpeedup);
+    if (estimate.level == 0) return time_s / (is_measured(0) ? kMinSpeedup : kMinUnverifiedSpeedup);
+    return time_s * (is_measured(estimate.level) ? 1 : kMinTrialSpeedup);
+  };
+  level_ = std::ranges::min_element(estimates_, {}, get_score)->level;
+}
+
+void DepthSelector::set_estimates(std::vector<DepthEstimate> estimates) {
+  estimates_ = std::move(estimates);
+  if (!measurements_.empty()) return;
+  measurements_.resize(estimates_.size());
+  select_level();
 }
 
 void DepthSelector::add_timing(const DepthEstimate& estimate, const EpochTiming& timing) {
-  const Measurement latest{timing.computing_s / estimate.slowdown / estimate.event_rate,
-                           timing.waiting_s / count_rounds_per_second(estimate),
-                           ++measurement_count_};
-  Measurement& mean = measurements_.try_emplace(estimate.level, latest).first->second;
-  mean = {std::midpoint(mean.event_s, latest.event_s), std::midpoint(mean.round_s, latest.round_s),
-          latest.ordinal};
-  last_measured_level_ = estimate.level;
-  std::erase_if(measurements_, [&](const auto& entry) {
-    return entry.second.ordinal + kMaxMeasurementAge < measurement_count_;
-  });
+  Measurement& sums = measurements_[estimate.level];
+  wall_s_ += timing.computing_s + timing.waiting_s;
+  const double decay = std::exp2((sums.end_s - wall_s_) / kHalfLifeS);
+  sums = {decay * sums.computing_s + timing.computing_s, decay * sums.waiting_s + timing.waiting_s,
+          decay * sums.event_count + (timing.event_count + 1) * estimate.slowdown,
+          decay * sums.round_count +
+              static_cast<double>(timing.duration_ns) / static_cast<double>(estimate.lookahead_ns),
+          wall_s_};
+  if (is_measured(level_)) select_level();
 }
 
 }  // namespace orbitwarp

@@ -1,9 +1,7 @@
 // Selects the depth of the halos from predicted and measured times. journal/halo.md has the data.
 #pragma once
 
-#include <map>
-#include <optional>
-#include <span>
+#include <vector>
 
 #include "parallel/placement/execution_model.h"
 
@@ -15,7 +13,7 @@ struct DepthEstimate {
   std::size_t level = 0;
   /// Between the least and the mean of the machines.
   TimeNs lookahead_ns = kTypicalLookaheadNs;
-  /// The greatest result of divide_cores.
+  /// The greatest factor by which a machine's halo lengthens its computing.
   double slowdown = 1;
   /// The most packets per simulated second that a machine receives.
   double input_rate_pps = 0;
@@ -23,47 +21,60 @@ struct DepthEstimate {
   double event_rate = 0;
 };
 
-/// The wall seconds per simulated second that an epoch took.
+/// How a machine, or the whole run, executed a stage.
 struct EpochTiming {
-  /// That of the busiest worker of any machine.
+  /// The wall time of the busiest worker.
   double computing_s = 0;
   /// The rest of that worker's time.
   double waiting_s = 0;
+  /// The events of the owners.
+  double event_count = 0;
+  TimeNs duration_ns = 0;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(computing_s, waiting_s);
+    archive(computing_s, waiting_s, event_count, duration_ns);
   }
 };
 
+/// Tries the levels that promise a gain, and keeps one only while it measures faster than level 0.
 class DepthSelector {
  public:
   /// `model` predicts the times until one is measured.
   explicit DepthSelector(const ExecutionModel& model) : model_(model) {}
 
-  /// Among levels that are equally fast, selects the first of `estimates`.
-  void select_level(std::span<const DepthEstimate> estimates);
-  std::size_t get_level() const { return selected_level_; }
-  /// `estimate` is the one with which the epoch ran.
+  /// `estimates` is indexed by level. Only the first call may change the level.
+  void set_estimates(std::vector<DepthEstimate> estimates);
+  /// `estimate` is the one with which the stage ran.
   void add_timing(const DepthEstimate& estimate, const EpochTiming& timing);
 
+  std::size_t get_level() const { return level_; }
+  const DepthEstimate& get_estimate() const { return estimates_[level_]; }
+
  private:
+  /// Sums over the stages of one level, of which later ones weigh more.
   struct Measurement {
-    /// Wall seconds per event of the run, without the slowdown.
-    double event_s = 0;
-    /// Wall seconds of waiting per lookahead.
-    double round_s = 0;
-    std::uint64_t ordinal = 0;
+    double computing_s = 0;
+    double waiting_s = 0;
+    /// Times the slowdown.
+    double event_count = 0;
+    /// The number of lookaheads.
+    double round_count = 0;
+    /// `wall_s_` after the last stage.
+    double end_s = 0;
   };
 
+  bool is_measured(std::size_t level) const;
   double predict_time_s(const DepthEstimate& estimate) const;
+  void select_level();
 
   ExecutionModel model_;
-  /// By level: the recent ones.
-  std::map<std::size_t, Measurement> measurements_;
-  std::uint64_t measurement_count_ = 0;
-  std::size_t last_measured_level_ = 0;
-  std::size_t selected_level_ = 0;
+  std::vector<DepthEstimate> estimates_;
+  /// By level.
+  std::vector<Measurement> measurements_;
+  /// The sum over all timings.
+  double wall_s_ = 0;
+  std::size_t level_ = 0;
 };
 
 }  // namespace orbitwarp

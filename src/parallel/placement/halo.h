@@ -11,22 +11,21 @@
 
 namespace orbitwarp {
 
-/// Copies that may run equally far behind the owners.
+/// Copies that may run equally far behind the owners, and share one replica.
 struct HaloLayer {
   /// No event of these units affects an owned unit sooner than this.
   TimeNs lag_ns = 0;
   std::vector<UnitId> units;
-  std::uint32_t replica_count = 1;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(lag_ns, units, replica_count);
+    archive(lag_ns, units);
   }
 };
 
 /// What one machine runs besides the units that it owns.
 struct Halo {
-  /// By increasing lag. None is empty.
+  /// Ordered by lag. None is empty.
   std::vector<HaloLayer> layers;
   /// How far the owners may run ahead of other machines.
   TimeNs lookahead_ns = kInfiniteTime;

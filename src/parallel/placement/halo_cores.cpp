@@ -1,8 +1,7 @@
 #include "parallel/placement/halo_cores.h"
 
 #include <algorithm>
-#include <numeric>
-#include <tuple>
+#include <utility>
 
 namespace orbitwarp {
 namespace {
@@ -11,8 +10,11 @@ namespace {
 /// preempt an owner, and so delay all: journal/halo.md.
 constexpr double kMaxNetworkCoreCount = 1.5;
 constexpr double kNetworkCoreShare = kMaxNetworkCoreCount / 8;
-/// The time of a copy's event over that of an owner's. Most of its packets arrive encoded.
-constexpr double kCopyCost = 1.3;
+/// The time of a copy's event over that of an owner's. Nearly all its packets enter and leave the
+/// process, and its cache is cold after each sleep.
+constexpr double kCopyCost = 2.2;
+/// A replica must catch up after each stall of another machine.
+constexpr double kMaxReplicaUtilization = 0.8;
 
 /// The computing time with `owner_count` active owners, where that of one owner alone is 1.
 double predict_time(const MachineCapacity& capacity, std::uint32_t owner_count,
@@ -43,24 +45,10 @@ std::pair<double, std::uint32_t> find_least_time(const MachineCapacity& capacity
 
 }  // namespace
 
-double divide_cores(const MachineCapacity& capacity, std::span<const double> layer_shares,
-                    Halo& halo) {
-  double least_time = 0;
-  std::tie(least_time, halo.idle_owner_count) =
-      find_least_time(capacity, kCopyCost * std::reduce(layer_shares.begin(), layer_shares.end()));
-  const auto get_process_time = [&](const HaloLayer& layer) {
-    return kCopyCost * layer_shares[&layer - halo.layers.data()] / layer.replica_count;
-  };
-  for (std::size_t count = halo.layers.size(); count > 0; ++count) {
-    HaloLayer& busiest_layer = *std::ranges::max_element(halo.layers, {}, get_process_time);
-    if (get_process_time(busiest_layer) <= least_time) break;
-    if (count >= capacity.replica_count) {
-      least_time = get_process_time(busiest_layer);
-      break;
-    }
-    ++busiest_layer.replica_count;
-  }
-  return least_time / find_least_time(capacity, 0).first;
+CoreDivision divide_cores(const MachineCapacity& capacity, double halo_share) {
+  const auto [time, idle_owner_count] = find_least_time(capacity, kCopyCost * halo_share);
+  return {idle_owner_count, time / find_least_time(capacity, 0).first,
+          kMaxReplicaUtilization * time / kCopyCost};
 }
 
 }  // namespace orbitwarp

@@ -2,9 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
-
-#include "parallel/placement/halo.h"
 
 namespace orbitwarp {
 
@@ -17,10 +14,15 @@ struct MachineCapacity {
   bool may_idle_owners = false;
 };
 
-/// Sets the `idle_owner_count` of `halo`, and the `replica_count` of its layers. `layer_shares` has
-/// the load of each layer over that of all owners. Returns the factor by which the halo lengthens
-/// the machine's computing.
-double divide_cores(const MachineCapacity& capacity, std::span<const double> layer_shares,
-                    Halo& halo);
+struct CoreDivision {
+  std::uint32_t idle_owner_count = 0;
+  /// The factor by which the halo lengthens the machine's computing.
+  double slowdown = 1;
+  /// The greatest load with which one replica keeps up with the owners, over that of all owners.
+  double max_replica_share = 0;
+};
+
+/// `halo_share` is the load of the copies over that of all owners.
+CoreDivision divide_cores(const MachineCapacity& capacity, double halo_share);
 
 }  // namespace orbitwarp

@@ -5,8 +5,7 @@
 #include <vector>
 
 #include "parallel/placement/depth_selector.h"
-#include "parallel/placement/halo_cores.h"
-#include "parallel/placement/machine_assigner.h"
+#include "parallel/placement/halo_candidates.h"
 
 namespace orbitwarp {
 
@@ -18,23 +17,30 @@ class HaloPlanner {
               const ExecutionModel& model)
       : capacities_(std::move(capacities)), forced_depth_ns_(depth_ns), selector_(model) {}
 
-  /// Sets the `halos` of `assignment`, which is not replicated, and divides the routers in them.
+  /// Sets the `halos` of `assignment` and divides the routers in them, unless it is replicated.
   DepthEstimate add_halos(const RouterGraph& graph, MachineAssignment& assignment);
-  void add_timing(Epoch epoch, const EpochTiming& timing);
+  /// `timing` covers a stage of `epoch`, or its last one if `ends_epoch`.
+  void add_timing(Epoch epoch, bool ends_epoch, const EpochTiming& timing);
+  /// True if the timings call for other halos than those of the first epoch that has not ended.
+  bool is_outdated() const;
 
  private:
-  /// Sets `depths_ns_`.
-  void select_depths(const RouterGraph& graph, MachineAssignment assignment);
+  void estimate_levels(const RouterGraph& graph, MachineAssignment assignment);
+  /// By machine.
+  std::vector<TimeNs> choose_depths_ns(const RouterGraph& graph,
+                                       const MachineAssignment& assignment);
 
   std::vector<MachineCapacity> capacities_;
   std::optional<TimeNs> forced_depth_ns_;
   DepthSelector selector_;
-  /// By machine.
-  std::vector<TimeNs> depths_ns_ = std::vector<TimeNs>(capacities_.size());
-  /// The start of the epoch for which `depths_ns_` were selected.
-  TimeNs selection_ns_ = kInfiniteTime;
-  /// Of the last epoch with a timing, and the later ones.
-  std::map<Epoch, DepthEstimate> estimates_;
+  // The last call of estimate_levels.
+  /// By level and machine.
+  std::vector<std::vector<TimeNs>> level_depths_ns_;
+  TimeNs estimated_ns_ = 0;
+  std::size_t estimated_level_ = 0;
+  Epoch running_epoch_ = 0;
+  /// Of the epochs that have not ended, and whose level `selector_` chose.
+  std::map<Epoch, DepthEstimate> placed_estimates_;
 };
 
 }  // namespace orbitwarp

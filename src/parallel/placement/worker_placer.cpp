@@ -1,7 +1,6 @@
 #include "parallel/placement/worker_placer.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/grouped_values.h"
 #include "parallel/placement/channels.h"
@@ -20,6 +19,16 @@ static std::vector<std::uint32_t> count_owners_by_part(MachineLayout layout,
   for (PartitionIndex owner = 0; owner < layout.owner_count; ++owner)
     ++counts[owner % counts.size()];
   return counts;
+}
+
+static void store_replicas(std::span<const HaloLayer> layers, Arena& arena, NodeMap& node_map) {
+  if (layers.empty()) return;
+  const auto replicas = arena.construct<PartitionIndex>(node_map.workers.size(), kNoPartition);
+  for (PartitionIndex index = 0; index < layers.size(); ++index) {
+    for (const UnitId unit : layers[index].units)
+      replicas[unit] = node_map.layout.owner_count + index;
+  }
+  node_map.replicas = replicas;
 }
 
 static void store_copy_machines(std::span<const Halo> halos, Arena& arena, NodeMap& node_map) {
@@ -80,7 +89,9 @@ WorkerPlacer::WorkerPlacer(const MachineLayout& layout, PartitionMode mode, unsi
     : layout_(layout),
       mode_(mode),
       core_count_(core_count),
-      owner_partitioner_(mode, count_owners_by_part(layout), {core_count}) {
+      owner_partitioner_(mode, count_owners_by_part(layout), {core_count}),
+      replica_partitioner_(PartitionMode::kDynamic, std::vector(layout.replica_count, 1U),
+                           {core_count}) {
   if (layout.pinned_core_count == 0) return;
   for (const std::uint32_t owner_count : count_owners_by_part(layout))
     core_partitioners_.emplace_back(mode, std::vector<std::uint32_t>(owner_count, 1),
@@ -91,7 +102,7 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                                          const MachineAssignment& assignment, Arena& arena) {
   const EpochPlan& plan = graph.get_plan();
   Halo halo = assignment.halos.empty() ? Halo() : assignment.halos[layout_.machine];
-  if (assignment.is_replicated) halo.layers = {{0, graph.list_routers(), layout_.replica_count}};
+  if (assignment.is_replicated) halo.layers = divide_complete_halo(graph);
   if (std::exchange(idle_owner_count_, halo.idle_owner_count) != halo.idle_owner_count)
     owner_partitioner_ = {mode_, count_owners_by_part(layout_, idle_owner_count_), {core_count_}};
   const UnitMap units = graph.divide_routers(assignment.divisions, arena);
@@ -106,7 +117,7 @@ Placement WorkerPlacer::place_next_epoch(const RouterGraph& graph,
                       .idle_owner_count = idle_owner_count_};
 
   NodeMap& node_map = placement.node_map;
-  node_map.replicas = place_replicas(graph, units, halo.layers, arena);
+  store_replicas(halo.layers, arena, node_map);
   node_map.is_replicated = assignment.is_replicated;
   node_map.continues_replicas = assignment.is_replicated && !previous_replicas_.empty();
   node_map.owner_machines = arena.copy(assignment.owners);
@@ -176,26 +187,13 @@ std::vector<PartitionIndex> WorkerPlacer::place_whole_routers(const RouterGraph&
   return owners;
 }
 
-std::span<const PartitionIndex> WorkerPlacer::place_replicas(const RouterGraph& graph,
-                                                             const UnitMap& units,
-                                                             std::span<const HaloLayer> layers,
-                                                             Arena& arena) {
-  if (layers.empty()) return {};
-  const auto replicas = arena.construct<PartitionIndex>(units.get_unit_count(), kNoPartition);
-  PartitionIndex first_replica = layout_.owner_count;
-  for (const HaloLayer& layer : layers) {
-    const auto entry = layer_partitioners_.try_emplace(layer.replica_count, PartitionMode::kDynamic,
-                                                       std::vector(layer.replica_count, 1U),
-                                                       PartResources{core_count_});
-    std::set<NodeId> routers;
-    for (const UnitId unit : layer.units) routers.insert(routers.end(), units.get_router(unit));
-    const std::vector<std::uint32_t>& parts =
-        entry.first->second.update(graph, std::vector(routers.begin(), routers.end()));
-    for (const UnitId unit : layer.units)
-      replicas[unit] = first_replica + parts[units.get_router(unit)];
-    first_replica += layer.replica_count;
-  }
-  return replicas;
+std::vector<HaloLayer> WorkerPlacer::divide_complete_halo(const RouterGraph& graph) {
+  const std::vector<std::uint32_t>& parts =
+      replica_partitioner_.update(graph, graph.list_routers());
+  std::vector<HaloLayer> layers(layout_.replica_count);
+  for (NodeId router = 0; router < parts.size(); ++router)
+    layers[parts[router]].units.push_back(router);
+  return layers;
 }
 
 /// A node's state is with its previous owner, and packets on their way to it are with the previous

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "base/arena.h"
@@ -32,8 +31,7 @@ class WorkerPlacer {
   /// The same if all local units of a router stay together.
   std::vector<PartitionIndex> place_whole_routers(const RouterGraph& graph, const UnitMap& units,
                                                   const MachineAssignment& assignment);
-  std::span<const PartitionIndex> place_replicas(const RouterGraph& graph, const UnitMap& units,
-                                                 std::span<const HaloLayer> layers, Arena& arena);
+  std::vector<HaloLayer> divide_complete_halo(const RouterGraph& graph);
   void find_snapshot_senders(const NodeMap& node_map, Arena& arena,
                              std::span<WorkerPlacement> workers) const;
   /// Returns the number of satellites that moved to a local worker.
@@ -49,8 +47,7 @@ class WorkerPlacer {
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.
   std::vector<Partitioner> core_partitioners_;
-  /// By the number of replicas: divides a layer among them.
-  std::map<std::uint32_t, Partitioner> layer_partitioners_;
+  Partitioner replica_partitioner_;
 
   // The previous epoch.
   std::vector<NodeId> previous_host_routers_;

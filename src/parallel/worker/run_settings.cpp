@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/failpoint.h"
 #include "model/estimate/estimate.h"
+#include "parallel/placement/halo.h"
 
 namespace orbitwarp {
 namespace {

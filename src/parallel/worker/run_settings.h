@@ -4,6 +4,7 @@
 
 #include "model/scenario/scenario.h"
 #include "parallel/placement/halo_cores.h"
+#include "parallel/placement/node_map.h"
 #include "parallel/worker/machine_job.h"
 
 namespace orbitwarp {

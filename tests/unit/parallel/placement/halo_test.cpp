@@ -95,52 +95,66 @@ TEST(Halo, EveryLinkLetsItsReceiverRunAtItsLag) {
 }
 
 TEST(HaloCores, IdlesOwnersInProportionToTheHalo) {
-  const auto divide = [](double share, bool may_idle_owners = true) {
-    Halo halo{.layers = {{}}};
-    divide_cores({7, 6, 8, may_idle_owners}, std::span(&share, 1), halo);
-    return std::pair(halo.idle_owner_count, halo.layers[0].replica_count);
+  const auto count_idle_owners = [](double share, bool may_idle_owners = true) {
+    return divide_cores({7, 6, 8, may_idle_owners}, share).idle_owner_count;
   };
-  EXPECT_EQ(divide(0.01), std::pair(1U, 1U));
-  EXPECT_EQ(divide(0.15), std::pair(2U, 1U));
-  EXPECT_EQ(divide(0.6), std::pair(3U, 3U));
-  EXPECT_EQ(divide(0.6, false).first, 0);
+  EXPECT_EQ(count_idle_owners(0.01), 1);
+  EXPECT_EQ(count_idle_owners(0.1), 2);
+  EXPECT_EQ(count_idle_owners(0.6), 4);
+  EXPECT_EQ(count_idle_owners(0.6, false), 0);
 }
 
-constexpr double kEventRate = 1e9;
-constexpr std::array kEstimates = {DepthEstimate{0, 2 * kMillisecond, 1, 0, kEventRate},
-                                   DepthEstimate{1, 4 * kMillisecond, 1.2, 0, kEventRate},
-                                   DepthEstimate{2, 8 * kMillisecond, 3, 0, kEventRate}};
+/// A run whose stages take 10 s of wall time each.
+struct SimulatedRun {
+  static constexpr double kEventRate = 1e9;
+
+  explicit SimulatedRun(double round_trip_s = 0, double input_rate_pps = 0)
+      : selector({0, 16, 8, round_trip_s}) {
+    selector.set_estimates({{0, 2 * kMillisecond, 1, 0, kEventRate},
+                            {1, 4 * kMillisecond, 1.3, input_rate_pps, kEventRate},
+                            {2, 8 * kMillisecond, 3, input_rate_pps, kEventRate}});
+  }
+
+  /// `waiting_s` is indexed by level. Returns the level of each stage.
+  std::vector<std::size_t> run_stages(std::size_t count, const std::array<double, 3>& waiting_s) {
+    std::vector<std::size_t> levels;
+    while (levels.size() < count) {
+      const DepthEstimate estimate = selector.get_estimate();
+      levels.push_back(estimate.level);
+      const double duration_s = 10 / (estimate.slowdown + waiting_s[estimate.level]);
+      selector.add_timing(estimate,
+                          {estimate.slowdown * duration_s, waiting_s[estimate.level] * duration_s,
+                           kEventRate * duration_s, static_cast<TimeNs>(duration_s * kSecond)});
+    }
+    return levels;
+  }
+
+  DepthSelector selector;
+};
+
+TEST(DepthSelector, StartsWithAHaloOnlyIfTheModelPredictsALargeGain) {
+  EXPECT_EQ(SimulatedRun(2e-3).selector.get_level(), 0);
+  EXPECT_EQ(SimulatedRun(30e-3).selector.get_level(), 2);
+}
 
 TEST(DepthSelector, DeepensTheHaloWithTheMeasuredWaiting) {
-  for (const auto& [waiting_s, index] :
-       {std::pair(0.2, 0), std::pair(2.0, 1), std::pair(20.0, 2)}) {
-    DepthSelector selector({});
-    selector.add_timing(kEstimates[0], {1, waiting_s});
-    selector.select_level(kEstimates);
-    EXPECT_EQ(selector.get_level(), kEstimates[index].level) << waiting_s;
+  for (const auto& [waiting_s, level] :
+       {std::pair(0.5, 0), std::pair(3.0, 1), std::pair(20.0, 2)}) {
+    const auto levels = SimulatedRun().run_stages(200, {waiting_s, waiting_s / 2, waiting_s / 4});
+    EXPECT_GE(std::ranges::count(levels, level), 194) << waiting_s;
   }
 }
 
-TEST(DepthSelector, AvoidsADepthThatWasSlowerForAWhile) {
-  DepthSelector selector({});
-  selector.add_timing(kEstimates[1], {1.2, 3});
-  std::vector<std::size_t> levels;
-  for (int epoch = 0; epoch < 30; ++epoch) {
-    selector.add_timing(kEstimates[0], {1, 2});
-    selector.select_level(kEstimates);
-    levels.push_back(selector.get_level());
-  }
-  EXPECT_EQ(levels[10], 0);
-  EXPECT_EQ(levels.back(), kEstimates[1].level);
+TEST(DepthSelector, AbandonsAHaloThatMeasuresNoGainAndLaterTriesAgain) {
+  SimulatedRun run;
+  const std::vector<std::size_t> levels = run.run_stages(50, {3, 3, 3});
+  EXPECT_EQ(levels[1], 1);
+  EXPECT_EQ(std::ranges::count(levels, 0), 49);
+  EXPECT_EQ(run.run_stages(20, {3, 1, 3}).back(), 1);
 }
 
 TEST(DepthSelector, AvoidsAHaloWhosePacketsSaturateTheNetwork) {
-  std::array estimates = {kEstimates[0], kEstimates[1]};
-  estimates[1].input_rate_pps = 1e8;
-  DepthSelector selector({});
-  selector.add_timing(estimates[0], {1, 2});
-  selector.select_level(estimates);
-  EXPECT_EQ(selector.get_level(), 0);
+  EXPECT_EQ(std::ranges::count(SimulatedRun(0, 1e8).run_stages(20, {3, 1.5, 1}), 0), 20);
 }
 
 }  // namespace
