@@ -14,12 +14,10 @@ constexpr double kHalfLifeS = 30;
 constexpr double kMaxMeasurementAgeS = 600;
 
 // The speedups that a level needs.
-/// Over the present one, since a change places the epoch again.
+/// Over the present one, since a change places the epoch again, and again over level 0.
 constexpr double kMinSpeedup = 1.05;
-/// For a trial, which may cost a slow stage.
-constexpr double kMinTrialSpeedup = 1.1;
 /// Over a level 0 that is not measured.
-constexpr double kMinUnverifiedSpeedup = 1.3;
+constexpr double kMinUnverifiedSpeedup = 1.4;
 
 /// About 10 bytes at 165 MB/s.
 constexpr double kPacketTransferS = 60e-9;
@@ -56,8 +54,8 @@ double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
 void DepthSelector::select_level() {
   const auto get_score = [&](const DepthEstimate& estimate) {
     const double time_s = predict_time_s(estimate) * (estimate.level == level_ ? 1 : kMinSpeedup);
-    if (estimate.level == 0) return time_s / (is_measured(0) ? kMinSpeedup : kMinUnverifiedSpeedup);
-    return time_s * (is_measured(estimate.level) ? 1 : kMinTrialSpeedup);
+    if (estimate.level > 0) return time_s;
+    return time_s / (is_measured(0) ? kMinSpeedup : kMinUnverifiedSpeedup);
   };
   level_ = std::ranges::min_element(estimates_, {}, get_score)->level;
 }

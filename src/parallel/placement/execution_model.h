@@ -36,10 +36,11 @@ struct ExecutionModel {
 
   double predict_one_machine_s() const;
   double predict_replicated_s() const;
-  double predict_partitioned_s() const { return predict_computing_s() + predict_waiting_s(); }
-  /// The part that depends on the load.
+  /// With halos, if they are faster.
+  double predict_partitioned_s() const;
+  /// Without halos: the part that depends on the load.
   double predict_computing_s() const;
-  /// The part that depends on the lookahead.
+  /// Without halos: the part that depends on the lookahead.
   double predict_waiting_s() const;
 };
 

@@ -9,7 +9,7 @@ constexpr std::size_t kArenaBytes = std::size_t{4} << 30;
 // HaloCandidate::owner_cost grows with the halo's share of the load, until most routers are
 // divided.
 constexpr double kOwnerCostPerShare = 2;
-constexpr double kMaxOwnerCost = 1.15;
+constexpr double kMaxOwnerCost = 1.1;
 
 /// Adds to `assignment` a division of each router that a halo would otherwise copy whole.
 /// Returns the resulting units.
