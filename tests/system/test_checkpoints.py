@@ -98,7 +98,8 @@ def wait_for_cut(cluster, run_id, after_ns=0):
     return status
 
 
-@pytest.mark.parametrize("halo_ms", [0, 100])
+# A depth of 0.01 ms leaves the replicas without nodes.
+@pytest.mark.parametrize("halo_ms", [0, 0.01, 100])
 def test_cluster_run_ends_although_it_crashes_often_in_one_epoch(tmp_path, long_epoch, halo_ms):
     arguments, finished = long_epoch
     with FailpointCluster(tmp_path) as cluster:

@@ -9,7 +9,7 @@ namespace {
 constexpr TimeNs kMinStepNs = 250 * kMicrosecond;
 /// The same for workers that follow each other over ordered edges.
 constexpr TimeNs kMinOrderedStepNs = 30 * kMicrosecond;
-/// The wake-up intervals by which an owner may lag a replica.
+/// The wake-up intervals by which an owner may lag another worker of its machine.
 constexpr TimeNs kMaxLagIntervals = 4;
 
 /// The input that limits the worker, and the promise that it has made.
@@ -43,20 +43,18 @@ Limit find_limit(const SyncContext& context, TimeNs idle_end_ns, TimeNs horizon_
   return limit;
 }
 
-/// Wakes the workers that wait for this one. A replica then waits for the owners that lag too far,
-/// since they must store its packets. Returns the time of the next call.
+/// Wakes the workers that wait for this one, and waits for the owners that lag too far. They must
+/// store a replica's packets, and a cut cannot precede the clock of any worker, even one that has
+/// no input. Returns the time of the next call.
 TimeNs begin_wakeup_interval(const SyncContext& context, TimeNs clock_ns) {
   const MachineBus& bus = context.bus;
   bus.notify_all(get_progress_topic(context.worker));
   const TimeNs interval = clock_ns / context.wakeup_interval_ns;
-  if (const std::uint32_t owner_count = bus.get_layout().owner_count;
-      context.worker >= owner_count) {
-    const Promise min_promise =
-        make_finished_promise((interval - kMaxLagIntervals) * context.wakeup_interval_ns);
-    for (PartitionIndex owner = 0; owner < owner_count; ++owner) {
-      context.waiter.wait_until(get_progress_topic(owner),
-                                [&] { return bus.get_progress(owner).promise >= min_promise; });
-    }
+  const Promise min_promise =
+      make_finished_promise((interval - kMaxLagIntervals) * context.wakeup_interval_ns);
+  for (PartitionIndex owner = 0; owner < bus.get_layout().owner_count; ++owner) {
+    context.waiter.wait_until(get_progress_topic(owner),
+                              [&] { return bus.get_progress(owner).promise >= min_promise; });
   }
   return (interval + 1) * context.wakeup_interval_ns;
 }
@@ -64,7 +62,6 @@ TimeNs begin_wakeup_interval(const SyncContext& context, TimeNs clock_ns) {
 /// Follows the worker's own finished promise.
 void receive_events_before_cut(const SyncContext& context, TimeNs cut_ns) {
   const MachineBus& bus = context.bus;
-  bus.notify_all(get_progress_topic(context.worker));
   for (const Channel& input : context.placement.workers[context.worker].inputs) {
     context.waiter.wait_until(get_progress_topic(input.sender), [&] {
       return bus.get_progress(input.sender).promise >= make_finished_promise(cut_ns);
@@ -105,7 +102,7 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
   };
 
-  TimeNs wakeup_ns = context.placement.node_map.is_replicated ? 0 : kInfiniteTime;
+  TimeNs wakeup_ns = context.wakeup_interval_ns == kInfiniteTime ? kInfiniteTime : 0;
   const bool skips_idle_time = context.placement.machine_lookahead_ns == kInfiniteTime &&
                                !context.placement.node_map.is_replicated;
   TimeNs idle_end_ns = 0;
@@ -145,6 +142,7 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
   }
   const TimeNs stage_end_ns = get_stage_end_ns(context);
   publish_promise(make_finished_promise(stage_end_ns));
+  bus.notify_all(get_progress_topic(context.worker));
   if (stage_end_ns < end_ns) receive_events_before_cut(context, stage_end_ns);
   return counts;
 }

@@ -14,7 +14,8 @@ struct SyncContext {
   PartitionIndex worker;
   Waiter& waiter;
   LogicalProcess& process;
-  /// In a replicated epoch, replicas wake the owners, all together, at the multiples of this time.
+  /// Under null messages, a worker wakes all that wait for it at the multiples of this time, and
+  /// leads no owner of its machine by more than five such intervals. It may be kInfiniteTime.
   TimeNs wakeup_interval_ns;
   /// A power of two. Under null messages, a replica may hold its events for the owners until it
   /// passes a multiple of this time, or ends the epoch.

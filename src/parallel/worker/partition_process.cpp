@@ -8,7 +8,7 @@ namespace {
 
 /// Longer intervals need more memory for the packets that wait for their owners. Shorter ones cost
 /// context switches, and move replicas that are not pinned to other cores.
-TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
+TimeNs get_replicated_wakeup_interval_ns(const RunSettings& settings) {
   constexpr double kEventsPerOwner = 4000;
   constexpr double kMinMachineEvents = 5e5;
   constexpr double kMaxMachineEvents = 3e6;
@@ -19,6 +19,15 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
   const double interval_s =
       machine_events * settings.layout.machine_count / settings.events_per_second;
   return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
+}
+
+/// Without the replicated mode, the interval only keeps the clocks close enough for a cut. Links
+/// keep most of them closer still, so it rarely makes a worker with inputs wait.
+TimeNs get_wakeup_interval_ns(const RunSettings& settings, const Placement& placement) {
+  const TimeNs interval_ns = get_replicated_wakeup_interval_ns(settings);
+  if (placement.node_map.is_replicated) return interval_ns;
+  return settings.job.cuts_epochs ? std::clamp(interval_ns, kMaxStepNs, 5 * kMaxStepNs)
+                                  : kInfiniteTime;
 }
 
 /// See ExecutionProfile.
@@ -71,9 +80,9 @@ PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex
 void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
   context_ = &context;
   epoch_ = context.stage;
-  has_slow_steps_ = is_failpoint_active("slow_steps");
   stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
+  has_slow_steps_ = !placement.nodes.empty() && is_failpoint_active("slow_steps");
   role_.set_affinity(context.placement);
   waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
   has_remote_links_ =
@@ -100,7 +109,7 @@ void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_node
 void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
   const EpochContext& context = *context_;
   const bool uses_windows = uses_window_protocol(settings_, context.placement);
-  const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_);
+  const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_, context.placement);
   constexpr TimeNs kFramesPerWakeup = 32;
   holding_interval_ns_ = uses_windows || !context.placement.node_map.is_replicated
                              ? 1

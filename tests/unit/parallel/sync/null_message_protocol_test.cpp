@@ -7,7 +7,8 @@ namespace orbitwarp {
 namespace {
 
 constexpr PartitionIndex kOwner = 0;
-constexpr PartitionIndex kReplica = 1;
+constexpr PartitionIndex kLeader = 1;
+constexpr TimeNs kWakeupIntervalNs = kSecond;
 
 /// A process without events, which measures how far it runs ahead of the owner.
 struct LeadRecorder final : LogicalProcess {
@@ -23,25 +24,32 @@ struct LeadRecorder final : LogicalProcess {
   TimeNs max_lead_ns = 0;
 };
 
-TEST(NullMessageProtocol, AReplicaLeadsAnOwnerByAtMostFiveWakeupIntervals) {
-  constexpr TimeNs kWakeupIntervalNs = kSecond;
-  const MachineLayout layout{.replica_count = 1};
-  const MachineBus bus(layout, /*inbox_capacity_bytes=*/4096);
+/// Runs `kLeader`, which has no input, while `kOwner` advances only when the former would sleep.
+TimeNs measure_max_lead_ns(const NodeMap& node_map) {
+  const MachineBus bus(node_map.layout, /*inbox_capacity_bytes=*/4096);
   const std::array<WorkerPlacement, 2> workers;
   const Placement placement{
-      .node_map = {.layout = layout, .replicas = {&kReplica, 1}, .is_replicated = true},
-      .slices = SliceGrid(0, 100 * kWakeupIntervalNs),
-      .workers = workers};
-  LeadRecorder replica;
-  // The owner advances only when the replica is about to sleep.
+      .node_map = node_map, .slices = SliceGrid(0, 100 * kWakeupIntervalNs), .workers = workers};
+  LeadRecorder leader;
   Waiter waiter(
-      bus.get_notifier(kReplica), [](bool) { return false; },
+      bus.get_notifier(kLeader), [](bool) { return false; },
       [&] {
-        replica.owner_clock_ns += kWakeupIntervalNs;
-        bus.get_progress(kOwner).promise = make_running_promise(replica.owner_clock_ns);
+        leader.owner_clock_ns += kWakeupIntervalNs;
+        bus.get_progress(kOwner).promise = make_running_promise(leader.owner_clock_ns);
       });
-  run_null_message_protocol({bus, placement, kReplica, waiter, replica, kWakeupIntervalNs});
-  EXPECT_EQ(replica.max_lead_ns, 5 * kWakeupIntervalNs);
+  run_null_message_protocol({bus, placement, kLeader, waiter, leader, kWakeupIntervalNs});
+  return leader.max_lead_ns;
+}
+
+TEST(NullMessageProtocol, AReplicaLeadsAnOwnerByAtMostFiveWakeupIntervals) {
+  EXPECT_EQ(measure_max_lead_ns(
+                {.layout = {.replica_count = 1}, .replicas = {&kLeader, 1}, .is_replicated = true}),
+            5 * kWakeupIntervalNs);
+}
+
+TEST(NullMessageProtocol, AWorkerWithoutInputsLeadsAnOwnerByAtMostFiveWakeupIntervals) {
+  EXPECT_EQ(measure_max_lead_ns({.layout = {.owner_count = 2}}), 5 * kWakeupIntervalNs);
+  EXPECT_EQ(measure_max_lead_ns({.layout = {.replica_count = 1}}), 5 * kWakeupIntervalNs);
 }
 
 TEST(IdleDetection, SkipsNoTimeWhileAFrameIsUnaccountedFor) {
