@@ -29,7 +29,8 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
-| [halo](halo.md) | Replicating the whole network beats every partial halo, so only that mode remains |
+| [halo](halo.md) | Replicating the whole network beats every partial halo of whole routers |
+| [transmitter-halos](transmitter-halos.md) | Halos of single transmitters in thin layers, with a depth per machine, kept only while they measure faster |
 | [hot-nodes](hot-nodes.md) | Splitting routers by port, with short links cut in one direction, lowers the busiest of 224 workers from 13 to 1.1 times the mean |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |

@@ -47,6 +47,15 @@ and they reduce its optimism on 32: 4.7 instead of 3.1 for `reference`, which to
 **Limits.** The fit uses the stalls during each run. A prediction has those of a probe before it, and the noise moves within minutes. No run had only quiet machines, so that case is an extrapolation.
 One node that is stopped 90% of the time slows a run 11 times, and the model says 64, because its stalls hit all cores at once. That still ranks it last.
 
+## Refitted with halos
+
+On a cluster with AVX2, the model gave `subscribers` 7 machines, which took 6.3 s per simulated second with a halo. Without halos, 10 machines took 4.2, 16 took 3.4 to 5.1, 24 took 5.5 and 32 took 6.6.
+The model's totals were close, but its parts were not: on 10 machines the mean owner alone computed for 2.1 s, and the model had 1.9 for the busiest. The constants are now 100 ns and 0.33 round trips, set by hand.
+With `q` = 3% and 2 ms they give 4.8, 4.3, 4.3, 4.7 and 5.3 for those five counts. The last two runs included noisier machines.
+
+[Halos](transmitter-halos.md) that divide the waiting by 1.65 multiply the computing by 1.35, which gives gains of 1.10 and 1.24 on 16 and 24 machines, where single runs measured 1.18 and 1.24. The lesser of the times with and without that halo has two minima,
+so the count jumped up as the round trip grew. The model therefore interpolates between them. It now takes 15 typical machines.
+
 ## Why the default resized
 
 This is reconstructed from the code, since the log does not have the round trip.

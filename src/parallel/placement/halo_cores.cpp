@@ -7,7 +7,7 @@ namespace orbitwarp {
 namespace {
 
 /// What the relay and the kernel's network work need, if the run has a spare core. With less, they
-/// preempt an owner, and so delay all: journal/halo.md.
+/// preempt an owner, and so delay all: journal/transmitter-halos.md.
 constexpr double kMaxNetworkCoreCount = 1.5;
 constexpr double kNetworkCoreShare = kMaxNetworkCoreCount / 8;
 /// The time of a copy's event over that of an owner's. Nearly all its packets enter and leave the
