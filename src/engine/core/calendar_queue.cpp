@@ -97,8 +97,9 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
   if (const std::size_t capacity = count + HopBatch::kCapacity; capacity > keys_.size()) {
     events_.resize(capacity);
     keys_.resize(capacity);
-    for (auto* column : {&step_nodes_, &step_offsets_, &endpoint_ids_, &unrouted_indices_,
-                         &call_indices_, &positions_}) {
+    transmitters_.resize(capacity);
+    for (auto* column : {&address_keys_, &offsets_, &unrouted_indices_, &missed_hop_indices_,
+                         &missed_call_indices_, &positions_}) {
       column->resize(capacity);
     }
     sorted_calls_.resize(capacity);
@@ -107,11 +108,13 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
   index_mask_ = std::bit_ceil(std::max(count, VectorKernel::kPadding)) - 1;
   BucketIndex index{.events = events_.data(),
                     .keys = keys_.data(),
-                    .step_nodes = step_nodes_.data(),
-                    .step_offsets = step_offsets_.data(),
-                    .endpoint_ids = endpoint_ids_.data(),
-                    .call_end = call_indices_.data(),
+                    .address_keys = address_keys_.data(),
+                    .offsets = offsets_.data(),
+                    .transmitters = transmitters_.data(),
                     .unrouted_end = unrouted_indices_.data(),
+                    .missed_hop_end = missed_hop_indices_.data(),
+                    .missed_call_end = missed_call_indices_.data(),
+                    .addresses = &addresses_,
                     .node_table = node_table,
                     .endpoint_table = endpoint_table,
                     .bucket_bits = bucket_bits_,
@@ -119,28 +122,29 @@ UnsortedEvents CalendarQueue::open_bucket(const std::uint32_t* node_table,
   ring_.for_each_chunk(get_open_list(), [&](std::span<Event> chunk, const Event* next_chunk) {
     kernel_.index_events(chunk, next_chunk, index);
   });
-  call_count_ = index.call_end - call_indices_.data();
+  call_count_ = index.call_count;
   later_chunks_.clear();
   ring_.for_each_chunk(next_bucket_ & ring_mask_, [&](std::span<Event> chunk, const Event*) {
     if (chunk.size() > Lists::kChunkLength / 4) later_chunks_.push_back(chunk.data());
   });
   sorted_ = {std::span(sorted_events_).first(count)};
   return {std::span(events_).first(count),
-          step_nodes_.data(),
-          step_offsets_.data(),
-          endpoint_ids_.data(),
-          {call_indices_.data(), index.call_end},
-          {unrouted_indices_.data(), index.unrouted_end}};
+          transmitters_.data(),
+          address_keys_.data(),
+          offsets_.data(),
+          {unrouted_indices_.data(), index.unrouted_end},
+          {missed_hop_indices_.data(), index.missed_hop_end},
+          {missed_call_indices_.data(), index.missed_call_end}};
 }
 
-void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
-                                Transmitter** sorted_transmitters) {
+void CalendarQueue::sort_bucket(Transmitter** sorted_transmitters) {
+  Transmitter* const* const transmitters = transmitters_.data();
   std::uint32_t* const keys = keys_.data();
   const std::size_t count = sorted_.events.size();
   const std::uint32_t index_mask = index_mask_;
   if (kernel_.sort_keys(keys, count, index_mask, transmitters)) order_ties();
   const std::size_t call_count = call_count_;
-  std::uint32_t* const call_keys = call_indices_.data();
+  std::uint32_t* const call_keys = offsets_.data();
   std::uint32_t* const call_positions = positions_.data();
   if (call_count > 0)
     kernel_.separate_calls(keys, count, index_mask + 1, call_keys, call_positions);
@@ -154,7 +158,7 @@ void CalendarQueue::sort_bucket(Transmitter* const* transmitters,
   }
   if (call_count == 0) return;
   SortedCall* const calls = sorted_calls_.data();
-  const std::uint32_t* const endpoint_ids = endpoint_ids_.data();
+  const std::uint32_t* const endpoint_ids = address_keys_.data();
 #pragma GCC unroll 2
   for (std::size_t ordinal = 0; ordinal < call_count; ++ordinal) {
     const std::uint32_t index = call_keys[ordinal] & index_mask;

@@ -22,16 +22,16 @@ namespace orbitwarp {
 /// The events of a bucket before sorting. The *index* of an event is its position here.
 struct UnsortedEvents {
   std::span<Event* const> events;
-  /// See BucketIndex.
-  const std::uint32_t* step_nodes;
-  const std::uint32_t* step_offsets;
-  const std::uint32_t* endpoint_ids;
-  std::span<const std::uint32_t> call_indices;
-  /// The indices of the other events with kEndCode.
+  /// See BucketIndex. The caller sets the `transmitters` of the three lists.
+  Transmitter** transmitters;
+  const std::uint32_t* address_keys;
+  const std::uint32_t* offsets;
   std::span<const std::uint32_t> unrouted_indices;
+  std::span<const std::uint32_t> missed_hop_indices;
+  std::span<const std::uint32_t> missed_call_indices;
 };
 
-/// A *call* is a TCP delivery or timer. In the array of transmitters that sort_bucket takes, it has
+/// A *call* is a TCP delivery or timer. In UnsortedEvents::transmitters, it has
 /// the address of its endpoint instead.
 inline Transmitter* cast_endpoint(void* endpoint) { return static_cast<Transmitter*>(endpoint); }
 
@@ -146,10 +146,11 @@ class CalendarQueue {
   TimeNs select_next_bucket(TimeNs limit_ns);
   /// Opens the selected bucket. The tables are those of BucketIndex.
   UnsortedEvents open_bucket(const std::uint32_t* node_table, const std::uint32_t* endpoint_table);
-  /// Follows open_bucket. Also prefetches `transmitters`, which are by index and followed by
-  /// VectorKernel::kPadding more, and writes those of all but the calls to `sorted_transmitters` in
-  /// order.
-  void sort_bucket(Transmitter* const* transmitters, Transmitter** sorted_transmitters);
+  /// Follows open_bucket. Also prefetches UnsortedEvents::transmitters, and writes those of all but
+  /// the calls to `sorted_transmitters` in order.
+  void sort_bucket(Transmitter** sorted_transmitters);
+  /// What open_bucket consults. Whoever moves an endpoint or a transmitter must update it.
+  AddressCache& get_address_cache() { return addresses_; }
 
   /// The chunk of the next bucket to prefetch during a HopBatch of the open one, or null.
   const Event* get_later_chunk(std::size_t batch) const {
@@ -201,16 +202,18 @@ class CalendarQueue {
   /// The one after the open bucket, or the selected one.
   std::uint64_t next_bucket_ = 0;
   Lists ring_;
+  AddressCache addresses_;
 
   // The open bucket.
   LargeVector<Event*> events_;
   LargeVector<std::uint32_t> keys_;
-  std::vector<std::uint32_t> step_nodes_;
-  std::vector<std::uint32_t> step_offsets_;
-  std::vector<std::uint32_t> endpoint_ids_;
-  std::vector<std::uint32_t> unrouted_indices_;
+  std::vector<Transmitter*> transmitters_;
+  std::vector<std::uint32_t> address_keys_;
   /// Until sort_bucket, which replaces them by the sorted keys of the calls.
-  std::vector<std::uint32_t> call_indices_;
+  std::vector<std::uint32_t> offsets_;
+  std::vector<std::uint32_t> unrouted_indices_;
+  std::vector<std::uint32_t> missed_hop_indices_;
+  std::vector<std::uint32_t> missed_call_indices_;
   std::size_t call_count_ = 0;
   /// The bits of a sorted key that hold its index.
   std::uint32_t index_mask_ = 0;

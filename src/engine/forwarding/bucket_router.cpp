@@ -31,8 +31,10 @@ inline Transmitter& BucketRouter::look_up_route(const Event& event) {
   return transmitter == nullptr ? unplanned_ : *transmitter;
 }
 
-ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> events,
+ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(const UnsortedEvents& bucket,
                                                      std::span<const std::uint32_t> indices) {
+  const std::span events = bucket.events;
+  Transmitter** const transmitters = bucket.transmitters;
   state_.next_hops.copy_routes_if_due(route_lookup_count_);
   // Routable packets fill the list from the front, and other events from the back.
   std::uint32_t* const list = selected_indices_.data();
@@ -47,22 +49,13 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
   const std::span packets(list, routable_count);
   const std::span others(list + routable_count, list + indices.size());
 
-  for (const std::uint32_t index : others) transmitters_[index] = &unplanned_;
+  for (const std::uint32_t index : others)
+    transmitters[index] = events[index]->is_tcp_call() ? transmitters[index] : &unplanned_;
   for (const std::uint32_t index : packets) state_.next_hops.prefetch_target(*events[index]);
   if (state_.model.unconditional_forwarder == nullptr) {
     for (const std::uint32_t index : packets) state_.next_hops.prefetch_route(*events[index]);
   }
-  for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);
-}
-
-void BucketRouter::find_tcp_endpoints(const UnsortedEvents& bucket) {
-  FlowEndpoints& endpoints = state_.endpoints;
-  endpoints.move_endpoints();
-  Transmitter** const transmitters = transmitters_.data();
-  const std::uint32_t* const ids = bucket.endpoint_ids;
-  const FlowEndpoints::TcpTable table = endpoints.get_tcp_table();
-  for (const std::uint32_t index : bucket.call_indices)
-    transmitters[index] = cast_endpoint(&table.find_responder(ids[index]));
+  for (const std::uint32_t index : packets) transmitters[index] = &look_up_route(*events[index]);
 }
 
 void BucketRouter::list_likely_late_calls() {
@@ -133,18 +126,23 @@ void BucketRouter::prefetch_decisions() {
   }
 }
 
-void BucketRouter::follow_steps(const UnsortedEvents& bucket) {
-  Transmitter* const array = state_.transmitters.get_array();
-  const std::uint32_t* const first_indices = state_.transmitters.get_first_indices();
-  Transmitter** const transmitters = transmitters_.data();
-  const std::uint32_t* const nodes = bucket.step_nodes;
-  const std::uint32_t* const offsets = bucket.step_offsets;
-#pragma GCC unroll 8
-  for (std::size_t index = 0, count = bucket.events.size(); index < count; ++index)
-    transmitters[index] = array + (first_indices[nodes[index]] + offsets[index]);
+void BucketRouter::find_missed_addresses(const UnsortedEvents& bucket) {
+  const std::uint32_t* const keys = bucket.address_keys;
+  AddressCache& addresses = state_.queue.get_address_cache();
+  for (const std::uint32_t index : bucket.missed_hop_indices) {
+    Transmitter* const first = state_.transmitters.get_first(keys[index] ^ AddressCache::kNodeBit);
+    addresses.insert(keys[index], first);
+    bucket.transmitters[index] = first + bucket.offsets[index];
+  }
+  for (const std::uint32_t index : bucket.missed_call_indices) {
+    Responder* const responder = &state_.endpoints.find_tcp_responder(keys[index]);
+    addresses.insert(keys[index], responder);
+    bucket.transmitters[index] = cast_endpoint(responder);
+  }
 }
 
 void BucketRouter::open_bucket() {
+  state_.endpoints.move_endpoints();
   const UnsortedEvents bucket = state_.queue.open_bucket(state_.transmitters.get_first_indices(),
                                                          state_.endpoints.get_tcp_indices());
   const std::span events = bucket.events;
@@ -153,21 +151,19 @@ void BucketRouter::open_bucket() {
   likely_late_calls_.clear();
   if (events.empty()) return;
   if (events.size() > all_indices_.size()) {
-    transmitters_.resize(events.size() + VectorKernel::kPadding, &unplanned_);
     sorted_transmitters_.resize(events.size() + 2 * HopBatch::kCapacity, &unplanned_);
     selected_indices_.resize(events.size());
     while (all_indices_.size() < events.size()) all_indices_.push_back(all_indices_.size());
   }
-  follow_steps(bucket);
+  find_missed_addresses(bucket);
   const TimeNs end_ns = state_.queue.get_bucket_end_ns();
   if (!state_.next_hops.follows_source_routes(end_ns - state_.queue.get_bucket_ns()) ||
       !state_.next_hops.follows_source_routes(end_ns - 1)) {
     for (Event* event : events) event->has_source_route = false;
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
-  if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);
-  find_tcp_endpoints(bucket);
-  state_.queue.sort_bucket(transmitters_.data(), sorted_transmitters_.data());
+  if (!unrouted_indices.empty()) look_up_routes(bucket, unrouted_indices);
+  state_.queue.sort_bucket(sorted_transmitters_.data());
   sorted_transmitters_[state_.queue.get_sorted_events().events.size()] = &unplanned_;
   if (has_tcp_ && state_.transmitters.has_short_links()) list_likely_late_calls();
   if (state_.model.has_packet_decisions) list_likely_decisions();

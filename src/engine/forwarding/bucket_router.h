@@ -12,8 +12,11 @@ class BucketRouter {
   BucketRouter(PartitionState& state, const RouterAgents* agents)
       : state_(state), agents_(agents) {}
 
-  void begin_epoch() {
+  void begin_epoch(std::size_t node_count) {
     route_lookup_count_ = 0;
+    // Most nodes and endpoints are idle at any time, but many endpoints may share a node.
+    constexpr std::size_t kKeysPerNode = 4;
+    state_.queue.get_address_cache().reset(kKeysPerNode * node_count);
     std::ranges::fill(sorted_transmitters_, &unplanned_);
   }
 
@@ -38,10 +41,10 @@ class BucketRouter {
   void prefetch_decisions();
 
  private:
-  void follow_steps(const UnsortedEvents& bucket);
-  void look_up_routes(std::span<Event* const> events, std::span<const std::uint32_t> indices);
+  /// Sets the transmitters and endpoints that are not in the AddressCache.
+  void find_missed_addresses(const UnsortedEvents& bucket);
+  void look_up_routes(const UnsortedEvents& bucket, std::span<const std::uint32_t> indices);
   Transmitter& look_up_route(const Event& event);
-  void find_tcp_endpoints(const UnsortedEvents& bucket);
   void list_likely_late_calls();
   void list_likely_decisions();
 
@@ -51,8 +54,6 @@ class BucketRouter {
   PartitionState& state_;
   const RouterAgents* agents_;
   bool has_tcp_ = state_.model.scenario.has_tcp();
-  /// By the index of an event.
-  std::vector<Transmitter*> transmitters_;
   std::vector<Transmitter*> sorted_transmitters_;
   /// Each element is its index.
   std::vector<std::uint32_t> all_indices_;

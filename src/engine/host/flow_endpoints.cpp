@@ -218,6 +218,7 @@ void FlowEndpoints::move_requested_endpoints() {
     const bool has_transfer = id % 2 == 0 ? responder.endpoint.has_transfer<TcpSender>()
                                           : responder.endpoint.has_transfer<TcpReceiver>();
     if (has_transfer == responder.is_active) continue;
+    queue_.get_address_cache().erase(id);
     if (has_transfer) {
       activate_responder(tcp_indices_[id]);
     } else {
@@ -231,6 +232,8 @@ void FlowEndpoints::activate_responder(std::uint32_t home_index) {
   if (free_slots_.empty()) {
     free_slots_.push_back(home_indices_.size());
     home_indices_.emplace_back();
+    if (active_responders_.size() == active_responders_.capacity())
+      queue_.get_address_cache().clear();
     active_responders_.emplace_back();
   }
   const std::uint32_t slot = free_slots_.back();
@@ -250,6 +253,7 @@ void FlowEndpoints::deactivate_responder(std::uint32_t slot) {
 }
 
 void FlowEndpoints::deactivate_responders() {
+  queue_.get_address_cache().clear();
   moving_ids_.clear();
   for (std::uint32_t slot = 0; slot < home_indices_.size(); ++slot) {
     if (home_indices_[slot] != kNoResponder) deactivate_responder(slot);

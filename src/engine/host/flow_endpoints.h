@@ -28,21 +28,12 @@ class FlowEndpoints {
 
   /// What find_tcp_responder reads, by endpoint id.
   const std::uint32_t* get_tcp_indices() const { return tcp_indices_.data(); }
-  /// A local copy stays in registers during a loop. It is valid until move_endpoints.
-  struct TcpTable {
-    const std::uint32_t* indices;
-    /// The idle responders and the active ones.
-    std::array<Responder*, 2> arrays;
-
-    /// `id` is `2 * flow + direction`.
-    Responder& find_responder(std::uint32_t id) const {
-      return arrays[indices[id] / kActiveBit][indices[id] % kActiveBit];
-    }
-  };
-  TcpTable get_tcp_table() {
-    return {tcp_indices_.data(), {responders_.data(), active_responders_.data()}};
+  /// `id` is `2 * flow + direction`.
+  Responder& find_tcp_responder(std::uint32_t id) {
+    const std::uint32_t index = tcp_indices_[id];
+    const std::array arrays = {responders_.data(), active_responders_.data()};
+    return arrays[index / kActiveBit][index % kActiveBit];
   }
-  Responder& find_tcp_responder(std::uint32_t id) { return get_tcp_table().find_responder(id); }
   Responder& find_ping_responder(const Event& request) {
     return responders_[responder_indices_[get_receiver_index(request.node, request.key)]];
   }

@@ -3,7 +3,7 @@
 namespace orbitwarp {
 
 void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
-  router_.begin_epoch();
+  router_.begin_epoch(nodes.size());
   queues_.begin_epoch();
   state_.access_links.begin_epoch(state_.queue.get_clock_ns());
   if (model_.failures.has_failure_during(state_.start_ns, state_.end_ns)) schedule_failures(nodes);

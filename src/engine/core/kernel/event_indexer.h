@@ -26,16 +26,22 @@ class EventIndexer<Lanes, std::integer_sequence<std::uint32_t, kLane...>> : KeyL
     const HopMask valid = ~HopMask{0} >> (HopBatch::kCapacity - chunk.size());
     const auto [calls, unrouted] = decode_events(chunk, columns, index);
 
-    const std::uint32_t* const ids = index.endpoint_ids + start;
-    const std::uint32_t* const endpoint_table = index.endpoint_table;
-    std::uint32_t* call_end = index.call_end;
-    for_each_hop(calls & valid, [&](std::size_t offset) {
-      prefetch(endpoint_table + ids[offset]);
-      *call_end++ = start + offset;
-    });
-    index.call_end = call_end;
+    const HopMask missed = find_addresses(chunk.size(), columns, index) & valid;
+    const std::uint32_t* const keys = index.address_keys + start;
+    const auto list_misses = [=](HopMask hops, const std::uint32_t* table, std::uint32_t* end) {
+      for_each_hop(hops, [&](std::size_t offset) {
+        prefetch(table + keys[offset] % AddressCache::kNodeBit);
+        *end++ = start + offset;
+      });
+      return end;
+    };
+    index.missed_hop_end =
+        list_misses(missed & ~calls & ~unrouted, index.node_table, index.missed_hop_end);
+    index.missed_call_end =
+        list_misses(missed & calls, index.endpoint_table, index.missed_call_end);
     for_each_hop(unrouted & ~calls & valid,
                  [&](std::size_t offset) { *index.unrouted_end++ = start + offset; });
+    index.call_count += std::popcount(calls & valid);
     index.count += chunk.size();
   }
 
@@ -65,6 +71,8 @@ class EventIndexer<Lanes, std::integer_sequence<std::uint32_t, kLane...>> : KeyL
     Column endpoint_ids;
     /// The index of the half word with the next route code, or with the direction of a TCP timer.
     Column selected_halves;
+    /// In the AddressCache.
+    Column slots;
   };
 
   ORBITWARP_KERNEL static Keys get_kinds(Keys high_positions) {
@@ -114,10 +122,12 @@ class EventIndexer<Lanes, std::integer_sequence<std::uint32_t, kLane...>> : KeyL
 
   /// Returns the calls, and the events with kEndCode.
   ORBITWARP_KERNEL static std::pair<HopMask, HopMask> decode_events(std::span<Event> chunk,
-                                                                    const Columns& columns,
+                                                                    Columns& columns,
                                                                     const BucketIndex& index) {
     constexpr std::array<std::uint64_t, kLaneCount> kOffsets = {kLane * sizeof(Event)...};
     const BucketIndex output = index;
+    const std::uint32_t slot_mask = index.addresses->get_slot_mask();
+    const std::uint64_t* const entries = index.addresses->get_entries();
     HopMask calls = 0;
     HopMask unrouted = 0;
     for (std::size_t first = 0; first < chunk.size(); first += kLaneCount) {
@@ -137,20 +147,23 @@ class EventIndexer<Lanes, std::integer_sequence<std::uint32_t, kLane...>> : KeyL
           Keys((low_position / (kOneHop * kRouteCodesPerWord) - word_count) >> 31);
       const Keys code =
           (selected >> (low_position / (kOneHop / 4) & 28) | (has_code - 1)) & kEndCode;
-      const Keys is_unrouted = Keys(code == kEndCode);
-      const auto is_downlink = code == kDownlinkCode;
-      store_keys(output.step_nodes + position, is_downlink ? destination : node & ~is_unrouted);
-      store_keys(output.step_offsets + position,
-                 is_downlink ? Keys{} + Transmitter::kDownlinkOffset : code & ~is_unrouted);
-      unrouted |= HopMask{Lanes::get_sign_bits(is_unrouted)} << first;
+      unrouted |= HopMask{Lanes::get_sign_bits(Keys(code == kEndCode))} << first;
 
       // Event::is_tcp_call and get_tcp_endpoint_id in each lane.
       const Keys is_timer = match_kind(kind, EventKind::kTcpTimer);
       const Keys is_call =
           is_timer | (match_kind(kind, EventKind::kTcpPacket) & Keys(node == destination));
       const Keys id = load_keys(&columns.endpoint_ids[first]);
-      store_keys(output.endpoint_ids + position, id ^ ((id ^ selected) & is_timer >> 31));
       calls |= HopMask{Lanes::get_sign_bits(is_call)} << first;
+
+      const auto is_downlink = code == kDownlinkCode;
+      const Keys address_key = is_call != 0
+                                   ? id ^ ((id ^ selected) & is_timer >> 31)
+                                   : (is_downlink ? destination : node) | AddressCache::kNodeBit;
+      store_keys(output.address_keys + position, address_key);
+      store_keys(&columns.slots[first], address_key & slot_mask);
+      store_keys(output.offsets + position,
+                 (is_downlink ? Keys{} + Transmitter::kDownlinkOffset : code) & ~is_call);
 
       const Keys key = load_keys(&columns.times[first]) << (32 - output.bucket_bits) |
                        (node * kNodeHashFactor) >> output.bucket_bits;
@@ -163,9 +176,46 @@ class EventIndexer<Lanes, std::integer_sequence<std::uint32_t, kLane...>> : KeyL
         std::memcpy(static_cast<void*>(output.events + position + lane), &addresses,
                     sizeof addresses);
       }
-      (prefetch(output.node_table + output.step_nodes[position + kLane]), ...);
+      (prefetch(entries + columns.slots[first + kLane]), ...);
     }
     return {calls, unrouted};
+  }
+
+  template <std::size_t... kWord>
+  ORBITWARP_KERNEL static Words load_entries(const std::uint64_t* entries,
+                                             const std::uint32_t* slots,
+                                             std::index_sequence<kWord...> /*words*/) {
+    return Words{entries[slots[kWord]]...};
+  }
+
+  /// Returns the events whose keys are not in the cache.
+  ORBITWARP_KERNEL static HopMask find_addresses(std::size_t count, const Columns& columns,
+                                                 const BucketIndex& index) {
+    constexpr std::size_t kWordCount = kLaneCount / 2;
+    const std::uint64_t* const entries = index.addresses->get_entries();
+    const int slot_bits = index.addresses->get_slot_bits();
+    const std::uint32_t* const keys = index.address_keys + index.count;
+    const std::uint32_t* const offsets = index.offsets + index.count;
+    Transmitter** const transmitters = index.transmitters + index.count;
+    HopMask found = 0;
+    for (std::size_t first = 0; first < count; first += kLaneCount) {
+      // One sum adds the offset, and cancels the tag if the entry has the same.
+      const Keys tags = (load_keys(keys + first) | AddressCache::kTagBit) >> slot_bits;
+      const auto addends = Base::template zip_groups<kLaneCount>(
+          load_keys(offsets + first) * std::uint32_t{sizeof(Transmitter)},
+          -tags << (AddressCache::kTagShift - 32));
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < addends.size(); ++half) {
+        const std::size_t lane = first + half * kWordCount;
+        const Words addresses =
+            load_entries(entries, &columns.slots[lane], std::make_index_sequence<kWordCount>()) +
+            Words(addends[half]);
+        std::memcpy(static_cast<void*>(transmitters + lane), &addresses, sizeof addresses);
+        found |= HopMask{Lanes::get_equal_bits(addresses >> AddressCache::kTagShift, Words{})}
+                 << lane;
+      }
+    }
+    return ~found;
   }
 };
 

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/instruction_set.h"
-#include "engine/core/event.h"
+#include "engine/core/address_cache.h"
 #include "engine/core/transmitter.h"
 
 namespace orbitwarp {
@@ -19,22 +19,26 @@ struct BucketIndex {
   /// The time within the bucket, followed by a prefix of hash_node, in which `call_bit` marks a TCP
   /// delivery or timer.
   std::uint32_t* keys;
-  /// The transmitter that the route code selects is the first one of a node, plus an offset.
-  /// kEndCode gives zeros, which cause no cache miss.
-  std::uint32_t* step_nodes;
-  std::uint32_t* step_offsets;
-  /// get_tcp_endpoint_id of a call.
-  std::uint32_t* endpoint_ids;
-  /// The ends of two lists of indices: the calls, and the other events with kEndCode.
-  std::uint32_t* call_end;
+  /// The key in an AddressCache: the endpoint of a call, or else the node whose first transmitter,
+  /// plus an offset, is the one that the route code selects.
+  std::uint32_t* address_keys;
+  std::uint32_t* offsets;
+  /// That transmitter or endpoint, unless the event is in one of the lists below.
+  Transmitter** transmitters;
+  /// The ends of three lists of indices: the events with kEndCode other than calls, and the other
+  /// hops and the calls whose keys are not in `addresses`.
   std::uint32_t* unrouted_end;
-  /// By node and by endpoint id. The elements that the steps and the calls select are prefetched.
+  std::uint32_t* missed_hop_end;
+  std::uint32_t* missed_call_end;
+  const AddressCache* addresses;
+  /// By node and by endpoint id. The elements of those keys are prefetched.
   const std::uint32_t* node_table;
   const std::uint32_t* endpoint_table;
   int bucket_bits;
   std::uint32_t call_bit;
   /// The events that have been decoded.
   std::uint32_t count = 0;
+  std::uint32_t call_count = 0;
 };
 
 /// A set of the hops of a HopBatch, with one bit for each.

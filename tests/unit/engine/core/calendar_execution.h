@@ -25,12 +25,9 @@ void execute_until(CalendarQueue& queue, TimeNs bound_ns, auto execute) {
     }
     if (queue.get_bucket_end_ns() >= bound_ns) return queue.advance_clock(bound_ns);
     queue.select_next_bucket(bound_ns - 1);
-    const UnsortedEvents unsorted = queue.open_bucket(nullptr, nullptr);
-    std::vector<Transmitter*> transmitters(unsorted.events.size() + VectorKernel::kPadding);
-    for (const std::uint32_t index : unsorted.call_indices)
-      transmitters[index] = cast_endpoint(unsorted.events[index]);
-    std::vector<Transmitter*> sorted_transmitters(transmitters.size());
-    queue.sort_bucket(transmitters.data(), sorted_transmitters.data());
+    std::vector<Transmitter*> sorted_transmitters(
+        queue.open_bucket(nullptr, nullptr).events.size());
+    queue.sort_bucket(sorted_transmitters.data());
   }
 }
 

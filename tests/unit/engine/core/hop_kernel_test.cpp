@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <map>
 #include <numeric>
 #include <random>
 #include <set>
@@ -57,40 +58,62 @@ Transmitter draw_transmitter(std::mt19937_64& random) {
   return transmitter;
 }
 
+/// The key of `event` in an AddressCache, and the offset of its transmitter.
+std::pair<std::uint32_t, std::uint32_t> get_address_step(const Event& event) {
+  if (event.is_tcp_call()) return {get_tcp_endpoint_id(event), 0};
+  const std::uint32_t code = event.get_route_code(event.hop_count);
+  if (code == kDownlinkCode)
+    return {event.get_destination() | AddressCache::kNodeBit, Transmitter::kDownlinkOffset};
+  return {event.node | AddressCache::kNodeBit, code};
+}
+
 RC_GTEST_PROP(HopKernel, DecodesRoutesAsTheEventDoes, (std::uint32_t seed)) {
   for (const VectorKernel* kernel : list_supported_kernels()) {
     std::mt19937_64 random(seed);
     CalendarQueue queue(*kernel);
+    AddressCache& cache = queue.get_address_cache();
+    cache.reset(std::size_t{1} << random() % 20);
+    std::array<Transmitter, 4 * kRouteCodesPerWord> transmitters;
+    // By slot: the key and the address that were inserted last.
+    std::map<std::uint32_t, std::pair<std::uint32_t, Transmitter*>> entries;
     for (std::size_t count = 1 + random() % 100; count > 0; --count) {
       Event event = draw_packet(random, random() % queue.get_bucket_ns());
       if (random() % 4 == 0) event.set_destination(event.node);
+      event.key %= make_packet_key(kFirstControlFlow, 0);
       if (random() % 8 == 0) {
         event.kind = EventKind::kTcpTimer;
         event.has_source_route = false;
       }
       queue.schedule(event);
+      // Half of the keys differ from the event's in one bit.
+      const std::uint32_t key = get_address_step(event).first ^
+                                (random() % 2) << random() % std::bit_width(AddressCache::kNodeBit);
+      Transmitter* const address = &transmitters[random() % kRouteCodesPerWord];
+      cache.insert(key, address);
+      entries[key & cache.get_slot_mask()] = {key, address};
     }
     queue.select_next_bucket(0);
     const UnsortedEvents bucket = queue.open_bucket(nullptr, nullptr);
-    std::vector<std::uint32_t> expected_calls;
-    std::vector<std::uint32_t> expected_indices;
+    std::vector<std::uint32_t> unrouted_indices;
+    std::vector<std::uint32_t> missed_hop_indices;
+    std::vector<std::uint32_t> missed_call_indices;
     for (std::uint32_t index = 0; index < bucket.events.size(); ++index) {
       const Event& event = *bucket.events[index];
-      const std::uint32_t code = event.get_route_code(event.hop_count);
-      std::pair<NodeId, std::uint32_t> expected_step{NodeId{event.node}, code};
-      if (code == kEndCode) expected_step = {};
-      if (code == kDownlinkCode)
-        expected_step = {event.get_destination(), Transmitter::kDownlinkOffset};
-      if (event.is_tcp_call()) {
-        expected_calls.push_back(index);
-        RC_ASSERT(bucket.endpoint_ids[index] == get_tcp_endpoint_id(event));
-      } else if (code == kEndCode) {
-        expected_indices.push_back(index);
+      const auto [key, offset] = get_address_step(event);
+      RC_ASSERT(bucket.address_keys[index] == key);
+      RC_ASSERT(bucket.offsets[index] == offset);
+      const auto [cached_key, address] = entries[key & cache.get_slot_mask()];
+      if (offset == kEndCode) {
+        unrouted_indices.push_back(index);
+      } else if (address == nullptr || cached_key != key) {
+        (event.is_tcp_call() ? missed_call_indices : missed_hop_indices).push_back(index);
+      } else {
+        RC_ASSERT(bucket.transmitters[index] == address + offset);
       }
-      RC_ASSERT(std::pair(bucket.step_nodes[index], bucket.step_offsets[index]) == expected_step);
     }
-    RC_ASSERT(std::ranges::equal(bucket.unrouted_indices, expected_indices));
-    RC_ASSERT(std::ranges::equal(bucket.call_indices, expected_calls));
+    RC_ASSERT(std::ranges::equal(bucket.unrouted_indices, unrouted_indices));
+    RC_ASSERT(std::ranges::equal(bucket.missed_hop_indices, missed_hop_indices));
+    RC_ASSERT(std::ranges::equal(bucket.missed_call_indices, missed_call_indices));
   }
 }
 
