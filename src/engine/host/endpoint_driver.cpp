@@ -136,22 +136,6 @@ void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment)
   state_.endpoints.schedule_timer(responder, endpoint.get_role<Role>().get_timer_ns());
 }
 
-inline void EndpointDriver::count_delivery(Responder& responder, const Event& packet, bool is_ack) {
-  const TimeNs delay_ns = packet.time_ns - static_cast<TimeNs>(packet.created_ns);
-  const PacketEnd end =
-      make_packet_end(packet, packet.time_ns, packet.node, packet.hop_count, Outcome::kDelivered);
-  recorder_.record_tcp_delivery(responder.traffic_table, is_ack ? 1 : 0, delay_ns,
-                                hash_record(end.make_record()));
-  auto& deliveries = responder.deliveries;
-  if (deliveries.history.last_delay_ns == FlowReceiver::History::kDetached) [[unlikely]] {
-    recorder_.record_first_delay(packet.get_flow(), packet.key % 2, delay_ns);
-  }
-  deliveries.add_delivery(packet.get_packet(), delay_ns, packet.size_bytes);
-  if (deliveries.is_nearly_full()) [[unlikely]] {
-    state_.endpoints.record_deliveries(responder);
-  }
-}
-
 template <typename Role>
 void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
                                      const TcpCall& call) {
@@ -162,17 +146,18 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
   const TcpPacket segment{packet.get_payload<TcpHeader>(),
                           static_cast<std::uint16_t>(packet.size_bytes),
                           call.now_ns - static_cast<TimeNs>(packet.created_ns)};
-  // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
   bool is_ack = std::is_same_v<Role, TcpSender>;
   if constexpr (std::is_same_v<Role, ApplicationHost>)
     is_ack = packet.key % 2 == 1 && responder.endpoint.get_role<Role>().has_connection();
-  if (records_output_) count_delivery(responder, packet, is_ack);
-  packet_ends_.deliver_tcp_packet(packet, responder);
+  if (packet.has_routing_header) [[unlikely]] {
+    state_.attachments.release(packet);
+  }
   responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
   if (!is_ack && records_output_) {
     recorder_.record_tcp_arrival(responder.traffic_table, call.now_ns, tcp_output_.arrived_bytes);
   }
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
+  if (records_output_) deliveries_.add_delivery(packet, responder, is_ack);
 }
 
 template <typename Role>

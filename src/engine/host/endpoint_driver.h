@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/host/call_prefetcher.h"
+#include "engine/host/delivery_counter.h"
 #include "engine/units/packet_exchange.h"
 
 namespace orbitwarp {
@@ -31,6 +32,11 @@ class EndpointDriver {
   void execute_late_call(Event& event);
   void deliver_ping_packet(const Event& packet);
 
+  /// Must follow the calls, before the bucket closes or the statistics are read.
+  void count_deliveries() {
+    if (!deliveries_.is_empty()) deliveries_.count_deliveries();
+  }
+
   bool has_responses() const { return !responses_.empty(); }
   /// Passes each response to `route(Event&)`.
   void take_responses(auto route) {
@@ -45,7 +51,6 @@ class EndpointDriver {
   template <typename Role>
   void expire_timer(Responder& responder, const TcpCall& call);
   void call_application(Responder& responder, const Event& event, const TcpCall& call);
-  void count_delivery(Responder& responder, const Event& packet, bool is_ack);
   /// Follows each call to the endpoint, and clears `tcp_output_`. `is_inner_segment` means that the
   /// call delivered data other than the last of a transfer.
   template <typename Role>
@@ -72,6 +77,7 @@ class EndpointDriver {
   CallPrefetcher prefetcher_{state_.model.scenario.seed, state_.endpoints};
   /// The event of the current call.
   const Event* cause_ = nullptr;
+  DeliveryCounter deliveries_{state_, packet_ends_};
   TcpOutput tcp_output_;
   std::vector<Event> responses_;
 };

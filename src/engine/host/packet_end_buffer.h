@@ -27,13 +27,8 @@ class PacketEndBuffer {
   /// Ends a packet at its time and node. A control packet leaves no record.
   void end_packet(const Event& packet, Outcome outcome);
 
-  /// Replaces end_packet for a delivered TCP packet. It leaves only its rows, if it has any,
-  /// because EndpointDriver counts it.
-  void deliver_tcp_packet(const Event& packet, const Responder& receiver) {
-    if (packet.has_routing_header) [[unlikely]] {
-      state_.attachments.release(packet);
-    }
-    if (!state_.options.records_output) return;
+  /// Lists the rows of a delivered TCP packet, if it has any. DeliveryCounter does the rest.
+  void list_tcp_rows(const Event& packet, const Responder& receiver) {
     const bool is_sampled =
         state_.recorder.is_packet_sampled(packet.get_flow(), packet.get_packet());
     if (is_sampled || receiver.has_series)

@@ -52,6 +52,7 @@ void EventLoop::execute_bucket(TimeNs bound_ns) {
         continue;
       }
     } else if (limit_ns == bound_ns) {
+      driver_.count_deliveries();
       return propagator_.propagate_packets();
     } else if (limit_ns == propagator_.get_earliest_arrival_ns()) {
       propagator_.propagate_copies();

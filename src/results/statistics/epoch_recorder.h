@@ -44,6 +44,7 @@ class EpochRecorder {
   bool is_packet_sampled(FlowId flow, PacketId packet) const {
     return packet_sampler_.is_sampled(flow, packet);
   }
+  const PacketSampler& get_packet_sampler() const { return packet_sampler_; }
   const PacketSampler& get_hop_sampler() const { return hop_sampler_; }
   /// Scenario::has_series, mostly without a cache miss.
   bool has_series(FlowId flow, std::uint16_t table_index) const {
@@ -71,13 +72,12 @@ class EpochRecorder {
     count_hops(1, hash_record(hop));
     if (is_sampled) append_hop(hop.flow) = hop;
   }
-  /// Takes every delivered packet of a TcpEndpoint. `digest` is its hash_record. `direction` is 1
-  /// only for an ACK.
-  void record_tcp_delivery(std::uint16_t table, unsigned direction, TimeNs delay_ns,
-                           std::uint64_t digest) {
-    totals_.packet_digest += digest;
-    if (is_warmup_ || is_ack(Protocol::kTcp, direction))
-      return balance_.add_unmeasured_delivery(delay_ns);
+  // These take every delivered packet of a TcpEndpoint: the first the sum of their hash_record, and
+  // one of the other two its delay.
+  void add_packet_digest(std::uint64_t digest) { totals_.packet_digest += digest; }
+  void record_ack_delay(TimeNs delay_ns) { balance_.add_unmeasured_delivery(delay_ns); }
+  void record_segment_delay(std::uint16_t table, TimeNs delay_ns) {
+    if (is_warmup_) return balance_.add_unmeasured_delivery(delay_ns);
     tables_[table].statistics.histograms[TableStatistics::kDelay].add_duration(delay_ns);
   }
   /// Takes every other packet that ends, and the delivered TCP packets that are sampled or that
@@ -165,7 +165,7 @@ class EpochRecorder {
     TableStatistics statistics;
     /// That on the wire.
     Protocol protocol = Protocol::kUdp;
-    /// Its deliveries come through record_tcp_delivery.
+    /// Its deliveries come through record_segment_delay and record_ack_delay.
     bool has_tcp_endpoints = false;
     bool measures_gaps = false;
     bool has_sized_transfers = false;

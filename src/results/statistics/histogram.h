@@ -32,7 +32,8 @@ struct Histogram {
 
   static std::size_t get_bucket(std::uint64_t duration_ns) {
     const std::size_t shift =
-        63 ^ static_cast<unsigned>(std::countl_zero(duration_ns >> kPrecisionBits | 1));
+        63 - kPrecisionBits -
+        static_cast<unsigned>(std::countl_zero(duration_ns | 1U << kPrecisionBits));
     return (shift << kPrecisionBits) + (duration_ns >> shift);
   }
   static std::uint64_t get_bucket_start_ns(std::size_t bucket);

@@ -87,6 +87,10 @@ class PacketSampler {
     return has_table_periods_ ||
            *std::ranges::lower_bound(scenario_->output.trace_flows, first_flow) < end_flow;
   }
+  // For is_sampled in vector lanes.
+  std::uint64_t get_threshold() const { return threshold_; }
+  FlowId get_end_special_flow() const { return end_special_flow_; }
+
   bool is_sampled(FlowId flow, PacketId packet) const {
     return (flow < end_special_flow_ &&
             (threshold_ == kAll || is_specially_sampled(flow, packet))) ||

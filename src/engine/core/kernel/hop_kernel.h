@@ -3,28 +3,37 @@
 // defines ORBITWARP_KERNEL as the target attribute of its instruction set.
 #pragma once
 
-#include "base/hidden_value.h"
 #include "engine/core/calendar_queue.h"
+#include "engine/core/kernel/delivery_hasher.h"
 #include "engine/core/kernel/event_indexer.h"
 #include "engine/core/kernel/key_sort.h"
-#include "engine/core/kernel/vector_kernel.h"
-#include "results/trace/record_hash.h"
+#include "engine/core/kernel/word_lanes.h"
 
 namespace orbitwarp {
 
 /// `Lanes` has the vector types and the operations that vector extensions do not express well.
 template <typename Lanes>
-class HopKernel {
+class HopKernel : WordLanes<Lanes> {
  public:
   static constexpr VectorKernel make_kernel() {
-    return {&EventIndexer<Lanes>::index_events, &KeySort<Lanes>::sort_keys,
-            &KeySort<Lanes>::separate_calls, &load_hops, &complete_hops};
+    return {&EventIndexer<Lanes>::index_events,
+            &KeySort<Lanes>::sort_keys,
+            &KeySort<Lanes>::separate_calls,
+            &load_hops,
+            &complete_hops,
+            &DeliveryHasher<Lanes>::hash_deliveries};
   }
 
  private:
   using Words = typename Lanes::Words;
   using Doubles = typename Lanes::Doubles;
-  static constexpr std::size_t kLaneCount = sizeof(Words) / sizeof(std::uint64_t);
+  using Base = WordLanes<Lanes>;
+  using Base::get_bit_mask;
+  using Base::get_zero_bits;
+  using Base::kLaneCount;
+  using Base::load_columns;
+  using Base::load_words;
+  using Base::store_words;
 
   static constexpr std::uint64_t kControlKind =
       std::uint64_t{static_cast<std::uint8_t>(EventKind::kControlPacket)} << kKindShift;
@@ -32,31 +41,6 @@ class HopKernel {
   static constexpr int kFlagShift = 32;
   static constexpr int kQueueShift = kFlagShift + LinkEnd::kFlagBits;
 
-  static constexpr std::array<std::uint64_t, 8> kLaneIndices = {0, 1, 2, 3, 4, 5, 6, 7};
-
-  ORBITWARP_KERNEL static Words load_words(const void* first) {
-    Words words;
-    std::memcpy(&words, first, sizeof words);
-    return words;
-  }
-  ORBITWARP_KERNEL static void store_words(void* first, Words words) {
-    std::memcpy(first, &words, sizeof words);
-  }
-
-  /// Words `2 * pair` and `2 * pair + 1` of one record for each lane.
-  template <typename Record>
-  ORBITWARP_KERNEL static std::array<Words, 2> load_columns(Record* const* records, int pair) {
-    return Lanes::unzip_pairs(Lanes::load_pairs(records, pair),
-                              Lanes::load_pairs(records + 1, pair));
-  }
-
-  ORBITWARP_KERNEL static HopMask get_zero_bits(Words words) {
-    return Lanes::get_equal_bits(words, Words{});
-  }
-  /// The lanes in which `bit` is set.
-  ORBITWARP_KERNEL static HopMask get_bit_mask(Words words, int bit) {
-    return Lanes::get_sign_bits(words << (63 - bit));
-  }
   /// Has arbitrary bits above the node.
   ORBITWARP_KERNEL static Words get_destinations(Words position, Words origin) {
     return position >> kDestinationShift | origin << (64 - kDestinationShift);
@@ -143,26 +127,14 @@ class HopKernel {
     for_each_hop(batch.known_arrivals, [&](int hop) { batch.arrive_ns[hop] = known_ns[hop]; });
   }
 
-  /// fold_product in each lane.
-  ORBITWARP_KERNEL static Words fold_products(Words a, Words b) {
-    const Words low = Lanes::multiply_low_halves(a, b);
-    const Words first = Lanes::multiply_low_halves(a >> 32, b) + (low >> 32);
-    const Words second = Lanes::multiply_low_halves(a, b >> 32) + (first & UINT32_MAX);
-    const Words high =
-        Lanes::multiply_low_halves(a >> 32, b >> 32) + (first >> 32) + (second >> 32);
-    return high ^ Lanes::join_halves(low, second << 32);
-  }
-
   /// The sum of hash_record over `hops`, which must not be empty.
   ORBITWARP_KERNEL static std::uint64_t compute_digest(const HopBatch& batch, HopMask hops) {
-    static constexpr std::array<Words, 9> kConstants = {
-        Words{} + kHashConstants[0], Words{} + kHashConstants[1], Words{} + kHashConstants[2],
-        Words{} + kHashConstants[3], Words{} + kHashConstants[4], Words{} + kHashConstants[5],
-        Words{} + kNodeMask,         Words{} + kSizeMask,         Words{} + kHopMask};
-    const auto& [c0, c1, c2, c3, c4, c5, node_mask, size_mask, hop_mask] = hide_value(kConstants);
+    static constexpr std::array<Words, 3> kMasks = {Words{} + kNodeMask, Words{} + kSizeMask,
+                                                    Words{} + kHopMask};
+    const auto& [node_mask, size_mask, hop_mask] = hide_value(kMasks);
     const Event* const later_events = batch.later_events;
     auto [first, end] = get_bounds(hops);
-    Words hop_bits = (Words{} + (hops >> first)) >> load_words(&kLaneIndices);
+    Words hop_bits = (Words{} + (hops >> first)) >> load_words(&Base::kLaneIndices);
     Words digests{};
     for (; first < end; first += kLaneCount, hop_bits >>= kLaneCount) {
 #pragma GCC unroll 8
@@ -170,20 +142,14 @@ class HopKernel {
       const Words key = load_words(&batch.keys[first]);
       const Words position = load_words(&batch.positions[first]);
       const Words receiver = load_words(&batch.links[first]) & node_mask;
-      // hash_words in each lane.
-      const Words a =
-          fold_products((key & kTimerPacketId) ^ c0, load_words(&batch.enqueue_ns[first]) ^ c1);
-      const Words b = fold_products((key >> kPacketIdBits | (position & node_mask) << 32) ^ c2,
-                                    load_words(&batch.send_ns[first]) ^ c3);
-      const Words c =
-          fold_products((receiver | (position & size_mask) | (position & hop_mask) << 24) ^ c4,
-                        load_words(&batch.arrive_ns[first]) ^ c5);
-      digests += -(hop_bits & 1) & fold_products(a + c, b ^ c);
+      digests += -(hop_bits & 1) &
+                 Base::hash_lanes({key & kTimerPacketId, load_words(&batch.enqueue_ns[first]),
+                                   key >> kPacketIdBits | (position & node_mask) << 32,
+                                   load_words(&batch.send_ns[first]),
+                                   receiver | (position & size_mask) | (position & hop_mask) << 24,
+                                   load_words(&batch.arrive_ns[first])});
     }
-    std::uint64_t digest = 0;
-#pragma GCC unroll 8
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) digest += digests[lane];
-    return digest;
+    return Base::sum_lanes(digests);
   }
 
   ORBITWARP_KERNEL static HopResults classify_hops(HopBatch& batch) {

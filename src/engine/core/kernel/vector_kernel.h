@@ -12,6 +12,7 @@
 namespace orbitwarp {
 
 class CalendarQueue;
+class PacketSampler;
 
 /// The arrays into which index_events decodes the events of a bucket, by their index.
 struct BucketIndex {
@@ -110,6 +111,13 @@ struct HopResults {
   HopMask delivered = 0;
 };
 
+struct DeliveryHashes {
+  /// The sum of hash_record over the PacketRecords.
+  std::uint64_t digest = 0;
+  /// The packets that the sampler keeps, and some others if it has special flows.
+  HopMask sample_candidates = 0;
+};
+
 struct VectorKernel {
   /// The functions on keys overwrite up to this many elements after the last one.
   static constexpr std::size_t kPadding = 64;
@@ -130,6 +138,10 @@ struct VectorKernel {
   /// Completes the accepted hops, and schedules the arrivals within the epoch that are neither
   /// exported nor delivered. The digest is 0 unless `computes_digest`.
   HopResults (*complete_hops)(HopBatch& batch, bool computes_digest, CalendarQueue& queue);
+  /// Takes HopBatch::kCapacity valid pointers, of which the first `count`, at least 1, are packets
+  /// at their destinations.
+  DeliveryHashes (*hash_deliveries)(const Event* const* packets, std::size_t count,
+                                    const PacketSampler& sampler);
 };
 
 extern const VectorKernel kSse2Kernel;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "engine/core/calendar_queue.h"
+#include "engine/host/packet_end_buffer.h"
 #include "model/scenario/limits.h"
 #include "results/trace/record_hash.h"
 #include "unit/engine/core/calendar_execution.h"
@@ -186,6 +187,26 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
         RC_ASSERT(get_index(parameters) == get_queue_table_index(transmitter, hops.packets[hop]));
       }
     }
+  }
+}
+
+RC_GTEST_PROP(HopKernel, HashesDeliveriesAsTheScalarDefinitionsDo, (std::uint32_t seed)) {
+  for (const VectorKernel* kernel : list_supported_kernels()) {
+    std::mt19937_64 random(seed);
+    RandomHops hops(random);
+    const std::size_t count = 1 + random() % HopBatch::kCapacity;
+    const PacketSampler sampler(random() % 4);
+    DeliveryHashes expected;
+    for (std::size_t index = 0; index < count; ++index) {
+      const Event& packet = hops.packets[index];
+      const PacketEnd end = make_packet_end(packet, packet.time_ns, packet.node, packet.hop_count,
+                                            Outcome::kDelivered);
+      expected.digest += hash_record(end.make_record());
+      if (sampler.is_sampled(packet.get_flow(), packet.get_packet()))
+        expected.sample_candidates |= HopMask{1} << index;
+    }
+    const DeliveryHashes hashes = kernel->hash_deliveries(hops.batch.packets, count, sampler);
+    RC_ASSERT(view_bytes(hashes) == view_bytes(expected));
   }
 }
 
