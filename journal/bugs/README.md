@@ -99,6 +99,7 @@ The README lists those that are still open.
 - [Two of three nodes do not restart a cluster by themselves](113-restart-needs-three-members.md)
 - [Three checks could pass without checking](114-weak-tests.md)
 - [The timestamps of a ping flow's capture decreased](115-pcap-order.md)
+- [An abandoned time range made the front write every checkpoint](abandoned-range-keeps-boundaries.md)
 - [`cluster add` chose ports of runs or of a removed node](added-node-reuses-ports.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
 - [An imported satellite's name was taken for a summary row](catalog-name-as-summary.md)

@@ -109,7 +109,6 @@ def test_results_are_exact_where_states_converge_late_or_never(tmp_path, setting
     assert_results(tmp_path / "ranges", run_normally(tmp_path / "normal", *arguments))
 
 
-@pytest.mark.wall_clock  # A front that is slower than an idle executor moves there.
 def test_the_front_omits_checkpoints_once_the_other_ranges_are_abandoned(tmp_path):
     settings = "lasers.rate_mbps=0.1 lasers.queue_bytes=4000000"
     arguments = [SCENARIO, *(f"--set={setting}" for setting in settings.split())]

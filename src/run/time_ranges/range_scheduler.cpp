@@ -322,7 +322,9 @@ void RangeScheduler::reduce_front_boundaries() {
     return;
   graph_.mark_sparse(start->range);
   const std::vector<RangeGraph::Chain> chains = graph_.list_leading_chains();
-  const Epoch next_epoch = chains.size() > 1 ? chains[1].first_epoch : end_epoch_;
+  // An abandoned chain is listed until the front has passed its end.
+  const bool awaits_join = stage_ != Stage::kFrontOnly && chains.size() > 1;
+  const Epoch next_epoch = awaits_join ? chains[1].first_epoch : end_epoch_;
   start->boundaries.dense_first_epoch = next_epoch + 1;
   start->boundaries.dense_last_epoch = next_epoch + kDenseSegmentCount * plan_.segment_epochs;
 }
