@@ -67,7 +67,7 @@ def test_init_overwrites_nothing_and_suggests_a_preset(tmp_path):
     run_orbitwarp("init", "small", "--output", path, expected_status=2)
     assert path.read_text() == SCENARIO
     message = run_orbitwarp("init", "starlnk", expected_status=2).stderr
-    presets = sorted([*SATELLITE_COUNTS, "backbone", "subscribers"])
+    presets = sorted([*SATELLITE_COUNTS, "backbone", "subscribers", "subscribers-applications"])
     assert 'did you mean "starlink"' in message and ", ".join(presets) in message
     assert tomllib.loads(run_orbitwarp("init", "kuiper", "--output=-").stdout)["name"] == "kuiper"
 
@@ -124,3 +124,12 @@ def test_check_remarks_on_memory_that_the_machine_lacks():
     arguments = ["check", SCENARIOS / "small.toml", *(f"--set={setting}" for setting in settings)]
     assert "is valid, but the run needs about" in run_orbitwarp(*arguments).stdout
     assert "is available on this machine" in run_orbitwarp(*arguments, "--json").stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--time-ranges=2"]])
+def test_check_reports_the_process_count_that_run_chooses(tmp_path, options):
+    arguments = [SCENARIOS / "small.toml", "--set=duration_s=8", "--set=epoch_s=1", *options]
+    estimate = json.loads(run_orbitwarp("check", *arguments, "--json").stdout)
+    run_orbitwarp("run", *arguments, "--output", tmp_path / "run")
+    execution = json.loads((tmp_path / "run" / "run.json").read_text())
+    assert estimate["processes"] == execution["processes"]

@@ -89,6 +89,9 @@ void ApplicationHost::expire_timer(FlowContext context, unsigned direction, Time
     call_application(context, direction, now_ns, nullptr, output);
   if (connection_) connection_->expire_timers(context, now_ns, output);
   update_cached_state();
+  // The simulated time would stand still.
+  if (timer_ns_ <= now_ns)
+    throw Error("flow {}: the timer of {} ns is still due", context.flow, now_ns);
 }
 
 void ApplicationHost::receive_packet(FlowContext context, unsigned direction, const TcpCall& call,
@@ -131,7 +134,8 @@ void ApplicationHost::update_cached_state() {
   timer_ns_ = application_timer_ns_;
   if (!connection_) return;
   timer_ns_ = std::min(timer_ns_, connection_->get_timer_ns());
-  busy_transfer_ = connection_->get_busy_transfer();
+  prefetch_address_ = connection_->is_client() ? static_cast<const void*>(connection_->get_buffer())
+                                               : connection_->get_busy_transfer();
 }
 
 void ApplicationHost::serialize_state(FlowContext context, TcpStateArchive& archive) {

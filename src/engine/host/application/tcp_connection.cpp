@@ -34,7 +34,8 @@ void TcpConnection::drive_transfer(FlowContext context, TimeNs now_ns, TcpOutput
     is_sending_ = false;
     transfer_->begin_idle_period();
   }
-  send_timer_ns_ = transfer_->get_timer_ns();
+  // A late ACK may start the pacing timer of an idle transfer, which would never expire it.
+  send_timer_ns_ = is_sending_ ? transfer_->get_timer_ns() : kInfiniteTime;
   if (is_sampled_) [[unlikely]] {
     record_sample(context, now_ns, output);
   }
