@@ -43,7 +43,7 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
   return {options.process_count,
           options.machine_count,
           useful_count,
-          estimate.disk_bytes,
+          estimate.cluster_disk_bytes,
           estimate.get_memory_bytes(process_count) - process_count * process_memory_bytes,
           process_memory_bytes,
           estimate.packet_events * kSecond / static_cast<double>(scenario.duration_ns),
@@ -78,8 +78,9 @@ auto call_with_output_advice(LeaderConnection& leader, const Scenario& scenario,
     return call();
   } catch (const InputError& error) {
     if (has_room(run.demand.disk_bytes) || !has_room(0)) throw;
-    throw InputError("{}. {}", error.what(),
-                     suggest_smaller_output(scenario, run.routes, has_room));
+    throw InputError(
+        "{}. {}", error.what(),
+        suggest_smaller_output(scenario, run.routes, has_room, &RunEstimate::cluster_disk_bytes));
   }
 }
 

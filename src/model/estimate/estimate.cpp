@@ -132,6 +132,13 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
          0.01 * estimate_agent_bytes(scenario, routes);
 }
 
+/// Of the whole run: one per boundary, and one per cut within an epoch.
+double estimate_checkpoint_count(const Scenario& scenario, const RouteProfile& routes) {
+  // What a few cores execute between two cuts, or a large machine before the first.
+  constexpr double kEventsPerCut = 500e6;
+  return scenario.get_epoch_count() - 1 + std::floor(routes.packet_events / kEventsPerCut);
+}
+
 /// The packets in propagation and in queues, and the state of the flows' endpoints. Only the worker
 /// that owns a node has these.
 double estimate_state_bytes(const Scenario& scenario, const RouteProfile& routes,
@@ -149,12 +156,12 @@ double estimate_state_bytes(const Scenario& scenario, const RouteProfile& routes
       routes.propagating_packet_count == 0
           ? 0
           : count_protocol_packets(scenario, routes, Protocol::kTcp) / std::max(run.packets, 1.0);
-  const bool has_boundary = scenario.get_epoch_count() > 1;
+  const bool has_checkpoint = estimate_checkpoint_count(scenario, routes) > 0;
   const double event_bytes =
       std::max(4 * (1 - tcp_share) * run.packet_events * kSecond / scenario.duration_ns,
-               (has_boundary ? 450 : 160) * routes.propagating_packet_count);
-  // At an epoch boundary, snapshots and the checkpoint hold further copies of each packet.
-  return flow_bytes + event_bytes + (has_boundary ? 340 : 80) * routes.queued_packet_count;
+               (has_checkpoint ? 450 : 160) * routes.propagating_packet_count);
+  // At a boundary or a cut, snapshots and the checkpoint hold further copies of each packet.
+  return flow_bytes + event_bytes + (has_checkpoint ? 340 : 80) * routes.queued_packet_count;
 }
 
 /// The share of the packets whose flows have an end at the site with the most.
@@ -282,10 +289,18 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
       count_series_rows(scenario, routes) +
       count_protocol_packets(scenario, routes, Protocol::kPing) / 2;
   estimate.checkpoint_bytes = convert_to_bytes(estimate_checkpoint_bytes(scenario, routes));
-  const double checkpoint_count = std::min(scenario.get_epoch_count() - 1, kCheckpointsPerCopy);
-  estimate.disk_bytes = convert_to_bytes(estimate_disk_bytes(scenario, routes, estimate.packets) +
-                                         5 * series_and_rtt_row_count + 3 * traced_row_count +
-                                         checkpoint_count * estimate.checkpoint_bytes);
+  const double output_bytes = estimate_disk_bytes(scenario, routes, estimate.packets) +
+                              5 * series_and_rtt_row_count + 3 * traced_row_count;
+  const double checkpoint_count = estimate_checkpoint_count(scenario, routes);
+  const double checkpoint_bytes = estimate.checkpoint_bytes;
+  // A checkpoint is written while the previous one exists. `stats/flows.csv` follows the last one.
+  const double flow_table_bytes = 90.0 * scenario.flows.size();
+  estimate.disk_bytes =
+      convert_to_bytes(output_bytes + std::max(std::min(checkpoint_count, 1.0) * checkpoint_bytes,
+                                               std::min(checkpoint_count, 2.0) * checkpoint_bytes -
+                                                   flow_table_bytes));
+  estimate.cluster_disk_bytes = convert_to_bytes(
+      output_bytes + std::min<double>(checkpoint_count, kCheckpointsPerCopy) * checkpoint_bytes);
   const double state_bytes = estimate_state_bytes(scenario, routes, estimate);
   estimate.machine_memory_bytes =
       convert_to_bytes(state_bytes + estimate_common_memory_bytes(scenario, routes, estimate));

@@ -21,8 +21,10 @@ struct RunEstimate {
 
   double packets = 0;
   double packet_events = 0;
-  /// One copy of the output, and the checkpoints that exist at one time.
+  /// The peak size of the directory of a local run, with its checkpoints.
   std::uint64_t disk_bytes = 0;
+  /// The same for one of the two copies on a cluster, where more checkpoints may await a commit.
+  std::uint64_t cluster_disk_bytes = 0;
   /// What the packets in flight, TCP flows and the agents take in one checkpoint.
   std::uint64_t checkpoint_bytes = 0;
   std::uint64_t machine_memory_bytes = 0;

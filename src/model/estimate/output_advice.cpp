@@ -27,13 +27,14 @@ std::string format_changes(const OutputSettings& original, const OutputSettings&
 }  // namespace
 
 std::string suggest_smaller_output(Scenario scenario, const RouteProfile& routes,
-                                   const std::function<bool(std::uint64_t)>& has_room) {
+                                   const std::function<bool(std::uint64_t)>& has_room,
+                                   std::uint64_t RunEstimate::*field) {
   const OutputSettings original = scenario.output;
   OutputSettings& output = scenario.output;
   const auto estimate_after_step = [&](std::uint64_t& sample) {
     if (sample == 0) return UINT64_MAX;
     const std::uint64_t previous_sample = std::exchange(sample, coarsen_sample(sample));
-    const std::uint64_t disk_bytes = estimate_run(scenario, routes).disk_bytes;
+    const std::uint64_t disk_bytes = estimate_run(scenario, routes).*field;
     sample = previous_sample;
     return disk_bytes;
   };
@@ -51,7 +52,7 @@ std::string suggest_smaller_output(Scenario scenario, const RouteProfile& routes
   }
   return fmt::format(
       "Even without packet and hop rows it needs about {}B, so reduce duration_s, the traffic{}",
-      format_magnitude(estimate_run(scenario, routes).disk_bytes),
+      format_magnitude(estimate_run(scenario, routes).*field),
       output.trace_flows.empty() ? " or output.series_flows"
                                  : ", output.series_flows or output.trace_flows");
 }

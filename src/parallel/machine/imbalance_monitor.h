@@ -20,7 +20,7 @@ class ImbalanceMonitor {
     const bool has_failed = is_new_placement && imbalance * kMinGain > imbalance_;
     accepted_imbalance_ = has_failed ? imbalance : std::min(accepted_imbalance_, imbalance);
     imbalance_ = imbalance;
-    is_imbalanced_ = imbalance > kMinGain * accepted_imbalance_;
+    is_imbalanced_ = imbalance > std::max(kMinImbalance, kMinGain * accepted_imbalance_);
   }
 
   bool is_imbalanced() const { return is_imbalanced_; }
@@ -30,6 +30,9 @@ class ImbalanceMonitor {
  private:
   /// A shorter stage is mostly noise.
   static constexpr double kMinMeasuredS = 0.5;
+  /// A placement from a short stage is rarely better than this. See
+  /// journal/checkpoints-within-epochs.md.
+  static constexpr double kMinImbalance = 1.5;
   static constexpr double kMinGain = 1.15;
 
   double imbalance_ = 1;

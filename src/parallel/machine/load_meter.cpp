@@ -68,8 +68,15 @@ void LoadMeter::store_predicted_loads(const RouterGraph& graph, Arena& arena,
 }
 
 void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {
-  if (!context.placement.predicted_loads.empty()) measure_owners(context, end_ns);
-  if (!context.flow_packet_counts.empty()) measure_flows(context, end_ns);
+  const bool measures_flows = !context.flow_packet_counts.empty();
+  // The first measured rates correct the errors of the prediction. A placement at this cut would
+  // correct them a second time if they also counted as the owners' speeds.
+  const bool has_first_rates = measures_flows && context.stage == machine_.settings.job.first_epoch;
+  if (!context.placement.predicted_loads.empty() &&
+      !(has_first_rates && end_ns < context.plan.end_ns)) {
+    measure_owners(context, end_ns);
+  }
+  if (measures_flows) measure_flows(context, end_ns);
 }
 
 void LoadMeter::measure_owners(const EpochContext& context, TimeNs end_ns) {
@@ -122,8 +129,13 @@ void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
     if (active_ns <= 0) continue;
     const float rate_pps =
         static_cast<float>(packet_counts[id]) * kSecond / static_cast<float>(active_ns);
-    flow_rates_pps_[id] =
-        flow_rates_pps_[id] < 0 ? rate_pps : std::midpoint(flow_rates_pps_[id], rate_pps);
+    // The earlier rate weighs as much as the time that it covers, up to one epoch.
+    const TimeNs earlier_ns =
+        std::clamp<TimeNs>(context.start_ns - std::max(flow.start_ns, machine_.settings.start_ns),
+                           0, machine_.scenario.epoch_ns);
+    const float weight = static_cast<float>(active_ns) / static_cast<float>(active_ns + earlier_ns);
+    float& mean_pps = flow_rates_pps_[id];
+    mean_pps = mean_pps < 0 ? rate_pps : std::lerp(mean_pps, rate_pps, weight);
   }
 }
 
