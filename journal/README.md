@@ -25,6 +25,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [compact-regions](compact-regions.md) | Proximity edges and a cost per pair of peers leave 6 peers instead of 19 on 32 machines |
 | [machine-exchanges](machine-exchanges.md) | Planners exchange sparse values along a tree, and a TCP header's usual change takes one byte. The relay is not the limit |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
+| [checkpoints-within-epochs](checkpoints-within-epochs.md) | Running workers agree on a cut, and hand off their state there as at a boundary |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |

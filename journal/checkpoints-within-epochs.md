@@ -1,0 +1,41 @@
+# Checkpoints within an epoch
+
+**Problem.** Checkpoints, commits and placements existed only at epoch boundaries. An epoch of `subscribers` takes about 70 s on 32 cores and minutes on fewer, and the second
+epoch of a generation had no checkpoint. A crash lost all of that, a preemption waited for it, and a run with a failure in every epoch never ended.
+[The manual](../docs/checkpoints.md) describes the result.
+
+## Options
+
+| question | chosen | rejected |
+|---|---|---|
+| when the time of a cut is fixed | while the workers run, through claims and a limit | in advance, from the predicted rate. A surge or a slow machine then breaks the bound, and a preemption cannot ask for one |
+| how the state is saved | by the hand-off of a boundary, which empties the workers and restores them | a copy that leaves the state in place, or a forked process. That is a second mechanism for every stateful feature, it cannot move work, and a busy machine has no spare core for it |
+| where it is compressed | in all workers at once | on a background thread, which takes a core from one worker and so stalls all |
+| what readers see | the partial epoch, without link counters | only whole epochs, so that committed time could not be read. Counters as addends in the trace would cost their disk space at every cut |
+| time ranges and episodes | no cuts | ranges compare states at common times, which wall time does not give. An episode saves no checkpoints at all |
+| plugin agents | cuts only if they declare all their state | always: an agent may legally keep undeclared state within an epoch |
+
+Writing, syncing and copying happen in the machine process and the node, as for a boundary.
+
+## Cost
+
+A checkpoint of `subscribers` has 153 MB after 2.5 simulated seconds. A cut pauses 4 workers for 1.05 to 1.6 s: 0.1 s to interrupt and add totals, 0.4 to 0.6 s to save,
+0.3 to 0.45 s to compress, and 0.2 to 0.4 s to restore. At a fixed interval of 10 s that was 12%, so the interval now follows the pause, up to 24 s. That leaves about 5% on 4 cores,
+and more on fewer, where the bound on lost work takes precedence.
+
+**The first rule for a new placement made `subscribers` 16% slower.** It placed anew above an imbalance of 1.15, which a good placement of this scenario also shows (1.13 to 1.27 in
+computing time). The cuts themselves took 2% of those runs. But the imbalance in events rose from 1.19 to between 1.28 and 1.57. Two faults of the measurement are the likely cause:
+
+- The rates of a first stage of 0.4 simulated seconds weighed as much as those of a later, longer stage. They now weigh by their duration.
+- An error of the first prediction was corrected twice, by the measured rates and again as the owners' speeds. The first stage no longer measures speeds.
+
+The threshold is now 1.5. The three changes were measured only together.
+
+## Bugs that the random cuts found
+
+- With windows, a worker's claims could decrease, so a cut fell before events that had run. The transfer balance showed it.
+- Steps are aligned across workers, and a cut is not. A worker with an input of zero delay waited for a time beyond the cut.
+- Packets that an access link stores were counted twice, or not saved, in the last epoch.
+- An arena per stage exceeded a limit of 4 GiB of address space. Stages now reuse arenas.
+
+**Not done.** A site that stays on its worker is still saved and restored at a checkpoint. Skipping the restoration could save about a quarter of the pause.
