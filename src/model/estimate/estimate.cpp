@@ -127,9 +127,13 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
     if (table.protocol == Protocol::kTcp)
       tcp_flow_count += (table.application ? 3.0 : 1.0) * table.flow_count;
   }
-  // The agents have similar states, which compress well.
-  return 24 * (routes.queued_packet_count + routes.propagating_packet_count) + 90 * tcp_flow_count +
-         0.01 * estimate_agent_bytes(scenario, routes);
+  const double packet_count = std::reduce(routes.packet_counts.begin(), routes.packet_counts.end());
+  // The packets of a TCP flow resemble each other, and so do the states of the agents. Both
+  // compress well.
+  const double packet_bytes = 24 - 8 * count_protocol_packets(scenario, routes, Protocol::kTcp) /
+                                       std::max(packet_count, 1.0);
+  return packet_bytes * (routes.queued_packet_count + routes.propagating_packet_count) +
+         90 * tcp_flow_count + 0.01 * estimate_agent_bytes(scenario, routes);
 }
 
 /// Of the whole run: one per boundary, and one per cut within an epoch.
