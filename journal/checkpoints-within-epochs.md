@@ -29,7 +29,18 @@ computing time). The cuts themselves took 2% of those runs. But the imbalance in
 - The rates of a first stage of 0.4 simulated seconds weighed as much as those of a later, longer stage. They now weigh by their duration.
 - An error of the first prediction was corrected twice, by the measured rates and again as the owners' speeds. The first stage no longer measures speeds.
 
-The threshold is now 1.5. The three changes were measured only together.
+The threshold is now 1.5. It still corrects a bad prediction: TCP flows whose receive windows put the load in the other hemisphere took 4.4 to 5.1 s on 4 cores, against 12.1 to 13.9 s
+without cuts (three alternating runs of one epoch of 40 s).
+
+## Faults
+
+`heavy.toml` on two nodes with one core each, as processes on one machine. One trial each; the earlier crashes were on three nodes.
+
+| | before | after |
+|---|---|---|
+| a run with a higher priority finishes after | 348 s | 1.7 s |
+| a killed node loses | 164 s of work | the time since the last cut: at most 24 s and a commit |
+| a node is killed every 11 s, and then a worker every 6 s | no progress | each of 12 generations committed |
 
 ## Bugs that the random cuts found
 

@@ -145,3 +145,15 @@ layout and the admission would already depend on it.
 
 On two busy cores, `check` of the reference fell from 1.38 to 1.48 s to 0.39 to 0.53 s, in three alternated runs each. `run`, which needs no fluid model, had its
 first plan after 0.56 to 0.62 s instead of 0.57 to 0.70 s. It and its machine process still load the scenario one after the other.
+
+## Checkpoints of a local run
+
+The disk figure counted one checkpoint per boundary, up to the six that a cluster may hold. A local run holds two, also [within one epoch](checkpoints-within-epochs.md), and writes
+`stats/flows.csv` only after the last. `check` now gives that peak, and only a cluster's admission counts six. A cut is assumed per 500 million events, and a TCP packet takes 16 bytes instead of 24.
+
+| one run each on 4 cores, all fitted | peak, MB | estimate |
+|---|---|---|
+| `subscribers`, 6 s in epochs of 3 s | 401 | 407 |
+| `subscribers`, 2 s | 270 | 392 |
+| `backbone`, 1 s in epochs of 0.25 s | 396 | 439 |
+| `reference`, 31 s | 94 | 89 |

@@ -155,3 +155,31 @@ def test_output_that_ends_within_an_epoch_is_fetched_and_recomputed(tmp_path, lo
             path.unlink(missing_ok=True)
         cluster.run_command("fetch", run_id, "--output", tmp_path / "after")
     assert_equal_results(tmp_path / "after", read_results(tmp_path / "before"))
+
+
+def format_regional_tcp_table(name, flow_count, window_bytes, longitude_deg):
+    region = f"{{latitude_deg=30, longitude_deg={longitude_deg}, radius_km=3500}}"
+    return (
+        f"{{name='{name}', protocol='tcp', pattern='terminal_pairs', flows={flow_count}, "
+        f"receive_window_bytes={window_bytes}, region={region}, destination_region={region}}}"
+    )
+
+
+@pytest.mark.release_only
+@pytest.mark.wall_clock  # The workers' computing times decide.
+def test_mispredicted_load_is_placed_anew_within_the_first_epoch(tmp_path):
+    # The prediction ignores receive windows, and so expects the load in the wrong region.
+    idle_table = format_regional_tcp_table("idle", 3000, 1500, 100)
+    busy_table = format_regional_tcp_table("busy", 300, 150000, -90)
+    arguments = list_arguments(
+        SCENARIOS / "reference.toml",
+        f"traffic=[{idle_table}, {busy_table}]",
+        *"duration_s=60 epoch_s=60 lasers.rate_mbps=100000".split(),
+        *"terminals.uplink_mbps=1000 terminals.downlink_mbps=20000".split(),
+        "output={packet_sample=0, hop_sample=0, series_flows=0}",
+    )
+    run_orbitwarp("run", *arguments, "--processes=4", "--halo-ms=0", "--output", tmp_path)
+    (epoch,) = read_json(tmp_path / "run.json")["epochs"]
+    assert epoch["migrated_satellites"] > 0
+    # The first placement alone gives over 3.
+    assert epoch["load_imbalance"] < 2.5
