@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/disk_probe.h"
+#include "base/hash.h"
 #include "cluster/node/records/record_checks.h"
 #include "cluster/protocol/describe_object_request.h"
 #include "cluster/protocol/restore_lease_requests.h"
@@ -52,16 +53,25 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
 
 nlohmann::json FakeNode::handle_request(const RequestEnvelope& request) {
   const auto& [method, body, attachment, is_forwarded, leader_term] = request;
+  ++machine_.request_counts[method];
+  if (machine_.response_delay > 0ms) sleep_for(machine_.response_delay);
   if (method == machine_.failing_method) throw Error("{} has a defect", method);
   if (handlers_.contains(method)) return handlers_.at(method)(request);
   if (method == GetHistoryStatusRequest::kMethod) return history_.get_status();
   if (method == ReadHistoryRequest::kMethod)
     return history_.read_batches(body.at("previous_number"));
   if (method == QueryHistoryRequest::kMethod) return history_.query_records(body);
-  if (method == BeginLeaseRenewalRequest::kMethod) return 0;
+  if (method == ListRunsRequest::kMethod) {
+    ListRunsRequest::Response run_hashes;
+    for (const auto& [id, objects] : disk_.objects) {
+      if (!objects.empty()) run_hashes.push_back(hash_bytes(id));
+    }
+    return run_hashes;
+  }
+  if (method == BeginLeaseRenewalRequest::kMethod) return LeaseRenewal();
   if (method == FinishLeaseRenewalRequest::kMethod) {
     machine_.lease_renewal_time = SteadyClock::now();
-    machine_.lease_values = body.get<FinishLeaseRenewalRequest>().content.values;
+    machine_.lease_values = body.get<FinishLeaseRenewalRequest>().content.value().values;
     return {};
   }
   if (method == RevokeLeaseRequest::kMethod) {

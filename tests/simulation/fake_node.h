@@ -44,6 +44,9 @@ struct FakeMachine {
   std::uint32_t slots_per_core = 1;
   std::uint64_t used_disk_bytes = 0;
   bool is_disk_full = false;
+  /// By method.
+  std::map<std::string, std::size_t> request_counts;
+  Milliseconds response_delay = 0ms;
   /// Requests with this method fail as they would because of a defect of the program.
   std::string failing_method;
   /// The test write fails with this, and so does every other write.

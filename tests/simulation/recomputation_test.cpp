@@ -183,13 +183,23 @@ TEST_F(ScrubTest, ShortTermsReachTheOldestRun) {
   std::vector<std::string> ids(40);
   for (std::string& id : ids) id = start_run(1);
   archive_runs();
-  restart_nodes([&] { cluster_.get_machine(0).scrubbed_run_ids.clear(); });
+  restart_nodes([&] {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).scrubbed_run_ids.clear();
+  });
   for (int term = 0; term < 20; ++term) {
     cluster_.find_leader();
     sleep_for(8s);
     restart_nodes([] {});
   }
-  EXPECT_TRUE(cluster_.get_machine(0).scrubbed_run_ids.contains(ids.front()));
+  std::size_t holder_count = 0;
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    FakeMachine& machine = cluster_.get_machine(index);
+    if (machine.disk.objects[ids.front()].empty()) continue;
+    ++holder_count;
+    EXPECT_TRUE(machine.scrubbed_run_ids.contains(ids.front())) << index;
+  }
+  EXPECT_GE(holder_count, kCopyCount);
 }
 
 class DrainTest : public EightNodeFixture {};

@@ -51,6 +51,7 @@ void NodeDirectory::poll_node(const std::string& name) {
     // A call that began after the last failed poll would wait for its whole timeout.
     if (const NodeState previous = get_node(name); previous.is_contacted && !previous.is_up())
       transport_->cancel_calls(endpoint);
+    update_holder_index(endpoint, report.store_version);
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
     if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
@@ -76,12 +77,23 @@ void NodeDirectory::poll_node(const std::string& name) {
   node_contacted_.notify_all();
 }
 
+void NodeDirectory::update_holder_index(const Endpoint& node, std::uint64_t store_version) {
+  if (!holders_.begin_listing(node, store_version)) return;
+  start_background_task([this, node, store_version] {
+    try {
+      holders_.end_listing(node, store_version, call_node(node, ListRunsRequest()));
+    } catch (const std::exception&) {
+      // The next poll repeats it.
+      holders_.abort_listing(node);
+    }
+  });
+}
+
 bool NodeDirectory::confirm_reports() {
-  const std::vector<NodeState> nodes = list_nodes();
+  const std::vector<NodeState> nodes = list_up_nodes();
   std::atomic<bool> is_confirmed = true;
   run_concurrently(nodes.size(), [&](std::size_t index) {
     const NodeState& node = nodes[index];
-    if (!node.is_up()) return;
     try {
       const NodeReport report =
           call_node(node.endpoint, DescribeNodeRequest{node.name}, kHeartbeatTimeout);
@@ -94,8 +106,7 @@ bool NodeDirectory::confirm_reports() {
 }
 
 double NodeDirectory::get_round_trip_s() const {
-  std::vector<NodeState> nodes = list_nodes();
-  std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+  std::vector<NodeState> nodes = list_up_nodes();
   std::ranges::sort(nodes, {}, &NodeState::round_trip_s);
   return nodes.empty() ? 0 : nodes[nodes.size() / 2].round_trip_s;
 }
@@ -106,13 +117,34 @@ NodeState NodeDirectory::get_node(const std::string& name) const {
   return nodes_.at(name);
 }
 
-std::vector<NodeState> NodeDirectory::list_nodes() const {
+std::vector<NodeState> NodeDirectory::select_nodes(
+    const std::function<bool(const NodeState&)>& predicate) const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeState> nodes;
   for (const auto& [name, node] : nodes_) {
-    if (node.membership != Membership::kRemoved) nodes.push_back(node);
+    if (node.membership != Membership::kRemoved && predicate(node)) nodes.push_back(node);
   }
   return nodes;
+}
+
+std::vector<NodeState> NodeDirectory::list_nodes() const {
+  return select_nodes([](const NodeState&) { return true; });
+}
+
+std::vector<NodeState> NodeDirectory::list_up_nodes() const {
+  return select_nodes(&NodeState::is_up);
+}
+
+std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id) const {
+  return select_nodes([&](const NodeState& node) {
+    return node.is_up() && holders_.may_hold_run(node.endpoint, node.report->store_version, run_id);
+  });
+}
+
+std::size_t NodeDirectory::count_nodes() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count_if(
+      nodes_, [](const auto& entry) { return entry.second.membership != Membership::kRemoved; });
 }
 
 std::size_t NodeDirectory::count_active_nodes() const {

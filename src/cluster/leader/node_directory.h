@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/leader/holder_index.h"
 #include "cluster/protocol/metadata_keys.h"
 #include "cluster/protocol/node_transport.h"
 
@@ -73,6 +74,13 @@ class NodeDirectory {
 
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
+  std::size_t count_nodes() const;
+  std::vector<NodeState> list_up_nodes() const;
+  /// The nodes that are up and may hold objects of the run. See HolderIndex.
+  std::vector<NodeState> list_possible_holders(const std::string& run_id) const;
+  void add_holder(const NodeRecord& node, const std::string& run_id) {
+    holders_.add_holder(node.endpoint, run_id);
+  }
   /// The median over the nodes that are up.
   double get_round_trip_s() const;
   /// The nodes that accept work.
@@ -90,14 +98,17 @@ class NodeDirectory {
   typename Request::Response call_node(const Endpoint& node, const Request& request,
                                        Milliseconds timeout = kRequestTimeout,
                                        ByteView attachment = {}) {
+    // A machine process writes only where its inputs were copied.
+    if constexpr (std::same_as<Request, StoreObjectRequest> ||
+                  std::same_as<Request, CopyObjectsRequest>)
+      holders_.add_holder(node, request.run_id);
     return transport_->call_method(node, request, timeout, attachment);
   }
 
-  /// Calls all nodes that are up in parallel, and returns the responses of those that answer.
+  /// Calls `nodes`, which were up, in parallel, and returns the responses of those that answer.
   template <typename Request>
-  auto broadcast(const Request& request, Milliseconds timeout = kRequestTimeout) {
-    std::vector<NodeState> nodes = list_nodes();
-    std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+  auto call_nodes(const std::vector<NodeState>& nodes, const Request& request,
+                  Milliseconds timeout = kRequestTimeout) {
     std::vector<std::pair<NodeState, typename Request::Response>> responses(nodes.size());
     run_concurrently(nodes.size(), [&](std::size_t index) {
       try {
@@ -108,6 +119,11 @@ class NodeDirectory {
     });
     std::erase_if(responses, [](const auto& response) { return !response.first.is_up(); });
     return responses;
+  }
+
+  template <typename Request>
+  auto broadcast(const Request& request, Milliseconds timeout = kRequestTimeout) {
+    return call_nodes(list_up_nodes(), request, timeout);
   }
 
   /// Runs `task` on a thread that ends before this object does, and ignores its exception.
@@ -121,6 +137,9 @@ class NodeDirectory {
 
  private:
   void poll_node(const std::string& name);
+  void update_holder_index(const Endpoint& node, std::uint64_t store_version);
+  /// Sorted by name, without the removed nodes.
+  std::vector<NodeState> select_nodes(const std::function<bool(const NodeState&)>& predicate) const;
 
   const std::unique_ptr<NodeTransport> transport_;
   const std::uint64_t term_;
@@ -128,8 +147,10 @@ class NodeDirectory {
   ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
-  std::list<Thread> polling_threads_;
+  HolderIndex holders_;
   TaskGroup background_tasks_;
+  /// They start background tasks.
+  std::list<Thread> polling_threads_;
 };
 
 }  // namespace orbitwarp

@@ -35,16 +35,25 @@ constexpr unsigned kParallelDownloads = 4;
 constexpr std::chrono::seconds kDiskTimeout = 30s;
 
 /// These change no stored data, so a node serves them even while it cannot store the leader's term.
-constexpr std::array<std::string_view, 18> kVolatileMethods = {
-    DescribeNodeRequest::kMethod,       ProbeNodeRequest::kMethod,
-    ProbeDiskRequest::kMethod,          ListObjectsRequest::kMethod,
-    ListMarkersRequest::kMethod,        ReadLogRequest::kMethod,
-    GetHistoryStatusRequest::kMethod,   ReadHistoryRequest::kMethod,
-    QueryHistoryRequest::kMethod,       PollMachineRequest::kMethod,
-    StopMachineRequest::kMethod,        ClaimMachinesRequest::kMethod,
-    AcknowledgeCommitRequest::kMethod,  SalvageHistoryRequest::kMethod,
-    RevokeLeaseRequest::kMethod,        BeginLeaseRenewalRequest::kMethod,
-    FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod};
+constexpr std::array<std::string_view, 19> kVolatileMethods = {DescribeNodeRequest::kMethod,
+                                                               ProbeNodeRequest::kMethod,
+                                                               ProbeDiskRequest::kMethod,
+                                                               ListObjectsRequest::kMethod,
+                                                               ListMarkersRequest::kMethod,
+                                                               ReadLogRequest::kMethod,
+                                                               GetHistoryStatusRequest::kMethod,
+                                                               ReadHistoryRequest::kMethod,
+                                                               QueryHistoryRequest::kMethod,
+                                                               PollMachineRequest::kMethod,
+                                                               StopMachineRequest::kMethod,
+                                                               ClaimMachinesRequest::kMethod,
+                                                               AcknowledgeCommitRequest::kMethod,
+                                                               SalvageHistoryRequest::kMethod,
+                                                               RevokeLeaseRequest::kMethod,
+                                                               BeginLeaseRenewalRequest::kMethod,
+                                                               FinishLeaseRenewalRequest::kMethod,
+                                                               ProbeCoresRequest::kMethod,
+                                                               ListRunsRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -161,6 +170,7 @@ class NodeDaemon {
   }
 
   void add_store_handlers() {
+    server_.add_handler<ListRunsRequest>([this](const auto&) { return store_.list_runs(); });
     server_.add_handler<ListObjectsRequest>(std::bind_front(&NodeStore::list_objects, &store_));
     server_.add_handler<DescribeObjectRequest>(
         std::bind_front(&NodeStore::describe_object, &store_));

@@ -83,6 +83,13 @@ void NodeStore::scrub_objects(const ScrubObjectsRequest& request) {
   }
 }
 
+ListRunsRequest::Response NodeStore::list_runs() const {
+  ListRunsRequest::Response run_hashes;
+  for (const fs::path& directory : fs::directory_iterator(data_directory_ / "runs"))
+    run_hashes.push_back(hash_bytes(directory.filename().native()));
+  return run_hashes;
+}
+
 RunInventory NodeStore::list_objects(const ListObjectsRequest& request) {
   const fs::path directory = get_run_directory(request.run_id) / kObjectDirectoryName;
   RunInventory inventory;

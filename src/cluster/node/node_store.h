@@ -27,6 +27,7 @@ class NodeStore {
   std::filesystem::path create_run_subdirectory(const std::string& run_id, const char* name) const;
 
   void scrub_objects(const ScrubObjectsRequest& request);
+  ListRunsRequest::Response list_runs() const;
   RunInventory list_objects(const ListObjectsRequest& request);
   ObjectInfo describe_object(const DescribeObjectRequest& request) const;
   /// The last chunk is empty, even on failure. Quarantines the object, and throws, if it is

@@ -114,6 +114,12 @@ struct ListObjectsRequest {
   ORBITWARP_JSON_MEMBERS(ListObjectsRequest, run_id)
 };
 
+/// The response has hash_bytes of the id of each run that has a directory on the node.
+struct ListRunsRequest : EmptyMessage {
+  static constexpr const char* kMethod = "list_runs";
+  using Response = std::vector<std::uint64_t>;
+};
+
 /// Follows the name of a copy that failed its checksum, until the object has two intact copies.
 inline constexpr const char* kCorruptObjectSuffix = ".corrupt";
 

@@ -8,14 +8,14 @@ namespace orbitwarp {
 
 struct BeginLeaseRenewalRequest : EmptyMessage {
   static constexpr const char* kMethod = "begin_lease_renewal";
-  using Response = std::uint64_t;
+  using Response = LeaseRenewal;
 };
 
 struct FinishLeaseRenewalRequest {
   static constexpr const char* kMethod = "finish_lease_renewal";
   using Response = EmptyMessage;
   std::uint64_t token = 0;
-  RestoreLeaseContent content;
+  std::optional<RestoreLeaseContent> content;
   ORBITWARP_JSON_MEMBERS(FinishLeaseRenewalRequest, token, content)
 };
 

@@ -31,7 +31,7 @@ struct Endpoint {
   std::string host;
   std::uint16_t port = 0;
 
-  bool operator==(const Endpoint&) const = default;
+  auto operator<=>(const Endpoint&) const = default;
 };
 
 struct AuthenticatedClient;

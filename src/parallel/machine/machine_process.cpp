@@ -100,6 +100,8 @@ class MachineProcess {
       if (!failure_) {
         failure_ = {classify_exception(error),
                     std::string(std::string_view(error.what()).substr(0, kMaxFailureMessageBytes))};
+        if (const auto* loss = dynamic_cast<const PeerLostError*>(&error))
+          failure_->lost_machine = loss->machine;
       }
     }
   }

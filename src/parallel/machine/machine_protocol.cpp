@@ -36,7 +36,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_n
                                    transfer_balance, trace, statistics, checkpoint, state_digest,
                                    packet_events, mode, planned_s, executed_s, written_s,
                                    epoch_times, usage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable, lost_machine)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {
   using Kind = MachineFailed::Kind;

@@ -111,6 +111,8 @@ struct MachineFailed {
   bool is_repeatable = false;
   /// Where it happened, if the control plane knows that.
   std::string node_name;
+  /// The machine to which a connection broke.
+  std::optional<std::uint32_t> lost_machine{};
 };
 
 /// A longer MachineFailed::message is cut, since a run's record stores it.

@@ -106,8 +106,8 @@ class PeerMesh::Implementation {
       try {
         if (failure) std::rethrow_exception(failure);
       } catch (const std::system_error& error) {
-        throw PeerLostError("the connection to {} failed: {}", settings.machines[machine].name,
-                            error.what());
+        throw PeerLostError(machine, fmt::format("the connection to {} failed: {}",
+                                                 settings.machines[machine].name, error.what()));
       }
     });
   }

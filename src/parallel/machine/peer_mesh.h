@@ -15,7 +15,10 @@ namespace orbitwarp {
 /// A connection to another machine of the run could not be made, or broke.
 class PeerLostError : public Error {
  public:
-  using Error::Error;
+  PeerLostError(std::uint32_t lost_machine, const std::string& message)
+      : Error("{}", message), machine(lost_machine) {}
+
+  std::uint32_t machine;
 };
 
 struct PeerAddress {

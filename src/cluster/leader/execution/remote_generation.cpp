@@ -52,9 +52,8 @@ void RemoteGeneration::suspect_links(std::uint32_t machine_index, const MachineR
   }
   // A link that refuses connections ends the process before any heartbeat names the peer.
   const auto* failure = std::get_if<MachineFailed>(&report);
-  if (failure != nullptr && failure->kind == MachineFailed::Kind::kPeerLost) {
-    for (const MachineInfo& peer : job_.machines) links_.suspect_link(name, peer.name);
-  }
+  if (failure != nullptr && failure->lost_machine)
+    links_.suspect_link(name, job_.machines.at(*failure->lost_machine).name);
 }
 
 std::optional<MachineFailed> RemoteGeneration::get_failure() const {

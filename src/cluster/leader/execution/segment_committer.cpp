@@ -206,7 +206,7 @@ void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects
   leader_.nodes.start_background_task(
       [&nodes = leader_.nodes, failed = failed_removals_,
        request = RemoveObjectsRequest{record_.id, record_version_, names}] {
-        if (broadcast_removal(nodes, request, kHeartbeatTimeout)) return;
+        if (request_removal(nodes, request, kHeartbeatTimeout)) return;
         const std::scoped_lock failure_lock(failed->mutex);
         std::ranges::copy(*request.names, std::back_inserter(failed->names));
         failed->names.resize(std::min(failed->names.size(), kMaxFailedRemovals));

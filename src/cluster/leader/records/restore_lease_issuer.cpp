@@ -39,8 +39,8 @@ RestoreLeaseIssuer::RestoreLeaseIssuer(const LeaderContext& leader, FencedStore&
     : leader_(leader),
       store_(store),
       metadata_(metadata),
-      expiry_time_(leader.nodes.list_nodes().size() < kMinNodeCount ? SteadyClock::time_point()
-                                                                    : compute_expiry_time()),
+      expiry_time_(leader.nodes.count_nodes() < kMinNodeCount ? SteadyClock::time_point()
+                                                              : compute_expiry_time()),
       thread_("restore lease", kRenewalInterval,
               [this](const std::stop_token&) { renew_lease(); }) {}
 
@@ -94,13 +94,13 @@ void RestoreLeaseIssuer::confirm_writes(bool has_changed_nodes) {
 void RestoreLeaseIssuer::renew_lease() {
   NodeDirectory& nodes = leader_.nodes;
   const std::vector<NodeState> holders = list_holders();
-  if (nodes.list_nodes().size() < kMinNodeCount || !std::ranges::all_of(holders, &NodeState::is_up))
+  if (nodes.count_nodes() < kMinNodeCount || !std::ranges::all_of(holders, &NodeState::is_up))
     return;
   // If this fails, the lease must expire, so that clients get answers again.
   store_external_markers();
-  std::vector<std::uint64_t> tokens(holders.size());
+  std::vector<LeaseRenewal> renewals(holders.size());
   run_concurrently(holders.size(), [&](std::size_t index) {
-    tokens[index] =
+    renewals[index] =
         nodes.call_node(holders[index].endpoint, BeginLeaseRenewalRequest(), kHeartbeatTimeout);
   });
   // The lease has then started before the term of the next leader.
@@ -113,9 +113,12 @@ void RestoreLeaseIssuer::renew_lease() {
     for (const MetadataEntry& entry : store_.get_store().get_range(prefix))
       content.values[entry.key] = entry.value;
   }
+  // The content grows with the node count, so sending it each time would take quadratic traffic.
+  const std::uint64_t content_hash = content.compute_hash();
   run_concurrently(holders.size(), [&](std::size_t index) {
-    nodes.call_node(holders[index].endpoint, FinishLeaseRenewalRequest{tokens[index], content},
-                    kHeartbeatTimeout);
+    FinishLeaseRenewalRequest request{renewals[index].token};
+    if (renewals[index].content_hash != content_hash) request.content = content;
+    nodes.call_node(holders[index].endpoint, request, kHeartbeatTimeout);
   });
 }
 

@@ -176,7 +176,7 @@ bool RunHistory::salvage_quarantined_files() {
       has_salvaged = true;
     }
   }
-  if (is_incomplete_ && node_statuses_.size() == nodes_.list_nodes().size()) {
+  if (is_incomplete_ && node_statuses_.size() == nodes_.count_nodes()) {
     is_incomplete_ = false;
     write_state();
   }

@@ -222,7 +222,7 @@ void RunTable::unlock_entry(Entry& entry, const RunRecord& record) {
 RunRecord RunTable::update_record(const std::string& id,
                                   const std::function<void(RunRecord&)>& change,
                                   const std::string& manifest_node) {
-  const bool has_follower_reports = nodes_.list_nodes().size() > kCopyCount;
+  const bool has_follower_reports = nodes_.count_nodes() > kCopyCount;
   const auto [previous, record] = write_record(id, change);
   if (record.sequence == previous.sequence) return record;
   const bool saves_data = record.manifest != previous.manifest;

@@ -9,7 +9,16 @@ namespace orbitwarp {
 ObjectLocations::ObjectLocations(NodeDirectory& nodes, std::string run_id, Milliseconds timeout)
     : nodes_(nodes),
       run_id_(std::move(run_id)),
-      inventories_(nodes.broadcast(ListObjectsRequest{run_id_}, timeout)) {}
+      inventories_(nodes.call_nodes(nodes.list_possible_holders(run_id_),
+                                    ListObjectsRequest{run_id_}, timeout)) {}
+
+void ObjectLocations::ask_all_nodes() {
+  if (std::exchange(has_asked_all_nodes_, true)) return;
+  inventories_ = nodes_.broadcast(ListObjectsRequest{run_id_});
+  for (const auto& [node, inventory] : inventories_) {
+    if (!inventory.object_sizes.empty()) nodes_.add_holder(node, run_id_);
+  }
+}
 
 std::vector<NodeState> ObjectLocations::find_holders(const ObjectInfo& object) const {
   std::vector<NodeState> holders;
@@ -44,7 +53,7 @@ bool ObjectLocations::has_objects(const std::vector<ObjectInfo>& objects) const 
 
 bool ObjectLocations::search_objects(const std::vector<ObjectInfo>& objects) {
   if (has_objects(objects)) return true;
-  inventories_ = nodes_.broadcast(ListObjectsRequest{run_id_});
+  ask_all_nodes();
   return has_objects(objects);
 }
 
@@ -86,10 +95,11 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
   return object;
 }
 
-bool broadcast_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
-                       Milliseconds timeout) {
-  const std::size_t up_count = std::ranges::count_if(nodes.list_nodes(), &NodeState::is_up);
-  return nodes.broadcast(request, timeout).size() >= up_count;
+bool request_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
+                     Milliseconds timeout) {
+  const std::vector<NodeState> targets =
+      request.names ? nodes.list_possible_holders(request.run_id) : nodes.list_up_nodes();
+  return nodes.call_nodes(targets, request, timeout).size() == targets.size();
 }
 
 }  // namespace orbitwarp

@@ -12,8 +12,8 @@ class MissingObjectError : public UnavailableError {
   using UnavailableError::UnavailableError;
 };
 
-/// Where the objects of one run are, by asking the nodes that are up. Locations are never stored,
-/// so a node may return with any disk.
+/// Where the objects of one run are, by asking the nodes that may hold some. Locations are never
+/// stored, so a node may return with any disk.
 class ObjectLocations {
  public:
   /// Omits the nodes that do not answer within `timeout`.
@@ -24,13 +24,16 @@ class ObjectLocations {
     return inventories_;
   }
 
+  /// Replaces the inventories by those of all nodes that are up, unless that has been done.
+  void ask_all_nodes();
+
   std::vector<NodeState> find_holders(const ObjectInfo& object) const;
   LocatedObject locate_object(const ObjectInfo& object) const;
   std::vector<LocatedObject> locate_objects(const std::vector<ObjectInfo>& objects) const;
 
   /// Whether each of `objects` has a known holder.
   bool has_objects(const std::vector<ObjectInfo>& objects) const;
-  /// Like has_objects, but before it returns false it asks the nodes again and waits for all.
+  /// Like has_objects, but calls ask_all_nodes before it returns false.
   bool search_objects(const std::vector<ObjectInfo>& objects);
   /// Throws MissingObjectError unless search_objects succeeds.
   void require_objects(const std::vector<ObjectInfo>& objects);
@@ -47,6 +50,7 @@ class ObjectLocations {
   NodeDirectory& nodes_;
   std::string run_id_;
   std::vector<std::pair<NodeState, RunInventory>> inventories_;
+  bool has_asked_all_nodes_ = false;
 };
 
 /// Stores `content` on the first two nodes that accept it, starting with `first_node`.
@@ -57,8 +61,9 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
 Bytes encode_manifest_object(const Manifest& manifest,
                              const std::optional<RunProfile>& profile = {});
 
-/// Sends `request` to the nodes that are up. Returns false if one refuses it or does not answer.
-bool broadcast_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
-                       Milliseconds timeout = kRequestTimeout);
+/// Sends `request` to the nodes that may hold objects of the run, or for a deletion to all that are
+/// up. Returns false if one refuses it or does not answer.
+bool request_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
+                     Milliseconds timeout = kRequestTimeout);
 
 }  // namespace orbitwarp

@@ -42,7 +42,7 @@ bool OrphanCollector::remove_orphans(const NodeState& node) {
     const bool is_pending = is_pending_(id);
     if (leader_.runs.find_record(id)) continue;
     const auto inventories = nodes.broadcast(ListObjectsRequest{id});
-    if (is_pending || inventories.size() < nodes.list_nodes().size()) {
+    if (is_pending || inventories.size() < nodes.count_nodes()) {
       is_complete = false;
     } else if (std::ranges::all_of(std::views::values(inventories), has_only_inputs)) {
       orphans.run_ids.insert(id);

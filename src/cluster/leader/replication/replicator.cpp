@@ -18,6 +18,8 @@ constexpr Milliseconds kHistoryRecheckInterval = 5s;
 constexpr Milliseconds kArchivedLossInterval = 100ms;
 /// A check mostly waits for round trips.
 constexpr std::size_t kConcurrentCheckCount = 8;
+/// A repair waits only for the nodes of its run, so one slow node leaves threads for the others.
+constexpr std::size_t kConcurrentRepairCount = 8;
 /// Two nodes that are down must not fill the queue with the recomputation of years of output.
 constexpr std::ptrdiff_t kMaxUnrequestedRecomputations = 16;
 
@@ -127,7 +129,7 @@ void Replicator::check_due_runs(const std::stop_token& stop_token) {
   // A record that is behind its marker would make committed objects seem to be garbage.
   if (change_count != adopted_change_count_ && adopt_markers(leader_))
     adopted_change_count_ = change_count;
-  for (const std::string& run_id : take_due_runs()) {
+  for_each_concurrently(take_due_runs(), kConcurrentCheckCount, [&](const std::string& run_id) {
     if (stop_token.stop_requested()) return;
     std::unique_lock lock(mutex_);
     const Check previous = checks_[run_id];
@@ -146,7 +148,7 @@ void Replicator::check_due_runs(const std::stop_token& stop_token) {
     lock.lock();
     checks_[run_id] = check;
     archived_checks_.erase(run_id);
-  }
+  });
 }
 
 void Replicator::check_run(const std::string& run_id, Check& check) {
@@ -156,7 +158,7 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   check.manifest_checksum = record->manifest.checksum;
   if (record->is_deleted) {
     leader_.runs.store_markers(*record);
-    check.has_garbage = !broadcast_removal(leader_.nodes, {run_id, get_record_version(*record)});
+    check.has_garbage = !request_removal(leader_.nodes, {run_id, get_record_version(*record)});
     check.loss_time.reset();
     return;
   }
@@ -250,7 +252,7 @@ void Replicator::repair_runs(ObjectKind kind, const std::stop_token& stop_token)
       if (check.damaged_kinds.contains(kind) && !requested_ids_.contains(id)) run_ids.push_back(id);
     }
   }
-  for (const std::string& run_id : run_ids) {
+  for_each_concurrently(run_ids, kConcurrentRepairCount, [&](const std::string& run_id) {
     if (stop_token.stop_requested()) return;
     try {
       const std::optional<RunRecord> record = leader_.runs.find_record(run_id);
@@ -259,7 +261,7 @@ void Replicator::repair_runs(ObjectKind kind, const std::stop_token& stop_token)
       spdlog::warn("repair: {}", error.what());
     }
     request_check(run_id);
-  }
+  });
 }
 
 void Replicator::for_each_archived_run(const std::stop_token& stop_token, std::size_t thread_count,
@@ -327,16 +329,13 @@ void Replicator::repair_archived_runs(const std::stop_token& stop_token) {
       if (has_elapsed(check.time, kHistoryRecheckInterval)) run_ids.push_back(id);
     }
   }
-  for (const std::string& run_id : run_ids) {
+  for_each_concurrently(run_ids, kConcurrentRepairCount, [&](const std::string& run_id) {
     if (stop_token.stop_requested()) return;
     const std::optional<RunRecord> record = leader_.runs.find_record(run_id);
-    if (!record || record->is_deleted) {
-      request_check(run_id);
-      continue;
-    }
+    if (!record || record->is_deleted) return request_check(run_id);
     for (const ObjectKind kind : {ObjectKind::kInput, ObjectKind::kOutput})
       check_archived_run(*record, kind);
-  }
+  });
 }
 
 void Replicator::scrub_runs(const std::stop_token& stop_token) {
@@ -369,7 +368,8 @@ void Replicator::scrub_run(const std::stop_token& stop_token, const std::string&
     std::uint64_t size_bytes = 0;
     for (; !pending.empty() && size_bytes < kScrubRequestBytes; pending.pop_back())
       size_bytes += request.objects.emplace_back(pending.back()).size_bytes;
-    leader_.nodes.broadcast(request, kTransferTimeout);
+    leader_.nodes.call_nodes(leader_.nodes.list_possible_holders(run_id), request,
+                             kTransferTimeout);
     if (!sleep_unless_stopped(stop_token, Milliseconds(size_bytes / kScrubBytesPerMillisecond)))
       return;
   }

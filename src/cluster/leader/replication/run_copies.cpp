@@ -26,26 +26,16 @@ std::size_t count_active_copies(const ObjectLocations& locations, const ObjectIn
       locations, [&](const RunInventory& inventory) { return inventory.has_object(object); });
 }
 
-/// The nodes that accept work, but would refuse a copy of `object` for lack of space.
-std::size_t count_full_nodes(const ObjectLocations& locations, const ObjectInfo& object) {
-  return std::ranges::count_if(locations.get_inventories(), [&](const auto& entry) {
-    const auto& [node, inventory] = entry;
-    return node.accepts_work() &&
-           node.report->disk_free_bytes < kDiskReserveBytes + object.size_bytes &&
-           !inventory.has_object(object);
-  });
-}
-
 }  // namespace
 
 RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
     : nodes_(nodes),
       record_(std::move(record)),
-      node_count_(nodes.list_nodes().size()),
-      active_node_count_(nodes.count_active_nodes()),
+      node_states_(nodes.list_nodes()),
+      active_node_count_(std::ranges::count_if(node_states_, &NodeState::accepts_work)),
       locations_(nodes, record_.id, kRequestTimeout),
       objects_{record_.input_bundle, record_.initial_manifest} {
-  const bool has_manifest = locations_.has_objects({record_.manifest});
+  const bool has_manifest = locations_.search_objects({record_.manifest});
   if (record_.manifest != record_.initial_manifest) {
     objects_.push_back(record_.manifest);
     if (has_manifest) {
@@ -54,6 +44,7 @@ RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
       checkpoints_ = manifest.checkpoints;
     }
   }
+  locations_.search_objects(objects_);
   replicated_objects_ = objects_;
   if (record_.is_lost() && !has_manifest) add_unlisted_objects();
 }
@@ -127,9 +118,17 @@ std::uint64_t RunCopies::count_under_replicated_objects() const {
   });
 }
 
+std::size_t RunCopies::count_full_nodes(const ObjectInfo& object) const {
+  return std::ranges::count_if(node_states_, [&](const NodeState& node) {
+    return node.accepts_work() &&
+           node.report->disk_free_bytes < kDiskReserveBytes + object.size_bytes &&
+           std::ranges::count(locations_.find_holders(object), node.name, &NodeState::name) == 0;
+  });
+}
+
 std::size_t RunCopies::count_missing_copies(ObjectKind kind, const ObjectInfo& object) const {
   if (is_input(object) != (kind == ObjectKind::kInput)) return 0;
-  const std::size_t full_count = std::min(count_full_nodes(locations_, object), active_node_count_);
+  const std::size_t full_count = count_full_nodes(object);
   const std::size_t expected_count =
       std::min(is_input(object) ? kInputCopyCount : kCopyCount, active_node_count_ - full_count);
   const std::size_t copy_count = count_active_copies(locations_, object);
@@ -181,7 +180,7 @@ void RunCopies::post_markers() {
 
 /// Only corrupt copies and objects of fenced generations are garbage. They can never be committed,
 /// so this is safe even on a leader that has been replaced without knowing it.
-bool RunCopies::remove_garbage() {
+std::optional<std::set<std::string>> RunCopies::find_garbage() const {
   // A repair and a starting generation copy objects of fenced ones through temporary files.
   const bool may_be_copying = record_.needs_execution() || needs_repair(ObjectKind::kOutput);
   const bool has_intact_copies = is_complete() && count_under_replicated_objects() == 0;
@@ -191,7 +190,7 @@ bool RunCopies::remove_garbage() {
   std::set<std::string> garbage;
   for (const auto& [node, inventory] : locations_.get_inventories()) {
     // That node would refuse the removal, but one without the marker would not.
-    if (inventory.marker_version > get_record_version(record_)) return false;
+    if (inventory.marker_version > get_record_version(record_)) return std::nullopt;
     for (const auto& [name, size_bytes] : inventory.object_sizes) {
       if (may_be_copying && name.ends_with(".tmp")) continue;
       const std::uint32_t generation = find_generation_counter(name).value_or(record_.generation);
@@ -202,10 +201,20 @@ bool RunCopies::remove_garbage() {
     }
   }
   for (const ObjectInfo& object : objects_) garbage.erase(object.name);
-  return garbage.empty() ||
-         broadcast_removal(nodes_,
-                           RemoveObjectsRequest{record_.id, get_record_version(record_),
-                                                std::vector(garbage.begin(), garbage.end())});
+  return garbage;
+}
+
+bool RunCopies::remove_garbage() {
+  std::optional<std::set<std::string>> garbage = find_garbage();
+  if (garbage && !garbage->empty()) {
+    // A node without objects may have the newest marker.
+    locations_.ask_all_nodes();
+    garbage = find_garbage();
+  }
+  return garbage && (garbage->empty() ||
+                     request_removal(nodes_, RemoveObjectsRequest{
+                                                 record_.id, get_record_version(record_),
+                                                 std::vector(garbage->begin(), garbage->end())}));
 }
 
 }  // namespace orbitwarp

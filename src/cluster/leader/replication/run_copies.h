@@ -28,7 +28,7 @@ class RunCopies {
   std::optional<std::string> find_missing_object() const;
   /// Otherwise a node that is down may hold further copies.
   bool have_all_nodes_answered() const {
-    return locations_.get_inventories().size() >= node_count_;
+    return locations_.get_inventories().size() >= node_states_.size();
   }
   /// The objects with fewer than two copies on active nodes, apart from those that a lost run
   /// lacks.
@@ -47,12 +47,16 @@ class RunCopies {
   void add_unlisted_objects();
   /// For an unlisted object, selects one holder and takes the checksum of its copy.
   LocatedObject locate_source(const ObjectInfo& object) const;
+  /// Returns nothing if a node has a newer marker than `record_`.
+  std::optional<std::set<std::string>> find_garbage() const;
+  /// The nodes that accept work, but would refuse a copy of `object` for lack of space.
+  std::size_t count_full_nodes(const ObjectInfo& object) const;
   bool is_input(const ObjectInfo& object) const;
   std::size_t count_missing_copies(ObjectKind kind, const ObjectInfo& object) const;
 
   NodeDirectory& nodes_;
   const RunRecord record_;
-  const std::size_t node_count_;
+  const std::vector<NodeState> node_states_;
   const std::size_t active_node_count_;
   ObjectLocations locations_;
   std::vector<ObjectInfo> objects_;

@@ -20,6 +20,7 @@ struct RestoreLeaseContent {
   /// The entries of the store that have no commit markers, by key.
   std::map<std::string, std::string> values;
 
+  std::uint64_t compute_hash() const;
   bool operator==(const RestoreLeaseContent&) const = default;
   ORBITWARP_JSON_MEMBERS(RestoreLeaseContent, holder_count, values)
 };
@@ -30,14 +31,22 @@ struct RestoreLease {
   ORBITWARP_JSON_MEMBERS(RestoreLease, age_ms, content)
 };
 
+struct LeaseRenewal {
+  std::uint64_t token = 0;
+  /// Of the content that the node has, which the leader then need not send.
+  std::optional<std::uint64_t> content_hash;
+  ORBITWARP_JSON_MEMBERS(LeaseRenewal, token, content_hash)
+};
+
 /// Keeps a node's lease in memory. Thread-safe.
 class RestoreLeaseHolder {
  public:
   /// Returns the token for finish_renewal. The new lease starts now, so that a delayed request
   /// cannot extend it.
-  std::uint64_t begin_renewal();
+  LeaseRenewal begin_renewal();
   /// Has no effect if another renewal or a revocation has followed the begin_renewal of `token`.
-  void finish_renewal(std::uint64_t token, RestoreLeaseContent content);
+  /// Without `content`, the lease keeps its content.
+  void finish_renewal(std::uint64_t token, std::optional<RestoreLeaseContent> content);
   void revoke_lease();
 
   /// The result may have expired.
@@ -50,6 +59,7 @@ class RestoreLeaseHolder {
   std::optional<std::uint64_t> token_;
   Clock::time_point token_time_;
   std::optional<RestoreLeaseContent> content_;
+  std::optional<std::uint64_t> content_hash_;
   Clock::time_point start_time_;
 };
 

@@ -106,7 +106,7 @@ TEST_F(RestoreSafetyTest, RestoreUnderALeaseWritesItsValues) {
   for (const int index : {0, 1}) fs::remove_all(get_data_directory(index));
   start_nodes({0, 1, 2, 3});
   RestoreLeaseHolder& holder = get_service(3).get_lease_holder();
-  holder.finish_renewal(holder.begin_renewal(), {1, {{"key", "new"}}});
+  holder.finish_renewal(holder.begin_renewal().token, RestoreLeaseContent{1, {{"key", "new"}}});
   wait_for_description({0, 1, 2}, "voter");
   EXPECT_EQ(read_value(0, "key"), "new");
 }
@@ -259,14 +259,32 @@ TEST(RestoreConditionsTest, MarkersReplaceTwoDisksOnlyIfAllOtherNodesHaveOneLeas
 
 TEST(RestoreLeaseHolderTest, DelayedRenewalHasNoEffect) {
   RestoreLeaseHolder holder;
-  const std::uint64_t old_token = holder.begin_renewal();
-  const std::uint64_t token = holder.begin_renewal();
-  holder.finish_renewal(old_token, {});
+  const std::uint64_t old_token = holder.begin_renewal().token;
+  const std::uint64_t token = holder.begin_renewal().token;
+  holder.finish_renewal(old_token, RestoreLeaseContent());
   EXPECT_FALSE(holder.get_lease());
-  holder.finish_renewal(token, {});
+  holder.finish_renewal(token, RestoreLeaseContent());
   EXPECT_TRUE(holder.get_lease());
   holder.revoke_lease();
-  holder.finish_renewal(token, {});
+  holder.finish_renewal(token, RestoreLeaseContent());
+  EXPECT_FALSE(holder.get_lease());
+}
+
+TEST(RestoreLeaseHolderTest, RenewalWithoutContentKeepsTheContentUntilARevocation) {
+  RestoreLeaseHolder holder;
+  const RestoreLeaseContent content{1, {{"key", "value"}}};
+  EXPECT_FALSE(holder.begin_renewal().content_hash);
+  holder.finish_renewal(holder.begin_renewal().token, content);
+  const LeaseRenewal renewal = holder.begin_renewal();
+  EXPECT_EQ(renewal.content_hash, content.compute_hash());
+  EXPECT_NE(renewal.content_hash, (RestoreLeaseContent{2, content.values}.compute_hash()));
+  holder.finish_renewal(renewal.token, std::nullopt);
+  EXPECT_EQ(holder.get_lease().value().content, content);
+
+  holder.revoke_lease();
+  const LeaseRenewal later_renewal = holder.begin_renewal();
+  EXPECT_FALSE(later_renewal.content_hash);
+  holder.finish_renewal(later_renewal.token, std::nullopt);
   EXPECT_FALSE(holder.get_lease());
 }
 
