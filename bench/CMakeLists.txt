@@ -18,3 +18,9 @@ file(GLOB sources CONFIGURE_DEPENDS validation/kernel_tcp/*.cpp)
 add_executable(tcp_relay EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(tcp_relay PRIVATE orbitwarp_schemes orbitwarp_engine)
 add_dependencies(bench_programs tcp_relay)
+
+# The plugin of many_nodes.py.
+add_library(paced_handover MODULE EXCLUDE_FROM_ALL paced_handover.cpp)
+target_include_directories(paced_handover PRIVATE ${PROJECT_SOURCE_DIR}/include)
+set_target_properties(paced_handover PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_dependencies(bench_programs paced_handover)

@@ -47,8 +47,8 @@ def time_command(*arguments: str | Path) -> float:
 
 
 @contextlib.contextmanager
-def start_cluster(directory: Path, *options: str) -> Iterator[None]:
-    run_command(PROGRAM, "cluster", "up", "--local=3", "--data", directory, *options)
+def start_cluster(directory: Path, *options: str, node_count: int = 3) -> Iterator[None]:
+    run_command(PROGRAM, "cluster", "up", f"--local={node_count}", "--data", directory, *options)
     os.environ["ORBITWARP_CLUSTER"] = str(directory / "cluster.toml")
     try:
         yield

@@ -6,6 +6,8 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <random>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -24,6 +26,8 @@ constexpr const char* kWithdrawRecovery = "withdraw_recovery";
 
 constexpr std::size_t kSnapshotChunkBytes = 256 << 10;
 constexpr std::chrono::seconds kSurveyInterval{2};
+/// All nodes miss etcd at the same time, so surveys of all would take quadratic traffic.
+constexpr std::size_t kMaxSampledNodeCount = 12;
 
 /// Returns the stored set, with the addresses that its members have in `nodes`.
 MemberSet read_member_set(const std::filesystem::path& path,
@@ -89,14 +93,19 @@ MemberStates MemberExchange::collect_states() {
   return exchange_states(list_participants(get_member_set()));
 }
 
-MemberStates MemberExchange::survey_nodes() {
-  std::unique_lock lock(mutex_);
+std::vector<MemberAddress> MemberExchange::list_known_nodes() const {
+  const std::lock_guard lock(mutex_);
   std::vector<MemberAddress> nodes = list_participants(state_.member_set);
   for (const auto& [name, caller] : callers_) nodes.push_back(caller);
   nodes.insert(nodes.end(), options_.nodes.begin(), options_.nodes.end());
-  lock.unlock();
-  MemberStates states = exchange_states(nodes);
-  lock.lock();
+  std::set<std::string> names;
+  std::erase_if(nodes, [&](const MemberAddress& node) { return !names.insert(node.name).second; });
+  return nodes;
+}
+
+MemberStates MemberExchange::survey_nodes() {
+  MemberStates states = exchange_states(list_known_nodes());
+  const std::lock_guard lock(mutex_);
   surveyed_lineage_ = find_newest_lineage(states);
   return states;
 }
@@ -112,12 +121,20 @@ Lineage MemberExchange::get_surveyed_lineage() const {
 }
 
 void MemberExchange::run_surveys(const std::stop_token& stop_token) {
+  std::mt19937_64 generator(process_nonce_);
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
     const bool is_requested = std::exchange(is_survey_requested_, false);
     lock.unlock();
     try {
-      if (is_requested || is_participant()) survey_nodes();
+      if (is_participant()) {
+        survey_nodes();
+      } else if (is_requested) {
+        std::vector<MemberAddress> nodes;
+        std::ranges::sample(list_known_nodes(), std::back_inserter(nodes), kMaxSampledNodeCount,
+                            generator);
+        exchange_states(nodes);
+      }
     } catch (const std::exception& error) {
       spdlog::warn("metadata: {}", error.what());
     }

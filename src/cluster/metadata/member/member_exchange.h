@@ -39,7 +39,8 @@ class MemberExchange {
   /// address is permanent, since that process may only be paused when it no longer answers.
   std::string find_address_conflict();
 
-  /// A thread surveys the nodes periodically: on a participant always, and elsewhere after this.
+  /// On a participant, a thread surveys the nodes periodically. Elsewhere, it exchanges member sets
+  /// with a sample of them after each call of this.
   void request_survey();
   /// find_newest_lineage of the last survey.
   Lineage get_surveyed_lineage() const;
@@ -63,6 +64,8 @@ class MemberExchange {
   /// Calls `nodes` in parallel, each name at its first address, and returns the answers by name.
   std::map<std::string, Bytes> broadcast_request(const std::vector<MemberAddress>& nodes,
                                                  const std::string& request);
+  /// Each name once, with the address from the member set if it is there.
+  std::vector<MemberAddress> list_known_nodes() const;
   std::string create_state_request() const;
   MemberStates exchange_states(const std::vector<MemberAddress>& nodes);
   Bytes answer_state_request(const StateRequest& request);
