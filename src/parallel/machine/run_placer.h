@@ -35,10 +35,14 @@ class RunPlacer {
     std::vector<float> router_events;
     SparseVector<float> link_packets;
     double event_rate = 0;
+    SparseVector<TransmitterLoad> ports;
+    SparseVector<TransmitterLoad> downlinks;
+    SparseVector<float> sink_events;
 
     template <typename Archive>
     void serialize(Archive& archive) {
-      archive(plan_hash, assignment, router_events, link_packets, event_rate);
+      archive(plan_hash, assignment, router_events, link_packets, event_rate, ports, downlinks,
+              sink_events);
     }
   };
 
@@ -46,8 +50,7 @@ class RunPlacer {
   std::size_t count_balanced_parts() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
-  void exchange_worker_maps(Epoch epoch, const RouterGraph& graph, Placement& placement,
-                            Arena& arena);
+  void exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena);
 
   const MachineContext& machine_;
   const MachineJob& job_;
