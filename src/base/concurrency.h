@@ -41,6 +41,18 @@ class Thread {
   std::unique_ptr<Implementation> implementation_;
 };
 
+/// As Thread, but it reuses an idle thread of the system, which costs far less in a process with
+/// many. `body` must not change the thread's affinity or priority.
+class PooledThread {
+ public:
+  explicit PooledThread(std::function<void(const std::stop_token&)> body);
+  ~PooledThread();
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
 /// As std::condition_variable.
 class ConditionVariable {
  public:
@@ -105,7 +117,10 @@ class TaskGroup {
   /// `body` must not throw.
   void start_task(std::function<void()> body) {
     const std::scoped_lock lock(mutex_);
-    tasks_.remove_if([](const Task& task) { return task.has_ended.load(); });
+    if (tasks_.size() >= next_cleanup_size_) {
+      tasks_.remove_if([](const Task& task) { return task.has_ended.load(); });
+      next_cleanup_size_ = 2 * tasks_.size();
+    }
     tasks_.emplace_back(std::move(body));
   }
 
@@ -119,18 +134,19 @@ class TaskGroup {
             has_ended = true;
           }) {}
     std::atomic<bool> has_ended = false;
-    Thread thread;
+    PooledThread thread;
   };
 
   std::mutex mutex_;
   std::list<Task> tasks_;
+  std::size_t next_cleanup_size_ = 0;
 };
 
 /// For tasks that wait rather than compute: calls `task(index)` for all indices at once. Rethrows
 /// the exception of the lowest index that failed.
 inline void run_concurrently(std::size_t task_count, const std::function<void(std::size_t)>& task) {
-  run_task_loop<Thread>(task_count, task_count, AfterFailure::kContinue,
-                        [&](std::size_t index, unsigned) { task(index); });
+  run_task_loop<PooledThread>(task_count, task_count, AfterFailure::kContinue,
+                              [&](std::size_t index, unsigned) { task(index); });
 }
 
 /// The same, but calls `visit(item)` for all `items` on at most `thread_count` threads. A thread
@@ -138,8 +154,8 @@ inline void run_concurrently(std::size_t task_count, const std::function<void(st
 template <typename Item, typename Visitor>
 void for_each_concurrently(const std::vector<Item>& items, std::size_t thread_count,
                            const Visitor& visit) {
-  run_task_loop<Thread>(items.size(), thread_count, AfterFailure::kContinue,
-                        [&](std::size_t index, unsigned) { visit(items[index]); });
+  run_task_loop<PooledThread>(items.size(), thread_count, AfterFailure::kContinue,
+                              [&](std::size_t index, unsigned) { visit(items[index]); });
 }
 
 }  // namespace orbitwarp

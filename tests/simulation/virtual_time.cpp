@@ -142,6 +142,15 @@ Thread::~Thread() {
   free_stacks.push_back(std::move(thread.stack));
 }
 
+struct PooledThread::Implementation : Thread {
+  using Thread::Thread;
+};
+
+PooledThread::PooledThread(std::function<void(const std::stop_token&)> body)
+    : implementation_(std::make_unique<Implementation>(std::move(body))) {}
+
+PooledThread::~PooledThread() = default;
+
 void ConditionVariable::notify_all() {
   for (auto [waiter, end] = waiters.equal_range(this); waiter != end; ++waiter)
     schedule_coroutine(*waiter->second, current_time);

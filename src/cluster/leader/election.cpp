@@ -120,7 +120,9 @@ void Election::campaign(const std::stop_token& stop_token) {
     // If another node has won, requests must not wait for a further probe of the old leader.
     refresh_known_leader();
   } else {
-    sleep_unless_stopped(stop_token, (is_voter ? 1 : 3) * kPollInterval / 2);
+    sleep_unless_stopped(stop_token, is_voter ? kPollInterval / 2
+                                              : get_etcd_poll_interval(3 * kPollInterval / 2,
+                                                                       host_.cluster.nodes.size()));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -18,6 +20,7 @@ void NodeDirectory::register_node(const NodeRecord& record) {
   const std::scoped_lock lock(mutex_);
   const auto [entry, is_new] = nodes_.try_emplace(record.name);
   if (entry->second.membership != record.membership) ++change_count_;
+  if (entry->second.endpoint != record.endpoint) entry->second.indexed_store_version.reset();
   static_cast<NodeRecord&>(entry->second) = record;
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
@@ -51,7 +54,6 @@ void NodeDirectory::poll_node(const std::string& name) {
     // A call that began after the last failed poll would wait for its whole timeout.
     if (const NodeState previous = get_node(name); previous.is_contacted && !previous.is_up())
       transport_->cancel_calls(endpoint);
-    update_holder_index(endpoint, report.store_version);
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
     if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
@@ -75,18 +77,33 @@ void NodeDirectory::poll_node(const std::string& name) {
   }
   node.is_contacted = true;
   node_contacted_.notify_all();
+  if (!node.is_up() || node.indexed_store_version == node.report->store_version ||
+      std::exchange(node.is_being_indexed, true))
+    return;
+  lock.unlock();
+  start_background_task([this, &node] { update_holder_index(node); });
 }
 
-void NodeDirectory::update_holder_index(const Endpoint& node, std::uint64_t store_version) {
-  if (!holders_.begin_listing(node, store_version)) return;
-  start_background_task([this, node, store_version] {
-    try {
-      holders_.end_listing(node, store_version, call_node(node, ListRunsRequest()));
-    } catch (const std::exception&) {
-      // The next poll repeats it.
-      holders_.abort_listing(node);
-    }
-  });
+void NodeDirectory::update_holder_index(NodeState& node) {
+  std::unique_lock lock(mutex_);
+  const Endpoint endpoint = node.endpoint;
+  const std::uint64_t store_version = node.report->store_version;
+  lock.unlock();
+  try {
+    const std::vector<std::uint64_t> run_hashes = call_node(endpoint, ListRunsRequest());
+    lock.lock();
+    for (const std::uint64_t run_hash : run_hashes) holders_.add_holder(run_hash, endpoint);
+    node.indexed_store_version = store_version;
+  } catch (const Error&) {
+    // The next poll repeats it.
+    lock.lock();
+  }
+  node.is_being_indexed = false;
+}
+
+void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id) {
+  const std::scoped_lock lock(mutex_);
+  holders_.add_holder(hash_bytes(run_id), node);
 }
 
 bool NodeDirectory::confirm_reports() {
@@ -117,8 +134,7 @@ NodeState NodeDirectory::get_node(const std::string& name) const {
   return nodes_.at(name);
 }
 
-std::vector<NodeState> NodeDirectory::select_nodes(
-    const std::function<bool(const NodeState&)>& predicate) const {
+std::vector<NodeState> NodeDirectory::select_nodes(const Predicate& predicate) const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeState> nodes;
   for (const auto& [name, node] : nodes_) {
@@ -136,37 +152,43 @@ std::vector<NodeState> NodeDirectory::list_up_nodes() const {
 }
 
 std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id) const {
-  return select_nodes([&](const NodeState& node) {
-    return node.is_up() && holders_.may_hold_run(node.endpoint, node.report->store_version, run_id);
+  return select_nodes([this, run_hash = hash_bytes(run_id)](const NodeState& node) {
+    return node.is_up() && (node.indexed_store_version != node.report->store_version ||
+                            holders_.is_holder(run_hash, node.endpoint));
   });
 }
 
-std::size_t NodeDirectory::count_nodes() const {
+std::size_t NodeDirectory::count_nodes(const Predicate& predicate) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(
-      nodes_, [](const auto& entry) { return entry.second.membership != Membership::kRemoved; });
+  return std::ranges::count_if(nodes_, [&](const auto& entry) {
+    return entry.second.membership != Membership::kRemoved && predicate(entry.second);
+  });
 }
 
-std::size_t NodeDirectory::count_active_nodes() const {
+std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name,
+                                                         bool includes_draining) const {
+  const SteadyClock::time_point now = SteadyClock::now();
   const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(nodes_,
-                               [](const auto& entry) { return entry.second.accepts_work(); });
-}
-
-std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name) const {
-  std::vector<NodeState> nodes = list_nodes();
+  std::vector<const NodeState*> nodes;
+  nodes.reserve(nodes_.size());
+  for (const auto& [node_name, node] : nodes_) {
+    if (node.membership != Membership::kRemoved) nodes.push_back(&node);
+  }
   const std::size_t index = std::ranges::find(nodes, name, &NodeState::name) - nodes.begin();
   // Nodes 2i and 2i + 1 are partners.
   std::rotate(nodes.begin(), nodes.begin() + index / 2 * 2, nodes.end());
   if (index % 2 == 1 && nodes.size() > 1) std::swap(nodes[0], nodes[1]);
-  const SteadyClock::time_point now = SteadyClock::now();
   std::vector<NodeRecord> targets;
+  targets.reserve(nodes.size());
   for (const bool is_slow : {false, true}) {
-    for (const NodeState& node : nodes) {
-      if (node.accepts_work() &&
-          (node.slow_until_time > now || !node.report->disk_error.empty()) == is_slow)
-        targets.push_back(node);
+    for (const NodeState* node : nodes) {
+      if (node->accepts_work() &&
+          (node->slow_until_time > now || !node->report->disk_error.empty()) == is_slow)
+        targets.push_back(*node);
     }
+  }
+  for (const NodeState* node : nodes) {
+    if (includes_draining && node->is_up() && !node->accepts_work()) targets.push_back(*node);
   }
   return targets;
 }

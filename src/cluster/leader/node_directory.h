@@ -33,6 +33,9 @@ struct NodeState : NodeRecord {
   std::uint64_t poll_count = 0;
   /// Until then the node is the last choice for a copy, because another node overtook its write.
   SteadyClock::time_point slow_until_time;
+  /// The NodeReport::store_version whose runs are in the HolderIndex.
+  std::optional<std::uint64_t> indexed_store_version;
+  bool is_being_indexed = false;
 
   /// A few polls may all have been delayed.
   bool has_settled_round_trip() const { return poll_count >= 5; }
@@ -43,6 +46,8 @@ struct NodeState : NodeRecord {
 /// The leader's view of the nodes, each polled by a thread of its own. Thread-safe.
 class NodeDirectory {
  public:
+  using Predicate = std::function<bool(const NodeState&)>;
+
   NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint64_t term);
 
   /// Calls to a node fail as soon as it is found to be down.
@@ -74,22 +79,21 @@ class NodeDirectory {
 
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
-  std::size_t count_nodes() const;
+  /// Without the removed nodes.
+  std::size_t count_nodes(const Predicate& predicate = [](const NodeState&) { return true; }) const;
   std::vector<NodeState> list_up_nodes() const;
   /// The nodes that are up and may hold objects of the run. See HolderIndex.
   std::vector<NodeState> list_possible_holders(const std::string& run_id) const;
-  void add_holder(const NodeRecord& node, const std::string& run_id) {
-    holders_.add_holder(node.endpoint, run_id);
-  }
+  void add_holder(const Endpoint& node, const std::string& run_id);
   /// The median over the nodes that are up.
   double get_round_trip_s() const;
-  /// The nodes that accept work.
-  std::size_t count_active_nodes() const;
+  std::size_t count_active_nodes() const { return count_nodes(&NodeState::accepts_work); }
 
   /// The nodes that accept work, starting with `name` and its fixed partner, and ending with the
   /// slow ones. With random partners, almost any two lost nodes would hold both copies of
-  /// something.
-  std::vector<NodeRecord> rank_copy_targets(const std::string& name) const;
+  /// something. With `includes_draining`, the other nodes that are up follow.
+  std::vector<NodeRecord> rank_copy_targets(const std::string& name,
+                                            bool includes_draining = false) const;
 
   /// Returns at once. The node then counts as slow if its disk is, or if it is silent.
   void start_disk_probe(const NodeRecord& node);
@@ -101,7 +105,7 @@ class NodeDirectory {
     // A machine process writes only where its inputs were copied.
     if constexpr (std::same_as<Request, StoreObjectRequest> ||
                   std::same_as<Request, CopyObjectsRequest>)
-      holders_.add_holder(node, request.run_id);
+      add_holder(node, request.run_id);
     return transport_->call_method(node, request, timeout, attachment);
   }
 
@@ -137,9 +141,9 @@ class NodeDirectory {
 
  private:
   void poll_node(const std::string& name);
-  void update_holder_index(const Endpoint& node, std::uint64_t store_version);
+  void update_holder_index(NodeState& node);
   /// Sorted by name, without the removed nodes.
-  std::vector<NodeState> select_nodes(const std::function<bool(const NodeState&)>& predicate) const;
+  std::vector<NodeState> select_nodes(const Predicate& predicate) const;
 
   const std::unique_ptr<NodeTransport> transport_;
   const std::uint64_t term_;

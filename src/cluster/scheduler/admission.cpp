@@ -254,14 +254,21 @@ Resources get_machine_resources(const RunDemand& demand, std::int64_t machine_co
 
 std::vector<std::pair<std::string, Resources>> rank_nodes(const NodeResources& capacities,
                                                           const NodeResources& free) {
-  std::vector<std::pair<std::string, Resources>> nodes(free.begin(), free.end());
-  std::ranges::stable_sort(nodes, std::greater(), [&](const auto& node) {
-    const Resources& capacity = capacities.at(node.first);
-    const double load = static_cast<double>(node.second.requested_cores) / capacity.cores;
-    return std::tuple(-load, !capacity.is_suspect, node.second.cores, node.second.slots,
+  const auto get_rank = [&](const std::string& name, const Resources& node_free) {
+    const Resources& capacity = capacities.at(name);
+    const double load = static_cast<double>(node_free.requested_cores) / capacity.cores;
+    return std::tuple(-load, !capacity.is_suspect, node_free.cores, node_free.slots,
                       -capacity.condition.get_delay_class(), !capacity.runs_etcd,
-                      node.second.disk_bytes >> 30);
-  });
+                      node_free.disk_bytes >> 30);
+  };
+  using Rank = decltype(get_rank("", {}));
+  std::vector<std::pair<Rank, const NodeResources::value_type*>> ranks;
+  ranks.reserve(free.size());
+  for (const auto& node : free) ranks.emplace_back(get_rank(node.first, node.second), &node);
+  std::ranges::stable_sort(ranks, std::greater(), [](const auto& entry) { return entry.first; });
+  std::vector<std::pair<std::string, Resources>> nodes;
+  nodes.reserve(ranks.size());
+  for (const auto& [rank, node] : ranks) nodes.emplace_back(*node);
   return nodes;
 }
 

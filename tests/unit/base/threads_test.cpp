@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <latch>
 #include <numeric>
+#include <set>
 
 #include "base/parallel.h"
 #include "base/task_thread.h"
@@ -13,6 +15,21 @@ TEST(ThreadsTest, RunConcurrentlyRunsAllTasksAtOnce) {
   std::latch started(20);
   run_concurrently(20, [&](std::size_t) { started.arrive_and_wait(); });
   EXPECT_TRUE(started.try_wait());
+}
+
+TEST(ThreadsTest, PooledThreadStopsAndJoinsItsBodyAndReusesTheThread) {
+  std::set<pid_t> thread_ids;
+  for (int index = 0; index < 100; ++index) {
+    const auto capture = std::make_shared<int>();
+    {
+      const PooledThread thread([&, capture](const std::stop_token& stop_token) {
+        if (!sleep_unless_stopped(stop_token, 1h)) thread_ids.insert(gettid());
+      });
+    }
+    EXPECT_EQ(capture.use_count(), 1);
+  }
+  // A thread ends if the test is paused for seconds.
+  EXPECT_THAT(thread_ids.size(), testing::AllOf(testing::Ge(1), testing::Lt(50)));
 }
 
 TEST(ThreadsTest, RunConcurrentlyRunsEveryTaskAndRethrowsTheFirstFailure) {

@@ -68,7 +68,7 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
       [&nodes, request, preferred, first_target](const NodeRecord& target) {
         // The duration alone cannot tell a slow disk from a full network, which a hedge would load
         // further.
-        const Thread probe_thread([&](const std::stop_token& stop_token) {
+        const PooledThread probe_thread([&](const std::stop_token& stop_token) {
           while (sleep_unless_stopped(stop_token, kWriteHedgeDelay)) nodes.start_disk_probe(target);
         });
         CopyObjectsRequest target_request = request;

@@ -20,9 +20,10 @@ template <typename Request>
 std::uint64_t call_any_node(NodeDirectory& nodes, const std::vector<NodeState>& targets,
                             const Request& request) {
   const auto store_version = std::make_shared<std::atomic<std::uint64_t>>();
-  const auto call_target = [&nodes, targets, request, store_version](const NodeRecord& node) {
+  const auto call_target = [&nodes, request, store_version](const NodeRecord& node) {
+    const std::uint64_t version = nodes.get_node(node.name).report.value().store_version;
     nodes.call_node(node.endpoint, request);
-    *store_version = std::ranges::find(targets, node.name, &NodeState::name)->report->store_version;
+    *store_version = version;
   };
   try {
     store_copies(nodes, {targets.begin(), targets.end()}, 1, kWriteHedgeDelay, call_target);
@@ -68,9 +69,11 @@ void RestoreLeaseIssuer::store_external_markers() {
     if (holder.report) store_versions.insert(holder.report->store_version);
   }
   const std::vector<RunRecord> records = leader_.runs.list_records_without_marker(store_versions);
+  if (records.empty()) return;
+  const std::vector<NodeState> holders = rank_holders();
   for_each_concurrently(records, kConcurrentWriteCount, [&](const RunRecord& record) {
     leader_.runs.record_marker_location(
-        record, call_any_node(leader_.nodes, rank_holders(), StoreMarkerRequest{record}));
+        record, call_any_node(leader_.nodes, holders, StoreMarkerRequest{record}));
   });
 }
 

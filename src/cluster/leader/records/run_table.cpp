@@ -16,13 +16,23 @@ constexpr std::size_t kMaxDeletedKeys = 100;
 /// A change that saves nothing, such as a cancellation, must also work with one node left.
 constexpr Milliseconds kOptionalMarkerTimeout = 1s;
 
-void store_markers_on(NodeDirectory& nodes, const std::vector<NodeRecord>& targets,
-                      const RunRecord& record) {
+/// Returns the NodeReport::store_version of the nodes that have stored the marker.
+std::vector<std::uint64_t> store_markers_on(NodeDirectory& nodes,
+                                            const std::vector<NodeRecord>& targets,
+                                            const RunRecord& record) {
+  // A write that another node has overtaken ends after this call.
+  const auto stored = std::make_shared<std::pair<std::mutex, std::vector<std::uint64_t>>>();
   store_copies(nodes, targets, kCopyCount, kWriteHedgeDelay,
-               [&nodes, request = StoreMarkerRequest{record}](const NodeRecord& node) {
+               [&nodes, stored, request = StoreMarkerRequest{record}](const NodeRecord& node) {
+                 const std::uint64_t version =
+                     nodes.get_node(node.name).report.value().store_version;
                  nodes.call_node(node.endpoint, request);
                  crash_at_failpoint("commit_after_first_marker");
+                 const std::scoped_lock lock(stored->first);
+                 stored->second.push_back(version);
                });
+  const std::scoped_lock lock(stored->first);
+  return stored->second;
 }
 
 /// Whether no client may learn of the run's end before two nodes have its marker.
@@ -53,11 +63,15 @@ RunTable::RunTable(FencedStore& store, NodeDirectory& nodes, RunHistory& history
   }
 }
 
+std::uint64_t RunTable::get_pending_sequence(const std::string& id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? 1 : entry->second.record.sequence + entry->second.is_locked;
+}
+
 const RunTable::Entry* RunTable::wait_for_change(std::unique_lock<std::mutex>& lock,
-                                                 const std::string& id) const {
-  auto entry = entries_.find(id);
-  if (entry == entries_.end()) return nullptr;
-  const std::uint64_t sequence = entry->second.record.sequence + entry->second.is_locked;
+                                                 const std::string& id,
+                                                 std::uint64_t sequence) const {
+  auto entry = entries_.end();
   const bool is_durable = entry_changed_.wait_for(lock, kRequestTimeout / 2, [&] {
     entry = entries_.find(id);
     return entry == entries_.end() || entry->second.is_settled() ||
@@ -71,7 +85,8 @@ const RunTable::Entry* RunTable::wait_for_change(std::unique_lock<std::mutex>& l
 }
 
 std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
-  if (std::unique_lock lock(mutex_); const Entry* entry = wait_for_change(lock, id))
+  if (std::unique_lock lock(mutex_);
+      const Entry* entry = wait_for_change(lock, id, get_pending_sequence(id)))
     return entry->confirmed;
   const std::vector<RunRecord> archived = history_.find_records({id});
   return archived.empty() ? std::nullopt : std::optional(archived.front());
@@ -80,20 +95,26 @@ std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
 std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::string>& ids) {
   // Two other nodes can store the markers of an unfinished commit and report its time, as
   // Election::get_status_without_leader does. The earlier time is then no longer true.
-  const std::size_t writable_count = std::ranges::count_if(
-      nodes_.list_nodes(),
+  const std::size_t writable_count = nodes_.count_nodes(
       [](const NodeState& node) { return node.is_up() && node.report->disk_error.empty(); });
   const bool may_skip_commits =
       writable_count < kCopyCount && read_node_records(store_.get_store()).size() <= kCopyCount;
   std::vector<RunRecord> records;
   std::vector<std::string> archived_ids;
-  for (const std::string& id : ids) {
+  // A change that begins during this call need not delay it.
+  std::vector<std::pair<std::string, std::uint64_t>> pending_sequences;
+  pending_sequences.reserve(ids.size());
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const std::string& id : ids) pending_sequences.emplace_back(id, get_pending_sequence(id));
+  }
+  for (const auto& [id, sequence] : pending_sequences) {
     std::unique_lock lock(mutex_);
     const auto found = entries_.find(id);
     const bool skips_change = may_skip_commits && found != entries_.end() &&
                               found->second.confirmed.sequence > 0 &&
                               !found->second.has_follower_reports;
-    if (const Entry* entry = skips_change ? &found->second : wait_for_change(lock, id)) {
+    if (const Entry* entry = skips_change ? &found->second : wait_for_change(lock, id, sequence)) {
       const RunRecord& record = records.emplace_back(entry->get_reported_record());
       if (entry->unmarked_sequence == 0 || !(record.committed_ns > 0 || needs_markers(record)))
         continue;
@@ -299,8 +320,7 @@ void RunTable::confirm_commit(const RunRecord& record) {
 }
 
 bool RunTable::can_store_markers() const {
-  return std::cmp_greater_equal(std::ranges::count_if(nodes_.list_nodes(), &NodeState::is_up),
-                                kCopyCount);
+  return nodes_.count_nodes(&NodeState::is_up) >= kCopyCount;
 }
 
 std::vector<NodeRecord> RunTable::rank_marker_targets(const std::string& id) const {
@@ -308,18 +328,13 @@ std::vector<NodeRecord> RunTable::rank_marker_targets(const std::string& id) con
   if (const std::scoped_lock lock(mutex_);
       entries_.contains(id) && !entries_.at(id).manifest_node.empty())
     first_node = entries_.at(id).manifest_node;
-  const std::vector<NodeState> nodes = nodes_.list_nodes();
-  std::vector<NodeRecord> targets = nodes_.rank_copy_targets(first_node);
-  std::ranges::copy_if(nodes, std::back_inserter(targets),
-                       [](const NodeState& node) { return node.is_up() && !node.accepts_work(); });
-  // A node that changed its membership between the two lists must not count twice.
-  NodeNames names;
-  std::erase_if(targets, [&](const NodeRecord& node) { return !names.insert(node.name).second; });
-  return targets;
+  return nodes_.rank_copy_targets(first_node, /*includes_draining=*/true);
 }
 
 void RunTable::store_markers(const RunRecord& record) {
-  store_markers_on(nodes_, rank_marker_targets(record.id), record);
+  for (const std::uint64_t version :
+       store_markers_on(nodes_, rank_marker_targets(record.id), record))
+    record_marker_location(record, version);
   acknowledge_markers(record);
 }
 

@@ -98,8 +98,11 @@ class RunTable {
     RunRecord get_reported_record() const;
   };
 
-  /// Waits for the change in progress, if any. Returns null if the record is not resident.
-  const Entry* wait_for_change(std::unique_lock<std::mutex>& lock, const std::string& id) const;
+  /// The sequence of the record after the change in progress, if any. The caller holds `mutex_`.
+  std::uint64_t get_pending_sequence(const std::string& id) const;
+  /// Waits until the change to `sequence` has ended. Returns null if the record is not resident.
+  const Entry* wait_for_change(std::unique_lock<std::mutex>& lock, const std::string& id,
+                               std::uint64_t sequence) const;
   /// Returns the resident record, if there is one.
   std::optional<RunRecord> lock_entry(const std::string& id);
   /// Writes the changed record to etcd, and leaves its entry locked. Returns the previous and the

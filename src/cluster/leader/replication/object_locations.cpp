@@ -16,7 +16,7 @@ void ObjectLocations::ask_all_nodes() {
   if (std::exchange(has_asked_all_nodes_, true)) return;
   inventories_ = nodes_.broadcast(ListObjectsRequest{run_id_});
   for (const auto& [node, inventory] : inventories_) {
-    if (!inventory.object_sizes.empty()) nodes_.add_holder(node, run_id_);
+    if (!inventory.object_sizes.empty()) nodes_.add_holder(node.endpoint, run_id_);
   }
 }
 

@@ -4,12 +4,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <future>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <set>
 #include <utility>
 
+#include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/files.h"
 
@@ -27,7 +27,8 @@ constexpr const char* kWithdrawRecovery = "withdraw_recovery";
 constexpr std::size_t kSnapshotChunkBytes = 256 << 10;
 constexpr std::chrono::seconds kSurveyInterval{2};
 /// All nodes miss etcd at the same time, so surveys of all would take quadratic traffic.
-constexpr std::size_t kMaxSampledNodeCount = 12;
+/// Together they make about this many calls per round, and each at least one.
+constexpr std::size_t kSampledCallCount = 256;
 
 /// Returns the stored set, with the addresses that its members have in `nodes`.
 MemberSet read_member_set(const std::filesystem::path& path,
@@ -66,7 +67,6 @@ MemberState MemberExchange::get_state() const {
     state.time_without_etcd_ms = (Clock::now() - etcd_stop_time_) / std::chrono::milliseconds(1);
   state.process_nonce = process_nonce_;
   state.has_joined_cluster = has_started_with_member_set_ || state.leader_term != LeaderTerm();
-  state.restore_lease = lease_holder_.get_lease();
   state.address = options_.self;
   return state;
 }
@@ -103,8 +103,8 @@ std::vector<MemberAddress> MemberExchange::list_known_nodes() const {
   return nodes;
 }
 
-MemberStates MemberExchange::survey_nodes() {
-  MemberStates states = exchange_states(list_known_nodes());
+MemberStates MemberExchange::survey_nodes(bool includes_lease) {
+  MemberStates states = exchange_states(list_known_nodes(), includes_lease);
   const std::lock_guard lock(mutex_);
   surveyed_lineage_ = find_newest_lineage(states);
   return states;
@@ -128,11 +128,11 @@ void MemberExchange::run_surveys(const std::stop_token& stop_token) {
     lock.unlock();
     try {
       if (is_participant()) {
-        survey_nodes();
+        survey_nodes(/*includes_lease=*/false);
       } else if (is_requested) {
-        std::vector<MemberAddress> nodes;
-        std::ranges::sample(list_known_nodes(), std::back_inserter(nodes), kMaxSampledNodeCount,
-                            generator);
+        std::vector<MemberAddress> nodes = list_known_nodes();
+        std::ranges::shuffle(nodes, generator);
+        nodes.resize(std::min(nodes.size(), 1 + kSampledCallCount / nodes.size()));
         exchange_states(nodes);
       }
     } catch (const std::exception& error) {
@@ -149,12 +149,14 @@ Bytes MemberExchange::answer_state_request(const StateRequest& request) {
     callers_[request.caller.name] = request.caller;
   }
   adopt_member_set(request.member_set);
-  return encode_member_state(get_state());
+  MemberState state = get_state();
+  if (request.includes_lease) state.restore_lease = lease_holder_.get_lease();
+  return encode_member_state(state);
 }
 
-std::string MemberExchange::create_state_request() const {
+std::string MemberExchange::create_state_request(bool includes_lease) const {
   return json{{"method", kGetState},
-              {"request", encode_state_request({options_.self, get_member_set()})}}
+              {"request", encode_state_request({options_.self, get_member_set(), includes_lease})}}
       .dump();
 }
 
@@ -189,9 +191,11 @@ std::string MemberExchange::find_address_conflict() {
   return {};
 }
 
-MemberStates MemberExchange::exchange_states(const std::vector<MemberAddress>& nodes) {
+MemberStates MemberExchange::exchange_states(const std::vector<MemberAddress>& nodes,
+                                             bool includes_lease) {
   MemberStates states;
-  for (const auto& [name, answer] : broadcast_request(nodes, create_state_request())) {
+  for (const auto& [name, answer] :
+       broadcast_request(nodes, create_state_request(includes_lease))) {
     const MemberState state = decode_member_state(answer);
     adopt_member_set(state.member_set);
     // Another node may have taken over the address of a removed one.
@@ -252,22 +256,20 @@ Bytes MemberExchange::handle_request(ByteView request) {
 
 std::map<std::string, Bytes> MemberExchange::broadcast_request(
     const std::vector<MemberAddress>& nodes, const std::string& request) {
-  std::map<std::string, std::future<Bytes>> calls;
-  for (const MemberAddress& member : nodes) {
-    if (calls.contains(member.name)) continue;
-    calls[member.name] = std::async(std::launch::async, [this, member, &request] {
-      return member.name == options_.self.name ? handle_request(request)
-                                               : options_.call_peer(member, request);
-    });
-  }
+  std::mutex answers_mutex;
   std::map<std::string, Bytes> answers;
-  for (auto& [name, call] : calls) {
+  run_concurrently(nodes.size(), [&](std::size_t index) {
+    const MemberAddress& member = nodes[index];
+    if (&*std::ranges::find(nodes, member.name, &MemberAddress::name) != &member) return;
     try {
-      answers.emplace(name, call.get());
+      Bytes answer = member.name == options_.self.name ? handle_request(request)
+                                                       : options_.call_peer(member, request);
+      const std::lock_guard lock(answers_mutex);
+      answers.emplace(member.name, std::move(answer));
     } catch (const std::exception& error) {
-      spdlog::debug("metadata: member {} does not answer: {}", name, error.what());
+      spdlog::debug("metadata: member {} does not answer: {}", member.name, error.what());
     }
-  }
+  });
   return answers;
 }
 

@@ -32,7 +32,7 @@ class MemberExchange {
   /// exchanges member sets with them.
   MemberStates collect_states();
   /// The same for all known nodes: the participants, those of the cluster file and the callers.
-  MemberStates survey_nodes();
+  MemberStates survey_nodes(bool includes_lease);
 
   /// Returns an empty string if this process answers at the node's address, and no other one has
   /// the name of this member. Otherwise it describes the conflict. One with a process at another
@@ -66,8 +66,9 @@ class MemberExchange {
                                                  const std::string& request);
   /// Each name once, with the address from the member set if it is there.
   std::vector<MemberAddress> list_known_nodes() const;
-  std::string create_state_request() const;
-  MemberStates exchange_states(const std::vector<MemberAddress>& nodes);
+  std::string create_state_request(bool includes_lease = false) const;
+  MemberStates exchange_states(const std::vector<MemberAddress>& nodes,
+                               bool includes_lease = false);
   Bytes answer_state_request(const StateRequest& request);
   void run_surveys(const std::stop_token& stop_token);
   Bytes read_snapshot_chunk(const std::string& token, std::uint64_t offset) const;

@@ -1,6 +1,8 @@
 // The configuration of the metadata service on one node.
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -41,5 +43,11 @@ struct MemberOptions {
   /// All nodes of the cluster file. Any of them may know newer members than this node.
   std::vector<MemberAddress> nodes;
 };
+
+/// For a read that each of `node_count` nodes repeats: together they make at most 64 per second.
+inline std::chrono::milliseconds get_etcd_poll_interval(std::chrono::milliseconds min_interval,
+                                                        std::size_t node_count) {
+  return std::max(min_interval, std::chrono::milliseconds(1000 * node_count / 64));
+}
 
 }  // namespace orbitwarp

@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, member_set, phase, session, posi
                                    node_name, leader_term, leader_silence_ms, uptime_ms,
                                    time_without_etcd_ms, process_nonce, has_joined_cluster,
                                    restore_lease, address, failure_count, last_failure)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateRequest, caller, member_set)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateRequest, caller, member_set, includes_lease)
 
 namespace {
 

@@ -137,6 +137,8 @@ std::optional<std::string> select_restore_source(const MemberStates& stopped);
 struct StateRequest {
   MemberAddress caller;
   MemberSet member_set;
+  /// Whether the answer has MemberState::restore_lease, whose size grows with the node count.
+  bool includes_lease = false;
 };
 
 std::string encode_state_request(const StateRequest& request);

@@ -169,7 +169,12 @@ void MemberSupervisor::run_session() {
   }
   while (!exchange_.is_participant()) {
     report_status(refresh_member_set());
-    if (!sleep_for(kHealthPollInterval)) return;
+    // A member's survey can make this node a participant meanwhile.
+    for (auto count =
+             get_etcd_poll_interval(kHealthPollInterval, nodes_.size()) / kHealthPollInterval;
+         count > 0 && !exchange_.is_participant(); --count) {
+      if (!sleep_for(kHealthPollInterval)) return;
+    }
   }
   exported_revision_.reset();
   etcd_.limit_log_size();
@@ -341,7 +346,7 @@ bool MemberSupervisor::lead_restore(const MemberStates& states) {
 }
 
 std::optional<Lineage> MemberSupervisor::confirm_restore(RestoreProposal& proposal) {
-  proposal.reachable = exchange_.survey_nodes();
+  proposal.reachable = exchange_.survey_nodes(/*includes_lease=*/true);
   if (exchange_.get_member_set().is_newer_than(proposal.member_set)) return std::nullopt;
   for (const MemberAddress& node : nodes_) {
     if (!proposal.reachable.contains(node.name)) proposal.unreachable_names.push_back(node.name);

@@ -158,7 +158,7 @@ void MetadataService::set_members(const std::vector<MemberAddress>& members,
 }
 
 void MetadataService::force_recovery(const std::vector<MemberAddress>& nodes) {
-  MemberStates initial_states = implementation_->exchange.survey_nodes();
+  MemberStates initial_states = implementation_->exchange.survey_nodes(/*includes_lease=*/false);
   if (implementation_->has_quorum()) {
     throw Error("the metadata store has a quorum and needs no recovery");
   }
