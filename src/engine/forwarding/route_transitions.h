@@ -17,7 +17,7 @@ struct RouteTransitions {
     const RoutingSettings& routing = scenario.routing;
     if (plan.epoch > 0 && !plan.secondary_links.empty())
       convergence_ns = standby_end_ns =
-          plan.start_ns + scenario.terminals.setup_ns + kStandbyDrainNs;
+          plan.start_ns + scenario.terminals.get_max_setup_ns() + kStandbyDrainNs;
     const TimeNs transition_ns = std::max(routing.boundary_delay_ns + routing.boundary_jitter_ns,
                                           scenario.handover.location_update_ns);
     if (plan.epoch > 0 && transition_ns > 0)

@@ -43,6 +43,15 @@ class TransmitterTable {
 
   /// The array that Transmitter::queue_index and get_first_indices refer to.
   Transmitter* get_array() { return transmitters_.data(); }
+  std::span<Transmitter> get_transmitters() { return transmitters_; }
+  NodeId get_sender(const Transmitter& transmitter) const {
+    return details_[&transmitter - transmitters_.data()].sender;
+  }
+  /// kNoLink for the queue of a shared downlink.
+  LinkIndex get_link_index(const Transmitter& transmitter) const {
+    const std::uint32_t index = details_[&transmitter - transmitters_.data()].counter_index;
+    return index == kNoCounter ? kNoLink : index / 2;
+  }
   /// By node.
   const std::uint32_t* get_first_indices() const { return first_indices_.data(); }
 
@@ -79,7 +88,9 @@ class TransmitterTable {
                ? cell_max_waits_ns_[&transmitter - transmitters_.data()]
                : model_.link_classes[transmitter.link.link_class].max_wait_ns;
   }
-  std::int64_t get_queue_bytes(const Transmitter& transmitter) const;
+  LinkParameters get_parameters(const Transmitter& transmitter) const {
+    return plan_->get_parameters(get_link_index(transmitter), get_sender(transmitter));
+  }
 
   void count_drop(const Transmitter& transmitter) { ++get_details(transmitter).drops; }
 
@@ -99,12 +110,19 @@ class TransmitterTable {
   /// Makes all transmitters of `node` idle.
   void clear_queues(NodeId node);
 
-  /// Stores the counters of this worker's link directions.
+  /// Adds the counters of this worker's link directions to `counters`.
   void write_counters(std::span<LinkCounters> counters) const;
 
-  /// Saves the transmitters that are busy beyond the end of the epoch.
-  void save_snapshots(SnapshotWriter& writer) const;
+  /// Saves the transmitters that are busy beyond `time_ns`.
+  void save_snapshots(SnapshotWriter& writer, TimeNs time_ns) const;
   void restore_snapshot(NodeId node, ByteReader& payload);
+
+  /// Writes a record that names the queue at `index`, and holds `time_ns` and then `suffix`.
+  void write_queue_record(SnapshotWriter& writer, SnapshotKind kind, std::size_t index,
+                          TimeNs time_ns, ByteView suffix) const;
+  /// Reads such a record up to its suffix. The queue is null if it no longer exists, or is not
+  /// local.
+  std::pair<Transmitter*, TimeNs> read_queue_record(NodeId node, ByteReader& payload);
 
  private:
   static constexpr std::uint32_t kNoCounter = std::numeric_limits<std::uint32_t>::max();

@@ -4,6 +4,7 @@
 #include "engine/forwarding/next_hop_selector.h"
 #include "engine/host/flow_endpoints.h"
 #include "engine/host/packet_sources.h"
+#include "engine/link/access_links.h"
 #include "engine/partition/attachment_table.h"
 #include "engine/partition/load_sampler.h"
 
@@ -28,10 +29,13 @@ struct PartitionState {
   /// The bounds of the current epoch.
   TimeNs start_ns = 0;
   TimeNs end_ns = 0;
+  /// Where execution starts: `start_ns`, or the time of a snapshot within the epoch.
+  TimeNs resume_ns = 0;
 
   CalendarQueue queue;
   UnitTable units;
   TransmitterTable transmitters;
+  AccessLinks access_links{model, transmitters, units};
   NextHopSelector next_hops;
   PacketSources sources;
   FlowEndpoints endpoints;

@@ -9,11 +9,15 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "model/scenario/access_settings.h"
+#include "model/scenario/demand_settings.h"
+#include "orbitwarp/application_profile.h"
 #include "orbitwarp/beams.h"
 #include "orbitwarp/option_value.h"
 #include "orbitwarp/shell.h"
@@ -112,6 +116,25 @@ struct SiteTable {
   bool relay = false;
   /// `gateways.handover`, or `handover.scheme` for terminals.
   Located<std::string> handover_scheme{"highest_elevation"};
+  AccessSettings access{};
+
+  std::int64_t get_rate_bps(LinkDirectionIndex direction) const {
+    return direction == kUplink ? uplink_bps : downlink_bps;
+  }
+  /// Without a failed handover.
+  TimeNs get_max_interruption_ns(LinkDirectionIndex direction) const {
+    const QuantileTable& lengths = access.directions[direction].interruption_lengths;
+    return lengths.is_empty() ? setup_ns : static_cast<TimeNs>(lengths.rows.back().value);
+  }
+  /// No link is unusable for longer after a boundary.
+  TimeNs get_max_setup_ns() const {
+    return std::max(get_max_interruption_ns(kUplink), get_max_interruption_ns(kDownlink)) +
+           access.handover_recovery_ns;
+  }
+  /// True if each boundary empties the transmitters of `direction`.
+  bool restarts_every_epoch(LinkDirectionIndex direction) const {
+    return access.interrupts_every_epoch && get_max_interruption_ns(direction) > 0;
+  }
 };
 
 struct ServerTable {
@@ -196,10 +219,24 @@ struct TcpSettings {
   bool sack = true;
   /// False if `delayed_ack` is the default.
   bool is_delayed_ack_stated = false;
+  /// For the connections of applications.
+  bool slow_start_after_idle = true;
+};
+
+class Application;
+
+struct ApplicationSettings {
+  Located<std::string> name;
+  SchemeOptionTables options{};
+  /// load_applications sets these two. A catalog has only the transport and the metrics.
+  std::shared_ptr<const Application> instance{};
+  ApplicationProfile profile{};
 };
 
 struct TrafficTable {
   std::string name;
+  /// kTcp for every application, since the engine drives their endpoints as it does TCP's. A
+  /// catalog has get_wire_protocol() instead.
   Protocol protocol = Protocol::kUdp;
   FlowId first_flow = 0;
   std::uint32_t flow_count = 0;
@@ -213,9 +250,25 @@ struct TrafficTable {
   TcpSettings tcp;
   /// The transfer size of each flow from `first_flow` on, if the traffic matrix has that column.
   std::vector<std::int64_t> flow_transfer_bytes;
+  DemandSettings demand{};
+  std::optional<ApplicationSettings> application{};
+  bool measures_delivery_gaps = false;
+  /// The table's own sampling. It keeps at least the rows that OutputSettings does.
+  std::optional<std::uint64_t> packet_sample{};
+  std::optional<std::uint64_t> hop_sample{};
 
+  std::span<const MetricDescription> get_metrics() const {
+    if (!application) return {};
+    return application->profile.metrics;
+  }
+  bool has_datagram_endpoints() const {
+    return application && application->profile.transport == Transport::kUdp;
+  }
+  Protocol get_wire_protocol() const {
+    return has_datagram_endpoints() ? Protocol::kUdp : protocol;
+  }
   bool has_sized_transfers() const { return tcp.transfer_bytes || !flow_transfer_bytes.empty(); }
-  /// Empty if the transfers of this table are unlimited.
+  /// The mean size. Empty if the transfers of this table are unlimited.
   std::optional<std::int64_t> get_transfer_bytes(FlowId flow) const {
     if (flow_transfer_bytes.empty()) return tcp.transfer_bytes;
     return flow_transfer_bytes[flow - first_flow];
@@ -305,6 +358,9 @@ struct Scenario {
   std::vector<Flow> flows;
   std::vector<Downtime> outages;
   std::vector<Downtime> failures;
+  std::vector<Fade> fades;
+  /// Sorted by terminal.
+  std::vector<TerminalTraces> traces;
   OutputSettings output;
 
   NodeId get_satellite_count() const { return satellites.size(); }
@@ -358,6 +414,17 @@ struct Scenario {
     if (site < get_first_server()) return gateways.sites[site - get_satellite_count()];
     return site < get_router_count() ? servers.sites[site - get_first_server()]
                                      : terminals.sites[site - get_router_count()];
+  }
+
+  /// True if the links of some site have properties that their link classes do not give.
+  bool has_link_conditions() const {
+    return terminals.access.has_rules() || gateways.access.has_rules() || !fades.empty() ||
+           !traces.empty();
+  }
+  /// Null if `site` replays no trace.
+  const TerminalTraces* find_traces(NodeId site) const {
+    const auto entry = std::ranges::lower_bound(traces, site, {}, &TerminalTraces::terminal);
+    return entry != traces.end() && entry->terminal == site ? &*entry : nullptr;
   }
 
   /// What a link whose greater end is `node_b` adds to the light time.

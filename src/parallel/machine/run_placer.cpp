@@ -12,7 +12,8 @@ RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchang
       job_(machine.settings.job),
       relay_(relay),
       exchange_(exchange),
-      placer_(machine.settings.layout, job_.options.partition, machine.settings.core_count) {
+      placer_(std::in_place, machine.settings.layout, job_.options.partition,
+              machine.settings.core_count) {
   for (const MachineInfo& info : job_.machines) process_counts_.push_back(info.process_count);
 }
 
@@ -22,6 +23,10 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
+  if (context.follows_cut() && context.stage != job_.first_epoch) {
+    cut_stage_ = context.stage;
+    graph.set_cut_number(context.stage);
+  }
   // The checkpoints of time ranges are compared record by record.
   if (!job_.is_time_range())
     graph.allow_divisions(machine_.model, job_.options.sync != SyncMode::kWindow);
@@ -30,19 +35,59 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
     directive.assignment = assign_machines(graph, std::move(speeds));
     if (job_.options.partition == PartitionMode::kRandom && !directive.assignment.is_replicated)
       divide_random_routers(graph, job_.machines.size(), directive.assignment);
+    if (halo_planner_ && !directive.assignment.is_replicated)
+      halo_planner_->add_halos(graph, directive.assignment);
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
-  context.placement = placer_.place_next_epoch(graph, directive.assignment, arena);
-  if (relay_ != nullptr && !context.placement.node_map.has_replicas())
+  placer_->set_owner_speeds(load_meter_.get_owner_speeds());
+  context.placement = placer_->place_next_epoch(graph, directive.assignment, arena);
+  load_meter_.store_predicted_loads(graph, arena, context.placement);
+  if (relay_ != nullptr && !context.placement.node_map.is_replicated)
     exchange_worker_maps(epoch, context.placement, arena);
+  allocate_measurements(context, arena);
+  mode_ = get_mode(context.placement);
+}
+
+void RunPlacer::continue_placement(EpochContext& context, Arena& arena) const {
+  Placement& placement = context.placement;
+  placement.node_map.continues_replicas = placement.node_map.is_replicated;
+  placement.migrated_satellites = 0;
+  allocate_measurements(context, arena);
+}
+
+void RunPlacer::allocate_measurements(EpochContext& context, Arena& arena) const {
+  const Scenario& scenario = machine_.scenario;
   const MachineLayout& layout = machine_.settings.layout;
   const bool measures_flows = layout.owner_count * layout.machine_count > 1 && scenario.has_tcp();
   context.owner_loads = arena.construct<WorkerLoad>(layout.owner_count);
   context.flow_packet_counts =
       arena.construct<std::uint32_t>(measures_flows ? scenario.flows.size() : 0);
-  mode_ = context.placement.node_map.has_replicas() ? ExecutionMode::kReplicated
-                                                    : ExecutionMode::kPartitioned;
+}
+
+void RunPlacer::measure_imbalance(const EpochContext& context, TimeNs end_ns) {
+  if (end_ns == context.plan.end_ns || job_.options.partition != PartitionMode::kDynamic ||
+      context.placement.node_map.is_replicated) {
+    return;
+  }
+  std::vector<double> computing_s;
+  for (const WorkerLoad& load :
+       context.owner_loads.first(context.owner_loads.size() - context.placement.idle_owner_count))
+    computing_s.push_back(load.events_s);
+  if (exchange_ != nullptr) {
+    const auto machine_times =
+        exchange_->gather_values(FrameKind::kOwnerTimes, context.stage, computing_s);
+    computing_s.clear();
+    for (const auto& times_s : machine_times)
+      std::ranges::copy(times_s, std::back_inserter(computing_s));
+  }
+  if (is_first_machine()) imbalance_.record_stage(computing_s, cut_stage_ == context.stage);
+}
+
+void RunPlacer::restore_history(const History& history) {
+  if (history.assigner) assigner_.emplace(*history.assigner);
+  placer_.emplace(history.placer);
+  mode_ = history.mode;
 }
 
 std::size_t RunPlacer::count_balanced_parts() const {
@@ -53,18 +98,46 @@ std::size_t RunPlacer::count_balanced_parts() const {
   return mode_ == ExecutionMode::kReplicated ? std::min(count, kMaxReplicatedCount) : count;
 }
 
+std::size_t RunPlacer::count_concurrent_workers() const {
+  const bool shares_cores = std::ranges::any_of(
+      job_.machines, [](const MachineInfo& info) { return info.process_count > info.core_count; });
+  return shares_cores ? 0 : std::reduce(process_counts_.begin(), process_counts_.end());
+}
+
 MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vector<double> speeds) {
   const RunSettings& settings = machine_.settings;
-  if (relay_ == nullptr)
-    return {std::vector<std::uint32_t>(graph.get_router_count()),
-            settings.is_replicated.value_or(false)};
-  if (!assigner_) {
-    assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated,
-                      ExecutionModel{.machine_count = settings.layout.machine_count,
-                                     .core_count = static_cast<double>(settings.core_count),
-                                     .round_trip_s = relay_->get_mesh().measure_round_trip_s()});
+  if (relay_ == nullptr) {
+    if (settings.is_replicated == true)
+      return {std::vector<std::uint32_t>(graph.get_router_count()), true};
+    const bool is_dynamic = job_.options.partition == PartitionMode::kDynamic;
+    return assign_to_one_machine(graph, is_dynamic ? count_concurrent_workers() : 0);
   }
-  return assigner_->assign_routers(graph, std::move(speeds));
+  if (!assigner_) {
+    const ExecutionModel model{.machine_count = settings.layout.machine_count,
+                               .core_count = static_cast<double>(settings.core_count),
+                               .round_trip_s = relay_->get_mesh().measure_round_trip_s()};
+    assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated, model);
+    std::vector<MachineCapacity> capacities(job_.machines.size());
+    for (MachineIndex machine = 0; machine < capacities.size(); ++machine)
+      capacities[machine] = settings.get_capacity(machine);
+    halo_planner_.emplace(std::move(capacities), job_.options.get_forced_depth_ns(), model);
+  }
+  return assigner_->assign_routers(graph, std::move(speeds), count_concurrent_workers());
+}
+
+void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
+  load_meter_.measure_epoch(context, end_ns);
+  imbalance_.forget_placement();
+  // The measurements of a placement that has just been replaced decide nothing.
+  const bool is_replaced = cut_stage_ == context.stage + 1 && end_ns < context.plan.end_ns;
+  if (!is_replaced) measure_imbalance(context, end_ns);
+  if (relay_ == nullptr || job_.options.get_forced_depth_ns()) return;
+  const EpochPlan& plan = context.plan;
+  const EpochTiming timing = timer_.take_timing(end_ns - context.start_ns);
+  if (context.placement.node_map.is_replicated || is_replaced) return;
+  const auto timings = exchange_->gather_values(FrameKind::kEpochTiming, plan.epoch, timing);
+  if (is_first_machine())
+    halo_planner_->add_timing(plan.epoch, std::ranges::max(timings, {}, &EpochTiming::computing_s));
 }
 
 void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph) {
@@ -100,13 +173,17 @@ void RunPlacer::exchange_directive(EpochDirective& directive, RouterGraph& graph
 }
 
 void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena) {
+  const NodeMap& node_map = placement.node_map;
   std::vector<MachineIndex> peers;
   for (MachineIndex machine = 0; machine < placement.peers.size(); ++machine) {
     if (placement.peers[machine].is_adjacent) peers.push_back(machine);
   }
-  const std::span<const PartitionIndex> local_workers = placement.node_map.workers;
+  std::vector<PartitionIndex> local_workers(node_map.workers.size());
+  for (UnitId unit = 0; unit < local_workers.size(); ++unit)
+    local_workers[unit] = std::ranges::min(node_map.get_workers(unit));
   const auto worker_maps = exchange_->exchange_with_peers(
-      FrameKind::kWorkerMap, epoch, SparseVector(local_workers, kNoPartition), peers);
+      FrameKind::kWorkerMap, epoch, SparseVector<PartitionIndex>(local_workers, kNoPartition),
+      peers);
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const auto workers = arena.construct<PartitionIndex>(local_workers.size(), kNoPartition);
     worker_maps[index].copy_to(workers);
@@ -118,7 +195,7 @@ void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& a
 
 void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {
   SnapshotSender(bus, SnapshotSender::Source::kExternal, [] {
-  }).send_records(context.plan.epoch, context.placement.node_map, records);
+  }).send_records(context.stage, context.placement.node_map, records);
 }
 
 }  // namespace orbitwarp

@@ -2,9 +2,12 @@
 
 #include <optional>
 
+#include "parallel/machine/epoch_timer.h"
+#include "parallel/machine/imbalance_monitor.h"
 #include "parallel/machine/load_meter.h"
 #include "parallel/machine/relay.h"
 #include "parallel/machine/sparse_vector.h"
+#include "parallel/placement/halo_planner.h"
 #include "parallel/placement/worker_placer.h"
 #include "results/statistics/run_statistics.h"
 
@@ -17,14 +20,32 @@ class RunPlacer {
   /// `relay` and `exchange` are null in a run on one machine.
   RunPlacer(const MachineContext& machine, Relay* relay, MachineExchange* exchange);
 
-  /// Sets the placement of `context`, which has its plan, and allocates its load measurements.
+  /// Sets the placement of `context`, which has its plan, and allocates its load measurements. It
+  /// may follow a cut, whose time is not yet known.
   /// Throws Error if the plan differs from that of the first machine.
   void place_epoch(EpochContext& context, Arena& arena);
-  /// Follows the execution of `context` by all local workers.
-  void measure_epoch(const EpochContext& context) { load_meter_.measure_epoch(context); }
+  /// Lets `context`, a copy of the previous stage's, keep its placement after a cut.
+  void continue_placement(EpochContext& context, Arena& arena) const;
+  /// Follows the execution of `context`, up to `end_ns`, by all local workers.
+  void measure_epoch(const EpochContext& context, TimeNs end_ns);
+  /// Polled on the first machine while an epoch runs. If it is true, the epoch is cut at once, and
+  /// place_epoch places its rest.
+  bool is_placement_outdated() const { return imbalance_.is_imbalanced(); }
 
-  /// The mode of the last placement.
-  ExecutionMode get_mode() const { return mode_; }
+  /// What a placement remembers of the earlier ones. A cut inserts a stage before one that has
+  /// already been placed, so it returns to an earlier state.
+  struct History {
+    std::optional<MachineAssigner> assigner;
+    WorkerPlacer placer;
+    ExecutionMode mode;
+  };
+  History save_history() const { return {assigner_, *placer_, mode_}; }
+  void restore_history(const History& history);
+
+  static ExecutionMode get_mode(const Placement& placement) {
+    return placement.node_map.is_replicated ? ExecutionMode::kReplicated
+                                            : ExecutionMode::kPartitioned;
+  }
 
  private:
   /// The decisions that the first machine makes for all.
@@ -47,7 +68,11 @@ class RunPlacer {
   };
 
   bool is_first_machine() const { return job_.machine_index == 0; }
+  void allocate_measurements(EpochContext& context, Arena& arena) const;
+  void measure_imbalance(const EpochContext& context, TimeNs end_ns);
   std::size_t count_balanced_parts() const;
+  /// The workers of all machines, or 0 if some of them share cores.
+  std::size_t count_concurrent_workers() const;
   MachineAssignment assign_machines(const RouterGraph& graph, std::vector<double> speeds);
   void exchange_directive(EpochDirective& directive, RouterGraph& graph);
   void exchange_worker_maps(Epoch epoch, Placement& placement, Arena& arena);
@@ -58,8 +83,14 @@ class RunPlacer {
   MachineExchange* exchange_;
   std::vector<std::uint32_t> process_counts_;
   LoadMeter load_meter_{machine_, exchange_};
+  ImbalanceMonitor imbalance_;
+  /// The last stage that was placed at a cut.
+  std::optional<Stage> cut_stage_;
   std::optional<MachineAssigner> assigner_;
-  WorkerPlacer placer_;
+  std::optional<HaloPlanner> halo_planner_;
+  EpochTimer timer_{machine_.bus, machine_.settings.core_count};
+  std::optional<WorkerPlacer> placer_;
+  /// That of the last placement.
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };
 

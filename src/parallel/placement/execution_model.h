@@ -31,12 +31,16 @@ struct ExecutionModel {
   double stall_delay = compute_stall_delay(kTypicalStallShare);
   /// The mean speed of the machines, relative to the median node.
   double speed = 1;
+  /// The predicted load over `event_rate`. It also counts the work at the ends of the flows.
+  double load_per_event = 1;
 
   double predict_one_machine_s() const;
   double predict_replicated_s() const;
-  double predict_partitioned_s() const;
-  /// The share of predict_partitioned_s() that depends on the load.
+  double predict_partitioned_s() const { return predict_computing_s() + predict_waiting_s(); }
+  /// The part that depends on the load.
   double predict_computing_s() const;
+  /// The part that depends on the lookahead.
+  double predict_waiting_s() const;
 };
 
 }  // namespace orbitwarp

@@ -28,6 +28,9 @@ enum class FrameKind : std::uint16_t {
   kProgress,
   kWindowTime,
   kCheckpointDecision,
+  kCutDecision,
+  kCutTime,
+  kOwnerTimes,
   kEpochDirective,
   kWorkerMap,
   kWorkerLookahead,
@@ -35,6 +38,7 @@ enum class FrameKind : std::uint16_t {
   kCreatedBytes,
   kFlowPacketCounts,
   kSpeed,
+  kEpochTiming,
   kPing,
   kPong,
 };
@@ -51,6 +55,7 @@ struct FrameHeader {
 
 struct Frame {
   FrameKind kind;
+  /// To and from a worker, the number of a Stage.
   Epoch epoch = 0;
   ByteView payload;
   std::uint16_t machine = 0;

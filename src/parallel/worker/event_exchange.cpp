@@ -13,7 +13,8 @@ EventExchange::EventExchange(const Scenario& scenario, const MachineBus& bus, Pa
       make_progress_(std::move(make_progress)),
       outbox_(layout_.get_worker_count(), worker < layout_.owner_count ? 0 : layout_.owner_count) {}
 
-void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placement) {
+void EventExchange::begin_epoch(Epoch stage, const EpochPlan& plan, const Placement& placement) {
+  stage_ = stage;
   plan_ = &plan;
   placement_ = &placement;
   rings_.begin_epoch(placement);
@@ -24,11 +25,6 @@ void EventExchange::begin_epoch(const EpochPlan& plan, const Placement& placemen
 
 void EventExchange::list_receivers(UnitId sender, UnitId receiver, ReceiverList& receivers) {
   const NodeMap& node_map = placement_->node_map;
-  if (node_map.is_remote(receiver)) {
-    const MachineIndex machine = node_map.owner_machines[receiver];
-    return receivers.others.push_back(
-        open_stream(machine, placement_->peers[machine].workers[receiver]));
-  }
   for (const PartitionIndex worker : node_map.get_dependent_workers(worker_, sender, receiver)) {
     if (worker == worker_) {
       receivers.includes_sender = true;
@@ -36,6 +32,10 @@ void EventExchange::list_receivers(UnitId sender, UnitId receiver, ReceiverList&
       receivers.others.push_back(worker);
     }
   }
+  if (worker_ >= layout_.owner_count) return;
+  node_map.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
+    receivers.others.push_back(open_stream(machine, placement_->peers[machine].workers[receiver]));
+  });
 }
 
 ReceiverIndex EventExchange::open_stream(MachineIndex machine, PartitionIndex worker) {
@@ -86,8 +86,7 @@ void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
 
 void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> events) {
   if (receiver < layout_.get_worker_count())
-    return frames_.push_back(
-        {receiver, {FrameKind::kEvents, plan_->epoch, view_range_bytes(events)}});
+    return frames_.push_back({receiver, {FrameKind::kEvents, stage_, view_range_bytes(events)}});
   OutgoingStream& stream = streams_[receiver - layout_.get_worker_count()];
   if (encoded_frames_.size() <= frames_.size()) encoded_frames_.resize(frames_.size() + 1);
   Bytes& payload = encoded_frames_[frames_.size()];
@@ -95,7 +94,7 @@ void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> eve
   stream.encoder.encode_events(events, payload);
   frames_.push_back({layout_.get_machine_partition(stream.machine),
                      {.kind = FrameKind::kEncodedEvents,
-                      .epoch = plan_->epoch,
+                      .epoch = stage_,
                       .payload = payload,
                       .sending_worker = static_cast<std::uint16_t>(worker_),
                       .receiving_worker = static_cast<std::uint16_t>(stream.worker)}});

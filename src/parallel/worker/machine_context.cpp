@@ -1,7 +1,9 @@
 #include "parallel/worker/machine_context.h"
 
+#include "model/scenario/applications.h"
 #include "model/scenario/loader.h"
 #include "model/scenario/model_changes.h"
+#include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
 namespace {
@@ -19,8 +21,10 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
 }
 
 Scenario load_job_scenario(const MachineJob& job) {
-  return prepare_continuation(load_input_directory(job.input_directory).scenario, job.model_version,
-                              "the run");
+  Scenario scenario = prepare_continuation(load_input_directory(job.input_directory).scenario,
+                                           job.model_version, "the run");
+  load_applications(scenario);
+  return scenario;
 }
 
 }  // namespace
@@ -32,6 +36,9 @@ MachineContext::MachineContext(const MachineJob& job)
       planner(scenario, ephemeris, settings.core_count),
       model(scenario, ephemeris, planner),
       bus(settings.layout, get_inbox_capacity_bytes(model)),
-      slots(scenario) {}
+      slots(scenario, settings.layout.get_worker_count()),
+      cuts_epochs(job.cuts_epochs &&
+                  (planner.get_distributed_scheme() == nullptr ||
+                   planner.get_distributed_scheme()->declares_all_agent_state())) {}
 
 }  // namespace orbitwarp

@@ -8,25 +8,39 @@
 
 #include "base/storage/manifest.h"
 #include "base/version.h"
+#include "parallel/placement/halo_depth.h"
 #include "parallel/placement/partition_mode.h"
 
 namespace orbitwarp {
 
 enum class SyncMode : std::uint8_t { kAuto, kWindow, kNullMessage };
 
+/// `--halo-ms all`.
+inline constexpr double kCompleteHaloMs = 1e9;
+
 /// The user's choices of how to execute a run. None can change its result.
 struct ExecutionOptions {
   SyncMode sync = SyncMode::kAuto;
   PartitionMode partition = PartitionMode::kDynamic;
-  /// 0 is the partitioned mode, and more the replicated one. Negative selects the faster.
+  /// The depth of the halos, or kCompleteHaloMs. Negative selects the fastest in each epoch.
   double halo_ms = -1;
-  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary.
+  /// Least wall time between checkpoints. 0 checkpoints at every epoch boundary. See
+  /// CheckpointSchedule.
   double checkpoint_interval_s = 1;
+  /// False if an automatic depth must not be the complete one, for which memory is not reserved.
+  bool may_replicate = true;
+  /// False if the user gave the number of processes, each of which must then own satellites.
+  bool may_idle_owners = false;
 
+  std::optional<TimeNs> get_forced_depth_ns() const {
+    if (halo_ms >= kCompleteHaloMs) return kCompleteHaloNs;
+    if (halo_ms >= 0) return static_cast<TimeNs>(halo_ms * kMillisecond);
+    // A window waits for every worker in every round, so a halo would gain nothing.
+    return sync == SyncMode::kWindow ? std::optional<TimeNs>(0) : std::nullopt;
+  }
   std::optional<bool> get_forced_replication() const {
-    if (halo_ms >= 0) return halo_ms > 0;
-    // A window waits for every worker in every round, so replicas would gain nothing.
-    return sync == SyncMode::kWindow ? std::optional(false) : std::nullopt;
+    if (const auto depth_ns = get_forced_depth_ns()) return *depth_ns == kCompleteHaloNs;
+    return may_replicate ? std::nullopt : std::optional(false);
   }
 };
 
@@ -55,6 +69,9 @@ struct RangeBoundaries {
            epoch / segment_epochs % 4 == 0;
   }
 };
+
+/// Each of this many first epochs of a job ends a segment, however short it is.
+inline constexpr Epoch kInitialSegmentCount = 2;
 
 /// Equal on all machines of a generation, apart from `machine_index` and the directories.
 struct MachineJob {
@@ -85,8 +102,15 @@ struct MachineJob {
   /// The job executes the epochs [first_epoch, end_epoch), and ends with a segment.
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
-  /// If first_epoch > 0: all objects of these kinds in the manifest at that boundary. A time range
-  /// gets no statistics, and starts from an empty network if it gets no checkpoints.
+  /// If one of these times is within those epochs, the job starts or ends there instead.
+  TimeNs start_ns = 0;
+  TimeNs stop_ns = kInfiniteTime;
+  /// False if segments may end only at epoch boundaries.
+  bool cuts_epochs = false;
+  /// For tests: cuts the epochs at times that are drawn from this seed.
+  std::optional<std::uint64_t> cut_seed;
+  /// Unless the job starts at time 0: all objects of these kinds in the manifest at its start. A
+  /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
 

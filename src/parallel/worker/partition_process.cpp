@@ -1,5 +1,6 @@
 #include "parallel/worker/partition_process.h"
 
+#include "base/failpoint.h"
 #include "parallel/sync/protocols.h"
 
 namespace orbitwarp {
@@ -20,16 +21,17 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings) {
   return static_cast<TimeNs>(std::clamp(interval_s, 1e-3, 1e6) * kSecond);
 }
 
-/// See Waiter.
-unsigned count_polling_processes_per_core(const RunSettings& settings, const Placement& placement,
-                                          PartitionIndex worker) {
-  const PartitionIndex first_polling =
-      placement.node_map.has_replicas() ? settings.layout.owner_count : 0;
-  if (worker < first_polling || placement.workers[worker].nodes.empty()) return 0;
-  const auto count =
-      std::ranges::count_if(placement.workers.subspan(first_polling),
-                            [](const WorkerPlacement& other) { return !other.nodes.empty(); });
-  return (count + settings.core_count - 1) / settings.core_count;
+/// See ExecutionProfile.
+std::uint64_t count_split_routers(const NodeMap& node_map, PartitionIndex owner) {
+  std::uint64_t count = 0;
+  for (NodeId router = 0; router < node_map.units.routers.size(); ++router) {
+    if (node_map.workers[router] != owner) continue;
+    bool is_split = false;
+    node_map.units.for_each_unit(router,
+                                 [&](UnitId unit) { is_split |= node_map.workers[unit] != owner; });
+    count += is_split ? 1 : 0;
+  }
+  return count;
 }
 
 bool uses_window_protocol(const RunSettings& settings, const Placement& placement) {
@@ -37,7 +39,7 @@ bool uses_window_protocol(const RunSettings& settings, const Placement& placemen
     return settings.job.options.sync == SyncMode::kWindow;
   // Only windows skip the lookahead intervals that hold no event. A machine that depends on no
   // other may choose them by itself.
-  return placement.machine_lookahead_ns == kInfiniteTime && !placement.has_zero_delay_inputs &&
+  return placement.machine_lookahead_ns == kInfiniteTime && placement.ordered_depth == 0 &&
          settings.events_per_second * static_cast<double>(placement.worker_lookahead_ns) < kSecond;
 }
 
@@ -68,17 +70,20 @@ PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex
 
 void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
   context_ = &context;
-  epoch_ = context.plan.epoch;
+  epoch_ = context.stage;
+  has_slow_steps_ = is_failpoint_active("slow_steps");
+  stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
-  waiter_.set_contention(count_polling_processes_per_core(settings_, context.placement, index_));
+  role_.set_affinity(context.placement);
+  waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
   has_remote_links_ =
-      settings_.layout.machine_count > 1 && !context.placement.node_map.has_replicas();
-  exchange_.begin_epoch(context.plan, context.placement);
+      settings_.layout.machine_count > 1 && !context.placement.node_map.is_replicated;
+  exchange_.begin_epoch(context.stage, context.plan, context.placement);
   simulator_.begin_epoch(
-      {&context.plan, slots_.get_previous_plan(epoch_), placement.nodes,
+      {&context.plan, context.previous_plan ? &*context.previous_plan : nullptr, placement.nodes,
        &context.placement.node_map.units, std::bind_front(&EventExchange::runs_unit, &exchange_),
        std::bind_front(&EventExchange::list_receivers, &exchange_), events_per_second_,
-       role_.is_owner() && context.placement.node_map.has_replicas()});
+       role_.is_owner() && context.placement.node_map.is_replicated, context.start_ns});
   if (starts_nodes) simulator_.start_nodes();
   begun_epoch_count_ = epoch_ + 1;
   if (const auto early = early_frames_.extract(epoch_)) {
@@ -97,8 +102,9 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
   const bool uses_windows = uses_window_protocol(settings_, context.placement);
   const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_);
   constexpr TimeNs kFramesPerWakeup = 32;
-  holding_interval_ns_ =
-      uses_windows ? 1 : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
+  holding_interval_ns_ = uses_windows || !context.placement.node_map.is_replicated
+                             ? 1
+                             : std::bit_floor<std::uint64_t>(wakeup_interval_ns / kFramesPerWakeup);
   const SyncContext sync{bus_,
                          context.placement,
                          index_,
@@ -109,16 +115,18 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
                          settings_.is_compute_bound ? 8 : 2};
   event_frame_count_ = 0;
   holding_end_ns_ = 0;
-  end_ns_ = context.plan.end_ns;
   const SyncCounts counts =
       uses_windows ? run_window_protocol(sync) : run_null_message_protocol(sync);
+  if (role_.is_idle(context.placement)) profile.role = ExecutionProfile::Role::kIdleWorker;
   profile.rounds = counts.rounds;
   profile.null_messages = counts.promises - std::min(counts.promises, event_frame_count_);
   profile.executed_events = simulator_.get_load().get_event_count();
-  if (role_.is_owner())
+  if (role_.is_owner()) {
     profile.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
+    profile.split_routers = count_split_routers(context.placement.node_map, index_);
+  }
   events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
-                       static_cast<double>(context.plan.end_ns - context.plan.start_ns);
+                       static_cast<double>(stage_end_->get_end_ns() - context.start_ns);
 }
 
 std::uint64_t PartitionProcess::send_snapshots(
@@ -180,11 +188,16 @@ void PartitionProcess::receive_events() {
   exchange_.receive_ring_events(simulator_);
 }
 
+TimeNs PartitionProcess::claim_time_ns(TimeNs time_ns) {
+  if (has_slow_steps_) pause_at_failpoint("step");
+  return stage_end_->claim_time_ns(slots_.get_claims()[index_], time_ns, waiter_);
+}
+
 bool PartitionProcess::execute_until(TimeNs bound_ns) {
   flush_rows_together();
   simulator_.execute_until(bound_ns);
-  const bool includes_owners = bound_ns >= holding_end_ns_;
-  holding_end_ns_ = std::min((bound_ns & -holding_interval_ns_) + holding_interval_ns_, end_ns_);
+  const bool includes_owners = bound_ns >= std::min(holding_end_ns_, stage_end_->get_end_ns());
+  holding_end_ns_ = (bound_ns & -holding_interval_ns_) + holding_interval_ns_;
   const std::size_t frame_count =
       time_transfer([&] { return exchange_.send_events(includes_owners); });
   event_frame_count_ += frame_count;

@@ -33,22 +33,45 @@ double WorkerRole::estimate_events_per_second() const {
          (is_owner() ? layout.owner_count * layout.machine_count : layout.replica_count);
 }
 
+bool WorkerRole::is_idle(const Placement& placement) const {
+  return worker_ >= machine_.settings.layout.owner_count - placement.idle_owner_count &&
+         placement.workers[worker_].nodes.empty();
+}
+
 void WorkerRole::enter_phase(const Placement& placement, TimeCategory category) const {
-  if (is_owner()) return set_time_category(category);
-  placement.node_map.has_replicas() ? set_time_category(TimeCategory::kReplicating)
-                                    : set_thread_idle();
+  is_idle(placement) ? set_thread_idle()
+                     : set_time_category(is_owner() ? category : TimeCategory::kReplicating);
+}
+
+void WorkerRole::set_affinity(const Placement& placement) const {
+  if (is_owner() || !machine_.settings.pins_replicas) return;
+  set_thread_affinity(machine_cores_);
+  if (placement.node_map.is_replicated) pin_thread(worker_ - machine_.settings.layout.owner_count);
+}
+
+unsigned WorkerRole::count_polling_processes_per_core(const Placement& placement) const {
+  // The replicas of a partial halo sleep. The kernel then wakes them, and the network's threads, on
+  // the cores that the owners leave idle.
+  if (is_owner() == placement.node_map.is_replicated || placement.workers[worker_].nodes.empty())
+    return 0;
+  const RunSettings& settings = machine_.settings;
+  const std::uint32_t owner_count = settings.layout.owner_count;
+  const auto count = std::ranges::count_if(
+      is_owner() ? placement.workers.first(owner_count) : placement.workers.subspan(owner_count),
+      [](const WorkerPlacement& other) { return !other.nodes.empty(); });
+  return (count + settings.core_count - 1) / settings.core_count;
 }
 
 bool WorkerRole::sends_snapshots(const Placement& placement) const {
-  return is_owner() || placement.node_map.has_replicas();
+  return is_owner() || placement.node_map.is_replicated;
 }
 
 bool WorkerRole::is_only_receiver(const NodeMap& next_map, NodeId site) const {
+  const UnitId unit = next_map.units.get_node_unit(site);
   NodeMap::WorkerPair only_this_worker = {kNoPartition, kNoPartition};
   only_this_worker[is_owner() ? 0 : 1] = worker_;
-  return !next_map.units.is_divided(site) &&
-         next_map.get_snapshot_receivers(next_map.units.get_node_unit(site), is_owner()) ==
-             only_this_worker;
+  return !next_map.units.is_divided(site) && next_map.get_copy_machines(unit).empty() &&
+         next_map.get_snapshot_receivers(unit, is_owner()) == only_this_worker;
 }
 
 }  // namespace orbitwarp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/affinity.h"
 #include "engine/partition/partition_options.h"
 #include "parallel/sync/thread_timer.h"
 #include "parallel/worker/machine_context.h"
@@ -22,8 +23,15 @@ class WorkerRole {
   /// The worker's share of the scenario's estimate.
   double estimate_events_per_second() const;
 
+  /// True for a replica without copies, and for an owner that leaves its core to the replicas.
+  bool is_idle(const Placement& placement) const;
   /// Sets the time category of the thread. An owner's is `category`.
   void enter_phase(const Placement& placement, TimeCategory category) const;
+
+  /// Pins a replica to its core, or releases it.
+  void set_affinity(const Placement& placement) const;
+  /// See Waiter.
+  unsigned count_polling_processes_per_core(const Placement& placement) const;
 
   /// True if the worker sends snapshots when `placement` ends.
   bool sends_snapshots(const Placement& placement) const;
@@ -33,6 +41,7 @@ class WorkerRole {
  private:
   const MachineContext& machine_;
   PartitionIndex worker_;
+  cpu_set_t machine_cores_ = get_thread_affinity();
 };
 
 }  // namespace orbitwarp

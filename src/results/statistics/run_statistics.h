@@ -19,13 +19,15 @@ struct TopologyCounts {
 
 /// How one process executed one epoch. It goes to run.json, never to stats/.
 struct ExecutionProfile {
-  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kMachineProcess };
+  enum class Role : std::uint8_t { kOwnerWorker, kReplicaWorker, kIdleWorker, kMachineProcess };
   Role role = Role::kOwnerWorker;
 
   /// The events in which a worker sent or ended a packet: the measure of its load.
   std::uint64_t executed_events = 0;
   /// The events of the machine's busiest satellite with its terminals, or of its busiest gateway.
   std::uint64_t busiest_router_events = 0;
+  /// The routers whose base this worker owns, and of which another worker owns some unit.
+  std::uint64_t split_routers = 0;
   /// How often the worker advanced its clock.
   std::uint64_t rounds = 0;
   /// Promises without events: to a neighboring worker, or from the machine process to a peer.
@@ -44,6 +46,17 @@ struct ExecutionProfile {
   double handoff_s = 0;
   double output_s = 0;
   double checkpoint_s = 0;
+
+  /// Adds a worker's counts and computing time in a further part of the epoch.
+  void add_execution(const ExecutionProfile& part) {
+    role = part.role;
+    executed_events += part.executed_events;
+    busiest_router_events += part.busiest_router_events;
+    split_routers = part.split_routers;
+    rounds += part.rounds;
+    null_messages += part.null_messages;
+    events_s += part.events_s;
+  }
 };
 
 /// The result of EpochRecorder::finish_epoch.
@@ -56,6 +69,7 @@ struct WorkerEpoch {
 };
 
 /// The statistics that a machine adds to those of its workers. Only one machine has a `topology`.
+/// `profiles` is empty for a part of the epoch that is not its last.
 Bytes encode_machine_epoch(Epoch epoch, std::span<const ExecutionProfile> profiles,
                            const TopologyCounts& topology);
 

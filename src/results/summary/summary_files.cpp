@@ -9,6 +9,7 @@
 #include "model/orbit/earth.h"
 #include "model/scenario/model_changes.h"
 #include "model/scenario/sphere.h"
+#include "results/summary/application_metrics.h"
 #include "results/summary/csv_writer.h"
 #include "results/summary/link_utilization.h"
 
@@ -34,24 +35,10 @@ void summarize_link_epochs(const RunReader& reader, const Scenario& catalog, Epo
     if (!links.empty()) {
       summary.peak_utilization = std::ranges::max(compute_link_utilizations(catalog, epoch, links));
     }
-    summary.service = compute_service_times(catalog, epoch, previous_links, links);
+    summary.service = compute_service_times(catalog, epoch, previous_links, links,
+                                            reader.get_manifest().committed_ns);
     previous_links = std::move(links);
   }
-}
-
-std::vector<EpochLinkSummary> summarize_links(const RunReader& reader) {
-  const Epoch epoch_count = reader.get_epoch_count();
-  std::vector<EpochLinkSummary> summaries(epoch_count);
-  const std::optional<Scenario> scenario = load_scenario_with_failures(reader);
-  const Scenario& catalog = scenario ? *scenario : reader.get_catalog();
-  // Consecutive epochs share a task, since each needs the links of the one before.
-  const std::size_t task_count = std::min(epoch_count, reader.choose_link_thread_count());
-  run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
-    const Epoch first = task * epoch_count / task_count;
-    const Epoch end = (task + 1) * epoch_count / task_count;
-    summarize_link_epochs(reader, catalog, {first, end}, summaries);
-  });
-  return summaries;
 }
 
 double compute_great_circle_light_time_ns(const Site& from, const Site& to) {
@@ -113,7 +100,7 @@ Bytes format_flows(const Scenario& catalog, const Statistics& statistics) {
   return text;
 }
 
-void write_epochs(const Scenario& catalog, const Statistics& statistics,
+void write_epochs(const RunReader& reader, const Statistics& statistics,
                   std::span<const EpochLinkSummary> links, ByteSink sink) {
   CsvWriter csv(std::move(sink),
                 "epoch,links,links_added,links_removed,nodes_changed,handovers,packet_events,"
@@ -122,14 +109,16 @@ void write_epochs(const Scenario& catalog, const Statistics& statistics,
                 "peak_link_utilization,acks_delivered,acks_dropped");
   for (Epoch epoch = 0; epoch < links.size(); ++epoch) {
     const EpochStatistics& row = statistics.epochs[epoch];
-    csv.write_row(epoch, row.links, row.links_added, row.links_removed, row.nodes_changed,
-                  row.handovers, row.packet_events, format_digest(row.get_digest()),
-                  catalog.get_boundary_ns(epoch), catalog.get_boundary_ns(epoch + 1),
-                  row.packets_created, row.packets_delivered, row.packets_dropped,
-                  row.packets_in_flight, row.bytes_delivered,
-                  compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
-                  links[epoch].service.unlinked_terminal_count, links[epoch].peak_utilization,
-                  row.acks_delivered, row.acks_dropped);
+    csv.write_row(
+        epoch, row.links, row.links_added, row.links_removed, row.nodes_changed, row.handovers,
+        row.packet_events, format_digest(row.get_digest()), reader.get_saved_boundary_ns(epoch),
+        reader.get_saved_boundary_ns(epoch + 1), row.packets_created, row.packets_delivered,
+        row.packets_dropped, row.packets_in_flight, row.bytes_delivered,
+        compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
+        links[epoch].service.unlinked_terminal_count,
+        epoch < reader.get_complete_epoch_count() ? std::optional(links[epoch].peak_utilization)
+                                                  : std::nullopt,
+        row.acks_delivered, row.acks_dropped);
   }
   csv.flush();
 }
@@ -149,6 +138,21 @@ void write_delay_histograms(const Scenario& catalog, const Statistics& statistic
 
 }  // namespace
 
+std::vector<EpochLinkSummary> summarize_links(const RunReader& reader, EpochRange epochs) {
+  const Epoch epoch_count = epochs.end - epochs.first;
+  std::vector<EpochLinkSummary> summaries(epochs.end);
+  const std::optional<Scenario> scenario = load_scenario_with_failures(reader);
+  const Scenario& catalog = scenario ? *scenario : reader.get_catalog();
+  // Consecutive epochs share a task, since each needs the links of the one before.
+  const std::size_t task_count = std::min(epoch_count, reader.choose_link_thread_count());
+  run_in_parallel(task_count, task_count, [&](std::size_t task, unsigned /*thread_index*/) {
+    const Epoch first = epochs.first + task * epoch_count / task_count;
+    const Epoch end = epochs.first + (task + 1) * epoch_count / task_count;
+    summarize_link_epochs(reader, catalog, {first, end}, summaries);
+  });
+  return summaries;
+}
+
 std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", digest); }
 
 std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count) {
@@ -165,17 +169,20 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
   // The tasks overlap, since each has long steps on one thread.
   run_in_parallel(2, count_available_cores(), [&](std::size_t task, unsigned /*thread_index*/) {
     if (task == 0) {
-      links = summarize_links(reader);
+      links = summarize_links(reader, {0, reader.get_epoch_count()});
       files["summary.json"] = format_summary_json(reader, statistics, links);
     } else {
       flows = format_flows(catalog, statistics);
     }
   });
   files["flows.csv"] = std::move(flows);
+  if (Bytes text = format_flow_metrics(catalog, statistics, reader.get_manifest().committed_ns);
+      !text.empty())
+    files[kFlowMetricsFileName] = std::move(text);
   const auto open_sink = [&](const char* name) {
     return [&content = files[name]](ByteView bytes) { content.append(bytes); };
   };
-  write_epochs(catalog, statistics, links, open_sink("epochs.csv"));
+  write_epochs(reader, statistics, links, open_sink("epochs.csv"));
   write_delay_histograms(catalog, statistics, open_sink("delay_histogram.csv"));
   return files;
 }

@@ -34,6 +34,8 @@ struct DropContext {
 struct LinkDirection {
   TransmitterId transmitter;
   std::uint64_t drop_count = 0;
+  /// The plan states a set-up, which a link can have even if it is not new.
+  bool is_interrupted = false;
 };
 
 /// The links of one epoch, by sender and then by receiver.
@@ -78,6 +80,8 @@ class EpochDropLocator {
     }
     std::vector<bool> has_entry(catalog_.get_node_count());
     for (const auto& [node, directions] : drops) has_entry[node] = true;
+    // A partial epoch has no counters, so it must rule out no transmitter.
+    const std::uint64_t unknown_count = epoch < reader_.get_complete_epoch_count() ? 0 : UINT32_MAX;
     // The links are sorted, so each insertion appends to its flat_map.
     for (const LinkRecord& link : reader_.read_links(epoch)) {
       const std::array ends = {link.node_a, link.node_b};
@@ -85,7 +89,8 @@ class EpochDropLocator {
         const NodeId sender = ends[direction];
         if (!has_entry[sender]) continue;
         drops[sender][ends[1 - direction]] = {get_transmitter_id(catalog_, link, sender),
-                                              link.counters[direction].drops};
+                                              link.counters[direction].drops + unknown_count,
+                                              link.attributes.setup_ns > 0};
       }
     }
     return drops;
@@ -104,6 +109,7 @@ class EpochDropLocator {
       if (is_counted_by_link(group.reason))
         return links_[node].at(candidate.neighbor).drop_count == 0;
       return group.reason == Outcome::kLinkSetup &&
+             !links_[node].at(candidate.neighbor).is_interrupted &&
              previous_links_[node].contains(candidate.neighbor);
     });
   }
@@ -316,7 +322,7 @@ bool is_transmitter_drop(Outcome reason) {
 }
 
 std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& reader,
-                                                              FlowRange flows,
+                                                              EpochRange epochs, FlowRange flows,
                                                               const DowntimeIndex& downtimes) {
   const Scenario& scenario = downtimes.get_scenario();
   DropContext context{reader, downtimes, {scenario, reader.get_catalog().epoch_ns}};
@@ -324,8 +330,9 @@ std::vector<std::pair<DropLocation, DropTotals>> locate_drops(const RunReader& r
   const DropGroupReader group_reader(reader, downtimes, context.route_periods);
   DropsByLocation drops;
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), reader.choose_link_thread_count(),
-                  [&](std::size_t epoch, unsigned /*thread_index*/) {
+  run_in_parallel(epochs.end - epochs.first, reader.choose_link_thread_count(),
+                  [&](std::size_t index, unsigned /*thread_index*/) {
+                    const Epoch epoch = epochs.first + index;
                     const auto epoch_drops =
                         EpochDropLocator(context, epoch, group_reader.read_groups(epoch, flows))
                             .locate_groups();

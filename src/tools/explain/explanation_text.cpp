@@ -47,6 +47,14 @@ std::string format_load(const Json& entry) {
       fmt::format("{}{} of {} Mbit/s used from {} to {}", kContinuation,
                   format_share(load.at("utilization"), 1), load.at("rate_bps").get<double>() / 1e6,
                   format_seconds(load.at("start_ns")), format_seconds(load.at("end_ns")));
+  if (load.contains("rate_factor"))
+    text += fmt::format(", at {} of its nominal rate", format_share(load.at("rate_factor"), 1));
+  if (const auto shared = load.find("shared_uplink"); shared != load.end()) {
+    text += fmt::format("{}{} of the shared uplink of {} Mbit/s used, by {} terminals",
+                        kContinuation, format_share(shared->at("utilization"), 1),
+                        shared->at("rate_bps").get<double>() / 1e6,
+                        shared->at("terminal_count").dump());
+  }
   if (!load.contains("busiest_terminals")) return text;
   std::vector<std::string> names;
   for (const Json& terminal : load.at("busiest_terminals")) names.push_back(format_label(terminal));
@@ -76,13 +84,18 @@ std::string format_totals(const Json& json) {
   const std::uint64_t created_count = json.at("packets_created");
   const std::uint64_t delivered_count = json.at("packets_delivered");
   const std::uint64_t dropped_count = json.at("packets_dropped");
+  const bool is_interval = json.contains("from_ns");
   std::string text = fmt::format(
-      "{}, in {}\nPackets of both directions: {} created, {} delivered, {} dropped ({} of those "
-      "that ended), {} in flight\n",
+      "{}, {}\nPackets of both directions: {} created, {} delivered, {} dropped ({} of those "
+      "that ended){}\n",
       json.contains("flow") ? "Flow " + format_flow(json) : "All traffic",
-      format_seconds(json.at("simulated_ns")), created_count, delivered_count, dropped_count,
+      is_interval ? fmt::format("from {} to {}", format_seconds(json.at("from_ns")),
+                                format_seconds(json.at("to_ns")))
+                  : "in " + format_seconds(json.at("simulated_ns")),
+      created_count, delivered_count, dropped_count,
       format_share(dropped_count, delivered_count + dropped_count),
-      created_count - delivered_count - dropped_count);
+      is_interval ? ""
+                  : fmt::format(", {} in flight", created_count - delivered_count - dropped_count));
   if (!json.at("drops_by_reason").empty()) text += "\nDrops by reason\n";
   for (const auto& reason : json.at("drops_by_reason").items()) {
     text += format_entry(reason.value().dump(), reason.key());

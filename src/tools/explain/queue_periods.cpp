@@ -32,8 +32,7 @@ QueuePeriodsBySender read_queue_periods(const RunReader& reader, EpochRange epoc
 
     const auto add_direction = [&](const LinkRecord& link, NodeId sender, NodeId neighbor,
                                    TimeNs max_queue_ns) {
-      const std::int64_t rate_bps =
-          scale_rate_bps(get_nominal_rate_bps(catalog, link, sender), link.attributes.rate_ppm);
+      const std::int64_t rate_bps = get_mean_rate_bps(catalog, link, sender);
       if (!filter(sender, max_queue_ns + get_serialization_ns(kMaxPacketBytes, rate_bps))) return;
       const TransmitterId transmitter = get_transmitter_id(catalog, link, sender);
       QueuePeriod*& period = open_periods[{transmitter, neighbor}];
@@ -48,9 +47,11 @@ QueuePeriodsBySender read_queue_periods(const RunReader& reader, EpochRange epoc
       period->max_queue_ns = std::max(period->max_queue_ns, max_queue_ns);
       period->min_rate_bps = std::min(period->min_rate_bps, rate_bps);
     };
+    // A partial epoch has no counters, so any of its queues may be as long as the epoch.
+    const TimeNs unknown_ns = epoch < reader.get_complete_epoch_count() ? 0 : catalog.epoch_ns;
     for (const LinkRecord& link : links) {
-      add_direction(link, link.node_a, link.node_b, link.counters[0].max_queue_ns);
-      add_direction(link, link.node_b, link.node_a, link.counters[1].max_queue_ns);
+      add_direction(link, link.node_a, link.node_b, link.counters[0].max_queue_ns + unknown_ns);
+      add_direction(link, link.node_b, link.node_a, link.counters[1].max_queue_ns + unknown_ns);
     }
   }
   return periods;

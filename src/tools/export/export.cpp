@@ -10,6 +10,7 @@
 #include "tools/export/derived_tables.h"
 #include "tools/export/node_names.h"
 #include "tools/export/packet_capture.h"
+#include "tools/export/path_traces.h"
 #include "tools/export/transmitters.h"
 
 namespace orbitwarp {
@@ -64,6 +65,7 @@ void export_nodes(const ExportRequest& request) {
 void export_links(const ExportRequest& request) {
   constexpr auto kHeader = "epoch,node_a,node_b,bytes_a_to_b,bytes_b_to_a,drops,max_queue_ns";
   export_epochs(request, kHeader, [&](CsvWriter& csv, Epoch epoch) {
+    if (epoch >= request.reader.get_complete_epoch_count()) return;
     for (const LinkRecord& link : request.reader.read_links(epoch)) {
       const auto& [from_a, from_b] = link.counters;
       csv.write_row(epoch, link.node_a, link.node_b, from_a.bytes, from_b.bytes,
@@ -79,6 +81,7 @@ void export_transmitters(const ExportRequest& request) {
       fmt::format("epoch,from_node,to_node,rate_bps,bytes,drops,utilization,max_queue_ns{}",
                   has_cells ? ",cell" : "");
   export_epochs(request, header, [&](CsvWriter& csv, Epoch epoch) {
+    if (epoch >= request.reader.get_complete_epoch_count()) return;
     for (const TransmitterRecord& record :
          list_transmitters(request.catalog, epoch, request.reader.read_links(epoch))) {
       const TransmitterId& id = record.id;
@@ -210,13 +213,13 @@ void export_series(const ExportRequest& request) {
   });
 }
 
-void export_pcap(const ExportRequest& request) {
-  if (!request.filter.flow) throw InputError("the pcap table needs --flow");
-  write_packet_capture(request.reader, request.filter, request.sink);
+template <auto kWriteFlow>
+void export_one_flow(const ExportRequest& request) {
+  kWriteFlow(request.reader, request.filter, request.sink);
 }
 
 struct ExportTable {
-  enum class Filters { kNone, kTime, kTimeAndFlow };
+  enum class Filters { kNone, kTime, kTimeAndFlow, kOneFlow, kOneDirection };
 
   std::string_view name;
   Filters filters;
@@ -238,7 +241,9 @@ constexpr ExportTable kTables[] = {
     {"tcp", kTimeAndFlow, export_tcp, true},
     {"transfers", kTimeAndFlow, export_transfers, true},
     {"series", kTimeAndFlow, export_series},
-    {"pcap", kTimeAndFlow, export_pcap},
+    {"pcap", kOneFlow, export_one_flow<write_packet_capture>},
+    {"rate_trace", kOneDirection, export_one_flow<write_rate_trace>},
+    {"delay_trace", kOneDirection, export_one_flow<write_delay_trace>},
 };
 
 }  // namespace
@@ -273,14 +278,22 @@ void export_table(const RunReader& reader, std::string_view table, const ExportF
   if (entry->filters == kNone && (filter.from_ns > 0 || filter.to_ns < kInfiniteTime)) {
     throw InputError("--from-s and --to-s do not apply to the {} table", table);
   }
-  if (filter.flow && entry->filters != kTimeAndFlow) {
+  if (!filter.flow && entry->filters >= kOneFlow)
+    throw InputError("the {} table needs --flow", table);
+  if (filter.is_reverse && entry->filters != kOneDirection)
+    throw InputError("--reverse does not apply to the {} table", table);
+  if (filter.flow && entry->filters < kTimeAndFlow) {
     throw InputError("--flow does not apply to the {} table", table);
   }
   if (format == ExportFormat::kBinary && !entry->has_binary_format) {
     throw InputError("--binary does not apply to the {} table", table);
   }
   if (filter.flow) check_flow_option(catalog, *filter.flow);
-  entry->write_table({reader, catalog, filter, sink, format});
+  // A partial epoch also has the hops that were queued at its end.
+  ExportFilter saved_filter = filter;
+  if (const Manifest& manifest = reader.get_manifest(); manifest.has_partial_epoch)
+    saved_filter.to_ns = std::min(filter.to_ns, manifest.committed_ns);
+  entry->write_table({reader, catalog, saved_filter, sink, format});
 }
 
 }  // namespace orbitwarp

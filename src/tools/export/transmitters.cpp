@@ -32,11 +32,10 @@ void visit_link_directions(const Scenario& catalog, Epoch epoch, std::span<const
     if (counters.bytes == 0 && counters.drops == 0 && counters.max_queue_ns == 0) continue;
     const NodeId from_node = index % 2 == 0 ? link.node_a : link.node_b;
     const TransmitterId id = get_transmitter_id(catalog, link, from_node);
-    const std::uint32_t rate_ppm =
-        id.to_node == kNoNode ? kNominalRatePpm : link.attributes.rate_ppm;
-    visit(TransmitterRecord{
-        id, scale_rate_bps(get_nominal_rate_bps(catalog, link, from_node), rate_ppm), counters,
-        utilizations[index]});
+    const std::int64_t rate_bps = id.to_node == kNoNode
+                                      ? get_nominal_rate_bps(catalog, link, from_node)
+                                      : get_mean_rate_bps(catalog, link, from_node);
+    visit(TransmitterRecord{id, rate_bps, counters, utilizations[index]});
   }
 }
 
@@ -133,11 +132,12 @@ class CandidateSelector {
   QueuePeak min_peak_{-1, 0, {}};
 };
 
-TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count,
+TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count, EpochRange epochs,
                                  std::size_t max_count) {
   CandidateSelector selector(max_count);
-  run_in_parallel(reader.get_epoch_count(), thread_count,
-                  [&](std::size_t epoch, unsigned) { selector.add_epoch(reader, epoch); });
+  run_in_parallel(epochs.end - epochs.first, thread_count, [&](std::size_t index, unsigned) {
+    selector.add_epoch(reader, epochs.first + index);
+  });
   return selector.list_candidates();
 }
 
@@ -145,7 +145,7 @@ TransmitterSet select_candidates(const RunReader& reader, unsigned thread_count,
 
 TransmitterId get_transmitter_id(const Scenario& catalog, const LinkRecord& link, NodeId sender) {
   if (sender == link.node_b) return {sender, link.node_a};
-  if (link.node_b < catalog.get_router_count()) return {sender, link.node_b};
+  if (!has_shared_downlink(catalog, link)) return {sender, link.node_b};
   return {sender, kNoNode, link.cell};
 }
 
@@ -177,15 +177,17 @@ std::vector<TransmitterRecord> list_transmitters(const Scenario& catalog, Epoch 
 }
 
 std::vector<TransmitterTotals> rank_transmitters(const RunReader& reader, unsigned thread_count,
-                                                 std::size_t max_count) {
+                                                 EpochRange epochs, std::size_t max_count) {
+  epochs.end = std::clamp(reader.get_complete_epoch_count(), epochs.first, epochs.end);
   std::vector<TransmitterTotals> transmitters;
   tsl::robin_map<TransmitterId, std::size_t, TransmitterHash> indices;
-  for (const TransmitterId id : select_candidates(reader, thread_count, max_count)) {
+  for (const TransmitterId id : select_candidates(reader, thread_count, epochs, max_count)) {
     indices[id] = transmitters.size();
     transmitters.push_back({.id = id});
   }
   std::mutex mutex;
-  run_in_parallel(reader.get_epoch_count(), thread_count, [&](std::size_t epoch, unsigned) {
+  run_in_parallel(epochs.end - epochs.first, thread_count, [&](std::size_t offset, unsigned) {
+    const Epoch epoch = epochs.first + offset;
     std::vector<std::pair<std::size_t, TransmitterRecord>> records;
     const auto add_direction = [&](const TransmitterRecord& record) {
       if (const auto entry = indices.find(record.id); entry != indices.end())
