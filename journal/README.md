@@ -33,6 +33,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [hot-nodes](hot-nodes.md) | Splitting routers by port, with short links cut in one direction, lowers the busiest of 224 workers from 13 to 1.1 times the mean |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
+| [critical-path](critical-path.md) | Without a halo, the tails of round trips and wake-ups set the pace; with one, the busiest worker does |
 | [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
@@ -81,6 +82,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | entry | decision |
 |---|---|
 | [control-plane](control-plane.md) | One fenced leader coordinates all runs, and commit markers keep the committed time from falling |
+| [many-nodes](many-nodes.md) | The leader asks only the nodes of a run, and idle traffic grows linearly |
 | [metadata-recovery](metadata-recovery.md) | An etcd member never restarts on its own data: it rejoins empty, or all members restore the newest log |
 | [fault-isolation](fault-isolation.md) | Challenges, adoption and hedged writes limit a fault to the runs that it touches |
 | [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |

@@ -197,3 +197,4 @@ The README lists those that are still open.
 - [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)
 - [Another program took the space that `delete` freed](writer-takes-freed-space.md)
+- [A copy waited an hour for a node that had restarted](silent-restart-blocks-copy.md)

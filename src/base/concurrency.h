@@ -42,7 +42,7 @@ class Thread {
 };
 
 /// As Thread, but it reuses an idle thread of the system, which costs far less in a process with
-/// many. `body` must not change the thread's affinity or priority.
+/// many. `body` must not change the thread's priority.
 class PooledThread {
  public:
   explicit PooledThread(std::function<void(const std::stop_token&)> body);

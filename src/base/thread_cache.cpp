@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/affinity.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr std::chrono::seconds kIdleTimeout{3};
 
 struct Job {
   std::function<void()> task;
+  /// As with a new thread, the task and its child processes get the cores of its creator.
+  cpu_set_t cores = get_thread_affinity();
   std::promise<void> end{};
 };
 
@@ -41,6 +45,8 @@ class ThreadCache {
 
   void run_jobs(Job job) {
     for (IdleThread self;; job = *std::exchange(self.job, std::nullopt)) {
+      if (const cpu_set_t cores = get_thread_affinity(); !CPU_EQUAL(&cores, &job.cores))
+        set_thread_affinity(job.cores);
       std::exchange(job.task, nullptr)();
       std::unique_lock lock(mutex_);
       idle_threads_.push_back(&self);

@@ -135,6 +135,7 @@ NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
           .disk_total_bytes = kTerabyte,
           .disk_free_bytes = machine_.is_disk_full ? 0 : kTerabyte - machine_.used_disk_bytes,
           .store_version = store_version_,
+          .process_nonce = process_nonce_,
           .disk_error = machine_.disk_error};
 }
 

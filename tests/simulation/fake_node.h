@@ -158,6 +158,7 @@ class FakeNode {
   StorageChecker& checker_;
   const PeerFinder find_peer_;
   const std::uint64_t store_version_ = draw_index(UINT64_MAX);
+  const std::uint64_t process_nonce_ = store_version_;
   bool has_crashed_ = false;
   OrphanListing orphans_;
   HistoryStore history_{":memory:"};

@@ -86,6 +86,24 @@ TEST_F(LocalFaultTest, RunThatCrashesEverywhereFailsAndBlamesNoNode) {
     EXPECT_EQ(get_fault(index), "");
 }
 
+TEST(RestartTest, CopyEndsIfItsOnlyTargetRestartsBetweenTwoPolls) {
+  SimulatedCluster cluster(1, 2);
+  const std::string id = cluster.submit_run("key", kLongRunEpochs);
+  const std::size_t& copy_count =
+      cluster.get_machine(1).request_counts[CopyObjectsRequest::kMethod];
+  // The run moves to the leader, so node 1 takes its copies.
+  cluster.get_machine(1).slots_per_core = 0;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    sleep_for(20s);
+    const std::size_t previous_count = copy_count;
+    for (int step = 0; step < 5000 && copy_count == previous_count; ++step) sleep_for(1ms);
+    cluster.crash_node(1);
+    cluster.start_node(1);
+    const Epoch epoch = cluster.get_record(id).committed_epoch;
+    wait_until("two commits", [&] { return cluster.get_record(id).committed_epoch > epoch + 1; });
+  }
+}
+
 TEST_F(LocalFaultTest, RunOnAllNodesShrinksAroundAFullDisk) {
   const std::string id = start_run(30, 8);
   cluster_.get_machine(5).is_disk_full = true;

@@ -51,8 +51,11 @@ void NodeDirectory::poll_node(const std::string& name) {
   try {
     const SteadyClock::time_point start_time = SteadyClock::now();
     NodeReport report = call_node(endpoint, DescribeNodeRequest{name}, timeout);
-    // A call that began after the last failed poll would wait for its whole timeout.
-    if (const NodeState previous = get_node(name); previous.is_contacted && !previous.is_up())
+    // A call that began after the last failed poll, or before a restart that closed no connection,
+    // would wait for its whole timeout.
+    if (const NodeState previous = get_node(name);
+        previous.is_contacted &&
+        (!previous.is_up() || previous.report->process_nonce != report.process_nonce))
       transport_->cancel_calls(endpoint);
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);

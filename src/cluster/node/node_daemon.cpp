@@ -6,6 +6,7 @@
 
 #include "base/available_memory.h"
 #include "base/disk_probe.h"
+#include "base/nonce.h"
 #include "base/parallel.h"
 #include "base/periodic_thread.h"
 #include "base/storage/disk_reserve.h"
@@ -45,7 +46,7 @@ constexpr std::array<std::string_view, 20> kVolatileMethods = {
     AcknowledgeCommitRequest::kMethod,  SalvageHistoryRequest::kMethod,
     RevokeLeaseRequest::kMethod,        BeginLeaseRenewalRequest::kMethod,
     FinishLeaseRenewalRequest::kMethod, ProbeCoresRequest::kMethod,
-    EndSegmentRequest::kMethod, ListRunsRequest::kMethod};
+    EndSegmentRequest::kMethod,         ListRunsRequest::kMethod};
 
 class NodeDaemon {
  public:
@@ -111,6 +112,7 @@ class NodeDaemon {
             .disk_total_bytes = disk.capacity,
             .disk_free_bytes = disk.available,
             .store_version = store_.get_version(),
+            .process_nonce = process_nonce_,
             .disk_error = disk_probe_.get_write_error(),
             .padding = request.padding};
   }
@@ -195,7 +197,10 @@ class NodeDaemon {
         if (request.is_repeated &&
             file_size(directory / located.object.name, ignored) == located.object.size_bytes)
           return;
-        download_file(clients_, request.run_id, located, directory);
+        // Each idle connection holds a thread of its server, and a restart reads from all machines.
+        RpcClientPool temporary_clients(tls_context_);
+        download_file(request.is_restart ? temporary_clients : clients_, request.run_id, located,
+                      directory);
       });
     });
     server_.add_raw_handler(StoreObjectRequest::kMethod,
@@ -236,6 +241,7 @@ class NodeDaemon {
   PeriodicThread history_scrub_thread_{"scrub of the history", 1s,
                                        [this](const auto&) { store_.get_history().scrub_pages(); }};
   DiskProbe disk_probe_{store_.get_data_directory() / "probe"};
+  const std::uint64_t process_nonce_ = generate_nonce();
   const TlsContext tls_context_ = create_tls_context(cluster_.get_credentials_directory());
   RpcServer server_{tls_context_, {cluster_.listen_address, self_.rpc_port}};
   RpcClientPool clients_{tls_context_};

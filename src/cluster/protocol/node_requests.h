@@ -27,13 +27,15 @@ struct NodeReport {
   std::uint64_t disk_free_bytes = 0;
   /// Changes when the daemon restarts or quarantines a corrupt object or history.
   std::uint64_t store_version = 0;
+  /// Changes when the daemon restarts.
+  std::uint64_t process_nonce = 0;
   /// Why the last test write to the data directory failed.
   std::string disk_error;
   /// DescribeNodeRequest::padding.
   std::string padding{};
   ORBITWARP_JSON_MEMBERS(NodeReport, pid, etcd_pid, metadata_status, data_directory, slots, cores,
-                         memory_bytes, disk_total_bytes, disk_free_bytes, store_version, disk_error,
-                         padding)
+                         memory_bytes, disk_total_bytes, disk_free_bytes, store_version,
+                         process_nonce, disk_error, padding)
 };
 
 struct DescribeNodeRequest {
@@ -160,7 +162,10 @@ struct CopyObjectsRequest {
   std::vector<LocatedObject> objects;
   /// The node has just verified and synced these objects, so it skips those that it still has.
   bool is_repeated = false;
-  ORBITWARP_JSON_MEMBERS(CopyObjectsRequest, run_id, objects, is_repeated)
+  /// The objects are for the start of a machine process, so no further copy from their sources is
+  /// expected.
+  bool is_restart = false;
+  ORBITWARP_JSON_MEMBERS(CopyObjectsRequest, run_id, objects, is_repeated, is_restart)
 };
 
 /// A node refuses it if its marker or history has a newer record than `record_version`.

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/affinity.h"
 #include "base/parallel.h"
 #include "base/task_thread.h"
 
@@ -30,6 +31,18 @@ TEST(ThreadsTest, PooledThreadStopsAndJoinsItsBodyAndReusesTheThread) {
   }
   // A thread ends if the test is paused for seconds.
   EXPECT_THAT(thread_ids.size(), testing::AllOf(testing::Ge(1), testing::Lt(50)));
+}
+
+TEST(ThreadsTest, PooledThreadHasTheAffinityOfItsCreator) {
+  const cpu_set_t all_cores = get_thread_affinity();
+  for (const int core_count : {CPU_COUNT(&all_cores), 1, CPU_COUNT(&all_cores)}) {
+    pin_thread(0, core_count);
+    const PooledThread thread([&](const std::stop_token&) {
+      const cpu_set_t cores = get_thread_affinity();
+      EXPECT_EQ(CPU_COUNT(&cores), core_count);
+    });
+    set_thread_affinity(all_cores);
+  }
 }
 
 TEST(ThreadsTest, RunConcurrentlyRunsEveryTaskAndRethrowsTheFirstFailure) {

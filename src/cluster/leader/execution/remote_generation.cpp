@@ -13,7 +13,14 @@ void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
                                         const std::vector<LocatedObject>& objects) {
   // Two rounds, because a prepared machine does not wait long for the others.
   run_concurrently(machines_.size(), [&](std::size_t index) {
-    machines_[index].copy_objects(order_sources(job_.machines[index].name, objects));
+    std::vector<LocatedObject> needed = objects;
+    // Only the first machine continues the statistics.
+    std::erase_if(needed, [&](const LocatedObject& located) {
+      return index > 0 && std::ranges::count(job_.statistics, located.object) > 0;
+    });
+    // In one order, all machines would read from the same node at once.
+    std::ranges::rotate(needed, needed.begin() + needed.size() * index / machines_.size());
+    machines_[index].copy_objects(order_sources(job_.machines[index].name, std::move(needed)));
   });
   run_concurrently(machines_.size(), [&](std::size_t index) {
     job_.machines[index].port =

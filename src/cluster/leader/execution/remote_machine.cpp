@@ -110,7 +110,9 @@ RemoteMachine::~RemoteMachine() {
 }
 
 void RemoteMachine::copy_objects(const std::vector<LocatedObject>& objects) {
-  call_start_step(nodes_, node_name_, CopyObjectsRequest{run_id_, objects}, kTransferTimeout);
+  call_start_step(nodes_, node_name_,
+                  CopyObjectsRequest{.run_id = run_id_, .objects = objects, .is_restart = true},
+                  kTransferTimeout);
 }
 
 std::uint16_t RemoteMachine::prepare_process(const ObjectInfo& input_bundle, bool has_peers) {
