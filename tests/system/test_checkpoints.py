@@ -19,6 +19,7 @@ from test_determinism import DISTRIBUTED_SETTINGS, SCHEME_SETTINGS
 ALL_OPTIONS = Path(__file__).with_name("all_options.toml")
 # To test another feature, add its scenario and settings here.
 CASES = {
+    "applications": [SCENARIOS / "applications.toml", "duration_s=6", "epoch_s=2", "output.warmup_s=2"],
     "feedback": [ALL_OPTIONS, *SCHEME_SETTINGS["feedback"]],
     "storm": [ALL_OPTIONS, *SCHEME_SETTINGS["storm"]],
     "demand": [ALL_OPTIONS, "routing.scheme=min_max_utilization"],
@@ -97,7 +98,8 @@ def wait_for_cut(cluster, run_id, after_ns=0):
     return status
 
 
-@pytest.mark.parametrize("halo_ms", [0, 100])
+# A depth of 0.01 ms leaves the replicas without nodes.
+@pytest.mark.parametrize("halo_ms", [0, 0.01, 100])
 def test_cluster_run_ends_although_it_crashes_often_in_one_epoch(tmp_path, long_epoch, halo_ms):
     arguments, finished = long_epoch
     with FailpointCluster(tmp_path) as cluster:
