@@ -209,3 +209,8 @@ Its digest, `8f888a420dbe4c6e`, and all of `stats/` equal those of one machine w
 - **The power loss cost 30 s** because it came 18 s after a checkpoint. At the end of an epoch it would cost 80 s, since there are no checkpoints within one.
 
 A first attempt at this run was lost to the measuring script, which took the word "failed" in the reason of a halt for the run's state, and deleted the run. Its first epoch took 4.0 s per simulated second.
+
+## Halos, divided routers and checkpoints within an epoch
+
+**Questions for real machines.** What does each gain by itself, on 8, 16 and 32 machines? Which machine count should the default take now, how far is the result from the limit of those
+machines, and what does a power loss cost?
