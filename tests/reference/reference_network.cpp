@@ -51,11 +51,19 @@ CellId Network::get_cell(NodeId terminal) const {
 
 void Network::divide_beams() {
   if (!scenario_.beams) return;
+  epochs_.back().cells = divide_beams_among_links(/*includes_backups=*/false);
+  epochs_.back().cells.merge(divide_beams_among_links(/*includes_backups=*/true));
+}
+
+Network::CellStates Network::divide_beams_among_links(bool includes_backups) const {
   const __int128_t beam_bps = scenario_.terminals.downlink_bps;
-  auto& cells = epochs_.back().cells;
+  CellStates cells;
   std::map<NodeId, std::map<CellId, std::int64_t>> terminal_counts;
-  for (const auto& [terminal, satellite] : epochs_.back().satellites_by_site)
-    ++terminal_counts[satellite][get_cell(terminal)];
+  for (const auto& [terminal, satellite] : epochs_.back().satellites_by_site) {
+    if (includes_backups ||
+        !epochs_.back().plan.links[find_link(satellite, terminal)->index].is_backup)
+      ++terminal_counts[satellite][get_cell(terminal)];
+  }
   for (auto& [satellite, counts] : terminal_counts) {
     // Each round divides the remaining beams, and then removes one cell that has a whole beam.
     for (std::int64_t beam_count = scenario_.beams->per_satellite;; --beam_count) {
@@ -81,6 +89,7 @@ void Network::divide_beams() {
     cell = {std::max<std::int64_t>(1, static_cast<std::int64_t>(rate_bps)),
             continues ? epochs_[get_epoch() - 1].cells.at(key).first_epoch : get_epoch()};
   }
+  return cells;
 }
 
 const LinkState* Network::find_link(NodeId from, NodeId to) const {
@@ -129,6 +138,12 @@ TimeNs Network::get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const {
 
 TimeNs Network::get_setup_end_ns(NodeId from, NodeId to) const {
   if (!is_ground_link(from, to)) return 0;
+  const NodeId site = std::max(from, to);
+  if (const EpochPlan& plan = epochs_.back().plan;
+      plan.links[find_link(from, to)->index].is_backup) {
+    return plan.get_backup_start_ns(site) +
+           draw_backup_setup_lengths(scenario_, site, get_epoch())[get_direction(from, to)];
+  }
   const bool is_new = find_link(from, to)->first_epoch == get_epoch();
   return get_epoch() * scenario_.epoch_ns + draw_setup_lengths(scenario_, std::max(from, to),
                                                                get_epoch(),
@@ -153,6 +168,12 @@ NodeId Network::get_standby_satellite(NodeId site) const {
     }
   }
   return kNoNode;
+}
+
+NodeId Network::find_backup(NodeId site, TimeNs time_ns) const {
+  if (time_ns < epochs_.back().plan.get_backup_start_ns(site)) return kNoNode;
+  const auto first = epochs_.back().satellites_by_site.lower_bound(site);
+  return first->second != get_target(site, get_epoch()) ? first->second : std::next(first)->second;
 }
 
 NodeId Network::get_serving_target(NodeId site, TimeNs now_ns) const {
@@ -425,12 +446,17 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
   const NodeId node = packet.last_node;
   const NodeId destination = get_packet_destination(scenario_.flows[packet.flow], packet.packet);
   NodeId target = get_serving_target(destination, now_ns);
-  if (node == get_standby_satellite(destination) &&
+  const TimeNs update_ns =
+      std::max(scenario_.routing.update_delay_ns, scenario_.handover.location_update_ns);
+  const NodeId backup_target = find_backup(destination, now_ns - update_ns);
+  if (backup_target != kNoNode) target = backup_target;
+  if (backup_target == kNoNode && node == get_standby_satellite(destination) &&
       now_ns < epoch * scenario_.epoch_ns + scenario_.terminals.get_max_setup_ns() + kSecond) {
     return destination;
   }
   if (is_terminal(node)) {
-    const NodeId satellite = get_serving_target(node, now_ns);
+    const NodeId backup = find_backup(node, now_ns);
+    const NodeId satellite = backup != kNoNode ? backup : get_serving_target(node, now_ns);
     if (satellite == kNoNode || target == kNoNode) return Outcome::kNoRoute;
     if (satellite != target &&
         epochs_[epoch].routes.get_next_hop(satellite, target, /*time_ns=*/-1) == kNoNode) {
@@ -440,7 +466,7 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
   }
 
   Epoch route_epoch = epoch;
-  if (epoch > 0 && packet.forwarded_epoch != epoch) {
+  if (epoch > 0 && packet.forwarded_epoch != epoch && backup_target == kNoNode) {
     const NodeId previous_target = get_target(destination, epoch - 1);
     const bool awaits_location_update =
         target != kNoNode && previous_target != kNoNode &&

@@ -169,7 +169,11 @@ class Network {
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
   std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
   CellId get_cell(NodeId terminal) const;
+  using CellStates = decltype(EpochState::cells);
   void divide_beams();
+  CellStates divide_beams_among_links(bool includes_backups) const;
+  /// The satellite to which a terminal has moved by `time_ns` after a failure, or kNoNode.
+  NodeId find_backup(NodeId site, TimeNs time_ns) const;
   Transmitter& get_transmitter(NodeId from, NodeId to);
   SetupBacklog& get_backlog(NodeId from, NodeId to);
   SetupBacklog& open_backlog(NodeId from, NodeId to, TimeNs start_ns, TimeNs setup_ns);

@@ -65,6 +65,15 @@ class AccessLinkGenerator:
             "uplink_fraction": self.choose(None, 0.3, 1),
         }
 
+    def draw_failure(self):
+        start_s = self.draw_epoch_part_ms(0, 0.3, 1, 1.2, 2.1, 2.95) / 1000
+        return {
+            "satellite_fraction": self.choose(0.1, 0.4),
+            "start_s": start_s,
+            "stop_s": start_s + self.draw_epoch_part_ms(0.2, 0.6, 3) / 1000,
+            "detection_s": self.draw_epoch_part_ms(0, 0.05, 0.3) / 1000,
+        }
+
     def draw_trace(self, index):
         table = {
             "terminal": f"terminal-{index}",
@@ -106,6 +115,9 @@ def add_access_link(scenario, files, generator):
             table = {"name": pattern, "protocol": "udp", "pattern": pattern, "flows": 8}
             table |= {"packet_bytes": 1000, "rate_pps": 10 / scenario["epoch_s"]}
             scenario["traffic"].append(table)
+    if generator.random() < 0.5:
+        scenario["handover"]["reacquire"] = True
+        scenario["failures"] += [access.draw_failure() for _ in range(access.choose(1, 4))]
     scenario["fades"] = [access.draw_fade() for _ in range(access.choose(0, 0, 1, 3))]
     if terminals.get("antennas", 1) == 1:
         scenario["traces"] = [access.draw_trace(index) for index in range(access.choose(0, 1, 2))]

@@ -54,6 +54,11 @@ PlannedHop NextHopSelector::predict_hop(Event packet) {
 }
 
 inline PlannedHop NextHopSelector::find_planned_hop(Event& packet) {
+  if (packet.time_ns >= transitions_.first_backup_ns &&
+      (uses_backup(packet, packet.node) || uses_backup(packet, packet.get_destination())))
+      [[unlikely]] {
+    return follow_serving_links(packet);
+  }
   if (packet.time_ns >= transitions_.convergence_ns)
     return follow_route(packet, get_target(packet));
   const NodeId node = packet.node;
@@ -128,12 +133,19 @@ NodeId NextHopSelector::get_standby_satellite(NodeId node) const {
                                      : plan_->get_standby_satellite(node - routes_.router_count);
 }
 
-NodeId NextHopSelector::get_serving_router(NodeId node, TimeNs time_ns) const {
+bool NextHopSelector::uses_backup(const Event& packet, NodeId node) const {
+  const TimeNs lag_ns = node == packet.node ? 0 : model_.scenario.get_backup_update_ns();
+  return packet.time_ns - lag_ns >= plan_->get_backup_start_ns(node);
+}
+
+NodeId NextHopSelector::get_serving_router(const Event& packet, NodeId node) const {
+  if (uses_backup(packet, node))
+    return plan_->links[plan_->secondary_links[node - routes_.router_count]].node_a;
   const NodeId standby_satellite = get_standby_satellite(node);
   if (standby_satellite == kNoNode) return get_access_router(*plan_, node);
   const LinkIndex link = plan_->terminal_links[node - routes_.router_count];
-  const bool is_in_setup =
-      plan_->links[link].previous_index == kNoLink && time_ns < plan_->get_setup_end_ns(link);
+  const bool is_in_setup = plan_->links[link].previous_index == kNoLink &&
+                           packet.time_ns < plan_->get_setup_end_ns(link);
   return is_in_setup ? standby_satellite : get_access_router(*plan_, node);
 }
 
@@ -143,8 +155,8 @@ PlannedHop NextHopSelector::follow_current_routes(const Event& packet) {
 }
 
 PlannedHop NextHopSelector::follow_serving_links(const Event& packet) {
-  const NodeId router = get_serving_router(packet.node, packet.time_ns);
-  const NodeId target = get_serving_router(packet.get_destination(), packet.time_ns);
+  const NodeId router = get_serving_router(packet, packet.node);
+  const NodeId target = get_serving_router(packet, packet.get_destination());
   if (router == kNoNode || target == kNoNode) return {};
   if (packet.node == target) return {.receiver = packet.get_destination()};
   if (packet.node == router) return follow_route(packet, target);

@@ -151,8 +151,11 @@ class NextHopSelector {
   RouteLags draw_route_lags(NodeId router, Epoch epoch) const;
   std::optional<StaleRoute> find_stale_route(const Event& packet) const;
   NodeId get_standby_satellite(NodeId node) const;
-  /// get_access_router, or a terminal's standby satellite while its primary link is in set-up.
-  NodeId get_serving_router(NodeId node, TimeNs time_ns) const;
+  /// True if the node of `packet` knows that `node`, which may be itself, has moved to its backup.
+  bool uses_backup(const Event& packet, NodeId node) const;
+  /// get_access_router, a terminal's backup, or its standby satellite while its primary link is in
+  /// set-up.
+  NodeId get_serving_router(const Event& packet, NodeId node) const;
   /// May mark `packet` as forwarded.
   PlannedHop find_planned_hop(Event& packet);
   PlannedHop follow_current_routes(const Event& packet);

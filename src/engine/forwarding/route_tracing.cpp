@@ -71,7 +71,10 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
         plan, get_sending_endpoint(packet->get_flow(), packet->get_packet()), packet->node,
         packet->get_destination());
     packet->has_source_route = false;
-    if (!start) continue;
+    if (!start || std::min(plan.get_backup_start_ns(packet->node),
+                           plan.get_backup_start_ns(packet->get_destination())) != kInfiniteTime) {
+      continue;
+    }
     packet->reset_route();
     // A terminal's uplink is its port 0.
     if (start->hop_count == 1) packet->set_route_code(0, 0);

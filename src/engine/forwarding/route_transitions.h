@@ -15,7 +15,8 @@ struct RouteTransitions {
   RouteTransitions() = default;
   RouteTransitions(const Scenario& scenario, const EpochPlan& plan) {
     const RoutingSettings& routing = scenario.routing;
-    if (plan.epoch > 0 && !plan.secondary_links.empty())
+    first_backup_ns = plan.first_backup_ns;
+    if (plan.epoch > 0 && scenario.terminals.antennas > 1)
       convergence_ns = standby_end_ns =
           plan.start_ns + scenario.terminals.get_max_setup_ns() + kStandbyDrainNs;
     const TimeNs transition_ns = std::max(routing.boundary_delay_ns + routing.boundary_jitter_ns,
@@ -28,15 +29,17 @@ struct RouteTransitions {
 
   /// True while all nodes follow the route table, unless a scheme decides.
   bool is_converged(TimeNs time_ns) const {
-    return convergence_ns <= time_ns && time_ns < first_revision_ns;
+    return convergence_ns <= time_ns && time_ns < std::min(first_revision_ns, first_backup_ns);
   }
 
-  /// From this time on, no packet is routed onto a secondary link.
+  /// From this time on, no packet is routed onto a standby link.
   TimeNs standby_end_ns = 0;
   /// From this time on, no node uses the routes or the targets of the previous epoch either.
   TimeNs convergence_ns = 0;
   /// No router has a revision of this epoch's routes before this time.
   TimeNs first_revision_ns = kInfiniteTime;
+  /// No terminal uses a backup before this time.
+  TimeNs first_backup_ns = kInfiniteTime;
 };
 
 }  // namespace orbitwarp

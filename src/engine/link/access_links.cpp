@@ -29,7 +29,7 @@ AccessLinks::AccessLinks(const NetworkModel& model, TransmitterTable& table, con
 
 void AccessLinks::begin_epoch(TimeNs now_ns) {
   const EpochPlan& plan = table_.get_plan();
-  last_setup_end_ns_ =
+  boundary_setup_end_ns_ = last_setup_end_ns_ =
       plan.start_ns +
       (is_used_ ? 0 : std::max(scenario_.gateways.setup_ns, scenario_.terminals.setup_ns));
   if (!is_used_) return;
@@ -65,7 +65,14 @@ void AccessLinks::add_ground_link(Transmitter& transmitter, LinkIndex link_index
   const NodeId site = get_site(transmitter);
   transmitter.link.flags &= ~LinkEnd::kHasSetup;
   if (conditions.setup_ns[direction] > 0) transmitter.link.flags |= LinkEnd::kHasSetup;
-  last_setup_end_ns_ = std::max(last_setup_end_ns_, plan.start_ns + conditions.setup_ns[direction]);
+  const TimeNs setup_end_ns = plan.start_ns + conditions.setup_ns[direction];
+  last_setup_end_ns_ = std::max(last_setup_end_ns_, setup_end_ns);
+  // The late set-up of a backup takes only its own packets off the batch path.
+  if (plan.links[link_index].is_backup) {
+    transmitter.link.flags |= LinkEnd::kNeedsChecks;
+  } else {
+    boundary_setup_end_ns_ = std::max(boundary_setup_end_ns_, setup_end_ns);
+  }
 
   if (const TerminalTraces* const traces = scenario_.find_traces(site)) {
     if (traces->rates[direction])

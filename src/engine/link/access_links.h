@@ -35,6 +35,8 @@ class AccessLinks {
   bool is_used() const { return is_used_; }
   /// From this time on, no link is in set-up.
   TimeNs get_last_setup_end_ns() const { return last_setup_end_ns_; }
+  /// The same for the links without LinkEnd::kNeedsChecks.
+  TimeNs get_boundary_setup_end_ns() const { return boundary_setup_end_ns_; }
   /// For a transmitter with LinkEnd::kHasSetup.
   TimeNs get_setup_end_ns(const Transmitter& transmitter) const;
 
@@ -228,6 +230,7 @@ class AccessLinks {
   const Transmitter* array_ = nullptr;
   std::optional<SiteConditions> sites_;
   TimeNs last_setup_end_ns_ = 0;
+  TimeNs boundary_setup_end_ns_ = 0;
   ByDirection<Frame> frames_;
   // The remaining members are by the index of a transmitter.
   LargeVector<Link> links_;

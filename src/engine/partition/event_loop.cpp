@@ -27,11 +27,11 @@ void EventLoop::execute_until(TimeNs bound_ns) {
         queue.select_next_bucket(std::min(bound_ns - 1, state_.sources.get_next_time_ns())));
     router_.open_bucket();
     driver_.prepare_calls(queue.get_sorted_events().calls, router_.get_likely_late_calls());
-    queues_.begin_bucket(
-        router_.get_transmitters(),
-        LinkEnd::kNeedsChecks |
-            (queue.get_clock_ns() < state_.access_links.get_last_setup_end_ns() ? LinkEnd::kHasSetup
-                                                                                : 0));
+    queues_.begin_bucket(router_.get_transmitters(),
+                         LinkEnd::kNeedsChecks |
+                             (queue.get_clock_ns() < state_.access_links.get_boundary_setup_end_ns()
+                                  ? LinkEnd::kHasSetup
+                                  : 0));
   }
   queue.advance_clock(std::max(bound_ns, queue.get_clock_ns()));
 }

@@ -114,4 +114,18 @@ BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
   return allocation;
 }
 
+BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
+                                       std::vector<TerminalLink> links,
+                                       const std::function<bool(std::uint32_t)>& is_backup) {
+  BeamAllocation allocation = allocate_terminal_beams(cells, epoch, links);
+  if (std::erase_if(links, [&](const TerminalLink& link) { return is_backup(link.index); }) == 0)
+    return allocation;
+  const BeamAllocation planned = allocate_terminal_beams(cells, epoch, links);
+  for (const TerminalLink& link : links) {
+    allocation.downlinks[allocation.downlink_indices[link.index]] =
+        planned.downlinks[planned.downlink_indices[link.index]];
+  }
+  return allocation;
+}
+
 }  // namespace orbitwarp

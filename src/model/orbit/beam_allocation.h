@@ -2,6 +2,7 @@
 // epoch, so a run does not store it.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -35,9 +36,15 @@ struct TerminalLink {
 BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
                                        std::span<const TerminalLink> links);
 
-/// The same for any links with `node_a` and `node_b`, in ascending order.
+/// The same, but the links of `is_backup(index)` change no rate that the others would have.
+BeamAllocation allocate_terminal_beams(const TerminalCells& cells, Epoch epoch,
+                                       std::vector<TerminalLink> links,
+                                       const std::function<bool(std::uint32_t)>& is_backup);
+
+/// The same for any links with `node_a` and `node_b`, in ascending order. `is_backup` may be empty.
 template <typename Links>
-BeamAllocation allocate_beams(const TerminalCells& cells, Epoch epoch, const Links& links) {
+BeamAllocation allocate_beams(const TerminalCells& cells, Epoch epoch, const Links& links,
+                              const std::function<bool(std::uint32_t)>& is_backup = {}) {
   if (!cells.get_scenario().beams) return {};
   const NodeId first_terminal = cells.get_scenario().get_router_count();
   std::vector<TerminalLink> terminal_links;
@@ -46,6 +53,7 @@ BeamAllocation allocate_beams(const TerminalCells& cells, Epoch epoch, const Lin
     if (links[index].node_b >= first_terminal)
       terminal_links.push_back({links[index].node_a, links[index].node_b, index});
   }
+  if (is_backup) return allocate_terminal_beams(cells, epoch, std::move(terminal_links), is_backup);
   return allocate_terminal_beams(cells, epoch, terminal_links);
 }
 

@@ -8,15 +8,12 @@
 #include "orbitwarp/math.h"
 
 namespace orbitwarp {
+namespace {
 
-ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch,
-                                       bool is_new) {
+ByDirection<TimeNs> draw_interruption(const Scenario& scenario, NodeId site, Epoch epoch,
+                                      bool is_new) {
   const SiteTable& sites = scenario.get_site_table(site);
   const AccessSettings& access = sites.access;
-  if (epoch == 0 || !(is_new || access.interrupts_every_epoch) ||
-      scenario.find_traces(site) != nullptr) {
-    return {};
-  }
   const auto bits = draw_random_bits(scenario.seed, RandomPurpose::kInterruption, site, epoch);
   const bool fails = is_new && to_unit_interval(bits[1]) < access.handover_failure_probability;
   ByDirection<TimeNs> lengths_ns{};
@@ -30,6 +27,19 @@ ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Ep
   return lengths_ns;
 }
 
+}  // namespace
+
+ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch,
+                                       bool is_new) {
+  const bool is_interrupted = is_new || scenario.get_site_table(site).access.interrupts_every_epoch;
+  if (epoch == 0 || !is_interrupted || scenario.find_traces(site) != nullptr) return {};
+  return draw_interruption(scenario, site, epoch, is_new);
+}
+
+ByDirection<TimeNs> draw_backup_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch) {
+  return draw_interruption(scenario, site, epoch, /*is_new=*/true);
+}
+
 bool is_setup_end(const Scenario& scenario, NodeId site, LinkDirectionIndex direction,
                   TimeNs time_ns) {
   const TimeNs offset_ns = time_ns % scenario.epoch_ns;
@@ -37,8 +47,14 @@ bool is_setup_end(const Scenario& scenario, NodeId site, LinkDirectionIndex dire
     return draw_setup_lengths(scenario, site, time_ns / scenario.epoch_ns, is_new)[direction] ==
            offset_ns;
   };
-  return scenario.get_site_table(site).hold_during_setup && offset_ns > 0 &&
-         (matches_length(true) || matches_length(false));
+  if (!scenario.get_site_table(site).hold_during_setup || offset_ns == 0) return false;
+  if (matches_length(true) || matches_length(false)) return true;
+  if (!scenario.handover.reacquire) return false;
+  const TimeNs start_ns =
+      time_ns - draw_backup_setup_lengths(scenario, site, time_ns / scenario.epoch_ns)[direction];
+  return std::ranges::any_of(scenario.failures, [&](const Downtime& failure) {
+    return std::max(failure.get_detected_ns(), time_ns - offset_ns) == start_ns;
+  });
 }
 
 TimeNs apply_delay_trace(const Scenario& scenario, NodeId sender, NodeId receiver, TimeNs send_ns,

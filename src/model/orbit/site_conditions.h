@@ -14,6 +14,9 @@ namespace orbitwarp {
 ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch,
                                        bool is_new);
 
+/// The same for a new link that starts at any time of `epoch`.
+ByDirection<TimeNs> draw_backup_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch);
+
 /// True if a link of `site` can release held packets at `time_ns`.
 bool is_setup_end(const Scenario& scenario, NodeId site, LinkDirectionIndex direction,
                   TimeNs time_ns);

@@ -113,7 +113,7 @@ void read_handover(const TableReader& table, Scenario& scenario) {
   HandoverSettings& handover = scenario.handover;
   handover.options =
       table.read_scheme_options({"scheme", "location_update_ms", "forward", "make_before_break",
-                                 "max_terminals_per_satellite", "steady_start"});
+                                 "max_terminals_per_satellite", "steady_start", "reacquire"});
   scenario.terminals.handover_scheme =
       table.read_string("scheme", scenario.terminals.handover_scheme.value);
   handover.location_update_ns = table.read_time("location_update_ms", {0, kMaxEpochNs}, 0);
@@ -122,6 +122,7 @@ void read_handover(const TableReader& table, Scenario& scenario) {
                      handover.location_update_ns / 1e6, scenario.epoch_ns / 1e9);
   }
   handover.forward = table.read_boolean("forward", handover.forward);
+  handover.reacquire = table.read_boolean("reacquire", handover.reacquire);
   handover.steady_start = table.read_boolean("steady_start", handover.steady_start);
   handover.make_before_break = table.read_boolean("make_before_break", handover.make_before_break);
   if (table.read_presence("max_terminals_per_satellite")) {

@@ -192,6 +192,7 @@ struct HandoverSettings {
   bool make_before_break = false;
   std::optional<std::uint32_t> max_terminals_per_satellite;
   bool steady_start = true;
+  bool reacquire = false;
 };
 
 enum class Protocol : std::uint8_t { kUdp, kPing, kTcp };
@@ -419,7 +420,11 @@ struct Scenario {
   /// True if the links of some site have properties that their link classes do not give.
   bool has_link_conditions() const {
     return terminals.access.has_rules() || gateways.access.has_rules() || !fades.empty() ||
-           !traces.empty();
+           !traces.empty() || handover.reacquire;
+  }
+  /// From the time at which a terminal moves to its backup until the routers send to it.
+  TimeNs get_backup_update_ns() const {
+    return std::max(routing.update_delay_ns, handover.location_update_ns);
   }
   /// Null if `site` replays no trace.
   const TerminalTraces* find_traces(NodeId site) const {

@@ -84,6 +84,8 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
     if (sites->get_max_setup_ns() == 0)
       root.read_table(key).warn_unused({"during_setup"}, "with setup_ms = 0");
   }
+  if (scenario.failures.empty())
+    root.read_table("handover").warn_unused({"reacquire"}, "without [[failures]]");
   // The last epoch is planned with its nominal length.
   warn_about_late_downtimes(root.read_tables("outages"), scenario.outages,
                             scenario.get_epoch_count() * scenario.epoch_ns);

@@ -40,7 +40,8 @@ const LinkRecord* find_link_record(std::span<const LinkRecord> links, NodeId nod
 
 void add_cell_downlinks(const TerminalCells& cells, Epoch epoch, std::span<LinkRecord> links) {
   const NodeId first_terminal = cells.get_scenario().get_router_count();
-  const auto [downlinks, downlink_indices] = allocate_beams(cells, epoch, links);
+  const auto [downlinks, downlink_indices] = allocate_beams(
+      cells, epoch, links, [&](std::uint32_t index) { return links[index].attributes.is_backup; });
   for (std::size_t index = 0; index < downlink_indices.size(); ++index) {
     if (links[index].node_b < first_terminal) continue;
     links[index].cell = downlinks[downlink_indices[index]].cell;

@@ -29,6 +29,9 @@ class ServiceNetwork {
       }
       while (previous != previous_links.end() && *previous < link) ++previous;
       Terminal& terminal = terminals_[link.node_b - first_terminal_];
+      if (links[index].attributes.takeover_ns >= 0)
+        takeovers_.emplace(links[index].attributes.takeover_ns, index);
+      if (links[index].attributes.is_backup) continue;
       const bool is_old = previous != previous_links.end() && *previous == link;
       const TimeNs drawn_ns = links[index].attributes.setup_ns;
       const TimeNs setup_ns = drawn_ns >= 0 ? drawn_ns : is_old ? 0 : catalog.terminals.setup_ns;
@@ -54,6 +57,16 @@ class ServiceNetwork {
     for (const std::uint32_t index : router_links_) {
       if (link_failures_.includes_link(failure, links_[index].node_a, links_[index].node_b))
         link_failure_counts_[index] += change;
+    }
+  }
+
+  /// By the time from the boundary: the secondary links that replace primary ones.
+  const std::multimap<TimeNs, std::uint32_t>& get_takeovers() const { return takeovers_; }
+  void apply_takeovers(TimeNs offset_ns) {
+    for (auto [entry, end] = takeovers_.equal_range(offset_ns); entry != end; ++entry) {
+      const LinkRecord& link = links_[entry->second];
+      terminals_[link.node_b - first_terminal_] = {link.node_a, entry->second,
+                                                   link.attributes.setup_ns};
     }
   }
 
@@ -136,6 +149,7 @@ class ServiceNetwork {
   /// The indices of the laser links and of the gateways' ground links.
   std::vector<std::uint32_t> router_links_;
   std::vector<Terminal> terminals_;
+  std::multimap<TimeNs, std::uint32_t> takeovers_;
   std::vector<std::int32_t> node_failure_counts_;
   std::vector<std::int32_t> link_failure_counts_;
 };
@@ -157,11 +171,14 @@ ServiceTimes compute_service_times(const Scenario& catalog, Epoch epoch,
   }
 
   ServiceNetwork network(catalog, previous_links, links);
+  for (const auto& [offset_ns, link] : network.get_takeovers())
+    changes.try_emplace(std::min(start_ns + offset_ns, end_ns));
   ServiceTimes times{.unlinked_terminal_count = network.count_unlinked_terminals()};
   TimeNs from_ns = start_ns;
   for (const auto& [to_ns, failures] : changes) {
     if (to_ns > from_ns) network.add_interval(from_ns - start_ns, to_ns - from_ns, times);
     for (const auto& [failure, change] : failures) network.apply_failure(*failure, change);
+    network.apply_takeovers(to_ns - start_ns);
     from_ns = to_ns;
   }
   return times;

@@ -14,6 +14,10 @@ inline LinkAttributes make_link_attributes(const LinkPlan& plan, LinkIndex index
   attributes.has_rate_trace = conditions.has_rate_trace;
   attributes.condition_ppm = conditions.rate_ppm;
   attributes.setup_ns = std::ranges::max(conditions.setup_ns);
+  attributes.is_backup = link.is_backup;
+  const TimeNs takeover_ns = plan.get_backup_start_ns(link.node_b);
+  if (link.is_secondary && takeover_ns != kInfiniteTime)
+    attributes.takeover_ns = takeover_ns - plan.start_ns;
   return attributes;
 }
 

@@ -14,7 +14,14 @@ namespace {
 
 enum { kNodeA, kNodeB, kLinkColumnCount };
 enum { kIsSecondary, kRateReduction, kAttributeColumnCount };
-enum { kSetup, kRateTraces, kFirstConditionRate, kConditionColumnCount = kFirstConditionRate + 2 };
+enum {
+  kSetup,
+  kTakeover,
+  kIsBackup,
+  kRateTraces,
+  kFirstConditionRate,
+  kConditionColumnCount = kFirstConditionRate + 2
+};
 /// Directions without any load are left out.
 enum { kSkippedDirections, kBytes, kDrops, kMaxQueue, kCounterColumnCount };
 
@@ -41,6 +48,8 @@ Bytes encode_link_condition_block(Epoch epoch, std::span<const LinkAttributes> l
   ColumnEncoder columns(kConditionColumnCount);
   for (const LinkAttributes& link : links) {
     columns.append_value(kSetup, link.setup_ns);
+    columns.code_difference(kTakeover, link.takeover_ns, UINT64_MAX);
+    columns.append_value(kIsBackup, link.is_backup ? 1 : 0);
     columns.append_value(kRateTraces,
                          (link.has_rate_trace[0] ? 1 : 0) + (link.has_rate_trace[1] ? 2 : 0));
     for (const std::size_t direction : {0, 1})
@@ -111,13 +120,16 @@ void add_link_condition_block(const BlockLocation& block, std::span<LinkRecord> 
   for (LinkRecord& link : links) {
     LinkAttributes& attributes = link.attributes;
     columns.code_offset(kSetup, attributes.setup_ns);
+    columns.code_difference(kTakeover, attributes.takeover_ns, UINT64_MAX);
+    attributes.is_backup = columns.read_value(kIsBackup) != 0;
     const std::uint64_t trace_bits = columns.read_value(kRateTraces);
     for (const std::size_t direction : {0, 1}) {
       attributes.has_rate_trace[direction] = (trace_bits >> direction & 1) != 0;
       columns.code_difference(kFirstConditionRate + direction, attributes.condition_ppm[direction],
                               kNominalRatePpm);
     }
-    if (attributes.setup_ns < 0 || attributes.setup_ns > kMaxEpochNs ||
+    if (attributes.setup_ns < 0 ||
+        std::max(attributes.setup_ns, attributes.takeover_ns) > kMaxEpochNs ||
         std::ranges::min(attributes.condition_ppm) == 0) {
       throw Error("{} has an invalid rate or set-up from node {} to node {} in epoch {}",
                   block.file->path.string(), link.node_a, link.node_b, block.header.epoch);

@@ -23,6 +23,8 @@ struct LinkEnds {
 struct LinkAttributes {
   /// node_b is a terminal, and another link is its primary one.
   bool is_secondary = false;
+  /// Link::is_backup.
+  bool is_backup = false;
   /// LinkConditions::has_rate_trace.
   ByDirection<bool> has_rate_trace{};
   /// The rates of both directions at the link's elevation, relative to their nominal ones.
@@ -31,6 +33,8 @@ struct LinkAttributes {
   ByDirection<std::uint32_t> condition_ppm{kNominalRatePpm, kNominalRatePpm};
   /// The longer set-up of the two directions, or -1 if the plan has no LinkConditions.
   TimeNs setup_ns = -1;
+  /// When a terminal moves to this secondary link, from the start of the epoch, or -1.
+  TimeNs takeover_ns = -1;
 
   /// The share of `nominal_bps` that `direction` has, as a mean over the epoch.
   std::int64_t scale_rate(std::int64_t nominal_bps, std::size_t direction) const {

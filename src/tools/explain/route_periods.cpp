@@ -6,7 +6,9 @@ namespace orbitwarp {
 
 RoutePeriods::RoutePeriods(const Scenario& scenario, TimeNs epoch_ns)
     : epoch_ns_(epoch_ns),
-      revision_lag_ns_(scenario.routing.update_delay_ns + scenario.routing.update_jitter_ns),
+      revision_lag_ns_(
+          std::max(scenario.routing.update_delay_ns + scenario.routing.update_jitter_ns,
+                   scenario.handover.reacquire ? scenario.get_backup_update_ns() : 0)),
       // A standby link carries the traffic during the set-up of the primary link.
       boundary_lag_ns_(
           std::max({scenario.routing.boundary_delay_ns + scenario.routing.boundary_jitter_ns,

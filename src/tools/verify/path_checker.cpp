@@ -136,9 +136,15 @@ const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
       site >= scenario_.get_satellite_count()) {
     const LinkDirectionIndex direction = get_direction(hop.from_node, hop.to_node);
     link.access_parameters = parameters;
-    link.is_scheduled =
-        scenario_.get_site_table(site).access.directions[direction].schedule &&
-        (scenario_.terminals.antennas == 1 || !find_enqueue_link(hop).attributes.is_secondary);
+    const bool may_be_secondary = scenario_.terminals.antennas > 1 || scenario_.handover.reacquire;
+    const LinkAttributes attributes =
+        may_be_secondary ? find_enqueue_link(hop).attributes : LinkAttributes();
+    link.is_scheduled = scenario_.get_site_table(site).access.directions[direction].schedule &&
+                        !attributes.is_secondary;
+    if (attributes.is_backup) {
+      link.usable_ns = link.enqueue_epoch_start_ns + attributes.takeover_ns +
+                       draw_backup_setup_lengths(scenario_, site, enqueue_epoch)[direction];
+    }
     link.usable_ns =
         std::max(link.usable_ns, link.enqueue_epoch_start_ns +
                                      draw_setup_lengths(scenario_, site, enqueue_epoch,

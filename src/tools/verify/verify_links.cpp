@@ -175,7 +175,13 @@ void verify_degrees(const VerificationContext& context, Epoch epoch,
     }
     const NodeKind kind = scenario.get_node_kind(link.node_b);
     add_link_end(link.node_a, kind, satellite_limits[static_cast<std::size_t>(kind)]);
-    add_link_end(link.node_b, NodeKind::kSatellite, node_b_limits[static_cast<std::size_t>(kind)]);
+    // A backup link counts in an element of its own.
+    if (link.attributes.is_backup) {
+      add_link_end(link.node_b, NodeKind::kTerminal, scenario.handover.reacquire ? 1 : 0);
+    } else {
+      add_link_end(link.node_b, NodeKind::kSatellite,
+                   node_b_limits[static_cast<std::size_t>(kind)]);
+    }
   }
 }
 

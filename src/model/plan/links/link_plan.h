@@ -27,8 +27,8 @@ struct Link {
   std::array<LinkClassIndex, 2> classes{};
   /// node_b is a terminal, and another link is its primary one.
   bool is_secondary = false;
-  /// Explicit, so that the hash of a link covers no indeterminate bytes.
-  std::uint8_t padding = 0;
+  /// It is secondary, and exists only to replace a primary link that fails.
+  bool is_backup = false;
   /// The route weight: the delay at the nominal midpoint of the epoch.
   TimeNs midpoint_delay_ns = 0;
   DelayCurve curve;
@@ -61,8 +61,14 @@ struct LinkPlan {
   std::span<const Port> ports;
   /// By terminal index (node id less the router count): its primary link, or kNoLink.
   std::span<const LinkIndex> terminal_links;
-  /// By terminal index: its secondary link, or kNoLink. Empty if terminals have one antenna.
+  /// By terminal index: its secondary link, or kNoLink. Empty if terminals have one antenna and
+  /// no backup.
   std::span<const LinkIndex> secondary_links;
+  /// By terminal index: when it moves to its secondary link because the primary one has failed, or
+  /// kInfiniteTime. Empty if no terminal does.
+  std::span<const TimeNs> backup_starts_ns;
+  /// The least of them.
+  TimeNs first_backup_ns = kInfiniteTime;
   /// By terminal index: its primary satellite in this epoch and in the previous one, or kNoNode.
   std::span<const NodeId> primary_satellites;
   std::span<const NodeId> previous_satellites;
@@ -98,6 +104,13 @@ struct LinkPlan {
   NodeId get_access_router(NodeId node) const {
     const NodeId router_count = first_port.size() - 1;
     return node < router_count ? node : primary_satellites[node - router_count];
+  }
+
+  /// kInfiniteTime for a router, and for a terminal that keeps its primary link.
+  TimeNs get_backup_start_ns(NodeId node) const {
+    const std::size_t router_count = first_port.size() - 1;
+    return backup_starts_ns.empty() || node < router_count ? kInfiniteTime
+                                                           : backup_starts_ns[node - router_count];
   }
 
   std::span<const Port> get_ports(NodeId router) const {

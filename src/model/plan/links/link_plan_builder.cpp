@@ -17,13 +17,28 @@ struct LinkPlanBuilder {
   std::span<const NodePair> previous_pairs;
   std::span<const NodePair> pairs;
   const HandoverPlanner& terminals;
+  std::span<const Backup> backups;
   Arena& arena;
   LinkPlan plan;
 
-  bool has_secondary_links() const { return scenario.terminals.antennas > 1; }
+  bool has_secondary_links() const { return scenario.terminals.antennas > 1 || !backups.empty(); }
   bool is_secondary(NodePair link) const {
     return has_secondary_links() && link.node_b >= scenario.get_router_count() &&
            terminals.get_assignment().get_first_satellite(link.node_b) != link.node_a;
+  }
+
+  bool is_backup(NodePair link) const {
+    return !backups.empty() && is_secondary(link) &&
+           terminals.get_assignment().get_satellites(link.node_b).size() == 1;
+  }
+
+  void build_backup_starts() {
+    if (backups.empty()) return;
+    const auto starts_ns = arena.construct<TimeNs>(scenario.terminals.sites.size(), kInfiniteTime);
+    for (const Backup& backup : backups)
+      starts_ns[backup.terminal - scenario.get_router_count()] = backup.start_ns;
+    plan.backup_starts_ns = starts_ns;
+    plan.first_backup_ns = std::ranges::min(starts_ns);
   }
 
   /// Counts the changes, and returns the previous index of each link.
@@ -58,7 +73,8 @@ struct LinkPlanBuilder {
                             previous_indexes[index],
                             {geometry.find_link_class(node_a, node_b),
                              geometry.find_link_class(node_b, node_a)},
-                            is_secondary(pairs[index])};
+                            is_secondary(pairs[index]),
+                            is_backup(pairs[index])};
           }
           const std::span<Link> chunk = links.subspan(begin, end - begin);
           fitter.fit_delays(chunk);
@@ -80,6 +96,11 @@ struct LinkPlanBuilder {
             const Link& link = plan.links[index];
             conditions[index] =
                 sites.describe_link(link.node_a, link.node_b, link.previous_index == kNoLink);
+            if (!link.is_backup) continue;
+            conditions[index].setup_ns =
+                draw_backup_setup_lengths(scenario, link.node_b, plan.epoch);
+            for (TimeNs& setup_ns : conditions[index].setup_ns)
+              setup_ns += plan.get_backup_start_ns(link.node_b) - plan.start_ns;
           }
         });
     plan.conditions = conditions;
@@ -127,7 +148,11 @@ struct LinkPlanBuilder {
   }
 
   void build_cell_downlinks() {
-    const BeamAllocation allocation = allocate_beams(geometry.get_cells(), plan.epoch, pairs);
+    std::function<bool(LinkIndex)> is_backup_link;
+    if (!backups.empty())
+      is_backup_link = [&](LinkIndex index) { return plan.links[index].is_backup; };
+    const BeamAllocation allocation =
+        allocate_beams(geometry.get_cells(), plan.epoch, pairs, is_backup_link);
     plan.cell_downlinks = arena.copy(allocation.downlinks);
     plan.downlink_indices = arena.copy(allocation.downlink_indices);
     plan.cell_queue_bytes = scenario.terminals.queue_bytes;
@@ -154,16 +179,19 @@ struct LinkPlanBuilder {
 
 LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitter,
                          std::span<const NodePair> previous_links, std::span<const NodePair> links,
-                         const HandoverPlanner& terminals, Arena& arena) {
+                         const HandoverPlanner& terminals, std::span<const Backup> backups,
+                         Arena& arena) {
   const Scenario& scenario = geometry.get_scenario();
   const LinkPlan empty_plan{.epoch = geometry.get_epoch(),
                             .start_ns = geometry.get_start_ns(),
                             .end_ns = scenario.get_boundary_ns(geometry.get_epoch() + 1),
                             .access_delay_ns = scenario.access_delay_ns};
-  LinkPlanBuilder builder{geometry, scenario, previous_links, links, terminals, arena, empty_plan};
+  LinkPlanBuilder builder{geometry,  scenario, previous_links, links,
+                          terminals, backups,  arena,          empty_plan};
   builder.build_links(fitter);
-  builder.build_conditions();
   builder.build_ports(builder.index_links());
+  builder.build_backup_starts();
+  builder.build_conditions();
   builder.build_cell_downlinks();
   builder.count_handovers();
   return builder.plan;

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/arena.h"
+#include "model/plan/links/backup_planner.h"
 #include "model/plan/links/delay_fitter.h"
 #include "model/plan/links/handover_planner.h"
 #include "orbitwarp/link_context.h"
@@ -13,6 +14,7 @@ namespace orbitwarp {
 /// of the previous epoch, both in ascending order. `terminals` tells which links are primary.
 LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitter,
                          std::span<const NodePair> previous_links, std::span<const NodePair> links,
-                         const HandoverPlanner& terminals, Arena& arena);
+                         const HandoverPlanner& terminals, std::span<const Backup> backups,
+                         Arena& arena);
 
 }  // namespace orbitwarp

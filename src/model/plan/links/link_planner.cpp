@@ -19,7 +19,7 @@ LinkPlanner::LinkPlanner(const Scenario& scenario, const Ephemeris& ephemeris,
 LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
   std::vector<NodePair> links = choose_next_links(attach_counters(counters));
   const LinkPlan plan =
-      build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, arena);
+      build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, backups_, arena);
   if (needs_counters()) measured_links_ = std::move(previous_links_);
   previous_links_ = std::move(links);
   return plan;
@@ -30,7 +30,15 @@ std::vector<NodePair> LinkPlanner::choose_next_links(MeasuredLinks measured_link
   lasers_.choose_links(measured_links);
   gateways_.assign_satellites(measured_links);
   terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
-  return collect_links();
+  backups_ = plan_backups(geometry_, terminals_.get_assignment(), previous_links_);
+  std::vector<NodePair> links = collect_links();
+  const std::size_t chosen_count = links.size();
+  for (const Backup& backup : backups_) {
+    if (backup.needs_link) links.push_back({backup.satellite, backup.terminal});
+  }
+  std::sort(links.begin() + chosen_count, links.end());
+  std::inplace_merge(links.begin(), links.begin() + chosen_count, links.end());
+  return links;
 }
 
 MeasuredLinks LinkPlanner::attach_counters(std::span<const LinkCounters> counters) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/arena.h"
+#include "model/plan/links/backup_planner.h"
 #include "model/plan/links/delay_fitter.h"
 #include "model/plan/links/handover_planner.h"
 #include "model/plan/links/laser_planner.h"
@@ -54,6 +55,8 @@ class LinkPlanner {
   HandoverPlanner gateways_;
   HandoverPlanner terminals_;
   Epoch next_epoch_ = 0;
+  /// Those of the last choose_next_links.
+  std::vector<Backup> backups_;
   /// The links of epoch `next_epoch_ - 1`.
   std::vector<NodePair> previous_links_;
   /// The links of epoch `next_epoch_ - 2`. Empty unless needs_counters().

@@ -113,6 +113,8 @@ std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {
     if (primary_satellite != kNoNode) is_target[primary_satellite] = 1;
     const NodeId standby_satellite = links.get_standby_satellite(receiver - router_count);
     if (standby_satellite != kNoNode) is_target[standby_satellite] = 1;
+    if (links.get_backup_start_ns(receiver) != kInfiniteTime)
+      is_target[links.links[links.secondary_links[receiver - router_count]].node_a] = 1;
     if (scenario_.handover.location_update_ns == 0) continue;
     const NodeId previous_satellite = links.previous_satellites[receiver - router_count];
     if (previous_satellite != kNoNode) is_target[previous_satellite] = 1;
