@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 
 namespace orbitwarp {
 namespace {
@@ -28,8 +29,17 @@ void crash_at_failpoint(std::string_view name) {
   if (unlink(get_failpoint_path(name).c_str()) == 0) raise(SIGKILL);
 }
 
+std::optional<std::uint64_t> read_failpoint_value(std::string_view name) {
+  std::ifstream file(get_failpoint_path(name));
+  if (!file) return std::nullopt;
+  std::uint64_t value = 0;
+  file >> value;
+  return value;
+}
+
 void pause_at_failpoint(std::string_view name) {
   if (name.starts_with("before_epoch_") && is_failpoint_active("slow_epochs")) usleep(60'000);
+  if (name == "step" && is_failpoint_active("slow_steps")) usleep(10'000);
   while (is_failpoint_active(name)) usleep(10'000);
 }
 

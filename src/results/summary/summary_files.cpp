@@ -35,7 +35,8 @@ void summarize_link_epochs(const RunReader& reader, const Scenario& catalog, Epo
     if (!links.empty()) {
       summary.peak_utilization = std::ranges::max(compute_link_utilizations(catalog, epoch, links));
     }
-    summary.service = compute_service_times(catalog, epoch, previous_links, links);
+    summary.service = compute_service_times(catalog, epoch, previous_links, links,
+                                            reader.get_manifest().committed_ns);
     previous_links = std::move(links);
   }
 }
@@ -99,7 +100,7 @@ Bytes format_flows(const Scenario& catalog, const Statistics& statistics) {
   return text;
 }
 
-void write_epochs(const Scenario& catalog, const Statistics& statistics,
+void write_epochs(const RunReader& reader, const Statistics& statistics,
                   std::span<const EpochLinkSummary> links, ByteSink sink) {
   CsvWriter csv(std::move(sink),
                 "epoch,links,links_added,links_removed,nodes_changed,handovers,packet_events,"
@@ -108,14 +109,16 @@ void write_epochs(const Scenario& catalog, const Statistics& statistics,
                 "peak_link_utilization,acks_delivered,acks_dropped");
   for (Epoch epoch = 0; epoch < links.size(); ++epoch) {
     const EpochStatistics& row = statistics.epochs[epoch];
-    csv.write_row(epoch, row.links, row.links_added, row.links_removed, row.nodes_changed,
-                  row.handovers, row.packet_events, format_digest(row.get_digest()),
-                  catalog.get_boundary_ns(epoch), catalog.get_boundary_ns(epoch + 1),
-                  row.packets_created, row.packets_delivered, row.packets_dropped,
-                  row.packets_in_flight, row.bytes_delivered,
-                  compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
-                  links[epoch].service.unlinked_terminal_count, links[epoch].peak_utilization,
-                  row.acks_delivered, row.acks_dropped);
+    csv.write_row(
+        epoch, row.links, row.links_added, row.links_removed, row.nodes_changed, row.handovers,
+        row.packet_events, format_digest(row.get_digest()), reader.get_saved_boundary_ns(epoch),
+        reader.get_saved_boundary_ns(epoch + 1), row.packets_created, row.packets_delivered,
+        row.packets_dropped, row.packets_in_flight, row.bytes_delivered,
+        compute_mean(row.delay_sum_ns, row.packets_delivered - row.acks_delivered),
+        links[epoch].service.unlinked_terminal_count,
+        epoch < reader.get_complete_epoch_count() ? std::optional(links[epoch].peak_utilization)
+                                                  : std::nullopt,
+        row.acks_delivered, row.acks_dropped);
   }
   csv.flush();
 }
@@ -173,13 +176,13 @@ std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
     }
   });
   files["flows.csv"] = std::move(flows);
-  if (Bytes text = format_flow_metrics(catalog, statistics, catalog.get_boundary_ns(links.size()));
+  if (Bytes text = format_flow_metrics(catalog, statistics, reader.get_manifest().committed_ns);
       !text.empty())
     files[kFlowMetricsFileName] = std::move(text);
   const auto open_sink = [&](const char* name) {
     return [&content = files[name]](ByteView bytes) { content.append(bytes); };
   };
-  write_epochs(catalog, statistics, links, open_sink("epochs.csv"));
+  write_epochs(reader, statistics, links, open_sink("epochs.csv"));
   write_delay_histograms(catalog, statistics, open_sink("delay_histogram.csv"));
   return files;
 }

@@ -87,8 +87,10 @@ class Explainer {
     return terminals;
   }
 
-  /// The load of all traffic on a transmitter in `epoch`. Null if there was none.
+  /// The load of all traffic on a transmitter in `epoch`. Null if there was none, or the epoch is
+  /// partial.
   Json encode_load(TransmitterId id, Epoch epoch) const {
+    if (epoch >= reader_.get_complete_epoch_count()) return {};
     std::vector<LinkRecord> links = reader_.read_links(epoch);
     const Json access_load = encode_access_load(scenario_, epoch, links, id);
     std::erase_if(links, [&](const LinkRecord& link) {
@@ -185,7 +187,7 @@ class Explainer {
     }
     if (is_interval()) {
       json_["from_ns"] = catalog_.get_boundary_ns(epochs_.first);
-      json_["to_ns"] = catalog_.get_boundary_ns(epochs_.end);
+      json_["to_ns"] = reader_.get_saved_boundary_ns(epochs_.end);
     }
     if (options_.flow) return json_.update(encode_flow(*options_.flow));
     const EpochStatistics sums = statistics_.sum_epochs(epochs_.first, epochs_.end);
@@ -223,7 +225,7 @@ class Explainer {
     }
     std::vector<DowntimeId> ids;
     for (DowntimeId id = 0; id < packet_counts.size(); ++id) {
-      if (downtimes_.get_effective_start_ns(id) < catalog_.get_boundary_ns(epochs_.end))
+      if (downtimes_.get_effective_start_ns(id) < reader_.get_saved_boundary_ns(epochs_.end))
         ids.push_back(id);
     }
     std::ranges::stable_sort(ids, std::greater(), [&](DowntimeId id) { return packet_counts[id]; });
@@ -310,7 +312,7 @@ class Explainer {
       return Json{{"transmitter", encode_transmitter(totals.id)},
                   {"drops", totals.drops},
                   {"start_ns", catalog_.get_boundary_ns(totals.drop_epochs.first)},
-                  {"end_ns", catalog_.get_boundary_ns(totals.drop_epochs.end)},
+                  {"end_ns", reader_.get_saved_boundary_ns(totals.drop_epochs.end)},
                   {"load", encode_load(totals.id, totals.peak_epoch)}};
     });
     std::erase_if(queues, [](const TransmitterTotals& totals) { return totals.max_queue_ns == 0; });
