@@ -24,6 +24,14 @@ CASES = {
     "demand": [ALL_OPTIONS, "routing.scheme=min_max_utilization"],
     "elb": [ALL_OPTIONS, *DISTRIBUTED_SETTINGS["elb"]],
     "link_state": [ALL_OPTIONS, *DISTRIBUTED_SETTINGS["link_state"]],
+    "access_link": [
+        ALL_OPTIONS,
+        "handover.reacquire=true",
+        "terminals.interruption=every_epoch",
+        "terminals.uplink={shared_mbps=0.5,frame_ms=7,interruption_buffer_bytes=3000}",
+        "terminals.downlink={peak_mbps=0.4,burst_loss={gap_ms=200,length_ms=10}}",
+        "fades=[{start_s=0.7,stop_s=2.2,fraction=0.5}]",
+    ],
 }
 
 
