@@ -19,6 +19,8 @@ window stands for the queue becoming idle, which only the hot loop could see. A 
 as `queue_full`, in either direction. Now the source's terrestrial neighbors count too, and so does a gateway that drops a packet after its own set-up.
 A mark in the packet would be exact, but the event's one free bit is meant for ECN.
 
-**Limits.** A packet is not recognized if the gateway that held it is neither its source, a neighbor of its source, nor the node that drops it. Every packet that a gateway creates while one of its links is in set-up counts as held.
+A gateway in the middle of a path was still missed. A drop in the time of a set-up now also follows the packet's planned route from its source, which costs the other hops nothing.
+
+**Limits.** A distant gateway is missed if a scheme has diverted the packet to it from the planned route. Every packet that a gateway creates while one of its links is in set-up counts as held.
 
 **Storage.** The stored counts by reason had an unused element, that of `delivered`. The new reason takes it, so the statistics keep their layout.

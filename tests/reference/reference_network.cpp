@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "model/orbit/cell_grid.h"
 #include "model/orbit/site_conditions.h"
+#include "model/plan/routes/route_setups.h"
 #include "reference_paths.h"
 
 namespace orbitwarp::reference {
@@ -372,6 +373,14 @@ std::optional<TimeNs> Network::find_earlier_setup_ns(const Packet& packet, TimeN
       return scenario_.gateways.setup_ns;
   }
   if (packet.hop_count >= 2 && has_held(packet.last_node)) return scenario_.gateways.setup_ns;
+  const TimeNs setup_end_ns = boundary_ns + scenario_.gateways.setup_ns;
+  if (scenario_.gateways.hold_during_setup && packet.created_ns < setup_end_ns &&
+      setup_end_ns <= now_ns &&
+      has_gateway_setup_on_route(
+          epochs_.back().plan, get_sending_endpoint(packet.flow, packet.packet), source,
+          get_packet_destination(scenario_.flows[packet.flow], packet.packet), packet.hop_count)) {
+    return scenario_.gateways.setup_ns;
+  }
   return std::nullopt;
 }
 

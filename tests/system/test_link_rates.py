@@ -108,11 +108,13 @@ def test_handover_loss_on_a_half_used_link_is_not_queue_full(tmp_path, seed):
     assert locations and all(row["transmitter"] for row in locations)
 
 
-def run_relayed_handovers(directory, far_table, is_upload, load):
+def run_relayed_handovers(directory, far_table, is_upload, load, backbone_length):
     """Only a gateway between the terminal and a far site has set-ups. The last link is slowest."""
     rates_mbps = [100, 2000] if is_upload else [2000, 100]
     rows = {"terminals": "t,0,0\n", "gateways": "relay,0,0\n"}
     rows[far_table] = rows.get(far_table, "") + "far,80,0\n"
+    backbone = ["relay", *(f"middle{index}" for index in range(backbone_length - 1)), "far"]
+    rows["gateways"] += "".join(f"{name},70,0\n" for name in backbone[1:-1])
     shell = {"planes": 1, "satellites_per_plane": 90, "altitude_km": 1000, "inclination_deg": 0}
     scenario = {"duration_s": 20, "epoch_s": 4, "shells": [shell], "lasers": {"rate_mbps": 10000}}
     for table, text in rows.items():
@@ -122,21 +124,30 @@ def run_relayed_handovers(directory, far_table, is_upload, load):
     scenario["gateways"] |= {"uplink_mbps": 2000, "downlink_mbps": 2000, "queue_bytes": 10**7}
     link = {"queue_bytes": 200_000}
     scenario["terminals"] |= {"uplink_mbps": 2000, "downlink_mbps": rates_mbps[1], **link}
-    link |= {"pairs": [["relay", "far"]], "rate_mbps": rates_mbps[0], "delay_ms": 1}
+    link |= {"pairs": [backbone[-2:]], "rate_mbps": rates_mbps[0], "delay_ms": 1}
+    fast_link = {"rate_mbps": 2000, "queue_bytes": 10**7, "delay_ms": 1}
+    links = [fast_link | {"pairs": [list(pair)]} for pair in zip(backbone, backbone[1:-1])]
     traffic = {"name": "load", "pattern": "pairs", "arrivals": "periodic", "packet_bytes": 9000}
     traffic["pairs"] = [["t", "far"] if is_upload else ["far", "t"]]
     traffic["rate_pps"] = load * 100 * 10**6 / (8 * 9000)
-    scenario |= {"terrestrial_links": [link], "traffic": [traffic], "output": {"hop_sample": 1}}
+    scenario |= {"terrestrial_links": [*links, link], "traffic": [traffic]}
+    scenario["output"] = {"hop_sample": 1}
     return run_with_reference(directory, scenario)
 
 
 @pytest.mark.parametrize("far_table", ["gateways", "servers"])
 @pytest.mark.parametrize("is_upload", [False, True])
-def test_loss_behind_a_relaying_gateway_has_its_cause(tmp_path_factory, far_table, is_upload):
-    summary = run_relayed_handovers(tmp_path_factory.mktemp("half"), far_table, is_upload, 0.5)
-    drops = summary["packets_dropped"]
+@pytest.mark.parametrize("backbone_length", [1, 3])
+def test_loss_behind_a_relaying_gateway_has_its_cause(
+    tmp_path_factory, far_table, is_upload, backbone_length
+):
+    def run_load(load):
+        directory = tmp_path_factory.mktemp("load")
+        return run_relayed_handovers(directory, far_table, is_upload, load, backbone_length)
+
+    drops = run_load(0.5)["packets_dropped"]
     assert drops["queue_full"] == 0 < drops["setup_overflow"]
-    summary = run_relayed_handovers(tmp_path_factory.mktemp("double"), far_table, is_upload, 2)
+    summary = run_load(2)
     excess_count = summary["packets_created"] / 2
     assert summary["packets_dropped"]["queue_full"] == pytest.approx(excess_count, rel=0.06)
 

@@ -1,5 +1,7 @@
 #include "engine/link/setup_backlogs.h"
 
+#include "model/plan/routes/route_setups.h"
+
 namespace orbitwarp {
 
 void SetupBacklogs::begin_epoch() {
@@ -59,9 +61,8 @@ TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
            packet.time_ns >= plan.start_ns + setup_ns;
   };
   const bool spans_gateway_setup = spans_setup(scenario_.gateways, scenario_.gateways.setup_ns);
+  const NodeId source = get_packet_source(scenario_.flows[packet.get_flow()], packet.get_packet());
   if (created_offset_ns >= 0) {
-    const NodeId source =
-        get_packet_source(scenario_.flows[packet.get_flow()], packet.get_packet());
     if (source >= scenario_.get_router_count()) {
       const TimeNs setup_ns = get_uplink_setup_ns(source);
       if (spans_setup(scenario_.terminals, setup_ns)) return setup_ns;
@@ -72,9 +73,12 @@ TimeNs SetupBacklogs::find_earlier_setup_ns(const Event& packet) const {
   }
   // A packet that a satellite has sent to a gateway has made two hops at least.
   const bool is_at_relay = packet.hop_count >= 2 && packet.node >= scenario_.get_satellite_count();
-  return is_at_relay && spans_gateway_setup && has_link_setup(packet.node)
-             ? scenario_.gateways.setup_ns
-             : 0;
+  const bool may_be_held = spans_gateway_setup &&
+                           ((is_at_relay && has_link_setup(packet.node)) ||
+                            has_gateway_setup_on_route(
+                                plan, get_sending_endpoint(packet.get_flow(), packet.get_packet()),
+                                source, packet.get_destination(), packet.hop_count));
+  return may_be_held ? scenario_.gateways.setup_ns : 0;
 }
 
 Outcome SetupBacklogs::attribute_drop(const Event& packet, const Transmitter& transmitter) {

@@ -172,7 +172,8 @@ double find_busiest_site_share(const Scenario& scenario, const RouteProfile& rou
 double estimate_common_memory_bytes(const Scenario& scenario, const RouteProfile& routes,
                                     const RunEstimate& run) {
   // With `[beams]`, a terminal may have a cell's queue and its rate to itself.
-  const double terminal_bytes = scenario.beams ? 1050 : 850;
+  const double terminal_bytes =
+      (scenario.beams ? 1050 : 850) + (scenario.has_link_conditions() ? 550 : 0);
   const double node_bytes =
       3000.0 * scenario.get_router_count() + terminal_bytes * scenario.terminals.sites.size();
   // Two epochs are in memory, with a port per router and target. A forwarder adds a distance.

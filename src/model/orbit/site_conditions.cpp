@@ -101,17 +101,18 @@ SiteConditions::SiteConditions(const Scenario& scenario, const Ephemeris& epheme
   }
 }
 
-void SiteConditions::for_each_fade(NodeId site, auto visit) const {
-  if (fades_.empty()) return;
+SiteConditions::Fades SiteConditions::list_fades(NodeId site) const {
+  Fades fades;
+  if (fades_.empty()) return fades;
   const Vector3 zenith = ephemeris_.get_site_track(site).get_pose(start_ns_).zenith;
-  for (const Fade* fade : fades_) {
-    if (sphere::compute_squared_chord(zenith, fade->centre) <= fade->max_squared_chord)
-      visit(*fade);
-  }
+  std::ranges::copy_if(fades_, std::back_inserter(fades), [&](const Fade* fade) {
+    return sphere::compute_squared_chord(zenith, fade->centre) <= fade->max_squared_chord;
+  });
+  return fades;
 }
 
-std::uint32_t SiteConditions::get_rate_ppm(NodeId site, LinkDirectionIndex direction,
-                                           TimeNs time_ns) const {
+std::uint32_t SiteConditions::compute_rate_ppm(NodeId site, const Fades& fades,
+                                               LinkDirectionIndex direction, TimeNs time_ns) const {
   const QuantileTable& factors =
       scenario_.get_site_table(site).access.directions[direction].rate_factors;
   std::int64_t rate_ppm = kNominalRatePpm;
@@ -119,31 +120,32 @@ std::uint32_t SiteConditions::get_rate_ppm(NodeId site, LinkDirectionIndex direc
     const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kRateFactor, site, epoch_);
     rate_ppm = static_cast<std::int64_t>(factors.get_value(to_unit_interval(bits[direction])));
   }
-  for_each_fade(site, [&](const Fade& fade) {
-    if (fade.start_ns <= time_ns && time_ns < fade.stop_ns)
-      rate_ppm = scale_rate_bps(rate_ppm, fade.rate_ppm[direction]);
-  });
+  for (const Fade* fade : fades) {
+    if (fade->start_ns <= time_ns && time_ns < fade->stop_ns)
+      rate_ppm = scale_rate_bps(rate_ppm, fade->rate_ppm[direction]);
+  }
   return rate_ppm;
 }
 
-TimeNs SiteConditions::find_rate_change_ns(NodeId site, TimeNs time_ns) const {
-  TimeNs change_ns = kInfiniteTime;
-  for_each_fade(site, [&](const Fade& fade) {
-    for (const TimeNs edge_ns : {fade.start_ns, fade.stop_ns}) {
-      if (time_ns < edge_ns && edge_ns < end_ns_) change_ns = std::min(change_ns, edge_ns);
+TimeNs SiteConditions::find_next_edge_ns(const Fades& fades, TimeNs time_ns) const {
+  TimeNs next_ns = kInfiniteTime;
+  for (const Fade* fade : fades) {
+    for (const TimeNs edge_ns : {fade->start_ns, fade->stop_ns}) {
+      if (time_ns < edge_ns && edge_ns < end_ns_) next_ns = std::min(next_ns, edge_ns);
     }
-  });
-  return change_ns;
+  }
+  return next_ns;
 }
 
 LinkConditions SiteConditions::describe_rates(NodeId site) const {
   LinkConditions conditions;
+  const Fades fades = list_fades(site);
   // Products of a rate in parts per million and a time.
   ByDirection<__int128_t> integrals{};
   for (TimeNs from_ns = start_ns_; from_ns < end_ns_;) {
-    const TimeNs to_ns = std::min(find_rate_change_ns(site, from_ns), end_ns_);
+    const TimeNs to_ns = std::min(find_next_edge_ns(fades, from_ns), end_ns_);
     for (const LinkDirectionIndex direction : {kDownlink, kUplink}) {
-      conditions.rate_ppm[direction] = get_rate_ppm(site, direction, from_ns);
+      conditions.rate_ppm[direction] = compute_rate_ppm(site, fades, direction, from_ns);
       integrals[direction] += __int128_t{to_ns - from_ns} * conditions.rate_ppm[direction];
     }
     conditions.has_rate_change |= to_ns < end_ns_;

@@ -42,10 +42,14 @@ class SiteConditions {
   SiteConditions(const Scenario& scenario, const Ephemeris& ephemeris, Epoch epoch);
 
   /// The drawn factor times those of the fades. It ignores traces.
-  std::uint32_t get_rate_ppm(NodeId site, LinkDirectionIndex direction, TimeNs time_ns) const;
+  std::uint32_t get_rate_ppm(NodeId site, LinkDirectionIndex direction, TimeNs time_ns) const {
+    return compute_rate_ppm(site, list_fades(site), direction, time_ns);
+  }
   /// The first time after `time_ns` at which a fade of `site` starts or stops within the epoch, or
   /// kInfiniteTime.
-  TimeNs find_rate_change_ns(NodeId site, TimeNs time_ns) const;
+  TimeNs find_rate_change_ns(NodeId site, TimeNs time_ns) const {
+    return find_next_edge_ns(list_fades(site), time_ns);
+  }
 
   /// Those of any link of `site`, without the set-up.
   LinkConditions describe_rates(NodeId site) const;
@@ -56,10 +60,16 @@ class SiteConditions {
                                  NodeId receiver) const;
 
  private:
+  using Fades = std::vector<const Fade*>;
+
   bool is_ground_link(NodeId node_a, NodeId node_b) const {
     return node_a < scenario_.get_satellite_count() && node_b >= scenario_.get_satellite_count();
   }
-  void for_each_fade(NodeId site, auto visit) const;
+  /// Those of the epoch whose region contains `site`.
+  Fades list_fades(NodeId site) const;
+  std::uint32_t compute_rate_ppm(NodeId site, const Fades& fades, LinkDirectionIndex direction,
+                                 TimeNs time_ns) const;
+  TimeNs find_next_edge_ns(const Fades& fades, TimeNs time_ns) const;
 
   const Scenario& scenario_;
   const Ephemeris& ephemeris_;
@@ -68,7 +78,7 @@ class SiteConditions {
   /// The nominal end.
   TimeNs end_ns_ = start_ns_ + scenario_.epoch_ns;
   /// Those that overlap the epoch.
-  std::vector<const Fade*> fades_;
+  Fades fades_;
 };
 
 }  // namespace orbitwarp

@@ -156,7 +156,8 @@ class LineWriter {
   void write_lines(std::int64_t value, std::int64_t count) {
     const std::string line = fmt::format("{}\n", value);
     for (; count > 0; --count) {
-      if ((text_ += line).size() >= kFlushBytes) flush();
+      text_ += line;
+      if (text_.size() >= kFlushBytes) flush();
     }
   }
   void flush() { sink_(std::exchange(text_, {})); }
