@@ -143,9 +143,9 @@ void AccessLinks::update_rates(const Transmitter& transmitter, TimeNs now_ns) {
 
 void AccessLinks::update_path(const Transmitter& transmitter) {
   const Details& details = get_details(transmitter);
-  get_link(transmitter).needs_details =
-      !details.stored_packets.is_empty() || details.rate_change_ns != kInfiniteTime ||
-      (!traces_.empty() && traces_.contains(get_index(transmitter)));
+  const bool has_trace = !traces_.empty() && traces_.contains(get_index(transmitter));
+  get_link(transmitter).details_ns =
+      has_trace || !details.stored_packets.is_empty() ? 0 : details.rate_change_ns;
 }
 
 void AccessLinks::advance_frame(LinkDirectionIndex direction, TimeNs now_ns) {

@@ -60,10 +60,10 @@ class AccessLinks {
   bool try_accept_hop(HopBatch& batch, std::size_t hop) {
     Transmitter& transmitter = *batch.transmitters[hop];
     Link& link = get_link(transmitter);
-    if (link.needs_details) [[unlikely]] {
+    const TimeNs now_ns = batch.enqueue_ns[hop];
+    if (now_ns >= link.details_ns) [[unlikely]] {
       return false;
     }
-    const TimeNs now_ns = batch.enqueue_ns[hop];
     const std::int32_t size_bytes = (batch.positions[hop] & kSizeMask) >> kSizeShift;
     batch.send_ns[hop] = link.is_scheduled
                              ? request_grant(transmitter, link, now_ns, now_ns, size_bytes)
@@ -120,12 +120,13 @@ class AccessLinks {
     TimeNs last_send_ns = 0;
     /// Only for the others: the serialization time of a full queue.
     TimeNs max_wait_ns = 0;
+    /// From this time on, a packet needs the Details: the rate changes, or at once with a trace or
+    /// stored packets.
+    TimeNs details_ns = 0;
     /// For an uplink: LinkEnd::queue_index of the terminal's downlink.
     std::uint32_t shared_index = 0;
     bool is_uplink = false;
     bool is_scheduled = false;
-    /// It has a trace or stored packets, or its rate changes later in the epoch.
-    bool needs_details = false;
   };
   static_assert(sizeof(Link) == kCacheLineBytes);
 
