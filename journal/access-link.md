@@ -44,6 +44,9 @@ share of its terminals and flows, by default for 20 s and 2.5 s. Only figures of
 | and the shared uplink prefetched | the quarter | 61, 61 | 76, 79 | |
 | | the hundredth | 40, 40 | 48, 49 | 62, 66 |
 
+A scenario without access rules, measured in the same way with equal digests, became 0.5% (the hundredth) to 1.0% (`reference`) slower with the first version, and a further 0.6% with the
+second, which computes two more masks for each batch. With 1,000 regional fades, the most that a scenario may have, `reference` takes about twice as long.
+
 The first version sent every downlink packet through a second cache line, and drew a random number for every hop. A constant rate factor fits the transmitter's line, like a cell's rate. A burst needs eight bytes, and
 a draw only while it lasts. What remains is the uplink's two further lines, and TCP's recovery from the added loss. A scheduled *downlink* stores the bursts of TCP, and its timers miss the cache one by one.
 Prefetching them with the calls of a bucket is the next step, and queue disciplines will need it too.

@@ -50,6 +50,7 @@ class AccessLinks {
     for_each_hop(batch.burst_hops, [&](std::size_t hop) {
       prefetch(&burst_periods_[get_index(*batch.transmitters[hop])]);
     });
+    if (!has_shared_uplink_) return;
     // These loads miss the cache together, instead of one by one in the queue rule.
     for_each_hop(batch.access_hops, [&](std::size_t hop) {
       prefetch(&links_[get_link(*batch.transmitters[hop]).shared_index]);
@@ -225,6 +226,7 @@ class AccessLinks {
   TransmitterTable& table_;
   const UnitTable& units_;
   bool is_used_ = scenario_.has_link_conditions();
+  bool has_shared_uplink_ = scenario_.terminals.access.has_shared_uplink();
   bool has_class_loss_ = std::ranges::any_of(model_.link_classes, [](const LinkClass& link_class) {
     return link_class.loss_probability > 0;
   });

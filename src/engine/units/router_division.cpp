@@ -128,8 +128,7 @@ std::vector<Unit> list_units(const NetworkModel& model, const EpochPlan& plan,
     router.first_downlink = has_cells ? cells.data() - plan.cell_downlinks.data() : id;
     units.insert(units.end(), has_cells ? cells.size() : 1, Unit{id, UnitKind::kDownlink});
   }
-  const auto& schedule = model.scenario.terminals.access.directions[kUplink].schedule;
-  const bool shares_uplink = schedule && schedule->limit_bps;
+  const bool shares_uplink = model.scenario.terminals.access.has_shared_uplink();
   const std::size_t parent_count = 1 + units.size();
   for (const auto [slot, group_count] : division.detachments) {
     if (slot >= parent_count || (slot > router.port_count && shares_uplink)) continue;

@@ -98,6 +98,10 @@ struct AccessSettings {
     return interrupts_every_epoch || handover_failure_probability > 0 ||
            std::ranges::any_of(directions, &DirectionSettings::has_rules);
   }
+  bool has_shared_uplink() const {
+    const std::optional<FrameSchedule>& schedule = directions[kUplink].schedule;
+    return schedule && schedule->limit_bps;
+  }
   bool has_burst_loss() const {
     return directions[kDownlink].burst_loss || directions[kUplink].burst_loss;
   }

@@ -17,8 +17,8 @@ nlohmann::ordered_json encode_access_load(const Scenario& scenario, Epoch epoch,
     return other.node_b >= scenario.get_router_count() && other.cell == link->cell &&
            !other.attributes.is_secondary && !other.attributes.has_rate_trace[kUplink];
   };
-  const auto& schedule = scenario.terminals.access.directions[kUplink].schedule;
-  if (direction != kUplink || !schedule || !schedule->limit_bps || !shares_uplink(*link))
+  if (direction != kUplink || !scenario.terminals.access.has_shared_uplink() ||
+      !shares_uplink(*link))
     return json;
   double size_bytes = 0;
   std::size_t terminal_count = 0;
