@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/leader/holder_index.h"
 #include "cluster/protocol/metadata_keys.h"
 #include "cluster/protocol/node_transport.h"
 
@@ -32,6 +33,9 @@ struct NodeState : NodeRecord {
   std::uint64_t poll_count = 0;
   /// Until then the node is the last choice for a copy, because another node overtook its write.
   SteadyClock::time_point slow_until_time;
+  /// The NodeReport::store_version whose runs are in the HolderIndex.
+  std::optional<std::uint64_t> indexed_store_version;
+  bool is_being_indexed = false;
 
   /// A few polls may all have been delayed.
   bool has_settled_round_trip() const { return poll_count >= 5; }
@@ -42,6 +46,8 @@ struct NodeState : NodeRecord {
 /// The leader's view of the nodes, each polled by a thread of its own. Thread-safe.
 class NodeDirectory {
  public:
+  using Predicate = std::function<bool(const NodeState&)>;
+
   NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint64_t term);
 
   /// Calls to a node fail as soon as it is found to be down.
@@ -73,15 +79,21 @@ class NodeDirectory {
 
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
+  /// Without the removed nodes.
+  std::size_t count_nodes(const Predicate& predicate = [](const NodeState&) { return true; }) const;
+  std::vector<NodeState> list_up_nodes() const;
+  /// The nodes that are up and may hold objects of the run. See HolderIndex.
+  std::vector<NodeState> list_possible_holders(const std::string& run_id) const;
+  void add_holder(const Endpoint& node, const std::string& run_id);
   /// The median over the nodes that are up.
   double get_round_trip_s() const;
-  /// The nodes that accept work.
-  std::size_t count_active_nodes() const;
+  std::size_t count_active_nodes() const { return count_nodes(&NodeState::accepts_work); }
 
   /// The nodes that accept work, starting with `name` and its fixed partner, and ending with the
   /// slow ones. With random partners, almost any two lost nodes would hold both copies of
-  /// something.
-  std::vector<NodeRecord> rank_copy_targets(const std::string& name) const;
+  /// something. With `includes_draining`, the other nodes that are up follow.
+  std::vector<NodeRecord> rank_copy_targets(const std::string& name,
+                                            bool includes_draining = false) const;
 
   /// Returns at once. The node then counts as slow if its disk is, or if it is silent.
   void start_disk_probe(const NodeRecord& node);
@@ -90,14 +102,17 @@ class NodeDirectory {
   typename Request::Response call_node(const Endpoint& node, const Request& request,
                                        Milliseconds timeout = kRequestTimeout,
                                        ByteView attachment = {}) {
+    // A machine process writes only where its inputs were copied.
+    if constexpr (std::same_as<Request, StoreObjectRequest> ||
+                  std::same_as<Request, CopyObjectsRequest>)
+      add_holder(node, request.run_id);
     return transport_->call_method(node, request, timeout, attachment);
   }
 
-  /// Calls all nodes that are up in parallel, and returns the responses of those that answer.
+  /// Calls `nodes`, which were up, in parallel, and returns the responses of those that answer.
   template <typename Request>
-  auto broadcast(const Request& request, Milliseconds timeout = kRequestTimeout) {
-    std::vector<NodeState> nodes = list_nodes();
-    std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+  auto call_nodes(const std::vector<NodeState>& nodes, const Request& request,
+                  Milliseconds timeout = kRequestTimeout) {
     std::vector<std::pair<NodeState, typename Request::Response>> responses(nodes.size());
     run_concurrently(nodes.size(), [&](std::size_t index) {
       try {
@@ -108,6 +123,11 @@ class NodeDirectory {
     });
     std::erase_if(responses, [](const auto& response) { return !response.first.is_up(); });
     return responses;
+  }
+
+  template <typename Request>
+  auto broadcast(const Request& request, Milliseconds timeout = kRequestTimeout) {
+    return call_nodes(list_up_nodes(), request, timeout);
   }
 
   /// Runs `task` on a thread that ends before this object does, and ignores its exception.
@@ -121,6 +141,9 @@ class NodeDirectory {
 
  private:
   void poll_node(const std::string& name);
+  void update_holder_index(NodeState& node);
+  /// Sorted by name, without the removed nodes.
+  std::vector<NodeState> select_nodes(const Predicate& predicate) const;
 
   const std::unique_ptr<NodeTransport> transport_;
   const std::uint64_t term_;
@@ -128,8 +151,10 @@ class NodeDirectory {
   ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
-  std::list<Thread> polling_threads_;
+  HolderIndex holders_;
   TaskGroup background_tasks_;
+  /// They start background tasks.
+  std::list<Thread> polling_threads_;
 };
 
 }  // namespace orbitwarp

@@ -13,7 +13,14 @@ void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
                                         const std::vector<LocatedObject>& objects) {
   // Two rounds, because a prepared machine does not wait long for the others.
   run_concurrently(machines_.size(), [&](std::size_t index) {
-    machines_[index].copy_objects(order_sources(job_.machines[index].name, objects));
+    std::vector<LocatedObject> needed = objects;
+    // Only the first machine continues the statistics.
+    std::erase_if(needed, [&](const LocatedObject& located) {
+      return index > 0 && std::ranges::count(job_.statistics, located.object) > 0;
+    });
+    // In one order, all machines would read from the same node at once.
+    std::ranges::rotate(needed, needed.begin() + needed.size() * index / machines_.size());
+    machines_[index].copy_objects(order_sources(job_.machines[index].name, std::move(needed)));
   });
   run_concurrently(machines_.size(), [&](std::size_t index) {
     job_.machines[index].port =
@@ -52,9 +59,8 @@ void RemoteGeneration::suspect_links(std::uint32_t machine_index, const MachineR
   }
   // A link that refuses connections ends the process before any heartbeat names the peer.
   const auto* failure = std::get_if<MachineFailed>(&report);
-  if (failure != nullptr && failure->kind == MachineFailed::Kind::kPeerLost) {
-    for (const MachineInfo& peer : job_.machines) links_.suspect_link(name, peer.name);
-  }
+  if (failure != nullptr && failure->lost_machine)
+    links_.suspect_link(name, job_.machines.at(*failure->lost_machine).name);
 }
 
 std::optional<MachineFailed> RemoteGeneration::get_failure() const {

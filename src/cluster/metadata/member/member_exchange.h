@@ -32,14 +32,15 @@ class MemberExchange {
   /// exchanges member sets with them.
   MemberStates collect_states();
   /// The same for all known nodes: the participants, those of the cluster file and the callers.
-  MemberStates survey_nodes();
+  MemberStates survey_nodes(bool includes_lease);
 
   /// Returns an empty string if this process answers at the node's address, and no other one has
   /// the name of this member. Otherwise it describes the conflict. One with a process at another
   /// address is permanent, since that process may only be paused when it no longer answers.
   std::string find_address_conflict();
 
-  /// A thread surveys the nodes periodically: on a participant always, and elsewhere after this.
+  /// On a participant, a thread surveys the nodes periodically. Elsewhere, it exchanges member sets
+  /// with a sample of them after each call of this.
   void request_survey();
   /// find_newest_lineage of the last survey.
   Lineage get_surveyed_lineage() const;
@@ -63,8 +64,11 @@ class MemberExchange {
   /// Calls `nodes` in parallel, each name at its first address, and returns the answers by name.
   std::map<std::string, Bytes> broadcast_request(const std::vector<MemberAddress>& nodes,
                                                  const std::string& request);
-  std::string create_state_request() const;
-  MemberStates exchange_states(const std::vector<MemberAddress>& nodes);
+  /// Each name once, with the address from the member set if it is there.
+  std::vector<MemberAddress> list_known_nodes() const;
+  std::string create_state_request(bool includes_lease = false) const;
+  MemberStates exchange_states(const std::vector<MemberAddress>& nodes,
+                               bool includes_lease = false);
   Bytes answer_state_request(const StateRequest& request);
   void run_surveys(const std::stop_token& stop_token);
   Bytes read_snapshot_chunk(const std::string& token, std::uint64_t offset) const;
