@@ -29,8 +29,8 @@ computing time). The cuts themselves took 2% of those runs. But the imbalance in
 - The rates of a first stage of 0.4 simulated seconds weighed as much as those of a later, longer stage. They now weigh by their duration.
 - An error of the first prediction was corrected twice, by the measured rates and again as the owners' speeds. The first stage no longer measures speeds.
 
-The threshold is now 1.5. It still corrects a bad prediction: TCP flows whose receive windows put the load in the other hemisphere took 4.4 to 5.1 s on 4 cores, against 12.1 to 13.9 s
-without cuts (three alternating runs of one epoch of 40 s).
+The threshold is now 1.5. It still corrects a bad prediction. For TCP flows whose receive windows put the load in the other hemisphere, the imbalance in events over one epoch on 4 workers
+fell from 3.44 to between 1.30 and 1.56 (three alternating runs on a busy machine).
 
 ## Faults
 
