@@ -31,6 +31,19 @@ CLI::Validator create_range_validator(double max_value) {
           ""};
 }
 
+double parse_halo_ms(const std::string& text) {
+  constexpr double kMaxDepthMs = 1000;
+  if (text == "all") return kCompleteHaloMs;
+  double depth_ms = -1;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, depth_ms).ptr == end && depth_ms >= 0 &&
+      depth_ms <= kMaxDepthMs)
+    return depth_ms;
+  throw CLI::ValidationError(
+      "--halo-ms",
+      fmt::format("expected all or a number from 0 to {}, found {}", kMaxDepthMs, text));
+}
+
 }  // namespace
 
 CLI::Validator create_count_validator(std::uint32_t max_count) {
@@ -87,14 +100,10 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
   command
       .add_option_function<std::string>(
           "--halo-ms",
-          [&execution](const std::string& text) {
-            execution.halo_ms = text == "all" ? kCompleteHaloMs : std::stod(text);
-          },
+          [&execution](const std::string& text) { execution.halo_ms = parse_halo_ms(text); },
           "Lookahead that each machine gains by also executing the transmitters near its border; 0 "
           "executes every event once, and all replicates the network (default: automatic)")
-      ->type_name("D|all")
-      ->check(
-          (CLI::IsMember({"all"}) | (CLI::Number & create_range_validator(1000))).description(""));
+      ->type_name("D|all");
   command
       .add_option(
           "--checkpoint-interval-s", execution.checkpoint_interval_s,

@@ -143,7 +143,9 @@ def test_corrupt_checkpoint_is_not_resumed(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "option", ["--processes=289", "--processes=0", "--processes=-1", "--sync=x", "--halo-ms=nan"]
+    "option",
+    ["--processes=289", "--processes=0", "--processes=-1", "--sync=x"]
+    + ["--halo-ms=nan", "--halo-ms=4x", "--halo-ms=1e-400"],
 )
 def test_invalid_option_is_refused_without_output(tmp_path, option):
     run_orbitwarp(*RUN_ARGUMENTS, "--output", tmp_path / "output", option, expected_status=2)
