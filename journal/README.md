@@ -35,6 +35,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [hot-nodes](hot-nodes.md) | Splitting routers by port, with short links cut in one direction, lowers the busiest of 224 workers from 13 to 1.1 times the mean |
 | [event-streams](event-streams.md) | Events cross between machines as differences from a context per flow and node |
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
+| [critical-path](critical-path.md) | Without a halo, the tails of round trips and wake-ups set the pace; with one, the busiest worker does |
 | [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
@@ -66,6 +67,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [traffic-engineering](traffic-engineering.md) | Demand is counted by endpoint and summed at the planned satellites. A packet finds its weighted path by its hop count. `min_max_utilization` plans rejections |
 | [serialization-fraction](serialization-fraction.md) | A transmitter keeps its rounded time, and 32 bits for the fraction of a nanosecond |
 | [timing-noise](timing-noise.md) | A periodic packet is uniform in a slot that shifts every 16 packets, and held packets keep their order |
+| [access-link](access-link.md) | One FIFO of grants with a bounded share for each terminal is fair, and keeps light terminals on the batch path |
 | [setup-overflow](setup-overflow.md) | A backlog for each transmitter attributes drops to handovers, at no cost for other hops |
 | [model-versions](model-versions.md) | Each model change lists the scenarios that it affects, so that all other stored runs continue |
 
@@ -83,6 +85,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | entry | decision |
 |---|---|
 | [control-plane](control-plane.md) | One fenced leader coordinates all runs, and commit markers keep the committed time from falling |
+| [many-nodes](many-nodes.md) | The leader asks only the nodes of a run, and idle traffic grows linearly |
 | [metadata-recovery](metadata-recovery.md) | An etcd member never restarts on its own data: it rejoins empty, or all members restore the newest log |
 | [fault-isolation](fault-isolation.md) | Challenges, adoption and hedged writes limit a fault to the runs that it touches |
 | [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |

@@ -47,6 +47,9 @@ struct FakeMachine {
   std::uint32_t slots_per_core = 1;
   std::uint64_t used_disk_bytes = 0;
   bool is_disk_full = false;
+  /// By method.
+  std::map<std::string, std::size_t> request_counts;
+  Milliseconds response_delay = 0ms;
   /// Requests with this method fail as they would because of a defect of the program.
   std::string failing_method;
   /// The test write fails with this, and so does every other write.
@@ -155,6 +158,7 @@ class FakeNode {
   StorageChecker& checker_;
   const PeerFinder find_peer_;
   const std::uint64_t store_version_ = draw_index(UINT64_MAX);
+  const std::uint64_t process_nonce_ = store_version_;
   bool has_crashed_ = false;
   OrphanListing orphans_;
   HistoryStore history_{":memory:"};
