@@ -139,6 +139,7 @@ The README lists those that are still open.
 - [etcd could not be restored from the disk of a former member](former-member-cannot-restore.md)
 - [A handover sweep of 0.1.0 could be continued only once](handover-sweep-continues-once.md)
 - [A worker without inputs prevented all cuts](idle-worker-prevents-cuts.md)
+- [A halo could not reach a horizon](halo-misses-horizon.md)
 - [A leader that reached etcd but no other node kept its term](isolated-leader-keeps-term.md)
 - [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
 - [Large submissions failed on a slow network](large-submission-times-out.md)

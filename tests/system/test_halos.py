@@ -21,6 +21,14 @@ def test_engine_agrees_with_reference_simulator_on_a_cluster(tmp_path, cluster, 
     assert run["halo_events"] > 0
 
 
+def test_replicas_reach_the_horizons_of_short_links_on_a_cluster(tmp_path, cluster):
+    """A cut link of 0.3 ms causes reductions. Promises in steps of the depth would miss them."""
+    features = {"varies_ground_links": True, "has_servers": True, "avoids_gso": True}
+    compare_with_halos(tmp_path, 61245, cluster=cluster, has_beams=True, **features)
+    epochs = read_json(tmp_path / "run/run.json")["epochs"]
+    assert any(epoch["halo_events"] and epoch["worker_lookahead_ns"] < 500_000 for epoch in epochs)
+
+
 def test_a_halo_gains_lookahead_for_little_work_on_a_cluster(tmp_path, cluster):
     cluster.set_failpoints([])
     settings = ["duration_s=0.4", "epoch_s=0.2", "terminals.count=2000", "traffic.peer.flows=2000"]

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "parallel/placement/random_units.h"
+#include "parallel/sync/reduction_schedule.h"
 #include "parallel/worker/snapshot_sender.h"
 
 namespace orbitwarp {
@@ -194,6 +195,10 @@ void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& a
   }
   placement.global_worker_lookahead_ns = std::ranges::min(
       exchange_->share_values(FrameKind::kWorkerLookahead, epoch, placement.worker_lookahead_ns));
+  // A replica reaches a horizon only with a promise that is within one link delay of it.
+  if (ReductionSchedule::has_horizons(placement)) {
+    for (PeerChannel& peer : placement.peers) peer.lookahead_ns = peer.min_delay_ns;
+  }
 }
 
 void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {

@@ -39,7 +39,9 @@ class ChannelBuilder {
     const PartitionIndex owner = node_map_.workers[sender];
     if (owner == kNoPartition) return;
     node_map_.for_each_dependent_machine(sender, receiver, [&](MachineIndex machine) {
-      placement_.peers[machine].is_adjacent = true;
+      PeerChannel& peer = placement_.peers[machine];
+      peer.is_adjacent = true;
+      peer.min_delay_ns = std::min(peer.min_delay_ns, edge.min_delay_ns);
       if (std::ranges::count(peer_senders_[machine], owner) == 0)
         peer_senders_[machine].push_back(owner);
     });

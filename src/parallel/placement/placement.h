@@ -28,7 +28,9 @@ struct WorkerPlacement {
 struct PeerChannel {
   /// The owners that send on them. Empty if the other machine does not depend on this one.
   std::span<const PartitionIndex> senders;
-  /// The other machine's Halo::lookahead_ns.
+  /// Their least delay.
+  TimeNs min_delay_ns = kInfiniteTime;
+  /// The other machine's Halo::lookahead_ns or, if all workers stop at horizons, `min_delay_ns`.
   TimeNs lookahead_ns = kInfiniteTime;
   /// Packets can travel between the two machines, in either direction.
   bool is_adjacent = false;

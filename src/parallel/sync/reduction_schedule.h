@@ -17,6 +17,10 @@ class ReductionSchedule {
         horizon_ns_(step_ns_ != kInfiniteTime ? context.placement.slices.get_start_ns()
                                               : context.placement.slices.get_end_ns()) {}
 
+  static bool has_horizons(const Placement& placement) {
+    return get_step_ns(placement) != kInfiniteTime;
+  }
+
   /// The time of the next reduction, or the end of the epoch.
   TimeNs get_horizon_ns() const { return horizon_ns_; }
 
