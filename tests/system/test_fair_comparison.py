@@ -108,7 +108,9 @@ def test_presets_and_scenarios_state_the_cost_of_a_handover():
     for path in [*REPOSITORY.glob("data/presets/*.toml"), *SCENARIOS.glob("*.toml")]:
         scenario = tomllib.loads(path.read_text())
         for table in {"gateways", "terminals"} & set(scenario):
-            assert "setup_ms" in scenario[table], path
+            directions = [scenario[table].get(key, {}) for key in ("uplink", "downlink")]
+            has_quantiles = all("interruption_quantiles" in keys for keys in directions)
+            assert "setup_ms" in scenario[table] or has_quantiles, path
 
 
 @pytest.mark.parametrize(
