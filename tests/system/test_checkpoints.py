@@ -19,7 +19,7 @@ from test_determinism import DISTRIBUTED_SETTINGS, SCHEME_SETTINGS
 ALL_OPTIONS = Path(__file__).with_name("all_options.toml")
 # To test another feature, add its scenario and settings here.
 CASES = {
-    "applications": [SCENARIOS / "applications.toml", "duration_s=6", "epoch_s=2", "output.warmup_s=2"],
+    "applications": [SCENARIOS / "applications.toml", "duration_s=6", "output.warmup_s=0"],
     "feedback": [ALL_OPTIONS, *SCHEME_SETTINGS["feedback"]],
     "storm": [ALL_OPTIONS, *SCHEME_SETTINGS["storm"]],
     "demand": [ALL_OPTIONS, "routing.scheme=min_max_utilization"],

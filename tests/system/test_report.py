@@ -503,7 +503,7 @@ def test_execution_shows_the_profile(open_report, finished_sweep):
 
 
 def test_summary_and_table_have_the_metrics_of_applications(open_report, tmp_path):
-    options = ["--set=duration_s=5", "--set=output.warmup_s=0", "--vary=terminals.downlink_mbps=30,3"]
+    options = ["--set=duration_s=5", "--set=output.warmup_s=0", "--vary=terminals.setup_ms=0,9"]
     scenario = REPOSITORY / "scenarios/applications.toml"
     run_orbitwarp("sweep", scenario, *options, "--seeds=2", "--output", tmp_path / "sweep")
     page = open_report(tmp_path / "sweep")

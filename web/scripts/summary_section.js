@@ -62,7 +62,7 @@ function createFindingCells(findings) {
   ].map((children, index) => createElement("td", { title: HEADINGS[index + 1] }, ...children));
 }
 
-/** Each metric has the name of its `traffic`. All traffic begins with one metric per application. */
+/** Each metric has its `traffic`. For ALL_TRAFFIC, one metric per application comes first. */
 function listHeadlineMetrics(results, selectedTraffic) {
   const listMetrics = (traffic) =>
     results
