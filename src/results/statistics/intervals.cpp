@@ -105,6 +105,7 @@ void encode_interval_totals(const Scenario& scenario, Epoch epoch, std::size_t t
 std::vector<IntervalTotals> sum_intervals(const Scenario& scenario, const Statistics& statistics,
                                           Epoch first_epoch, Epoch end_epoch) {
   std::vector<IntervalTotals> tables;
+  tables.reserve(scenario.traffic.size());
   for (const TrafficTable& table : scenario.traffic)
     tables.emplace_back(table.get_metrics().size());
   if (tables.empty()) return tables;

@@ -229,6 +229,7 @@ std::vector<NamedRegion> parse_named_regions(std::span<const std::string> texts)
     std::vector<std::string> fields;
     boost::split(fields, text.substr(separator + 1), boost::is_any_of(","));
     std::vector<double> numbers;
+    numbers.reserve(fields.size());
     for (const std::string& field : fields)
       numbers.push_back(parse_decimal(std::string(trim_whitespace(field))).value_or(NAN));
     if (separator == text.npos || find_name_error(name) || numbers.size() != 3 ||

@@ -89,6 +89,7 @@ std::ptrdiff_t count_first_flight(const std::vector<SentPacket>& trace, TimeNs r
 
 TEST(TcpConnection, ResponsesAndRequestsCarryTheAcks) {
   std::vector<ScriptedMessage> requests;
+  requests.reserve(20);
   for (int index = 0; index < 20; ++index)
     requests.push_back({index * 50 * kMillisecond + (index > 0 ? 40 * kMillisecond : 0), 100, 200});
   const std::vector<SentPacket> trace = trace_requests(requests);
@@ -116,6 +117,7 @@ TEST(TcpConnection, WindowHalvesForEachTimeoutOfAnIdlePeriod) {
 
 TEST(TcpConnection, SlowStartEndsAtTwiceTheDataInFlight) {
   std::vector<ScriptedMessage> requests;
+  requests.reserve(11);
   for (int index = 0; index < 10; ++index)
     requests.push_back({index * 150 * kMillisecond, 100, 8 * kSegmentBytes});
   requests.push_back({1500 * kMillisecond, 100, 500 * kSegmentBytes});
