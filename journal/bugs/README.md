@@ -99,6 +99,7 @@ The README lists those that are still open.
 - [Two of three nodes do not restart a cluster by themselves](113-restart-needs-three-members.md)
 - [Three checks could pass without checking](114-weak-tests.md)
 - [The timestamps of a ping flow's capture decreased](115-pcap-order.md)
+- [An abandoned time range made the front write every checkpoint](abandoned-range-keeps-boundaries.md)
 - [`cluster add` chose ports of runs or of a removed node](added-node-reuses-ports.md)
 - [`import-catalog` kept an object that it listed as decayed](catalog-keeps-excluded-object.md)
 - [An imported satellite's name was taken for a summary row](catalog-name-as-summary.md)
@@ -137,6 +138,7 @@ The README lists those that are still open.
 - [A foreign directory of an earlier release was accepted if its node ran no etcd](foreign-directory-without-etcd.md)
 - [etcd could not be restored from the disk of a former member](former-member-cannot-restore.md)
 - [A handover sweep of 0.1.0 could be continued only once](handover-sweep-continues-once.md)
+- [A worker without inputs prevented all cuts](idle-worker-prevents-cuts.md)
 - [A leader that reached etcd but no other node kept its term](isolated-leader-keeps-term.md)
 - [A merge of histories deleted a run whose key had been used before a recovery](key-reused-after-recovery.md)
 - [Large submissions failed on a slow network](large-submission-times-out.md)
@@ -197,3 +199,4 @@ The README lists those that are still open.
 - [`--vary` kept TOML escapes, and accepted two keys for one value](varied-values.md)
 - [`vary` took a string as a list of characters](vary-string.md)
 - [Another program took the space that `delete` freed](writer-takes-freed-space.md)
+- [A copy waited an hour for a node that had restarted](silent-restart-blocks-copy.md)
