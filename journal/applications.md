@@ -34,7 +34,7 @@ No single function explains it. These are shares of the variant's profile at 1/2
 | `look_up_routes` | 0% | 2.8% | a TCP event has room for 16 route codes, and many calls have more hops |
 | `prefetch_heap_state` | 1.6% | 3.8% | the connection |
 | timers, applications and their metrics | 0.8% | 3.2% | a call has a timer per packet |
-| `Cubic::handle_ack` | 1.2% | 2.4% | a plain transfer ends in slow start |
+| `Cubic::handle_ack` | 1.2% | 2.4% | probably congestion avoidance, which few plain transfers reach |
 
 The first row is the one to attack: a layout of `TcpConnection` that shares its first line with the sender's hot state, or a path for a segment in the middle of a message that skips the wrapper.
 

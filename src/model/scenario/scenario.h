@@ -252,8 +252,9 @@ struct TrafficTable {
   std::vector<std::int64_t> flow_transfer_bytes;
   DemandSettings demand{};
   std::optional<ApplicationSettings> application{};
-  /// Gives each flow's longest interruption, for a study of handovers or failures. Off by default, because every delivery of the table
-  /// then takes the slower path that sampled packets take (journal/applications.md).
+  /// Gives each flow's longest interruption, for a study of handovers or failures. Off by default,
+  /// because every delivery of the table then takes the slower path that sampled packets take
+  /// (journal/applications.md).
   bool measures_delivery_gaps = false;
   /// The table's own sampling. It keeps at least the rows that OutputSettings does.
   std::optional<std::uint64_t> packet_sample{};
