@@ -29,7 +29,7 @@ AccessLinks::AccessLinks(const NetworkModel& model, TransmitterTable& table, con
 
 void AccessLinks::begin_epoch(TimeNs now_ns) {
   const EpochPlan& plan = table_.get_plan();
-  last_setup_end_ns_ =
+  boundary_setup_end_ns_ = last_setup_end_ns_ =
       plan.start_ns +
       (is_used_ ? 0 : std::max(scenario_.gateways.setup_ns, scenario_.terminals.setup_ns));
   if (!is_used_) return;
@@ -65,7 +65,14 @@ void AccessLinks::add_ground_link(Transmitter& transmitter, LinkIndex link_index
   const NodeId site = get_site(transmitter);
   transmitter.link.flags &= ~LinkEnd::kHasSetup;
   if (conditions.setup_ns[direction] > 0) transmitter.link.flags |= LinkEnd::kHasSetup;
-  last_setup_end_ns_ = std::max(last_setup_end_ns_, plan.start_ns + conditions.setup_ns[direction]);
+  const TimeNs setup_end_ns = plan.start_ns + conditions.setup_ns[direction];
+  last_setup_end_ns_ = std::max(last_setup_end_ns_, setup_end_ns);
+  // The late set-up of a backup takes only its own packets off the batch path.
+  if (plan.links[link_index].is_backup) {
+    transmitter.link.flags |= LinkEnd::kNeedsChecks;
+  } else {
+    boundary_setup_end_ns_ = std::max(boundary_setup_end_ns_, setup_end_ns);
+  }
 
   if (const TerminalTraces* const traces = scenario_.find_traces(site)) {
     if (traces->rates[direction])
@@ -136,9 +143,9 @@ void AccessLinks::update_rates(const Transmitter& transmitter, TimeNs now_ns) {
 
 void AccessLinks::update_path(const Transmitter& transmitter) {
   const Details& details = get_details(transmitter);
-  get_link(transmitter).needs_details =
-      !details.stored_packets.is_empty() || details.rate_change_ns != kInfiniteTime ||
-      (!traces_.empty() && traces_.contains(get_index(transmitter)));
+  const bool has_trace = !traces_.empty() && traces_.contains(get_index(transmitter));
+  get_link(transmitter).details_ns =
+      has_trace || !details.stored_packets.is_empty() ? 0 : details.rate_change_ns;
 }
 
 void AccessLinks::advance_frame(LinkDirectionIndex direction, TimeNs now_ns) {

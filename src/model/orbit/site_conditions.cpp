@@ -8,15 +8,12 @@
 #include "orbitwarp/math.h"
 
 namespace orbitwarp {
+namespace {
 
-ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch,
-                                       bool is_new) {
+ByDirection<TimeNs> draw_interruption(const Scenario& scenario, NodeId site, Epoch epoch,
+                                      bool is_new) {
   const SiteTable& sites = scenario.get_site_table(site);
   const AccessSettings& access = sites.access;
-  if (epoch == 0 || !(is_new || access.interrupts_every_epoch) ||
-      scenario.find_traces(site) != nullptr) {
-    return {};
-  }
   const auto bits = draw_random_bits(scenario.seed, RandomPurpose::kInterruption, site, epoch);
   const bool fails = is_new && to_unit_interval(bits[1]) < access.handover_failure_probability;
   ByDirection<TimeNs> lengths_ns{};
@@ -30,6 +27,19 @@ ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Ep
   return lengths_ns;
 }
 
+}  // namespace
+
+ByDirection<TimeNs> draw_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch,
+                                       bool is_new) {
+  const bool is_interrupted = is_new || scenario.get_site_table(site).access.interrupts_every_epoch;
+  if (epoch == 0 || !is_interrupted || scenario.find_traces(site) != nullptr) return {};
+  return draw_interruption(scenario, site, epoch, is_new);
+}
+
+ByDirection<TimeNs> draw_backup_setup_lengths(const Scenario& scenario, NodeId site, Epoch epoch) {
+  return draw_interruption(scenario, site, epoch, /*is_new=*/true);
+}
+
 bool is_setup_end(const Scenario& scenario, NodeId site, LinkDirectionIndex direction,
                   TimeNs time_ns) {
   const TimeNs offset_ns = time_ns % scenario.epoch_ns;
@@ -37,8 +47,14 @@ bool is_setup_end(const Scenario& scenario, NodeId site, LinkDirectionIndex dire
     return draw_setup_lengths(scenario, site, time_ns / scenario.epoch_ns, is_new)[direction] ==
            offset_ns;
   };
-  return scenario.get_site_table(site).hold_during_setup && offset_ns > 0 &&
-         (matches_length(true) || matches_length(false));
+  if (!scenario.get_site_table(site).hold_during_setup || offset_ns == 0) return false;
+  if (matches_length(true) || matches_length(false)) return true;
+  if (!scenario.handover.reacquire) return false;
+  const TimeNs start_ns =
+      time_ns - draw_backup_setup_lengths(scenario, site, time_ns / scenario.epoch_ns)[direction];
+  return std::ranges::any_of(scenario.failures, [&](const Downtime& failure) {
+    return std::max(failure.get_detected_ns(), time_ns - offset_ns) == start_ns;
+  });
 }
 
 TimeNs apply_delay_trace(const Scenario& scenario, NodeId sender, NodeId receiver, TimeNs send_ns,
@@ -85,17 +101,18 @@ SiteConditions::SiteConditions(const Scenario& scenario, const Ephemeris& epheme
   }
 }
 
-void SiteConditions::for_each_fade(NodeId site, auto visit) const {
-  if (fades_.empty()) return;
+SiteConditions::Fades SiteConditions::list_fades(NodeId site) const {
+  Fades fades;
+  if (fades_.empty()) return fades;
   const Vector3 zenith = ephemeris_.get_site_track(site).get_pose(start_ns_).zenith;
-  for (const Fade* fade : fades_) {
-    if (sphere::compute_squared_chord(zenith, fade->centre) <= fade->max_squared_chord)
-      visit(*fade);
-  }
+  std::ranges::copy_if(fades_, std::back_inserter(fades), [&](const Fade* fade) {
+    return sphere::compute_squared_chord(zenith, fade->centre) <= fade->max_squared_chord;
+  });
+  return fades;
 }
 
-std::uint32_t SiteConditions::get_rate_ppm(NodeId site, LinkDirectionIndex direction,
-                                           TimeNs time_ns) const {
+std::uint32_t SiteConditions::compute_rate_ppm(NodeId site, const Fades& fades,
+                                               LinkDirectionIndex direction, TimeNs time_ns) const {
   const QuantileTable& factors =
       scenario_.get_site_table(site).access.directions[direction].rate_factors;
   std::int64_t rate_ppm = kNominalRatePpm;
@@ -103,31 +120,32 @@ std::uint32_t SiteConditions::get_rate_ppm(NodeId site, LinkDirectionIndex direc
     const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kRateFactor, site, epoch_);
     rate_ppm = static_cast<std::int64_t>(factors.get_value(to_unit_interval(bits[direction])));
   }
-  for_each_fade(site, [&](const Fade& fade) {
-    if (fade.start_ns <= time_ns && time_ns < fade.stop_ns)
-      rate_ppm = scale_rate_bps(rate_ppm, fade.rate_ppm[direction]);
-  });
+  for (const Fade* fade : fades) {
+    if (fade->start_ns <= time_ns && time_ns < fade->stop_ns)
+      rate_ppm = scale_rate_bps(rate_ppm, fade->rate_ppm[direction]);
+  }
   return rate_ppm;
 }
 
-TimeNs SiteConditions::find_rate_change_ns(NodeId site, TimeNs time_ns) const {
-  TimeNs change_ns = kInfiniteTime;
-  for_each_fade(site, [&](const Fade& fade) {
-    for (const TimeNs edge_ns : {fade.start_ns, fade.stop_ns}) {
-      if (time_ns < edge_ns && edge_ns < end_ns_) change_ns = std::min(change_ns, edge_ns);
+TimeNs SiteConditions::find_next_edge_ns(const Fades& fades, TimeNs time_ns) const {
+  TimeNs next_ns = kInfiniteTime;
+  for (const Fade* fade : fades) {
+    for (const TimeNs edge_ns : {fade->start_ns, fade->stop_ns}) {
+      if (time_ns < edge_ns && edge_ns < end_ns_) next_ns = std::min(next_ns, edge_ns);
     }
-  });
-  return change_ns;
+  }
+  return next_ns;
 }
 
 LinkConditions SiteConditions::describe_rates(NodeId site) const {
   LinkConditions conditions;
+  const Fades fades = list_fades(site);
   // Products of a rate in parts per million and a time.
   ByDirection<__int128_t> integrals{};
   for (TimeNs from_ns = start_ns_; from_ns < end_ns_;) {
-    const TimeNs to_ns = std::min(find_rate_change_ns(site, from_ns), end_ns_);
+    const TimeNs to_ns = std::min(find_next_edge_ns(fades, from_ns), end_ns_);
     for (const LinkDirectionIndex direction : {kDownlink, kUplink}) {
-      conditions.rate_ppm[direction] = get_rate_ppm(site, direction, from_ns);
+      conditions.rate_ppm[direction] = compute_rate_ppm(site, fades, direction, from_ns);
       integrals[direction] += __int128_t{to_ns - from_ns} * conditions.rate_ppm[direction];
     }
     conditions.has_rate_change |= to_ns < end_ns_;
