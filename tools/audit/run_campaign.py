@@ -144,6 +144,7 @@ def main() -> int:
     parser.add_argument("--workloads", choices=WORKLOAD_OPTIONS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--failpoint", action="append", default=[], help="active on all nodes")
+    parser.add_argument("--cuts", action="store_true", help="take checkpoints within the epochs")
     options = parser.parse_args()
     enter_namespaces()
 
@@ -155,6 +156,8 @@ def main() -> int:
     failpoints = ["slow_commit", *options.failpoint]
     if options.workloads == "time-ranges":  # A range does not wait for commits.
         failpoints.append("slow_epochs")
+    if options.cuts:
+        failpoints.append("seeded_cuts")
     for failpoint in failpoints:
         for node in cluster.nodes.values():
             (node.failpoint_directory / failpoint).touch()
