@@ -67,7 +67,7 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
       [&nodes, request, preferred, first_target](const NodeRecord& target) {
         // The duration alone cannot tell a slow disk from a full network, which a hedge would load
         // further.
-        const Thread probe_thread([&](const std::stop_token& stop_token) {
+        const PooledThread probe_thread([&](const std::stop_token& stop_token) {
           while (sleep_unless_stopped(stop_token, kWriteHedgeDelay)) nodes.start_disk_probe(target);
         });
         CopyObjectsRequest target_request = request;
@@ -205,7 +205,7 @@ void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects
   leader_.nodes.start_background_task(
       [&nodes = leader_.nodes, failed = failed_removals_,
        request = RemoveObjectsRequest{record_.id, record_version_, names}] {
-        if (broadcast_removal(nodes, request, kHeartbeatTimeout)) return;
+        if (request_removal(nodes, request, kHeartbeatTimeout)) return;
         const std::scoped_lock failure_lock(failed->mutex);
         std::ranges::copy(*request.names, std::back_inserter(failed->names));
         failed->names.resize(std::min(failed->names.size(), kMaxFailedRemovals));

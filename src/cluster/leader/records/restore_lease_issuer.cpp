@@ -20,9 +20,10 @@ template <typename Request>
 std::uint64_t call_any_node(NodeDirectory& nodes, const std::vector<NodeState>& targets,
                             const Request& request) {
   const auto store_version = std::make_shared<std::atomic<std::uint64_t>>();
-  const auto call_target = [&nodes, targets, request, store_version](const NodeRecord& node) {
+  const auto call_target = [&nodes, request, store_version](const NodeRecord& node) {
+    const std::uint64_t version = nodes.get_node(node.name).report.value().store_version;
     nodes.call_node(node.endpoint, request);
-    *store_version = std::ranges::find(targets, node.name, &NodeState::name)->report->store_version;
+    *store_version = version;
   };
   try {
     store_copies(nodes, {targets.begin(), targets.end()}, 1, kWriteHedgeDelay, call_target);
@@ -39,8 +40,8 @@ RestoreLeaseIssuer::RestoreLeaseIssuer(const LeaderContext& leader, FencedStore&
     : leader_(leader),
       store_(store),
       metadata_(metadata),
-      expiry_time_(leader.nodes.list_nodes().size() < kMinNodeCount ? SteadyClock::time_point()
-                                                                    : compute_expiry_time()),
+      expiry_time_(leader.nodes.count_nodes() < kMinNodeCount ? SteadyClock::time_point()
+                                                              : compute_expiry_time()),
       thread_("restore lease", kRenewalInterval,
               [this](const std::stop_token&) { renew_lease(); }) {}
 
@@ -68,9 +69,11 @@ void RestoreLeaseIssuer::store_external_markers() {
     if (holder.report) store_versions.insert(holder.report->store_version);
   }
   const std::vector<RunRecord> records = leader_.runs.list_records_without_marker(store_versions);
+  if (records.empty()) return;
+  const std::vector<NodeState> holders = rank_holders();
   for_each_concurrently(records, kConcurrentWriteCount, [&](const RunRecord& record) {
     leader_.runs.record_marker_location(
-        record, call_any_node(leader_.nodes, rank_holders(), StoreMarkerRequest{record}));
+        record, call_any_node(leader_.nodes, holders, StoreMarkerRequest{record}));
   });
 }
 
@@ -94,13 +97,13 @@ void RestoreLeaseIssuer::confirm_writes(bool has_changed_nodes) {
 void RestoreLeaseIssuer::renew_lease() {
   NodeDirectory& nodes = leader_.nodes;
   const std::vector<NodeState> holders = list_holders();
-  if (nodes.list_nodes().size() < kMinNodeCount || !std::ranges::all_of(holders, &NodeState::is_up))
+  if (nodes.count_nodes() < kMinNodeCount || !std::ranges::all_of(holders, &NodeState::is_up))
     return;
   // If this fails, the lease must expire, so that clients get answers again.
   store_external_markers();
-  std::vector<std::uint64_t> tokens(holders.size());
+  std::vector<LeaseRenewal> renewals(holders.size());
   run_concurrently(holders.size(), [&](std::size_t index) {
-    tokens[index] =
+    renewals[index] =
         nodes.call_node(holders[index].endpoint, BeginLeaseRenewalRequest(), kHeartbeatTimeout);
   });
   // The lease has then started before the term of the next leader.
@@ -113,9 +116,12 @@ void RestoreLeaseIssuer::renew_lease() {
     for (const MetadataEntry& entry : store_.get_store().get_range(prefix))
       content.values[entry.key] = entry.value;
   }
+  // The content grows with the node count, so sending it each time would take quadratic traffic.
+  const std::uint64_t content_hash = content.compute_hash();
   run_concurrently(holders.size(), [&](std::size_t index) {
-    nodes.call_node(holders[index].endpoint, FinishLeaseRenewalRequest{tokens[index], content},
-                    kHeartbeatTimeout);
+    FinishLeaseRenewalRequest request{renewals[index].token};
+    if (renewals[index].content_hash != content_hash) request.content = content;
+    nodes.call_node(holders[index].endpoint, request, kHeartbeatTimeout);
   });
 }
 
