@@ -4,6 +4,7 @@ import os
 import shlex
 import subprocess
 import sys
+import tomllib
 
 import pytest
 from history import group_by_run, read_faults, read_operations
@@ -31,18 +32,19 @@ def run_campaign(name, directory, *options):
 
 @pytest.mark.release_only  # The checker bounds wall-clock reaction times, such as HALT_TIMEOUT_S.
 @pytest.mark.parametrize(
-    "name, workloads",
+    "name, options",
     [
-        *(pytest.param(name, None, id=name) for name in CAMPAIGNS if name != "mixed"),
-        ("mixed", "modes"),
-        ("mixed", "time-ranges"),
+        *(pytest.param(name, [], id=name) for name in CAMPAIGNS if name != "mixed"),
+        pytest.param("mixed", ["--workloads=modes"], id="mixed-modes"),
+        pytest.param("mixed", ["--workloads=time-ranges"], id="mixed-time-ranges"),
+        pytest.param("mixed", ["--cuts"], id="mixed-cuts"),
     ],
 )
 @pytest.mark.long_running
 @pytest.mark.wall_clock
-def test_promises_hold(name, workloads, tmp_path):
+def test_promises_hold(name, options, tmp_path):
     directory = tmp_path / name
-    check = run_campaign(name, directory, *([f"--workloads={workloads}"] if workloads else []))
+    check = run_campaign(name, directory, *options)
     assert check.returncode == 0, check.stdout
 
     # The record must contain the situations that the checks are about.
@@ -54,6 +56,10 @@ def test_promises_hold(name, workloads, tmp_path):
         len({fetch.result["committed_ns"] for fetch in run.list_successes("fetch")} - {0}) > 1
         for run in runs
     )
+    if "--cuts" in options:
+        epoch_s = tomllib.loads((AUDIT_DIRECTORY / "workload.toml").read_text())["epoch_s"]
+        fetches = [fetch for run in runs for fetch in run.list_successes("fetch")]
+        assert any(fetch.result["committed_ns"] % round(epoch_s * 1e9) for fetch in fetches)
     if name in ("preemption", "mixed"):
         assert any(run.list_successes("status")[-1].result["suspensions"] > 0 for run in runs)
     if name == "workers":
