@@ -23,13 +23,16 @@ A checkpoint of `subscribers` has 153 MB after 2.5 simulated seconds. A cut paus
 0.3 to 0.45 s to compress, and 0.2 to 0.4 s to restore. At a fixed interval of 10 s that was 12%, so the interval now follows the pause, up to 24 s. That leaves about 5% on 4 cores,
 and more on fewer, where the bound on lost work takes precedence.
 
-**The first rule for a new placement made `subscribers` 16% slower.** It placed anew above an imbalance of 1.15, which a good placement of this scenario also shows (1.13 to 1.27 in
+**The first rule for a new placement made `subscribers` 16% slower:** 80.8 s instead of 69.6 s for one epoch on 32 cores (medians of three alternating runs). Epochs of 0.1 s were unaffected.
+It placed anew above an imbalance of 1.15, which a good placement of this scenario also shows (1.13 to 1.27 in
 computing time). The cuts themselves took 2% of those runs. But the imbalance in events rose from 1.19 to between 1.28 and 1.57. Two faults of the measurement are the likely cause:
 
 - The rates of a first stage of 0.4 simulated seconds weighed as much as those of a later, longer stage. They now weigh by their duration.
 - An error of the first prediction was corrected twice, by the measured rates and again as the owners' speeds. The first stage no longer measures speeds.
 
-The threshold is now 1.5. It still corrects a bad prediction. For TCP flows whose receive windows put the load in the other hemisphere, the imbalance in events over one epoch on 4 workers
+The threshold is now 1.5. `subscribers` has not been timed on 32 cores since these three changes.
+
+A new placement still corrects a bad prediction. For TCP flows whose receive windows put the load in the other hemisphere, the imbalance in events over one epoch on 4 workers
 fell from 3.44 to between 1.30 and 1.56 (three alternating runs on a busy machine).
 
 ## Faults
