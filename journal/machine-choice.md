@@ -56,6 +56,8 @@ With `q` = 3% and 2 ms they give 4.8, 4.3, 4.3, 4.7 and 5.3 for those five count
 [Halos](transmitter-halos.md) that divide the waiting by 1.65 multiply the computing by 1.35, which gives gains of 1.10 and 1.24 on 16 and 24 machines, where single runs measured 1.18 and 1.24. The lesser of the times with and without that halo has two minima,
 so the count jumped up as the round trip grew. The model therefore interpolates between them. It now takes 15 typical machines.
 
+A second cluster did not confirm the gain of halos: forced ones lost. There the model took 11 machines, for 3.66 s, where 16 without halos took 3.12 s in one run. So its halo term is unproven, and in effect only favors more machines.
+
 ## Why the default resized
 
 This is reconstructed from the code, since the log does not have the round trip.

@@ -5,7 +5,8 @@
 On shared machines, the workers of `subscribers.toml` computed for 42% of their time and waited for other machines for 38%. A probe without events was 1.4 to 1.7 times as fast with 4 ms of lookahead
 instead of 2. The [first halos](halo.md) had lost because they copied whole routers, and because their layers waited for cores. These copy single [execution units](../docs/synchronization.md#halos).
 
-**Result.** They are exact, and gain where latency limits a run. For `subscribers` at full size they gained between nothing and 1.24 times, not the probe's 1.4 to 1.7, because they add more computing than their events suggest.
+**Result.** They are exact, and in emulation gain where latency limits a light run. For `subscribers` on real machines they gain nothing reliably, and a forced halo is 1.25 to 1.3 times slower on 16 quiet ones.
+They add more computing than their events suggest. The target of 1.4 times is missed, and the default uses a halo only while it measures faster.
 
 ## One layer does not give 4 ms
 
@@ -79,7 +80,24 @@ one or two machines. The busiest owner and the busiest replica set the rate. Bou
 - **The model was too sure.** It chose halos that were up to 60% slower, and for a quarter of `subscribers` the replicated mode, which was 2.3 times slower because it ignored the work of TCP endpoints. A run now starts without halos unless the predicted gain is large,
   tries a level between two checkpoints, and keeps it only while it measures faster.
 
+## After those changes
+
+A second cluster, with AVX-512 and 79 to 84 ns per event. 14 of its 32 machines were noisy.
+
+| machines, simulated time | no halo | forced halo |
+|---|---|---|
+| 16, 12 s | 3.12 | 4.14 at 4 ms; the busiest owner had 1.47 times the mean load |
+| 16, 6 s, alternated | 4.64, 4.63 | 6.00, 5.97 at 3.5 ms |
+| 20, 6 s, alternated | 4.38, 10.27 | 5.44, 5.02 at 4 ms |
+
+The halo won only against a very noisy machine. The default took 11 machines, kept no halo, and needed 3.66 s.
+
 ## What stands in the way
 
-On 8 cores, 4 ms cost one owner in six and 8% more per event, so 1.3 times the computing. The network's part of the critical path falls by 40%, not 50%. That pays only where a run waits for more than it computes, and a halo does not help against
-the stalls of a machine's own cores. Cheaper copies, or machines with more cores, would move that point.
+On 8 cores, 4 ms cost one owner in six and at least 8% more per event, so 1.3 times the computing. The network's part of the critical path falls by 40%, not 50%, and the replicas add their steps to it. A halo does not help against
+the stalls of a machine's own cores either. Cheaper copies, or machines with more cores, would move the point at which it pays. A trial costs a slow stage of about 10 s and two placements, which matters in a run of under a minute.
+
+## Exactness
+
+996 random scenarios of at most 2.5 simulated seconds ran on two or three nodes, with random depths and layouts and a crash, against the reference simulator. None gave a wrong record. Two stopped, and agree since
+[a fix of the promises](bugs/halo-misses-horizon.md), after which the last 257 ran. One exceeded the timeout of 120 s on overloaded cores, with windows over a link of 1 microsecond, and agreed after 198 s.

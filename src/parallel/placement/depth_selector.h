@@ -1,4 +1,5 @@
-// Selects the depth of the halos from predicted and measured times. journal/transmitter-halos.md has the data.
+// Selects the depth of the halos from predicted and measured times. journal/transmitter-halos.md
+// has the data.
 #pragma once
 
 #include <vector>

@@ -9,7 +9,8 @@ namespace orbitwarp {
 namespace {
 
 /// A link that is shorter than the step between two layers forces its sender into the layer of its
-/// receiver. With a step of 2 ms, chains of such links span whole shells: journal/transmitter-halos.md.
+/// receiver. With a step of 2 ms, chains of such links span whole shells:
+/// journal/transmitter-halos.md.
 constexpr TimeNs kMaxLayerStepNs = kShortLinkNs;
 constexpr TimeNs kMaxLayerCount = 8;
 
