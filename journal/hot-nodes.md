@@ -64,10 +64,43 @@ as the mean and the worst of 6 or 8 epochs:
 | bundles | 1.16, 1.24 | 1.44, 1.59 |
 | and leveling by single vertices | 1.06, 1.13 | 1.14, 1.20 |
 | and ordered bundles of 0.98 instead of 0.9, whose gaps no satellite fitted | | 1.13, 1.20 |
-| and every short link cut | | **1.11, 1.15** |
+| and every short link cut | | 1.11, 1.15 |
 
 The refinement moves whole groups, and only to neighbors, so a machine with a few heavy bundles stayed uneven. Leveling first balances the heavy vertices alone, and lets the light ones fill the gaps.
+
+Those few epochs flattered it. Over all 80 epochs of the unchanged scenarios:
+
+| step | `subscribers` | `backbone` |
+|---|---|---|
+| as above | 1.06, 1.20 | 1.17, 1.36 |
+| and leveling between machines that share a router, and 2.5 more hops for each over an uncut short link | | 1.14, 1.39 |
+| and later passes that cannot undo heavy moves, ordered bundles that may move, and grow to 1.5 rather than leave a short link uncut | **1.04, 1.12** | **1.12, 1.19** |
+
+The heaviest transmitter of `backbone` alone has up to 1.12. Bundles of 0.2 or 0.3 of a machine, instead of 0.5, gained nothing.
 
 The busiest machine of `backbone` fell from 2.0 to 1.01 times the mean. The price is lookahead: its least delay between machines fell from 1.70 to 1.25 ms, because a server's machine has no room for all
 satellites of its gateway, and contraction stops at the first link that it must cut. Continuing past those links raised the tenth percentile of the peers' delays from 1.36 to 1.57 ms, but the worst
 imbalance from 1.15 to 1.22, so it was dropped.
+
+## On 32 cores
+
+Wall times of commit 08a55c87, against the same without splits and without the speeds of the next section. Three alternated runs with equal digests and `handover.steady_start = false`.
+The host took much CPU time during the first pair, and some during the others.
+
+| scenario | without | with | busiest worker's time over the mean |
+|---|---|---|---|
+| `backbone`, 4 s | 59.7, 42.5, 41.5 s | **30.3, 28.3, 31.7 s** | 1.70 to 1.76, and 1.15 to 1.27 |
+| `subscribers`, 6 s | 78.0, 35.6, 35.8 s | 47.3, 35.0, 38.3 s | 1.05 to 1.25, and 1.08 to 1.31 |
+| `heavy-tcp`, 15 s | 51.5, 16.7, 18.1 s | 46.9, 18.8, 22.4 s | 1.07 to 1.10, and 1.34 to 1.72 |
+| `video`, 90 s | 86.7, 30.7, 37.9 s | 47.4, 31.3, 50.7 s | 1.09 to 1.22, and 1.11 to 1.25 |
+
+Only `backbone` has a router to split among 32 workers.
+
+## A failure: measured speeds of workers
+
+Each worker's share followed its predicted load over its measured time, to cover both a slow core and an error of the prediction. As the table shows, that gained nowhere, and harmed `heavy-tcp`.
+The likely causes: measured TCP rates correct the same errors, so they were corrected twice, and workers are not pinned, so a slow core says little about the next seconds. Commit 08a55c87 has it.
+
+There is also little to correct. With the costs of endpoints set to 0, I compared the predicted and the executed hops of 64 workers in 3 s of `subscribers`. In the first 0.24 s, while connections start,
+their ratio ranged from 0.68 to 1.49 of its mean. In each later interval it deviated by 2.4 to 3.0%, and was at most 1.07. The `load_imbalance` of 1.29 on 16 real machines is no error: it counts only hops, and a worker
+with many TCP senders gets fewer on purpose. In such a run an event took 75 to 108 ns by machine, which is a large part of the `time_imbalance` of 1.37.

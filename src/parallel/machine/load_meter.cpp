@@ -8,7 +8,6 @@
 #include "base/random.h"
 #include "base/stopwatch.h"
 #include "parallel/machine/sparse_vector.h"
-#include "parallel/placement/hot_routers.h"
 
 namespace orbitwarp {
 namespace {
@@ -16,13 +15,6 @@ namespace {
 /// A machine counts as slow below this share of the median speed. Smaller differences are mostly
 /// noise.
 constexpr double kSpeedTolerance = 0.9;
-
-/// The weight of a measurement halves with each such time that an owner computes afterwards.
-constexpr double kSpeedHalfLifeS = 5;
-/// A shorter measurement is mostly noise.
-constexpr double kMinMeasuredS = 0.5;
-/// Limits the effect of a stall, and keeps enough work on each owner to measure it.
-constexpr double kMaxOwnerSpeedRatio = 1.5;
 
 unsigned count_busy_cores(const RunSettings& settings) {
   return std::min(settings.layout.owner_count, settings.core_count);
@@ -46,69 +38,12 @@ double run_calibration_loop() {
 
 }  // namespace
 
-void LoadMeter::store_predicted_loads(const RouterGraph& graph, Arena& arena,
-                                      Placement& placement) const {
-  const RunSettings& settings = machine_.settings;
-  const MachineLayout& layout = settings.layout;
-  const bool has_busy_owners =
-      layout.owner_count > 1 && layout.owner_count <= settings.core_count &&
-      needs_fine_balance(settings.events_per_second / layout.owner_count / layout.machine_count);
-  const NodeMap& node_map = placement.node_map;
-  if (node_map.is_replicated || !(has_busy_owners || settings.is_compute_bound)) return;
-  std::vector<double> unit_loads =
-      get_unit_loads(graph.get_plan(), graph.get_load(), node_map.units);
-  add_short_link_loads(graph, node_map.units, unit_loads, [&](UnitId unit_a, UnitId unit_b) {
-    return node_map.workers[unit_a] == node_map.workers[unit_b];
-  });
-  const auto loads = arena.construct<double>(layout.owner_count);
-  for (UnitId unit = 0; unit < unit_loads.size(); ++unit) {
-    if (node_map.workers[unit] != kNoPartition) loads[node_map.workers[unit]] += unit_loads[unit];
-  }
-  placement.predicted_loads = loads;
-}
-
 void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {
-  const bool measures_flows = !context.flow_packet_counts.empty();
-  // The first measured rates correct the errors of the prediction. A placement at this cut would
-  // correct them a second time if they also counted as the owners' speeds.
-  const bool has_first_rates = measures_flows && context.stage == machine_.settings.job.first_epoch;
-  if (!context.placement.predicted_loads.empty() &&
-      !(has_first_rates && end_ns < context.plan.end_ns)) {
-    measure_owners(context, end_ns);
-  }
-  if (measures_flows) measure_flows(context, end_ns);
-}
-
-void LoadMeter::measure_owners(const EpochContext& context, TimeNs end_ns) {
-  const std::span<const double> loads = context.placement.predicted_loads;
-  const double duration_s = static_cast<double>(end_ns - context.start_ns) / kSecond;
-  owner_work_.resize(loads.size());
-  Work total{1, 1e-3};
-  for (std::size_t owner = 0; owner < loads.size(); ++owner) {
-    if (loads[owner] == 0) continue;
-    const Work work{loads[owner] * duration_s, context.owner_loads[owner].events_s};
-    const double decay = std::exp2(-work.computing_s / kSpeedHalfLifeS);
-    Work& sum = owner_work_[owner];
-    sum = {decay * sum.predicted_events + work.predicted_events,
-           decay * sum.computing_s + work.computing_s};
-    total = {total.predicted_events + work.predicted_events, total.computing_s + work.computing_s};
-  }
-  speed_ = count_busy_cores(machine_.settings) * total.predicted_events / total.computing_s;
-}
-
-std::vector<double> LoadMeter::get_owner_speeds() const {
-  Work total;
-  for (const Work& work : owner_work_)
-    total = {total.predicted_events + work.predicted_events, total.computing_s + work.computing_s};
-  if (total.computing_s <= kMinMeasuredS * static_cast<double>(owner_work_.size())) return {};
-  std::vector<double> speeds(owner_work_.size());
-  std::ranges::transform(owner_work_, speeds.begin(), [&](const Work& work) {
-    if (work.computing_s <= 0) return 1.0;
-    const double speed = work.predicted_events / work.computing_s;
-    return std::clamp(speed * total.computing_s / total.predicted_events, 1 / kMaxOwnerSpeedRatio,
-                      kMaxOwnerSpeedRatio);
-  });
-  return speeds;
+  WorkerLoad total{.executed_events = 1, .events_s = 1e-3};
+  for (const WorkerLoad& load : context.owner_loads)
+    total = {total.executed_events + load.executed_events, total.events_s + load.events_s};
+  speed_ = count_busy_cores(machine_.settings) * total.executed_events / total.events_s;
+  if (!context.flow_packet_counts.empty()) measure_flows(context, end_ns);
 }
 
 void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {

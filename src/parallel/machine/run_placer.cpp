@@ -40,9 +40,7 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 
-  placer_->set_owner_speeds(load_meter_.get_owner_speeds());
   context.placement = placer_->place_next_epoch(graph, directive.assignment, arena);
-  load_meter_.store_predicted_loads(graph, arena, context.placement);
   if (relay_ != nullptr && !context.placement.node_map.is_replicated)
     exchange_worker_maps(epoch, context.placement, arena);
   allocate_measurements(context, arena);

@@ -54,8 +54,6 @@ struct Placement {
   TimeNs global_worker_lookahead_ns = kInfiniteTime;
   /// The last owners, which have no units and leave their cores to the replicas and the network.
   std::uint32_t idle_owner_count = 0;
-  /// By owner: its predicted events per second. Empty unless LoadMeter compares them with times.
-  std::span<const double> predicted_loads;
   /// Satellites that a local worker owns now, and another worker owned in the previous epoch.
   std::uint32_t migrated_satellites = 0;
 };

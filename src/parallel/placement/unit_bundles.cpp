@@ -1,7 +1,6 @@
 #include "parallel/placement/unit_bundles.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "parallel/placement/contraction.h"
 #include "parallel/placement/hot_routers.h"
@@ -109,29 +108,25 @@ UnitBundles pack_clusters(const UnitSet& units, std::span<const UnitCluster> clu
 
 }  // namespace
 
-UnitBundles bundle_for_workers(const UnitSet& units, std::span<const double> speeds,
-                               bool may_order) {
+UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, bool may_order) {
   double worker_load = 0;
-  for (const double load : units.loads) worker_load += std::max(load, 0.0) / speeds.size();
+  for (const double load : units.loads) worker_load += std::max(load, 0.0) / worker_count;
   if (worker_load == 0 || !needs_fine_balance(worker_load)) return bundle_whole_routers(units);
   const std::vector<UnitCluster> clusters =
       find_heavy_clusters(units, kMinWorkerLinkNs, kMaxWorkerClusterLoad * worker_load, false);
   const double free_load = kWorkerBundleLoad * worker_load;
   if (!may_order) return pack_clusters(units, clusters, free_load, kUnlimitedLoad, false);
-  // An ordered bundle has a worker of its own, which cannot shed any of it. If such bundles take
-  // longer than predicted, their workers are the slowest.
-  const double least_speed =
-      std::ranges::min(speeds) * speeds.size() / std::reduce(speeds.begin(), speeds.end());
+  // Each ordered bundle needs a worker of its own.
   const auto pack_up_to = [&](double max_load, bool cuts_short_links) {
-    for (double load = kMaxOrderedBundleLoad * least_speed;; load *= 1.02) {
+    for (double load = kMaxOrderedBundleLoad;; load *= 1.02) {
       UnitBundles result =
           pack_clusters(units, clusters, free_load, load * worker_load, cuts_short_links);
-      if (result.ordered_vertices.size() <= speeds.size() || load >= max_load) return result;
+      if (result.ordered_vertices.size() <= worker_count || load >= max_load) return result;
     }
   };
   UnitBundles result = pack_up_to(kMaxSeparatingLoad, true);
-  return result.ordered_vertices.size() <= speeds.size() ? result
-                                                         : pack_up_to(kUnlimitedLoad, false);
+  return result.ordered_vertices.size() <= worker_count ? result
+                                                        : pack_up_to(kUnlimitedLoad, false);
 }
 
 UnitBundles bundle_for_machines(const UnitSet& units, double machine_load, bool may_order) {

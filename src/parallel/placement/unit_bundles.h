@@ -33,10 +33,9 @@ struct UnitSet {
   bool contains(UnitId unit) const { return loads[unit] != kAbsentLoad; }
 };
 
-/// For the workers of one machine, which have these relative `speeds`. Without `may_order`, no
+/// For `worker_count` workers of one machine. Without `may_order`, no
 /// short edge is cut.
-UnitBundles bundle_for_workers(const UnitSet& units, std::span<const double> speeds,
-                               bool may_order);
+UnitBundles bundle_for_workers(const UnitSet& units, std::size_t worker_count, bool may_order);
 
 /// For machines, the largest of which should get `machine_load`. No short edge leaves a further
 /// vertex.

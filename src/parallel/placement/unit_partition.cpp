@@ -57,8 +57,7 @@ void separate_vertices(std::vector<NodeId> vertices, std::span<const double> loa
 std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, const UnitSet& units,
                                                    Partitioner& partitioner) {
   const std::size_t worker_count = partitioner.get_speeds().size();
-  const UnitBundles bundles =
-      bundle_for_workers(units, partitioner.get_speeds(), graph.allows_zero_delay());
+  const UnitBundles bundles = bundle_for_workers(units, worker_count, graph.allows_zero_delay());
   UnitSet weighted_units = units;
   add_short_link_loads(graph, units.map, weighted_units.loads, [&](UnitId unit_a, UnitId unit_b) {
     return units.contains(unit_a) && units.contains(unit_b) &&

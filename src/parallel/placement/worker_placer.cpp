@@ -144,11 +144,9 @@ std::vector<PartitionIndex> WorkerPlacer::place_owners(const RouterGraph& graph,
                                                        const UnitMap& units,
                                                        std::span<const UnitEdge> edges,
                                                        const MachineAssignment& assignment) {
-  if (!owner_partitioner_.balances_units() || layout_.pinned_core_count > 0)
+  if (!units.has_divisions() || !owner_partitioner_.balances_units() ||
+      layout_.pinned_core_count > 0)
     return place_whole_routers(graph, units, assignment);
-  if (!owner_speeds_.empty())
-    owner_partitioner_.set_speeds({owner_speeds_.begin(), owner_speeds_.end() - idle_owner_count_});
-  if (!units.has_divisions()) return place_whole_routers(graph, units, assignment);
   UnitSet owned_units{units, edges, get_unit_loads(graph.get_plan(), graph.get_load(), units)};
   for (UnitId unit = 0; unit < units.get_unit_count(); ++unit) {
     if (assignment.owners[unit] != layout_.machine) owned_units.loads[unit] = UnitSet::kAbsentLoad;

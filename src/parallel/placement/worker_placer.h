@@ -19,9 +19,6 @@ class WorkerPlacer {
   Placement place_next_epoch(const RouterGraph& graph, const MachineAssignment& assignment,
                              Arena& arena);
 
-  /// Makes the loads of later placements proportional to `speeds`, which is indexed by owner.
-  void set_owner_speeds(std::vector<double> speeds) { owner_speeds_ = std::move(speeds); }
-
  private:
   bool has_cut_links() const { return layout_.get_worker_count() > 1 || layout_.machine_count > 1; }
   /// By unit: its local owner, or kNoPartition.
@@ -42,7 +39,6 @@ class WorkerPlacer {
   PartitionMode mode_;
   unsigned core_count_;
   std::uint32_t idle_owner_count_ = 0;
-  std::vector<double> owner_speeds_;
   /// Divides among the owners or, if they are pinned, among the cores.
   Partitioner owner_partitioner_;
   /// By core: divides among its pinned owners, whose events then stay in its cache.

@@ -152,19 +152,6 @@ TEST(Placement, SpreadsAServerThatExceedsAMachine) {
   EXPECT_NEAR(placed_load, total_load, total_load / 1000);
 }
 
-TEST(Placement, GivesASlowOwnerLessLoad) {
-  PlannedEpoch epoch("polar.toml", kFewPolarSites);
-  WorkerPlacer placer({.owner_count = 2}, PartitionMode::kDynamic, kCoreCount);
-  placer.set_owner_speeds({1.2, 0.8});
-  const std::vector<double>& loads = epoch.graph.get_load().router_events;
-  const Placement placement =
-      placer.place_next_epoch(epoch.graph, {std::vector<std::uint32_t>(loads.size())}, epoch.arena);
-  std::array<double, 2> owner_loads{};
-  for (NodeId router = 0; router < loads.size(); ++router)
-    owner_loads.at(placement.node_map.workers[router]) += loads[router];
-  EXPECT_NEAR(owner_loads[0] / owner_loads[1], 1.5, 0.1);
-}
-
 TEST(Placement, PredictsASurgeThatStartsWithinTheEpoch) {
   const auto predict_events = [](const std::string& start_s) {
     const PlannedEpoch epoch("small.toml", {"traffic.peer.start_s=" + start_s});
