@@ -1,4 +1,52 @@
 # Hundreds of nodes
 
+**Problem.** Work that concerns one run called every node, with a new thread each, and several periodic exchanges grew with the square of the node count.
+
 **Question for a large machine.** With 250 nodes as processes, 250 committing runs and 1,000 queued ones, what does the leader spend its CPU time on, and how long do
-`status` and `submit` take? Three cores cannot run that many nodes, and a shared machine hides the latency.
+`status` and `submit` take? Three cores cannot run that many nodes, and a shared machine hides the latency. `bench/many_nodes.py` is the method.
+
+## Which nodes hold a run
+
+Locations of objects are never stored, so that a node may return with any disk. Every check, repair, scrub and removal therefore asked all nodes.
+
+| option | verdict |
+|---|---|
+| the committer remembers where it sent each object | covers only removals, and misses the copies of repairs |
+| one request per node for a batch of runs | still waits for every node, once per batch |
+| remember the nodes that answered "nothing" for each run | runs times nodes of memory, and a full survey for each run of a new leader |
+| **an index of the nodes that may hold each run** | a node lists its runs once per version of its store, and the leader adds each node to which it sends a write |
+
+The index is only a hint. Before an object counts as missing, and before garbage is removed, all nodes are asked as before. Markers are not in it, since the last marker of a run goes to every node.
+Checks and repairs now run eight at a time.
+
+With 16 nodes, one of which holds no data and is stopped for 2.4 s of every 2.5 s, the repair of 40 runs after the loss of another took 42.5 s before and 4.9 s after, in one trial each on three busy cores.
+The adoption of markers still asks every node twice after each change, and is most of the rest.
+
+## What was quadratic
+
+| exchange | now |
+|---|---|
+| the restore lease carried all node records to each node every second | only when the node's hash of it differs |
+| each answer to the members' surveys carried that lease too | only the survey before a restore asks for it |
+| a node that missed etcd surveyed all nodes. At 125 nodes, the new connections kept etcd's core too busy to answer, and so sustained themselves | it asks a sample: about 256 calls per round for all nodes together |
+| each machine that lost a peer made all its links suspects | only the link that broke |
+| at a restart, every machine read all statistics, and all read the same source at once | only the first machine reads the statistics, and each starts at another checkpoint. Every machine still reads all checkpoints |
+
+Nodes without etcd also read it less often from 32 nodes on, so that all together make at most 64 reads of each kind per second.
+
+The wrong guess was that the lease's renewal was the idle traffic. Without it, 250 idle nodes still exchanged 15 to 16 MB/s, which were the surveys' answers.
+
+## The leader's CPU time
+
+Samples of 4 s with 250 nodes and about 250 running runs, while further runs were being submitted, on one machine with 32 cores. Each row includes the earlier ones and the index.
+
+| step | cores | the largest parts |
+|---|---|---|
+| the index alone | 3.8 | 36% in creating and ending threads, whose stacks need a TLB shootdown each |
+| short tasks reuse threads; surveys without the lease; a commit's markers count for the lease | 4.2 to 4.4 | copies of the node list, the scan of `TaskGroup`, the ranking of nodes |
+| those three without copies, scans and repeated lookups; `status` waits for all commits at once | 2.8 | JSON and `malloc`, in small parts |
+
+The commit rate was not recorded with these samples, so the rise in the second row may be more commits.
+
+**Still open.** The aim is two cores, and 0.5 s for the slowest 1% of `status` and `submit`. No run of the benchmark reached its measurement of those: eight clients submitted only about 20 runs per second, and the cause is not known.
+The leader still has a thread per node and two per run, a commit still rewrites the whole manifest, and each node holds a thread per idle connection.

@@ -19,8 +19,14 @@ constexpr std::size_t kInitialBytes = kSmallPageBytes + kHugePageBytes;
 /// An address that is followed by kMaxBytes of free address space. From 48 to 64 TiB, neither the
 /// kernel's layouts nor AddressSanitizer place anything.
 void* choose_address() {
+#ifdef __SANITIZE_THREAD__
+  // ThreadSanitizer has its metadata there, but leaves the first 512 GiB to the program.
+  constexpr std::uintptr_t kFirstAddress = GrowingMapping::kMaxBytes;
+  constexpr std::uintptr_t kRegionCount = 30;
+#else
   constexpr std::uintptr_t kFirstAddress = std::uintptr_t{48} << 40;
   constexpr std::uintptr_t kRegionCount = 1024;
+#endif
   static std::atomic<std::uintptr_t> region_index = 0;
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   return reinterpret_cast<void*>(kFirstAddress +

@@ -222,7 +222,7 @@ bool SimulatedCluster::reaches_quorum(std::size_t caller) const {
 nlohmann::json SimulatedCluster::call_any_node(const RequestEnvelope& request) {
   Transport client(*this, nullptr);
   for (const SteadyClock::time_point start_time = SteadyClock::now();; sleep_for(100ms)) {
-    const std::size_t index = draw_index(machines_.size());
+    const std::size_t index = draw_index(file_.nodes.size());
     try {
       // The real client probes a node first.
       if (find_peer(index, index) == nullptr || machines_[index].drops_connections)
