@@ -45,7 +45,8 @@ def find_leader_pid() -> int:
 
 def kill_node(name: str) -> None:
     nodes = query_json("cluster", "status")["nodes"]
-    assert send_signal([node["pid"] for node in nodes if node["name"] == name], signal.SIGKILL, "node")
+    pids = [node["pid"] for node in nodes if node["name"] == name]
+    assert send_signal(pids, signal.SIGKILL, "node")
 
 
 def read_cpu_s_and_thread_count(pid: int) -> tuple[float, int]:

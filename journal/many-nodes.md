@@ -28,7 +28,7 @@ The adoption of markers still asks every node twice after each change, and is mo
 |---|---|
 | the restore lease carried all node records to each node every second | only when the node's hash of it differs |
 | each answer to the members' surveys carried that lease too | only the survey before a restore asks for it |
-| a node that missed etcd surveyed all nodes. At 125 nodes, the new connections kept etcd's core too busy to answer, and so sustained themselves | it asks a sample: about 256 calls per round for all nodes together |
+| a node that missed etcd surveyed all nodes. At 125 nodes, that made 164 new connections per second, which probably kept the busy etcd from answering | it asks a sample: about 256 calls per round for all nodes together |
 | each machine that lost a peer made all its links suspects | only the link that broke |
 | at a restart, every machine read all statistics, and all read the same source at once | only the first machine reads the statistics, and each starts at another checkpoint. Every machine still reads all checkpoints |
 
