@@ -87,6 +87,9 @@ def record_actions(output_directory, control):
 def select_scheme(kind, name, action_file):
     if action_file:
         return [f"--set={kind}.scheme={name}", f"--set={kind}.{name}.actions={action_file}"]
+    if kind == "application":
+        table = f'name = "a", application = "{name}", pattern = "from_gateway", flows = 20'
+        return [f"--set=traffic=[{{{table}}}]"]
     return [f"--set={key}={name}" for key in SCHEME_KEYS[kind]]
 
 

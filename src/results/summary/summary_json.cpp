@@ -145,8 +145,8 @@ Json describe_links(const Scenario& catalog, std::span<const EpochLinkSummary> l
           {"peak_link_utilization", peak_utilization}};
 }
 
-Json describe_control_packets(const Scenario& catalog, const Statistics& statistics,
-                              Epoch first_epoch, Epoch end_epoch, double measured_ns) {
+Json describe_control_packets(const Statistics& statistics, Epoch first_epoch, Epoch end_epoch,
+                              double measured_ns) {
   const EpochStatistics all = statistics.sum_epochs(0, end_epoch);
   const EpochStatistics measured = statistics.sum_epochs(first_epoch, end_epoch);
   return {{"control_packets", all.control_packets},
@@ -223,8 +223,7 @@ Bytes format_interval_summary_json(const RunReader& reader, const Statistics& st
                              compute_total_goodput(reader, statistics), start_ns, end_ns)}};
   json.update(
       describe_links(catalog, summarize_links(reader, epochs), epochs.first, end_ns - start_ns));
-  json.update(
-      describe_control_packets(catalog, statistics, epochs.first, epochs.end, end_ns - start_ns));
+  json.update(describe_control_packets(statistics, epochs.first, epochs.end, end_ns - start_ns));
   return json.dump();
 }
 
@@ -285,8 +284,8 @@ Bytes format_summary_json(const RunReader& reader, const Statistics& statistics,
       statistics.sum_epochs(catalog.get_warmup_epoch_count(), links.size()).handovers;
   json["digest"] = format_digest(epoch_sums.get_digest());
   json.update(describe_links(catalog, links, catalog.get_warmup_epoch_count(), measured_ns));
-  json.update(describe_control_packets(catalog, statistics, catalog.get_warmup_epoch_count(),
-                                       links.size(), measured_ns));
+  json.update(describe_control_packets(statistics, catalog.get_warmup_epoch_count(), links.size(),
+                                       measured_ns));
   json["traffic"] = std::move(tables);
   json["total"] = describe_traffic(all_traffic);
   return json.dump(2) + '\n';

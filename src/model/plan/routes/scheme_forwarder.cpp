@@ -70,7 +70,8 @@ class SchemeForwarder final : public Forwarder {
     });
   }
 
-  void prefetch_route(const EpochPlan& /*plan*/, NodeId router, std::uint32_t column) const override {
+  void prefetch_route(const EpochPlan& /*plan*/, NodeId router,
+                      std::uint32_t column) const override {
     __builtin_prefetch(cache_.get_home_slot(DownstreamCache::make_key(0, router, column)));
   }
 
