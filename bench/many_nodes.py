@@ -44,7 +44,8 @@ def find_leader_pid() -> int:
 
 
 def kill_node(name: str) -> None:
-    pids = [node["pid"] for node in query_json("cluster", "status")["nodes"] if node["name"] == name]
+    nodes = query_json("cluster", "status")["nodes"]
+    pids = [node["pid"] for node in nodes if node["name"] == name]
     assert send_signal(pids, signal.SIGKILL, "node")
 
 
