@@ -62,11 +62,7 @@ class WebClient : public ApplicationEndpoint {
 
   void handle_timer(ApplicationContext& context) override {
     const TimeNs now_ns = context.get_time_ns();
-    if (now_ns >= timeout_ns_) {
-      timeout_ns_ = kInfiniteTime;
-      context.record_metric(kPageLoad, to_milliseconds(settings_.timeout_ns));
-      context.record_metric(kPageTimeouts, 1);
-    }
+    if (now_ns >= timeout_ns_) record_timeout(context);
     if (now_ns < request_ns_) return;
     request_ns_ = kInfiniteTime;
     if (phase_ == Phase::kEmbeddedObjects) return continue_page(context);
@@ -86,8 +82,8 @@ class WebClient : public ApplicationEndpoint {
   }
 
   void declare_state(StateArchive& archive) override {
-    archive(request_ns_, timeout_ns_, page_index_, unrequested_count_, request_count_, phase_,
-            random_);
+    archive(request_ns_, timeout_ns_, page_index_, timeout_count_, unrequested_count_,
+            request_count_, phase_, random_);
   }
 
  private:
@@ -100,13 +96,23 @@ class WebClient : public ApplicationEndpoint {
         static_cast<std::uint64_t>(std::ceil(settings_.size_factor * sizes.draw_bytes(random_))));
   }
 
+  /// Also schedules the timeout of the next page, as if it began after the next pause. Otherwise a
+  /// flow that receives nothing would have fewer timeouts than a slow one.
+  void record_timeout(ApplicationContext& context) {
+    context.record_metric(kPageLoad, to_milliseconds(settings_.timeout_ns));
+    context.record_metric(kPageTimeouts, 1);
+    const TimeNs start_ns =
+        context.draw_pause_end_ns(page_index_ + ++timeout_count_, context.get_time_ns());
+    timeout_ns_ = start_ns == kInfiniteTime ? kInfiniteTime : start_ns + settings_.timeout_ns;
+  }
+
   void continue_page(ApplicationContext& context) {
     for (; unrequested_count_ > 0 && request_count_ < settings_.max_request_count;
          --unrequested_count_)
       request_object(context, kEmbeddedObjects);
     if (request_count_ > 0) return;
     const TimeNs now_ns = context.get_time_ns();
-    if (timeout_ns_ != kInfiniteTime) {
+    if (std::exchange(timeout_count_, 0) == 0) {
       context.record_metric(kPageLoad,
                             to_milliseconds(now_ns + settings_.timeout_ns - timeout_ns_));
       context.record_metric(kPages, 1);
@@ -119,9 +125,11 @@ class WebClient : public ApplicationEndpoint {
   const WebSettings& settings_;
   /// The end of the reading or the parsing, or else kInfiniteTime.
   TimeNs request_ns_ = kInfiniteTime;
-  /// kInfiniteTime unless a page is loading and has not timed out.
+  /// kInfiniteTime unless a page is loading.
   TimeNs timeout_ns_ = kInfiniteTime;
   std::uint32_t page_index_ = 0;
+  /// Since the request for the page that is loading.
+  std::uint32_t timeout_count_ = 0;
   std::uint32_t unrequested_count_ = 0;
   /// The unanswered ones.
   std::uint32_t request_count_ = 0;
