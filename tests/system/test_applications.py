@@ -6,10 +6,10 @@ import math
 import pandas as pd
 import pytest
 from application_comparison import compare_random_applications
-from equatorial_ring import MILLISECOND, PAIR, SECOND, TARGET, RingRun
+from equatorial_ring import MILLISECOND, PAIR, SCENARIO, SECOND, TARGET, TERMINALS, RingRun
 from plugin_projects import build_new_plugin
 from program import run_orbitwarp
-from small_runs import SMALL_SCENARIO
+from small_runs import SMALL_SCENARIO, format_settings
 
 AT_ONCE = 'think_s = 0\nthink_distribution = "constant"\n'
 
@@ -80,11 +80,40 @@ def test_small_page_takes_a_round_trip_per_object_without_parallel_requests(tmp_
     assert metrics["page_load_mean_ms"] == pytest.approx(object_count * rtt_ms, rel=0.05)
 
 
-def test_page_that_never_loads_counts_with_its_timeout(tmp_path):
-    run = run_application(tmp_path, "web", AT_ONCE, "duration_s=30", failure_s=(0, 100))
-    metrics = read_metrics(run)
+@pytest.mark.parametrize(
+    "keys, warmup_s, expected_count", [("", 0, 4), ("", 15, 3), ("stop_s = 20", 0, 2)]
+)
+def test_page_that_never_loads_times_out_after_each_pause(tmp_path, keys, warmup_s, expected_count):
+    """Pauses of 2 s give timeouts at 12, 24, 36 and 48 s at the latest."""
+    keys += '\nthink_s = 2\nthink_distribution = "constant"'
+    settings = ["duration_s=50", "epoch_s=5", f"output.warmup_s={warmup_s}"]
+    metrics = read_metrics(run_application(tmp_path, "web", keys, *settings, failure_s=(0, 100)))
     assert metrics["page_load_mean_ms"] == 10_000
-    assert (metrics["pages"], metrics["page_timeouts"]) == (0, 1)
+    assert (metrics["pages"], metrics["page_timeouts"]) == (0, expected_count)
+
+
+def test_higher_bitrate_of_a_starved_video_is_not_better(tmp_path):
+    """A fade slows the client, or starves it so that only the earlier segments have a bitrate."""
+    keys = AT_ONCE + "video = { segment_s = 1, buffer_s = 3, size_sigma = 0 }"
+    scenario = tmp_path / "video.toml"
+    scenario.write_text(
+        f'{SCENARIO}{PAIR}application = "video"\n{keys}\n'
+        '[[fades]]\nname = "rain"\nstart_s = 10\nfraction = 1\n'
+    )
+    (tmp_path / "terminals.csv").write_text(TERMINALS)
+    settings = ["duration_s=40", "terminals.uplink_mbps=10", "output.hop_sample=0"]
+    options = ["--vary=fades.rain.fraction=0.1,0.001", "--seeds=3", *format_settings(settings)]
+    run_orbitwarp("sweep", scenario, *options, "--output", tmp_path / "study")
+    results = json.loads(run_orbitwarp("compare", tmp_path / "study", "--json").stdout)["results"]
+    verdicts = {row["metric"]: row["verdict"] for row in results if row["variant"] == "B"}
+    assert verdicts["stall_percent"] == "worse"
+    assert verdicts["bitrate_mbps"] == verdicts["worst5_bitrate_mbps"] == "higher"
+
+
+def test_datagrams_larger_than_packet_bytes_are_verified(tmp_path):
+    run = run_application(tmp_path, "call", AT_ONCE + "call.frame_bytes = 1400")
+    assert set(run.export_table("packets").size_bytes) == {1428}
+    run_orbitwarp("verify", run.output_directory)
 
 
 def approximate_mos(delay_ms, loss_percent, burst_ratio):

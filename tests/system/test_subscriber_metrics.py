@@ -121,6 +121,13 @@ def test_metrics_of_a_user_are_paired_by_seed(finished_sweep, tmp_path, delimite
     assert list(results.difference.dropna()) == [1, 2, 3]
 
 
+def test_each_title_of_a_metrics_file_gives_one_metric(lossy_run, tmp_path):
+    path = tmp_path / "metrics.csv"
+    path.write_text(f"run,Cost : Lower,handovers,own_handovers\n{lossy_run},1,2,3")
+    means = read_means(lossy_run, "(all)", "--metrics", path)
+    assert list(means[["Cost", "own_handovers", "own_own_handovers"]]) == [1, 2, 3]
+
+
 @pytest.mark.parametrize(
     "text, expected_message",
     [

@@ -68,8 +68,11 @@ std::optional<std::string> find_time_range_obstacle(const Scenario& scenario) {
   if (scenario.get_epoch_count() == 1) return "the run has one epoch";
   const auto tcp_table =
       std::ranges::find(scenario.traffic, Protocol::kTcp, &TrafficTable::protocol);
-  if (tcp_table != scenario.traffic.end())
-    return "traffic '" + tcp_table->name + "' uses TCP, whose state depends on the whole past";
+  if (tcp_table != scenario.traffic.end()) {
+    return "traffic '" + tcp_table->name + "' uses " +
+           (tcp_table->application ? "an application" : "TCP") +
+           ", whose state depends on the whole past";
+  }
   if (needs_link_counters(scenario))
     return "a scheme reads link counters, so its plans depend on the whole past";
   if (needs_demand(scenario))

@@ -59,6 +59,8 @@ class FavoredVariant {
                ((is_worse("goodput_mbps", find_scale("goodput_mbps") * min_share) &&
                  is_worse(kCumulativeGoodputKey)) ||
                 (is_loss && is_worse("rtt_mean_ms")));
+      case Bias::kStarvedClients:
+        return is_worse("stall_percent", 0.1, 1) || is_worse("page_timeouts");
       case Bias::kStartTime:
         break;
     }

@@ -107,9 +107,12 @@ std::shared_ptr<const std::vector<Metric>> unify_run_metrics(std::vector<RunMetr
   for_each_value([&](TrafficMetrics&, Metric& metric, double) {
     const auto is_taken = [&] {
       const auto entry = indices.find(metric.key);
-      return std::ranges::count(get_metrics(), metric.key, &Metric::key) > 0 ||
-             (entry != indices.end() && ((*metrics)[entry->second].group != metric.group ||
-                                         (*metrics)[entry->second].goal != metric.goal));
+      if (std::ranges::count(get_metrics(), metric.key, &Metric::key) > 0) return true;
+      if (entry == indices.end()) return false;
+      const Metric& other = (*metrics)[entry->second];
+      // The label of a user's metric is its key without added prefixes.
+      return other.group != metric.group || other.goal != metric.goal ||
+             (metric.group == MetricGroup::kUser && other.label != metric.label);
     };
     while (is_taken()) metric.key.insert(0, "own_");
     if (indices.emplace(metric.key, metrics->size()).second) metrics->push_back(metric);

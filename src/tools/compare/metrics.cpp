@@ -202,6 +202,9 @@ Metric make_run_metric(const std::string& key, const std::string& label, MetricG
        {std::pair("_percent", "%"), {"_ms", "ms"}, {"_s", "s"}, {"_mbps", "Mbit/s"}}) {
     if (key.ends_with(suffix)) metric.unit = unit;
   }
+  if (group == MetricGroup::kApplication &&
+      (key == "bitrate_mbps" || key.starts_with("startup_") || key.starts_with("page_load_")))
+    metric.biases = {Bias::kStarvedClients};
   metric.is_headline = group != MetricGroup::kSubscriber && goal != Goal::kNone;
   return metric;
 }

@@ -65,6 +65,8 @@ enum class Bias : std::uint8_t {
   kWarmupTransfers,
   /// A slower TCP flow sends less, and so has less loss and shorter queues.
   kSlowerTcp,
+  /// A client that receives nothing has no bitrate, and starts fewer videos and pages.
+  kStarvedClients,
   /// Applies to every metric. See Variant::has_unpaired_start_times.
   kStartTime,
 };

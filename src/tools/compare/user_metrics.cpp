@@ -44,11 +44,13 @@ std::vector<std::pair<std::string, Metric>> list_metrics(const fs::path& path,
     if (title.empty()) continue;
     std::string key = title;
     Goal goal = Goal::kNone;
-    for (const auto& [suffix, suffix_goal] :
-         {std::pair(":lower", Goal::kLower), {":higher", Goal::kHigher}}) {
-      if (!title.ends_with(suffix)) continue;
-      key.resize(title.rfind(':'));
-      goal = suffix_goal;
+    if (const std::size_t colon = title.rfind(':'); colon != title.npos) {
+      const std::string suffix =
+          boost::to_lower_copy(std::string(trim_whitespace(title.substr(colon + 1))));
+      if (suffix == "lower" || suffix == "higher") {
+        key = trim_whitespace(title.substr(0, colon));
+        goal = suffix == "lower" ? Goal::kLower : Goal::kHigher;
+      }
     }
     if (const auto error = find_name_error(key))
       throw InputError("{}: a title: {}", location, *error);

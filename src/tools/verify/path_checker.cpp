@@ -252,7 +252,10 @@ void PathChecker::check_packet(const PacketRecord& packet) const {
              "ended_ns is outside the epoch that holds the packet");
   check_rule(packet.created_ns >= flow.start_ns && packet.created_ns <= packet.ended_ns, packet,
              "created_ns is before the flow's start or after ended_ns");
-  check_rule(packet.size_bytes >= kMinPacketBytes && packet.size_bytes <= flow.packet_bytes, packet,
+  // An application over UDP chooses the size of each packet.
+  const int max_bytes =
+      scenario_.traffic[flow.table].has_datagram_endpoints() ? kMaxPacketBytes : flow.packet_bytes;
+  check_rule(packet.size_bytes >= kMinPacketBytes && packet.size_bytes <= max_bytes, packet,
              "size_bytes is out of range for the flow");
 }
 
