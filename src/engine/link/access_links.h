@@ -35,6 +35,8 @@ class AccessLinks {
   bool is_used() const { return is_used_; }
   /// From this time on, no link is in set-up.
   TimeNs get_last_setup_end_ns() const { return last_setup_end_ns_; }
+  /// The same for the links without LinkEnd::kNeedsChecks.
+  TimeNs get_boundary_setup_end_ns() const { return boundary_setup_end_ns_; }
   /// For a transmitter with LinkEnd::kHasSetup.
   TimeNs get_setup_end_ns(const Transmitter& transmitter) const;
 
@@ -48,6 +50,7 @@ class AccessLinks {
     for_each_hop(batch.burst_hops, [&](std::size_t hop) {
       prefetch(&burst_periods_[get_index(*batch.transmitters[hop])]);
     });
+    if (!has_shared_uplink_) return;
     // These loads miss the cache together, instead of one by one in the queue rule.
     for_each_hop(batch.access_hops, [&](std::size_t hop) {
       prefetch(&links_[get_link(*batch.transmitters[hop]).shared_index]);
@@ -58,10 +61,10 @@ class AccessLinks {
   bool try_accept_hop(HopBatch& batch, std::size_t hop) {
     Transmitter& transmitter = *batch.transmitters[hop];
     Link& link = get_link(transmitter);
-    if (link.needs_details) [[unlikely]] {
+    const TimeNs now_ns = batch.enqueue_ns[hop];
+    if (now_ns >= link.details_ns) [[unlikely]] {
       return false;
     }
-    const TimeNs now_ns = batch.enqueue_ns[hop];
     const std::int32_t size_bytes = (batch.positions[hop] & kSizeMask) >> kSizeShift;
     batch.send_ns[hop] = link.is_scheduled
                              ? request_grant(transmitter, link, now_ns, now_ns, size_bytes)
@@ -118,12 +121,13 @@ class AccessLinks {
     TimeNs last_send_ns = 0;
     /// Only for the others: the serialization time of a full queue.
     TimeNs max_wait_ns = 0;
+    /// From this time on, a packet needs the Details: the rate changes, or at once with a trace or
+    /// stored packets.
+    TimeNs details_ns = 0;
     /// For an uplink: LinkEnd::queue_index of the terminal's downlink.
     std::uint32_t shared_index = 0;
     bool is_uplink = false;
     bool is_scheduled = false;
-    /// It has a trace or stored packets, or its rate changes later in the epoch.
-    bool needs_details = false;
   };
   static_assert(sizeof(Link) == kCacheLineBytes);
 
@@ -222,12 +226,14 @@ class AccessLinks {
   TransmitterTable& table_;
   const UnitTable& units_;
   bool is_used_ = scenario_.has_link_conditions();
+  bool has_shared_uplink_ = scenario_.terminals.access.has_shared_uplink();
   bool has_class_loss_ = std::ranges::any_of(model_.link_classes, [](const LinkClass& link_class) {
     return link_class.loss_probability > 0;
   });
   const Transmitter* array_ = nullptr;
   std::optional<SiteConditions> sites_;
   TimeNs last_setup_end_ns_ = 0;
+  TimeNs boundary_setup_end_ns_ = 0;
   ByDirection<Frame> frames_;
   // The remaining members are by the index of a transmitter.
   LargeVector<Link> links_;

@@ -28,8 +28,10 @@ std::vector<bool> find_divisible_routers(const NetworkModel& model, const EpochP
   const Scenario& scenario = model.scenario;
   const TimeNs max_setup_ns =
       std::max(scenario.gateways.get_max_setup_ns(), scenario.terminals.get_max_setup_ns());
-  if (plan.epoch == 0 || max_setup_ns == 0 ||
-      has_fixed_routes(model, plan, plan.start_ns + max_setup_ns))
+  if (max_setup_ns == 0 ||
+      has_fixed_routes(
+          model, plan,
+          plan.backup_starts_ns.empty() ? plan.start_ns + max_setup_ns : plan.first_backup_ns))
     return is_divisible;
   for (LinkIndex index = 0; index < plan.links.size(); ++index) {
     const Link& link = plan.links[index];
@@ -126,8 +128,7 @@ std::vector<Unit> list_units(const NetworkModel& model, const EpochPlan& plan,
     router.first_downlink = has_cells ? cells.data() - plan.cell_downlinks.data() : id;
     units.insert(units.end(), has_cells ? cells.size() : 1, Unit{id, UnitKind::kDownlink});
   }
-  const auto& schedule = model.scenario.terminals.access.directions[kUplink].schedule;
-  const bool shares_uplink = schedule && schedule->limit_bps;
+  const bool shares_uplink = model.scenario.terminals.access.has_shared_uplink();
   const std::size_t parent_count = 1 + units.size();
   for (const auto [slot, group_count] : division.detachments) {
     if (slot >= parent_count || (slot > router.port_count && shares_uplink)) continue;

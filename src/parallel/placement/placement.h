@@ -28,7 +28,9 @@ struct WorkerPlacement {
 struct PeerChannel {
   /// The owners that send on them. Empty if the other machine does not depend on this one.
   std::span<const PartitionIndex> senders;
-  /// The other machine's Halo::lookahead_ns.
+  /// Their least delay.
+  TimeNs min_delay_ns = kInfiniteTime;
+  /// The other machine's Halo::lookahead_ns or, if all workers stop at horizons, `min_delay_ns`.
   TimeNs lookahead_ns = kInfiniteTime;
   /// Packets can travel between the two machines, in either direction.
   bool is_adjacent = false;
@@ -52,8 +54,6 @@ struct Placement {
   TimeNs global_worker_lookahead_ns = kInfiniteTime;
   /// The last owners, which have no units and leave their cores to the replicas and the network.
   std::uint32_t idle_owner_count = 0;
-  /// By owner: its predicted events per second. Empty unless LoadMeter compares them with times.
-  std::span<const double> predicted_loads;
   /// Satellites that a local worker owns now, and another worker owned in the previous epoch.
   std::uint32_t migrated_satellites = 0;
 };
