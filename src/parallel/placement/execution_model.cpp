@@ -1,6 +1,5 @@
 #include "parallel/placement/execution_model.h"
 
-#include <algorithm>
 #include <cmath>
 
 namespace orbitwarp {
@@ -9,18 +8,14 @@ namespace {
 // Core seconds per event, with the time for which workers in lockstep wait for the slowest, but
 // without stalls.
 constexpr double kLocalEventS = 45e-9;
-constexpr double kPartitionedEventS = 100e-9;
+constexpr double kPartitionedEventS = 90e-9;
 
 constexpr double kReplicaCoreShare = 0.75;
 
 constexpr double kFrameHandlingS = 60e-6;
 /// A lookahead waits for the slowest frame between any two machines: this many round
 /// trips times the square root of the machine count.
-constexpr double kRoundTripsPerLookahead = 0.33;
-
-/// Halos that divide the waiting by `x` multiply the computing by `x` to this power.
-constexpr double kHaloCostExponent = 0.6;
-constexpr double kMaxHaloGain = 1.65;
+constexpr double kRoundTripsPerLookahead = 0.4;
 
 /// A stall of one core stops the other workers too, unless they have work queued.
 constexpr double kStallAmplification = 7;
@@ -45,12 +40,7 @@ double ExecutionModel::predict_replicated_s() const {
 }
 
 double ExecutionModel::predict_partitioned_s() const {
-  const double computing_s = predict_computing_s();
-  const double waiting_s = predict_waiting_s();
-  const double best_gain =
-      std::pow(waiting_s / (kHaloCostExponent * computing_s), 1 / (1 + kHaloCostExponent));
-  const double gain = std::clamp(best_gain, 1.0, kMaxHaloGain);
-  return computing_s * std::pow(gain, kHaloCostExponent) + waiting_s / gain;
+  return predict_computing_s() + predict_waiting_s();
 }
 
 double ExecutionModel::predict_computing_s() const {

@@ -36,7 +36,7 @@ struct ExecutionModel {
 
   double predict_one_machine_s() const;
   double predict_replicated_s() const;
-  /// With halos, if they are faster.
+  /// Without halos.
   double predict_partitioned_s() const;
   /// Without halos: the part that depends on the load.
   double predict_computing_s() const;

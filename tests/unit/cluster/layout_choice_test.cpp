@@ -107,14 +107,14 @@ TEST(LayoutChoice, CountNeverGrowsWithTheRoundTrip) {
   EXPECT_LT(previous_count, 20);
 }
 
-TEST(LayoutChoice, GivesAMillionSubscribersAboutHalfOf32Machines) {
+TEST(LayoutChoice, GivesAMillionSubscribersAboutTenOf32Machines) {
   NodeResources capacities;
   for (int node = 0; node < 32; ++node)
     capacities[std::to_string(node)] = make_capacities().begin()->second;
   const RunDemand demand{.useful_process_count = 1000, .event_rate = 1.2e9, .is_replicated = false};
   const auto count = choose_machine_count(demand, capacities, kRoundTripS, 1).machine_count;
-  EXPECT_GE(count, 14);
-  EXPECT_LE(count, 18);
+  EXPECT_GE(count, 8);
+  EXPECT_LE(count, 12);
 }
 
 TEST(LayoutChoice, NamesALayoutThatLosesToOneMachine) {

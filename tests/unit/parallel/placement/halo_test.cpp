@@ -139,7 +139,7 @@ TEST(DepthSelector, StartsWithAHaloOnlyIfTheModelPredictsALargeGain) {
 
 TEST(DepthSelector, DeepensTheHaloWithTheMeasuredWaiting) {
   for (const auto& [waiting_s, level] :
-       {std::pair(0.5, 0), std::pair(3.0, 1), std::pair(20.0, 2)}) {
+       {std::pair(0.5, 0), std::pair(2.0, 0), std::pair(4.0, 1), std::pair(20.0, 2)}) {
     const auto levels = SimulatedRun().run_stages(200, {waiting_s, waiting_s / 2, waiting_s / 4});
     EXPECT_GE(std::ranges::count(levels, level), 194) << waiting_s;
   }
@@ -147,14 +147,14 @@ TEST(DepthSelector, DeepensTheHaloWithTheMeasuredWaiting) {
 
 TEST(DepthSelector, AbandonsAHaloThatMeasuresNoGainAndLaterTriesAgain) {
   SimulatedRun run;
-  const std::vector<std::size_t> levels = run.run_stages(50, {3, 3, 3});
+  const std::vector<std::size_t> levels = run.run_stages(50, {4, 4, 4});
   EXPECT_EQ(levels[1], 1);
   EXPECT_EQ(std::ranges::count(levels, 0), 49);
-  EXPECT_EQ(run.run_stages(20, {3, 1, 3}).back(), 1);
+  EXPECT_EQ(run.run_stages(20, {4, 1, 4}).back(), 1);
 }
 
 TEST(DepthSelector, AvoidsAHaloWhosePacketsSaturateTheNetwork) {
-  EXPECT_EQ(std::ranges::count(SimulatedRun(0, 1e8).run_stages(20, {3, 1.5, 1}), 0), 20);
+  EXPECT_EQ(std::ranges::count(SimulatedRun(0, 1e8).run_stages(20, {4, 2, 1}), 0), 20);
 }
 
 }  // namespace
