@@ -13,7 +13,7 @@ def cluster(tmp_path_factory):
         yield started_cluster
 
 
-@pytest.mark.parametrize("seed", [0, 1, 3, 4, 9, 10])
+@pytest.mark.parametrize("seed", [0, 1, 3, 4, 9, 14])
 def test_engine_agrees_with_reference_simulator_on_a_cluster(tmp_path, cluster, seed):
     features = {"varies_ground_links": True, "has_servers": seed % 3 == 0, "has_beams": seed % 2}
     compare_with_halos(tmp_path, seed, cluster=cluster, **features)

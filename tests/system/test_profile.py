@@ -171,7 +171,8 @@ def test_stopped_node_is_named_within_an_epoch(cluster):
     stopped, *others = profile["machines"]
     assert stopped["name"] == node["name"] and 0.45 < get_share(stopped, "stalled") < 0.9
     assert all(get_share(other, "waiting_for_machines") > 0.45 for other in others)
-    assert all(stopped["awaited_s"] > other["awaited_s"] for other in others)
+    waits = {machine["name"]: machine["waiting_by_peer_s"] for machine in profile["machines"]}
+    assert all(stopped["awaited_s"] > other["awaited_s"] for other in others), str(waits)
 
 
 def test_unbalanced_partition_is_named(cluster, tmp_path):
