@@ -214,3 +214,101 @@ A first attempt at this run was lost to the measuring script, which took the wor
 
 **Questions for real machines.** What does each gain by itself, on 8, 16 and 32 machines? Which machine count should the default take now, how far is the result from the limit of those
 machines, and what does a power loss cost?
+
+Three clusters of 32 machines with 8 cores, about 2 ms apart. [The critical path](critical-path.md) and [the halos](transmitter-halos.md) have the first two. The third was the fastest: AVX-512, 55 to 70 ns per event,
+and some core stalled for over 10% of the time on only six machines. The old program is bf0b58f, the state before these three changes. All figures are wall seconds of execution per simulated second, with default options.
+
+| 12 simulated seconds without the steady start, alternated | machines chosen | rate |
+|---|---|---|
+| bf0b58f | 8, 9, 9 | 3.48, 2.61, 2.55 |
+| 77d27838, whose model of the wall time counted on halos | 13, 12, 14 | 2.96, 2.80, 3.16; the last tried a halo |
+| then, bf0b58f | 8, 9, 8 | 2.74, 2.48, 2.92 |
+| the model without halos, and a trial only for a predicted 1.5 times | 9, 9, 8 | 2.95, 2.76, 2.92 |
+
+All twelve runs have the digest `833445f12cc7ad83`. **None of the three changes made `subscribers` faster.** The last row is 0 to 11% slower than its neighbors. It takes four checkpoints where the old program takes none within the epoch,
+and has six workers per machine instead of seven, but those two were not timed apart. In 5 s runs on 9 machines, the old program took 3.3 and 2.8, the new one with seven workers 2.9 and 3.0, and with six 2.4 and 4.6.
+On 13 machines it took 4.0 and 4.7, so the wrong guess was again that more machines would pay. `backbone`, whose servers are hot, went from 9.2 to 4.9 on 8 machines of the second cluster, in one pair of 3 s.
+
+The baseline's run again, with 77d27838: the steady start, 45 simulated seconds, and a power loss at 22.8 s. It took 166 s from the start of `submit`. Its digest, `8f888a420dbe4c6e`, is that of the earlier run on one machine, and `verify` passes.
+
+```text
+run         finished, with 45 of 45 s simulated and 45 s committed
+wall time   162.60 s, or 3.61 s per simulated second
+limit       35.33 s = 54.10 G packet events x 67.8 ns on the typical machine / 103.9 cores held on average; the run took 4.6 times as long
+limited by  host5 (stalled): its busiest worker spent 5% of the time in `stalled`, against 0% on the typical machine
+restarts    1; 12.45 s went into stopping, starting again and replaying
+
+Time of all workers
+  category              seconds     %
+  loading                232.62   1.7
+  planning               619.87   4.5
+  computing             3594.40  26.2
+  replicating             81.37   0.6
+  handoff                 81.35   0.6
+  output                  27.05   0.2
+  sending                477.84   3.5
+  waiting_for_workers   2253.42  16.5
+  waiting_for_machines  5885.82  43.0
+  preempted              312.56   2.3
+  stalled                130.45   1.0
+
+When the machines had finished each phase, in seconds from the start
+  phase                         half        90%        all       tail  last machine
+  start                                               3.04                           at epoch 0, machines: 13
+    loading                     4.28       4.46       4.49       0.03  host21
+    planning                   10.81      10.85      10.86       0.01  host5
+    epoch 0 execution          51.12      51.13      51.13       0.01  host17        limited by host5 (slower)
+    epoch 0 handoff            51.16      51.19      51.22       0.03  host5
+    epoch 0 checkpoint         51.25      51.30      51.30       0.00  host31
+    epoch 0 commit             51.41      51.48      51.52       0.04  host31
+    failure                                          77.74             host20        host5: the connection to host20 failed: Connection reset by peer
+  restart                                            79.75                           at epoch 1, machines: 13; lost 12.45 s
+    loading                    81.22      81.81      81.83       0.02  host8
+    planning                   84.69      84.75      84.76       0.01  host9
+    epoch 1 execution         107.80     107.80     107.80       0.00  host22        limited by host13 (slower)
+    epoch 1 handoff           107.89     107.93     107.94       0.00  host13
+    epoch 1 checkpoint        107.99     108.49     108.56       0.07  host13
+    epoch 1 commit            108.72     108.87     108.97       0.11  host12
+    epoch 2 planning           86.68      86.70      86.73       0.04  host21
+    epoch 2 execution         162.30     162.31     162.31       0.00  host9         limited by host9 (preempted)
+    epoch 2 handoff           162.32     162.32     162.33       0.01  host8
+    epoch 2 checkpoint        162.35     162.38     162.42       0.04  host12
+    epoch 2 commit            162.46     162.49     162.60       0.11  host12
+  end of the measurements                           162.60
+
+Tails from 90% to all machines, in 3 epochs
+  phase       most often last   median s  longest s
+  planning    host17 (1 times)     0.008      0.036
+  execution   host17 (1 times)     0.003      0.008
+  handoff     host13 (1 times)     0.008      0.030
+  checkpoint  host12 (1 times)     0.037      0.071
+  commit      host12 (2 times)     0.105      0.108
+
+Machines, in % of their workers' time
+           loading,                            waiting  waiting                      busiest            ns per
+  machine  planning  computing  sending  disk    local   remote  preempted  stalled   worker  M events   event           waited most for
+  host5        10.6       34.2      5.6   0.0      3.4     39.4        3.1      3.5     66.9    2127.9      72    host6 15.1, host31 7.8
+  host9         4.9       27.1      4.2   0.0     23.7     27.5        6.8      5.9     64.7    2202.2      73     host8 7.9, host25 6.1
+  host31       11.4       34.1      6.1   0.0      2.9     42.2        2.5      0.8     61.6    2282.1      67    host5 22.0, host30 7.6
+  host30       10.4       31.9      4.0   0.0      3.4     48.7        1.4      0.3     57.4    1851.5      77    host31 28.7, host5 8.0
+  host25        4.3       28.2      3.2   0.0     34.1     23.1        4.8      2.3     56.4    2093.3      79    host9 13.6, host21 3.6
+  host1         8.5       31.5      3.7   0.0      4.7     48.7        2.6      0.4     54.5    2139.0      66  host15 17.8, host17 16.0
+  host22        5.1       29.2      4.8   0.0     16.6     40.4        3.2      0.7     52.4    2201.2      71    host13 14.3, host6 9.8
+  host8         4.9       28.1      2.8   0.0     27.8     31.7        2.9      1.7     51.9    2280.4      72    host9 24.5, host29 4.3
+  host13        4.9       28.0      4.9   0.0     20.4     38.1        3.2      0.5     51.7    2003.1      75    host9 16.5, host22 7.0
+  host17        6.1       27.8      3.8   0.0     13.8     45.7        2.3      0.5     51.0    4307.5      68   host13 10.4, host29 7.0
+  host15        5.9       28.6      3.4   0.0     15.4     44.3        2.0      0.5     48.5    4221.4      68      host5 8.7, host9 7.9
+  host21        5.8       27.6      2.6   0.0     15.7     45.4        2.1      0.8     47.9    4066.1      71   host25 13.0, host15 9.4
+  host29        5.6       26.8      3.5   0.0      8.2     53.9        1.5      0.4     47.1    4245.6      66   host9 19.6, host17 10.1
+  host28        6.0       27.1      3.2   0.0     23.3     38.2        1.7      0.5     46.4    4277.6      66      host5 8.4, host9 7.2
+  host20        9.1       28.6      2.6   0.0      2.7     55.9        0.8      0.3     46.1    2283.4      56  host17 20.8, host21 14.2
+  host12        6.4       28.0      3.3   0.0     14.0     46.3        1.6      0.4     45.8    4450.1      62    host15 21.5, host9 5.1
+  host6         5.3       24.6      3.2   0.0     18.1     47.2        1.2      0.4     42.0    4367.6      59    host5 15.8, host9 12.5
+  host27        4.7       20.4      1.8   0.0     26.8     45.2        0.9      0.3     35.8    4206.9      53   host28 13.6, host5 13.1
+```
+
+- **The rate** was 2.7, 3.0 and 3.6 in the three epochs, without the restart. After the restart the run tried halos and kept them, which is why the last epoch is the slowest, and why a trial now needs a larger predicted gain.
+- **The power loss cost 12 s** instead of 30 to 80, and 1.2 simulated seconds were repeated.
+- **The limit** of these 13 machines is 0.8, so the run is 4.6 times above it.
+- **What stands in the way.** Workers compute for a quarter of their time. The rest is the tail of the round trips and whichever machine is slow at the moment, and more lookahead costs as much computing as it saves waiting.
+  Mirrors and the replacement of slow machines attack both.

@@ -92,6 +92,9 @@ A second cluster, with AVX-512 and 79 to 84 ns per event. 14 of its 32 machines 
 
 The halo won only against a very noisy machine. The default took 11 machines, kept no halo, and needed 3.66 s.
 
+On [a third cluster](subscribers-baseline.md#halos-divided-routers-and-checkpoints-within-an-epoch), the default kept a halo that was slower. So the model that chooses the machine count no longer expects a gain from halos,
+and a trial needs a predicted speedup of about 1.5 instead of 1.1.
+
 ## What stands in the way
 
 On 8 cores, 4 ms cost one owner in six and at least 8% more per event, so 1.3 times the computing. The network's part of the critical path falls by 40%, not 50%, and the replicas add their steps to it. A halo does not help against
