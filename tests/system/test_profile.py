@@ -171,8 +171,16 @@ def test_stopped_node_is_named_within_an_epoch(cluster):
     stopped, *others = profile["machines"]
     assert stopped["name"] == node["name"] and 0.45 < get_share(stopped, "stalled") < 0.9
     assert all(get_share(other, "waiting_for_machines") > 0.45 for other in others)
-    waits = {machine["name"]: machine["waiting_by_peer_s"] for machine in profile["machines"]}
-    assert all(stopped["awaited_s"] > other["awaited_s"] for other in others), str(waits)
+    waits = {other["name"]: other["waiting_by_peer_s"] for other in others}
+    stopped_waits_s = [peers.get(node["name"], 0) for peers in waits.values()]
+    assert stopped["awaited_s"] == pytest.approx(sum(stopped_waits_s), abs=1e-3)
+    # A machine without a short link from the stopped one waits for the machine between them.
+    most_awaited = {name: max(peers, key=peers.get) for name, peers in waits.items()}
+    for peer in most_awaited.values():
+        assert node["name"] in (peer, most_awaited.get(peer)), str(waits)
+    for other in others:
+        if other["name"] not in most_awaited.values():
+            assert stopped["awaited_s"] > other["awaited_s"], str(waits)
 
 
 def test_unbalanced_partition_is_named(cluster, tmp_path):
