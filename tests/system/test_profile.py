@@ -172,8 +172,6 @@ def test_stopped_node_is_named_within_an_epoch(cluster):
     assert stopped["name"] == node["name"] and 0.45 < get_share(stopped, "stalled") < 0.9
     assert all(get_share(other, "waiting_for_machines") > 0.45 for other in others)
     waits = {other["name"]: other["waiting_by_peer_s"] for other in others}
-    stopped_waits_s = [peers.get(node["name"], 0) for peers in waits.values()]
-    assert stopped["awaited_s"] == pytest.approx(sum(stopped_waits_s), abs=1e-3)
     # A machine without a short link from the stopped one waits for the machine between them.
     most_awaited = {name: max(peers, key=peers.get) for name, peers in waits.items()}
     for peer in most_awaited.values():

@@ -16,8 +16,8 @@ constexpr double kMaxMeasurementAgeS = 600;
 // The speedups that a level needs.
 /// Over the present one, since a change places the epoch again, and again over level 0.
 constexpr double kMinSpeedup = 1.05;
-/// Over level 0, until both it and a halo are measured. On real machines, halos have lost
-/// unless waiting took most of the time.
+/// Over level 0, until both are measured or the present halo has measured faster. On real machines,
+/// halos have lost unless waiting took most of the time.
 constexpr double kMinUnverifiedSpeedup = 1.4;
 
 /// About 10 bytes at 165 MB/s.
@@ -53,14 +53,14 @@ double DepthSelector::predict_time_s(const DepthEstimate& estimate) const {
 }
 
 void DepthSelector::select_level() {
-  const bool has_comparison =
-      is_measured(0) && std::ranges::any_of(estimates_, [&](const DepthEstimate& estimate) {
-        return estimate.level > 0 && is_measured(estimate.level);
-      });
+  const auto is_compared = [&](std::size_t level) { return is_measured(0) && is_measured(level); };
+  const bool has_halo_won = is_compared(level_) && kMinSpeedup * predict_time_s(get_estimate()) <
+                                                       predict_time_s(estimates_.front());
   const auto get_score = [&](const DepthEstimate& estimate) {
     const double time_s = predict_time_s(estimate) * (estimate.level == level_ ? 1 : kMinSpeedup);
-    if (estimate.level > 0) return time_s;
-    return time_s / (has_comparison ? kMinSpeedup : kMinUnverifiedSpeedup);
+    if (estimate.level == 0) return time_s;
+    return time_s *
+           (has_halo_won || is_compared(estimate.level) ? kMinSpeedup : kMinUnverifiedSpeedup);
   };
   level_ = std::ranges::min_element(estimates_, {}, get_score)->level;
 }

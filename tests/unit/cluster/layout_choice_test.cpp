@@ -104,7 +104,7 @@ TEST(LayoutChoice, CountNeverGrowsWithTheRoundTrip) {
     EXPECT_LE(count, previous_count) << step;
     previous_count = count;
   }
-  EXPECT_LT(previous_count, 20);
+  EXPECT_LT(previous_count, 16);
 }
 
 TEST(LayoutChoice, GivesAMillionSubscribersAboutTenOf32Machines) {

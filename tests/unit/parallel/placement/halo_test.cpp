@@ -153,6 +153,17 @@ TEST(DepthSelector, AbandonsAHaloThatMeasuresNoGainAndLaterTriesAgain) {
   EXPECT_EQ(run.run_stages(20, {4, 1, 4}).back(), 1);
 }
 
+TEST(DepthSelector, KeepsAHaloThatGainsLessThanATrialNeeds) {
+  // 5 s without a halo, and 4.3 s with one.
+  EXPECT_EQ(std::ranges::count(SimulatedRun().run_stages(50, {4, 3, 4}), 1), 49);
+}
+
+TEST(DepthSelector, TriesNoDeeperHaloForASmallGainAfterAFailedTrial) {
+  // Level 1 takes 7.3 s, from which level 2 is predicted to take 6 s, against 7 s without a halo.
+  const std::vector<std::size_t> levels = SimulatedRun().run_stages(50, {6, 6, 6});
+  EXPECT_EQ(std::ranges::count(levels, 0), 49);
+}
+
 TEST(DepthSelector, AvoidsAHaloWhosePacketsSaturateTheNetwork) {
   EXPECT_EQ(std::ranges::count(SimulatedRun(0, 1e8).run_stages(20, {4, 2, 1}), 0), 20);
 }
