@@ -53,3 +53,6 @@ fell from 3.44 to between 1.30 and 1.56 (three alternating runs on a busy machin
 - An arena per stage exceeded a limit of 4 GiB of address space. Stages now reuse arenas.
 
 **Not done.** A site that stays on its worker is still saved and restored at a checkpoint. Skipping the restoration could save about a quarter of the pause.
+
+With the threshold of 1.5, 8 s of `subscribers` without the steady start took 39.2, 38.2 and 38.0 s on 32 idle cores, alternated with 42.0, 38.9 and 38.8 s for bf0b58f, with equal digests. That includes the cheaper events.
+Hand-offs and checkpoints took 24 to 30 of about 1,150 worker seconds, against 4 to 12.

@@ -58,6 +58,9 @@ so the count jumped up as the round trip grew. The model therefore interpolates 
 
 A second cluster did not confirm the gain of halos: forced ones lost. There the model took 11 machines, for 3.66 s, where 16 without halos took 3.12 s in one run. So its halo term is unproven, and in effect only favors more machines.
 
+On [a third cluster](subscribers-baseline.md#halos-divided-routers-and-checkpoints-within-an-epoch), 12 to 14 machines were no faster than 8 or 9. So the halo term is gone, and the constants are 90 ns and 0.4 round trips:
+the earlier fit, scaled for six workers per machine instead of seven. The model again takes 8 or 9 quiet machines.
+
 ## Why the default resized
 
 This is reconstructed from the code, since the log does not have the round trip.

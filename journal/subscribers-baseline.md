@@ -225,7 +225,7 @@ and some core stalled for over 10% of the time on only six machines. The old pro
 | then, bf0b58f | 8, 9, 8 | 2.74, 2.48, 2.92 |
 | the model without halos, and a trial only for a predicted 1.5 times | 9, 9, 8 | 2.95, 2.76, 2.92 |
 
-All twelve runs have the digest `833445f12cc7ad83`. **None of the three changes made `subscribers` faster.** The last row is 0 to 11% slower than its neighbors. It takes four checkpoints where the old program takes none within the epoch,
+In the last row, workers computed for 40 to 47% of their time and waited for machines for 37 to 42%. All twelve runs have the digest `833445f12cc7ad83`. **None of the three changes made `subscribers` faster.** The last row is 0 to 11% slower than its neighbors. It takes four checkpoints where the old program takes none within the epoch,
 and has six workers per machine instead of seven, but those two were not timed apart. In 5 s runs on 9 machines, the old program took 3.3 and 2.8, the new one with seven workers 2.9 and 3.0, and with six 2.4 and 4.6.
 On 13 machines it took 4.0 and 4.7, so the wrong guess was again that more machines would pay. `backbone`, whose servers are hot, went from 9.2 to 4.9 on 8 machines of the second cluster, in one pair of 3 s.
 

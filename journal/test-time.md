@@ -89,4 +89,4 @@ range has written two epochs, and has dedicated cores. Its assertions are unchan
 `test_engine_agrees_with_reference_simulator_on_a_cluster[10]` of the halos failed in four of six runs with sanitizers, with right results. That scenario's machines are over 30 ms apart, so it needed a halo only in some placements. Seed 14, which has one in most epochs, replaces it.
 
 `test_stopped_node_is_named_within_an_epoch` failed in 4 of 70 runs with sanitizers. In the two whose waits were printed, the three machines formed a chain with the stopped one at its end. The far machine rightly waited for the middle one,
-which was thus awaited longest. The test now follows the waits to the stopped machine.
+which was thus awaited longest. The test now follows the waits to the stopped machine, and so no longer compares it with the middle one.
