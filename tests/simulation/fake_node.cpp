@@ -16,6 +16,11 @@ constexpr Milliseconds kStepDuration = 500ms;
 constexpr int kStepsPerEpoch = 2;
 constexpr std::uint64_t kMaxWrongEpochs = 4;
 
+/// Of the segment for which write_segment wrote `object`.
+TimeNs parse_end_ns(const ObjectInfo& object) {
+  return std::stoll(object.name.substr(object.name.rfind('-') + 1));
+}
+
 }  // namespace
 
 template <typename Request>
@@ -299,6 +304,7 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   }
   process.job = job;
   process.time_ns = std::max<TimeNs>(job.first_epoch * kSecond, job.start_ns);
+  EXPECT_EQ(job.first_epoch, process.time_ns / kSecond);
   process.reports.add_report(WorkersStarted{{1}});
   if (job.is_time_range() && job.checkpoints.empty() && job.first_epoch > 0) {
     process.wrong_epoch_count = 1 + draw_index(kMaxWrongEpochs);
@@ -306,7 +312,7 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   }
   EXPECT_EQ(job.checkpoints.empty(), process.time_ns == 0);
   for (const ObjectInfo& checkpoint : job.checkpoints) {
-    EXPECT_EQ(std::stoul(checkpoint.name), (process.time_ns - 1) / kSecond);
+    EXPECT_EQ(parse_end_ns(checkpoint), process.time_ns);
     if (const Bytes* content = find_object(process.run_id, checkpoint.name))
       process.wrong_epoch_count = std::stoull(*content);
     else
@@ -441,9 +447,8 @@ void FakeNode::write_segment(Process& process) {
   const bool is_wrong = process.wrong_epoch_count > 0;
   process.wrong_epoch_count -= is_wrong;
   const auto write_object = [&](const std::string& kind) {
-    const std::string name =
-        fmt::format("{:08}-{}-{}{}.{}", epoch, job.generation, job.machine_index,
-                    start_ns % kSecond == 0 ? "" : fmt::format("-{}", start_ns), kind);
+    const std::string name = fmt::format("{:08}-{}-{}-{}.{}", epoch, job.generation,
+                                         job.machine_index, process.time_ns, kind);
     Bytes content = kind == "checkpoint" ? std::to_string(process.wrong_epoch_count) : kind;
     content.resize(std::max(content.size(), machine_.object_sizes[kind]), ' ');
     store_object(process.run_id, name, content);
