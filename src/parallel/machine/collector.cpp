@@ -54,6 +54,8 @@ std::shared_ptr<Collector::SegmentFiles> Collector::create_segment(
   auto segment = std::make_shared<SegmentFiles>();
   segment->report.first_epoch = epoch;
   segment->name = fmt::format("{:08}-{}-{}", epoch, job_.generation, job_.machine_index);
+  // The objects of two copies hold the same records in another order, so their names must differ.
+  if (job_.copy_index > 0) segment->name += 'm';
   if (stage_after_cut) segment->name += fmt::format("-{}", *stage_after_cut);
   segment->trace.emplace(job_.object_directory, segment->name + ".trace");
   return segment;

@@ -21,18 +21,20 @@ constexpr std::array kJobPathKeys = {"input_directory", "object_directory", "cre
 
 ORBITWARP_DEFINE_JSON_FIELDS(ExecutionOptions, sync, partition, halo_ms, checkpoint_interval_s,
                              may_replicate, may_idle_owners)
-ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyAddress, name, host, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyId, machine_index, copy_index)
+ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count, mirror)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RangeBoundaries, segment_epochs, dense_first_epoch,
                                    dense_last_epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, options,
-                                   model_version, input_directory, object_directory,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_index, copy_index,
+                                   options, model_version, input_directory, object_directory,
                                    credentials_directory, action_file, range_boundaries,
                                    retains_agents, first_epoch, end_epoch, start_ns, stop_ns,
                                    cuts_epochs, cut_seed, checkpoints, statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,
-                                   planned_s, usage)
+                                   planned_s, usage, lost_copies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochTimes, epoch, planned_s, executed_s, handed_off_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns,
                                    ends_within_epoch, digest, transfer_balance, trace, statistics,

@@ -22,7 +22,7 @@
 namespace orbitwarp {
 
 inline constexpr int kControlDescriptor = 3;
-/// With more than one machine: a listening TCP socket at this machine's MachineInfo address.
+/// With more than one machine: a listening TCP socket at this copy's CopyAddress.
 inline constexpr int kPeerListenerDescriptor = 4;
 
 /// Sent once, when the processes exist.
@@ -40,10 +40,10 @@ struct Heartbeat {
   std::uint64_t packet_events = 0;
   /// Local workers that have been stopped or frozen for a second.
   std::vector<int> unresponsive_pids;
-  /// Indices of the peers from which nothing has arrived for 1.5 seconds.
+  /// Indices of the peers from none of whose copies anything has arrived for 1.5 seconds.
   std::vector<std::uint32_t> unresponsive_machines;
   ExecutionMode mode = ExecutionMode::kPartitioned;
-  /// False until every peer has answered this machine.
+  /// False until a copy of every peer has answered this machine.
   bool is_connected = true;
   /// The machine's steady clock, on which all times of its reports are. Its origin is arbitrary.
   double clock_s = 0;
@@ -52,6 +52,9 @@ struct Heartbeat {
   std::optional<double> planned_s;
   /// Since the start of the process. Empty while no workers exist.
   MachineUsage usage;
+  /// The copies with which this process no longer exchanges frames: the connection broke, or the
+  /// copy lagged by more than its send buffer.
+  std::vector<CopyId> lost_copies{};
 };
 
 /// When the machine had finished each phase of an epoch.
@@ -102,7 +105,7 @@ struct MachineFailed {
   enum class Kind : std::uint8_t {
     /// A worker died, or the machine lacked a resource such as memory. A replay may succeed.
     kCrash,
-    /// A connection to a peer broke, usually because of a failure there.
+    /// The connections to all copies of a peer broke, usually because of a failure there.
     kPeerLost,
     kDiskFull,
     /// A replay would fail too: an invalid answer of a scheme, a causality violation.

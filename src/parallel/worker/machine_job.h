@@ -44,6 +44,14 @@ struct ExecutionOptions {
   }
 };
 
+/// Where one machine process runs and listens.
+struct CopyAddress {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+/// One partition of a job, and the address of its copy 0.
 struct MachineInfo {
   std::string name;
   std::string host;
@@ -52,7 +60,36 @@ struct MachineInfo {
   std::uint32_t process_count = 1;
   /// The cores that this run may expect on the machine; at least 1.
   std::uint32_t core_count = 1;
+  /// Its copy 1, which executes the same events with the same process and core counts.
+  std::optional<CopyAddress> mirror{};
+
+  std::uint32_t get_copy_count() const { return mirror ? 2 : 1; }
+  CopyAddress get_address(std::uint32_t copy_index) const {
+    return copy_index == 0 ? CopyAddress{name, host, port} : mirror.value();
+  }
 };
+
+/// One machine process of a generation.
+struct CopyId {
+  std::uint32_t machine_index = 0;
+  std::uint32_t copy_index = 0;
+
+  auto operator<=>(const CopyId&) const = default;
+};
+
+/// In ascending order.
+inline std::vector<CopyId> list_copies(const std::vector<MachineInfo>& machines) {
+  std::vector<CopyId> copies;
+  for (std::uint32_t machine_index = 0; machine_index < machines.size(); ++machine_index) {
+    for (std::uint32_t index = 0; index < machines[machine_index].get_copy_count(); ++index)
+      copies.push_back({machine_index, index});
+  }
+  return copies;
+}
+
+inline CopyAddress get_copy_address(const std::vector<MachineInfo>& machines, CopyId copy) {
+  return machines.at(copy.machine_index).get_address(copy.copy_index);
+}
 
 /// Where the segments of a time range end.
 struct RangeBoundaries {
@@ -73,13 +110,15 @@ struct RangeBoundaries {
 /// Each of this many first epochs of a job ends a segment, however short it is.
 inline constexpr Epoch kInitialSegmentCount = 2;
 
-/// Equal on all machines of a generation, apart from `machine_index` and the directories.
+/// Equal on all machines of a generation, apart from the two indices and the directories.
 struct MachineJob {
   /// Unique per start of the run, and usable in a file name. Peers of another generation are
   /// refused.
   std::string generation;
   std::vector<MachineInfo> machines;
   std::uint32_t machine_index = 0;
+  /// 1 on the machine's mirror.
+  std::uint32_t copy_index = 0;
   ExecutionOptions options;
 
   /// That of the program that started the run.
