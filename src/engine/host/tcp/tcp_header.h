@@ -32,6 +32,9 @@ enum class TcpPacketKind : std::uint64_t {
   kAck,
   /// An ACK whose first block reports a segment that arrived twice (RFC 2883).
   kDsack,
+  /// The previous two with the flag ECE (RFC 3168).
+  kEceAck,
+  kEceDsack,
 };
 
 inline constexpr unsigned kMaxSackBlocks = 3;
@@ -40,7 +43,7 @@ inline constexpr unsigned kSackOffsetBits = 20;
 /// The largest number of unacknowledged segments, which is also the largest SACK offset.
 inline constexpr std::int32_t kMaxWindowSegments = (1 << kSackOffsetBits) - 1;
 
-/// The clock of the timestamp option (RFC 7323). It does not wrap within the longest run.
+/// The clock of the timestamp option (RFC 7323). The longest run needs 30 bits.
 constexpr std::int32_t to_timestamp_ms(TimeNs time_ns) { return time_ns / kMillisecond; }
 
 /// True if the low kEchoBits bits of `timestamp_ms` do not identify it at `time_ns`.
@@ -82,7 +85,9 @@ struct [[gnu::packed]] TcpHeader : WordAccess<TcpHeader> {
     return kind == TcpPacketKind::kAck && (get_word(1) >> kBlocksShift | get_word(2)) == 0;
   }
 
-  std::int32_t get_timestamp_ms() const { return get_word(1) >> kBlocksShift; }
+  std::int32_t get_timestamp_ms() const {
+    return (get_word(1) >> kBlocksShift) % (1U << kTimestampBits);
+  }
   /// Requires that the blocks are 0.
   void set_timestamp(TimeNs now_ns) {
     set_word(1, get_word(1) | std::int64_t{to_timestamp_ms(now_ns)} << kBlocksShift);
@@ -127,7 +132,30 @@ struct [[gnu::packed]] TcpHeader : WordAccess<TcpHeader> {
     set_word(2, tag);
   }
 
-  unsigned get_first_sack_index() const { return kind == TcpPacketKind::kDsack ? 1 : 0; }
+  // Explicit congestion notification (RFC 3168).
+  bool is_data() const { return kind == TcpPacketKind::kData || kind == TcpPacketKind::kLastData; }
+  /// True for a packet with the codepoint ECT or CE, which a queue may mark instead of dropping it.
+  bool is_ecn_capable() const { return is_data() && (get_word(1) & kEcnBit) != 0; }
+  /// Sets the codepoint CE. Requires is_ecn_capable.
+  void mark_congestion() { set_word(1, get_word(1) | kCeBit); }
+  /// Sets ECT on a data segment, or makes a SYN or a SYN-ACK an ECN-setup packet.
+  void enable_ecn() { set_word(1, get_word(1) | kEcnBit); }
+  /// Only for a SYN or a SYN-ACK.
+  bool is_ecn_setup() const { return (get_word(1) & kEcnBit) != 0; }
+  /// The next five are only for a data segment.
+  bool has_congestion_mark() const { return (get_word(1) & kCeBit) != 0; }
+  bool has_cwr_flag() const { return (get_word(1) & kCwrBit) != 0; }
+  void set_cwr_flag() { set_word(1, get_word(1) | kCwrBit); }
+  bool has_attached_ece_flag() const { return (get_word(1) & kAttachedEceBit) != 0; }
+  void attach_ece_flag() { set_word(1, get_word(1) | kAttachedEceBit); }
+  bool has_ece_flag() const { return kind >= TcpPacketKind::kEceAck; }
+  /// Only for an ACK, after set_duplicate_segment.
+  void set_ece_flag() { set_word(0, get_word(0) | kEceKindBit); }
+
+  bool has_dsack() const {
+    return kind == TcpPacketKind::kDsack || kind == TcpPacketKind::kEceDsack;
+  }
+  unsigned get_first_sack_index() const { return has_dsack() ? 1 : 0; }
   SegmentRange get_sack_block(unsigned index) const {
     const SegmentRange offsets = get_offsets(index);
     return {get_segment() + offsets.begin, get_segment() + offsets.end};
@@ -140,7 +168,7 @@ struct [[gnu::packed]] TcpHeader : WordAccess<TcpHeader> {
   /// The segment that a DSACK reports, or kNoSegment. It can lie on either side of `segment`, so
   /// its offset is stored as the difference of the first block's offsets.
   SegmentNumber get_duplicate_segment() const {
-    if (kind != TcpPacketKind::kDsack) return kNoSegment;
+    if (!has_dsack()) return kNoSegment;
     return get_segment() + get_sack_block(0).end - get_sack_block(0).begin;
   }
   /// Requires that `duplicate` is within kMaxWindowSegments of `segment`.
@@ -156,10 +184,17 @@ struct [[gnu::packed]] TcpHeader : WordAccess<TcpHeader> {
   static constexpr int kSegmentShift = 3;
   static constexpr int kTransferShift = 40;
   static constexpr int kBlocksShift = 8;
-  // In word 1, after the timestamp. Its last bit is unused.
-  static constexpr int kAttachedAckShift = kBlocksShift + 32;
-  static constexpr int kAttachedAckBits = kSackOffsetBits + 2;
-  static constexpr int kHasAckShift = kAttachedAckShift + kAttachedAckBits;
+  // The rest of word 1 in a packet without SACK blocks.
+  static constexpr int kTimestampBits = 30;
+  static constexpr std::uint64_t kCeBit = 1ULL << (kBlocksShift + kTimestampBits);
+  static constexpr std::uint64_t kCwrBit = kCeBit << 1;
+  static constexpr int kAttachedAckShift = kBlocksShift + kTimestampBits + 2;
+  static constexpr int kAttachedAckBits = kSackOffsetBits + 1;
+  static constexpr std::uint64_t kAttachedEceBit = 1ULL << (kAttachedAckShift + kAttachedAckBits);
+  static constexpr int kHasAckShift = kAttachedAckShift + kAttachedAckBits + 1;
+  static constexpr std::uint64_t kEcnBit = 1ULL << (kHasAckShift + 1);
+  /// The difference between the kinds of ACK with and without ECE.
+  static constexpr std::uint64_t kEceKindBit = 2;
 
   std::int32_t expand_echo(TimeNs sent_ns) const {
     const std::int32_t sent_ms = to_timestamp_ms(sent_ns);
