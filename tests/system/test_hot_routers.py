@@ -34,10 +34,10 @@ def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
     arguments, expected_results = baseline
     run_orbitwarp("run", *arguments, "--processes=3", "--sync", sync, "--output", tmp_path)
     assert read_results(tmp_path) == expected_results
-    # The third epoch is placed by the measured rates, which are low during slow start.
-    for epoch in read_json(tmp_path / "run.json")["epochs"][:2]:
-        assert epoch["split_routers"] > 0 or sync == "window"
-        assert epoch["worker_lookahead_ns"] > 1_000_000
+    epochs = read_json(tmp_path / "run.json")["epochs"]
+    # Later epochs may be placed by the measured rates, which are low during slow start.
+    assert epochs[0]["split_routers"] > 0 or sync == "window"
+    assert all(epoch["worker_lookahead_ns"] > 1_000_000 for epoch in epochs)
 
 
 @pytest.mark.parametrize("halo_ms", [0, 6])
@@ -45,6 +45,8 @@ def test_a_hot_server_is_split_among_machines(tmp_path, baseline, halo_ms):
     arguments, expected_results = baseline
     layout = ["--machines=3", "--processes=3", f"--halo-ms={halo_ms}"]
     with FailpointCluster(tmp_path) as cluster:
+        # Beside a slow machine, the share of a fast one is large enough for the whole server.
+        cluster.set_failpoints(["equal_machine_speeds"])
         run_id = cluster.submit_run(*arguments, *layout, "--wait")
         cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
     assert read_results(tmp_path / "run") == expected_results

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/failpoint.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "base/stopwatch.h"
@@ -76,7 +77,7 @@ void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
 
 std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
-  if (!settings.is_compute_bound) return {};
+  if (!settings.is_compute_bound || is_failpoint_active("equal_machine_speeds")) return {};
   // The first two epochs are placed before any has been executed.
   if (speed_ == 0) {
     std::vector<double> speeds(count_busy_cores(settings));

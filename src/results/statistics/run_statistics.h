@@ -26,7 +26,8 @@ struct ExecutionProfile {
   std::uint64_t executed_events = 0;
   /// The events of the machine's busiest satellite with its terminals, or of its busiest gateway.
   std::uint64_t busiest_router_events = 0;
-  /// The routers whose base this worker owns, and of which another worker owns some unit.
+  /// The routers whose base this worker owns at the start of the epoch, and of which another worker
+  /// owns some unit.
   std::uint64_t split_routers = 0;
   /// How often the worker advanced its clock.
   std::uint64_t rounds = 0;
@@ -52,7 +53,7 @@ struct ExecutionProfile {
     role = part.role;
     executed_events += part.executed_events;
     busiest_router_events += part.busiest_router_events;
-    split_routers = part.split_routers;
+    if (rounds == 0) split_routers = part.split_routers;
     rounds += part.rounds;
     null_messages += part.null_messages;
     events_s += part.events_s;
