@@ -3,6 +3,8 @@
 
 queue  one committing run per node and a queue behind them, before and after the loss of a node
 wide   one run on all nodes but two: the time from the loss of one until the next commit
+
+All nodes share one disk, whose syncs would set the pace. Set TMPDIR to a file system in memory.
 """
 
 import argparse
@@ -100,6 +102,7 @@ def measure_queue(submit: list[str | Path], options: argparse.Namespace) -> None
         "status": ["status"],
         "submit": submit,
     }
+    measure_leader("busy, without clients", options.duration_s, {})
     measure_leader("busy", options.duration_s, commands)
     kill_node(f"local-{options.nodes // 2}")
     measure_leader("after the loss of a node", options.duration_s, commands)

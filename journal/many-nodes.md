@@ -48,5 +48,29 @@ Samples of 4 s with 250 nodes and about 250 running runs, while further runs wer
 
 The commit rate was not recorded with these samples, so the rise in the second row may be more commits.
 
-**Still open.** The aim is two cores, and 0.5 s for the slowest 1% of `status` and `submit`. No run of the benchmark reached its measurement of those: eight clients submitted only about 20 runs per second, and the cause is not known.
-The leader still has a thread per node and two per run, a commit still rewrites the whole manifest, and each node holds a thread per idle connection.
+Eight clients submitted only about 20 runs per second there. With the data of all nodes in memory instead of on one shared disk, they submit 70, so the syncs of 250 nodes on that disk were the cause.
+
+### With the data in memory
+
+A virtual machine with 32 cores, 254 commits per second, 10 s per measurement, and one client that repeats `status RUN`, `status` and `submit`. Equal builds differ by 20% between runs.
+
+| step, each with the earlier ones | idle | busy | after the loss of a node |
+|---|---|---|---|
+| none | 0.44 to 0.61 | 2.7 to 3.3 | 3.2 to 4.0 |
+| `malloc` without fast bins, trimming or small mappings (not kept) | 0.55 | 2.8 | 3.3 |
+| small superseded objects are removed 32 at a time; the isolation probe tries four nodes first; etcd's attempts reuse threads; fewer system calls per request | 0.30, 0.33 | 2.4, 2.5 | 2.7, 2.9 |
+| no copy of a message's body, and no count of all nodes per commit | 0.32, 0.35 | 2.4, 2.6 | 2.9, 3.0 |
+
+The inputs of a run are on five nodes, so each commit's removal had called seven, the leader among them. That was the largest single part. The last step gained nothing that these runs can show.
+Without the client, the busy leader takes 2.0 and 2.3 cores, against 2.8 and 3.0 at first.
+
+| the slowest of about 30 requests, in seconds | before | after |
+|---|---|---|
+| `status RUN`, `submit` | 0.06 to 0.60 | 0.06 to 0.16 |
+| `status` of all 1,250 runs | 0.24, 0.27 | 0.19, 0.21 |
+| the same after the loss of a node | 0.86, 1.37 | 0.53, 0.80 |
+
+A run on 125 of 127 nodes restarted 1.6 s after the loss of one, and committed again after 7.9 s, in one trial. The leader had up to 2,153 threads meanwhile.
+
+**In the way of two cores.** A run costs about 17 requests per second, of which 5 poll its machine and 4.5 poll its node and renew its lease. Each takes 0.4 ms: a quarter in waking threads, a fifth in `malloc`,
+and the rest in JSON, TLS and the kernel. No part is above 12%. Fewer threads would need an asynchronous transport; the leader has one per node and two per run.

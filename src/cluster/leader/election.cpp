@@ -23,6 +23,8 @@ constexpr int kMaxIsolatedCount = 2;
 constexpr Milliseconds kIsolationCheckInterval = 2s;
 /// Exceeds a jumbo frame, so that a probe fails on a link that drops only large packets.
 constexpr std::size_t kProbePaddingBytes = 10'000;
+/// One answer suffices, so a large cluster first probes this many nodes.
+constexpr std::size_t kProbeSampleSize = 4;
 /// Covers three attempts of a write.
 constexpr Milliseconds kMaxWriteDuration = 6s;
 
@@ -318,19 +320,23 @@ void Election::monitor_reachability(const std::stop_token& stop_token) {
 }
 
 bool Election::reaches_other_node(NodeTransport& transport, Milliseconds timeout) {
-  const std::vector<NodeRecord> nodes = read_node_records(store_);
+  std::vector<NodeRecord> nodes = read_node_records(store_);
+  std::erase_if(nodes, [&](const NodeRecord& node) { return node.name == host_.self.name; });
   std::atomic<bool> has_answer = false;
-  run_concurrently(nodes.size(), [&](std::size_t index) {
-    if (nodes[index].name == host_.self.name) return;
-    try {
-      const DescribeNodeRequest request{nodes[index].name, std::string(kProbePaddingBytes, ' ')};
-      transport.call_method(nodes[index].endpoint, request, timeout);
-      has_answer = true;
-      isolated_count_ = 0;
-    } catch (const Error&) {
-      // Another node may answer.
-    }
-  });
+  const auto probe_nodes = [&](std::size_t node_count, Milliseconds probe_timeout) {
+    run_concurrently(node_count, [&](std::size_t index) {
+      try {
+        const DescribeNodeRequest request{nodes[index].name, std::string(kProbePaddingBytes, ' ')};
+        transport.call_method(nodes[index].endpoint, request, probe_timeout);
+        has_answer = true;
+        isolated_count_ = 0;
+      } catch (const Error&) {
+        // Another node may answer.
+      }
+    });
+  };
+  if (nodes.size() > 2 * kProbeSampleSize) probe_nodes(kProbeSampleSize, timeout / 4);
+  if (!has_answer) probe_nodes(nodes.size(), timeout);
   return has_answer;
 }
 

@@ -19,9 +19,16 @@ NodeDirectory::NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint
 void NodeDirectory::register_node(const NodeRecord& record) {
   const std::scoped_lock lock(mutex_);
   const auto [entry, is_new] = nodes_.try_emplace(record.name);
-  if (entry->second.membership != record.membership) ++change_count_;
+  const bool is_changed = entry->second.membership != record.membership;
+  if (is_changed) ++change_count_;
   if (entry->second.endpoint != record.endpoint) entry->second.indexed_store_version.reset();
   static_cast<NodeRecord&>(entry->second) = record;
+  if (is_new || is_changed) {
+    current_nodes_.clear();
+    for (const auto& [name, node] : nodes_) {
+      if (node.membership != Membership::kRemoved) current_nodes_.push_back(&node);
+    }
+  }
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
     do poll_node(name);
@@ -140,8 +147,8 @@ NodeState NodeDirectory::get_node(const std::string& name) const {
 std::vector<NodeState> NodeDirectory::select_nodes(const Predicate& predicate) const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeState> nodes;
-  for (const auto& [name, node] : nodes_) {
-    if (node.membership != Membership::kRemoved && predicate(node)) nodes.push_back(node);
+  for (const NodeState* node : current_nodes_) {
+    if (predicate(*node)) nodes.push_back(*node);
   }
   return nodes;
 }
@@ -161,22 +168,23 @@ std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& r
   });
 }
 
-std::size_t NodeDirectory::count_nodes(const Predicate& predicate) const {
+std::size_t NodeDirectory::count_nodes() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(nodes_, [&](const auto& entry) {
-    return entry.second.membership != Membership::kRemoved && predicate(entry.second);
-  });
+  return current_nodes_.size();
+}
+
+bool NodeDirectory::has_nodes(std::size_t min_count, const Predicate& predicate) const {
+  const std::scoped_lock lock(mutex_);
+  for (auto node = current_nodes_.begin(); min_count > 0 && node != current_nodes_.end(); ++node)
+    min_count -= predicate(**node) ? 1 : 0;
+  return min_count == 0;
 }
 
 std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name,
                                                          bool includes_draining) const {
   const SteadyClock::time_point now = SteadyClock::now();
   const std::scoped_lock lock(mutex_);
-  std::vector<const NodeState*> nodes;
-  nodes.reserve(nodes_.size());
-  for (const auto& [node_name, node] : nodes_) {
-    if (node.membership != Membership::kRemoved) nodes.push_back(&node);
-  }
+  std::vector<const NodeState*> nodes = current_nodes_;
   const std::size_t index = std::ranges::find(nodes, name, &NodeState::name) - nodes.begin();
   // Nodes 2i and 2i + 1 are partners.
   std::rotate(nodes.begin(), nodes.begin() + index / 2 * 2, nodes.end());

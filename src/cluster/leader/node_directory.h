@@ -80,14 +80,15 @@ class NodeDirectory {
   /// Sorted by name, without the removed nodes.
   std::vector<NodeState> list_nodes() const;
   /// Without the removed nodes.
-  std::size_t count_nodes(const Predicate& predicate = [](const NodeState&) { return true; }) const;
+  std::size_t count_nodes() const;
+  /// Whether `min_count` of those meet `predicate`.
+  bool has_nodes(std::size_t min_count, const Predicate& predicate) const;
   std::vector<NodeState> list_up_nodes() const;
   /// The nodes that are up and may hold objects of the run. See HolderIndex.
   std::vector<NodeState> list_possible_holders(const std::string& run_id) const;
   void add_holder(const Endpoint& node, const std::string& run_id);
   /// The median over the nodes that are up.
   double get_round_trip_s() const;
-  std::size_t count_active_nodes() const { return count_nodes(&NodeState::accepts_work); }
 
   /// The nodes that accept work, starting with `name` and its fixed partner, and ending with the
   /// slow ones. With random partners, almost any two lost nodes would hold both copies of
@@ -107,6 +108,13 @@ class NodeDirectory {
                   std::same_as<Request, CopyObjectsRequest>)
       add_holder(node, request.run_id);
     return transport_->call_method(node, request, timeout, attachment);
+  }
+
+  /// Executes a write, and returns a NodeReport::store_version that the node had before it.
+  std::uint64_t write_to_node(const NodeRecord& node, const auto& request) {
+    const std::uint64_t store_version = get_node(node.name).report.value().store_version;
+    call_node(node.endpoint, request);
+    return store_version;
   }
 
   /// Calls `nodes`, which were up, in parallel, and returns the responses of those that answer.
@@ -150,6 +158,8 @@ class NodeDirectory {
   mutable std::mutex mutex_;
   ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
+  /// Those of `nodes_` that are not removed.
+  std::vector<const NodeState*> current_nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
   HolderIndex holders_;
   TaskGroup background_tasks_;

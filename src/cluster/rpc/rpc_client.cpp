@@ -38,8 +38,11 @@ void RpcClient::use_connection(Milliseconds timeout,
 
 RpcClient::ConnectionList::iterator RpcClient::acquire_connection() {
   const std::lock_guard lock(mutex_);
-  idle_connections_.remove_if(
-      [](const TlsConnection& connection) { return !connection.is_idle(); });
+  idle_connections_.erase(idle_connections_.begin(),
+                          std::ranges::find_if(idle_connections_, &TlsConnection::is_idle));
+  // The least recently used connection is the first that the server closes.
+  if (idle_connections_.size() > 1 && !idle_connections_.back().is_idle())
+    idle_connections_.pop_back();
   if (idle_connections_.empty()) idle_connections_.emplace_front();
   if (is_shut_down_) throw UnavailableError("the client of {} was shut down", server_.host);
   busy_connections_.splice(busy_connections_.begin(), idle_connections_, idle_connections_.begin());

@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <utility>
+
 #include "base/tls/openssl_error.h"
 #include "base/tls/tls_acceptor.h"
 #include "base/tls/tls_context.h"
@@ -118,6 +120,7 @@ void TlsConnection::enable_buffering() {
 }
 
 void TlsConnection::set_timeout(Milliseconds timeout) {
+  if (std::exchange(timeout_, timeout) == timeout) return;
   const timeval value{.tv_sec = timeout.count() / 1000, .tv_usec = timeout.count() % 1000 * 1000};
   set_socket_option(socket_, SOL_SOCKET, SO_RCVTIMEO, value);
   set_socket_option(socket_, SOL_SOCKET, SO_SNDTIMEO, value);

@@ -77,6 +77,8 @@ class TlsConnection {
   FileDescriptor socket_;
   std::shared_ptr<SSL> session_;
   Bytes receive_buffer_;
+  /// That of `socket_`.
+  Milliseconds timeout_{};
 };
 
 }  // namespace orbitwarp

@@ -47,9 +47,8 @@ std::vector<std::string> list_ids(const RecordsById& records) {
 }  // namespace
 
 bool adopt_markers(const LeaderContext& leader) {
-  std::vector<NodeState> nodes = leader.nodes.list_nodes();
-  const std::size_t min_node_count = std::min(nodes.size(), kCopyCount);
-  std::erase_if(nodes, [](const NodeState& node) { return !node.is_up(); });
+  const std::vector<NodeState> nodes = leader.nodes.list_up_nodes();
+  const std::size_t min_node_count = std::min(leader.nodes.count_nodes(), kCopyCount);
   if (nodes.size() < min_node_count) throw UnavailableError("fewer than two nodes are up");
 
   RecordsById resident_records;

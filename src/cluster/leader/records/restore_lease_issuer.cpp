@@ -21,9 +21,7 @@ std::uint64_t call_any_node(NodeDirectory& nodes, const std::vector<NodeState>& 
                             const Request& request) {
   const auto store_version = std::make_shared<std::atomic<std::uint64_t>>();
   const auto call_target = [&nodes, request, store_version](const NodeRecord& node) {
-    const std::uint64_t version = nodes.get_node(node.name).report.value().store_version;
-    nodes.call_node(node.endpoint, request);
-    *store_version = version;
+    *store_version = nodes.write_to_node(node, request);
   };
   try {
     store_copies(nodes, {targets.begin(), targets.end()}, 1, kWriteHedgeDelay, call_target);

@@ -24,9 +24,7 @@ std::vector<std::uint64_t> store_markers_on(NodeDirectory& nodes,
   const auto stored = std::make_shared<std::pair<std::mutex, std::vector<std::uint64_t>>>();
   store_copies(nodes, targets, kCopyCount, kWriteHedgeDelay,
                [&nodes, stored, request = StoreMarkerRequest{record}](const NodeRecord& node) {
-                 const std::uint64_t version =
-                     nodes.get_node(node.name).report.value().store_version;
-                 nodes.call_node(node.endpoint, request);
+                 const std::uint64_t version = nodes.write_to_node(node, request);
                  crash_at_failpoint("commit_after_first_marker");
                  const std::scoped_lock lock(stored->first);
                  stored->second.push_back(version);
@@ -95,10 +93,11 @@ std::optional<RunRecord> RunTable::find_record(const std::string& id) const {
 std::vector<RunRecord> RunTable::find_reported_records(const std::vector<std::string>& ids) {
   // Two other nodes can store the markers of an unfinished commit and report its time, as
   // Election::get_status_without_leader does. The earlier time is then no longer true.
-  const std::size_t writable_count = nodes_.count_nodes(
-      [](const NodeState& node) { return node.is_up() && node.report->disk_error.empty(); });
+  const bool can_write_copies = nodes_.has_nodes(kCopyCount, [](const NodeState& node) {
+    return node.is_up() && node.report->disk_error.empty();
+  });
   const bool may_skip_commits =
-      writable_count < kCopyCount && read_node_records(store_.get_store()).size() <= kCopyCount;
+      !can_write_copies && read_node_records(store_.get_store()).size() <= kCopyCount;
   std::vector<RunRecord> records;
   std::vector<std::string> archived_ids;
   // A change that begins during this call need not delay it.
@@ -319,9 +318,7 @@ void RunTable::confirm_commit(const RunRecord& record) {
   entry_changed_.notify_all();
 }
 
-bool RunTable::can_store_markers() const {
-  return nodes_.count_nodes(&NodeState::is_up) >= kCopyCount;
-}
+bool RunTable::can_store_markers() const { return nodes_.has_nodes(kCopyCount, &NodeState::is_up); }
 
 std::vector<NodeRecord> RunTable::rank_marker_targets(const std::string& id) const {
   std::string first_node = store_.get_leader_name();

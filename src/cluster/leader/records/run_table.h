@@ -34,7 +34,7 @@ class RunTable {
   /// end of the page, since their states depend on more than the record.
   std::vector<RunRecord> list_page_candidates(const RunPageQuery& query);
 
-  bool can_store_copies() const { return nodes_.count_active_nodes() >= kCopyCount; }
+  bool can_store_copies() const { return nodes_.has_nodes(kCopyCount, &NodeState::accepts_work); }
   /// Unlike copies, markers also go to a draining node.
   bool can_store_markers() const;
 

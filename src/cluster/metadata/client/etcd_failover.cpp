@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/errors.h"
+#include "base/thread_cache.h"
 
 namespace orbitwarp {
 namespace {
@@ -75,6 +76,10 @@ class AttemptQueue {
 
 }  // namespace
 
+EtcdFailover::~EtcdFailover() {
+  for (const auto& [member_index, attempt] : attempts_) attempt.wait();
+}
+
 EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>& members,
                                                 const std::string& method,
                                                 const nlohmann::json& request, bool is_idempotent) {
@@ -135,7 +140,7 @@ EtcdFailover::Result EtcdFailover::post_request(const std::vector<MemberAddress>
 void EtcdFailover::start_attempt(std::size_t member_index, std::function<void()> attempt) {
   const std::lock_guard lock(mutex_);
   std::erase_if(attempts_, [](const auto& entry) { return has_ended(entry.second); });
-  attempts_.emplace(member_index, std::async(std::launch::async, std::move(attempt)));
+  attempts_.emplace(member_index, run_on_cached_thread(std::move(attempt)));
 }
 
 bool EtcdFailover::has_pending_attempt(std::size_t member_index) {

@@ -19,6 +19,7 @@ class EtcdFailover {
   };
 
   explicit EtcdFailover(EtcdGateway& gateway) : gateway_(gateway) {}
+  ~EtcdFailover();
 
   /// Tries the members in turn until one answers or the call times out. If `is_idempotent`, an
   /// attempt that is late is *hedged*: the next one starts beside it. Otherwise the call ends with
