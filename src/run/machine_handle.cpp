@@ -27,9 +27,8 @@ ChildProcess start_machine_process(ChildProcessOptions options, FileDescriptor& 
 }  // namespace
 
 MachineHandle::MachineHandle(const MachineJob& job, ChildProcessOptions options)
-    : process_(start_machine_process(std::move(options), socket_)),
-      pending_output_(encode_machine_job(job) + "\n") {
-  send_pending_output();
+    : process_(start_machine_process(std::move(options), socket_)) {
+  send_job(job);
 }
 
 MachineHandle::~MachineHandle() {
@@ -63,6 +62,11 @@ void MachineHandle::acknowledge_segment(TimeNs end_ns) {
 
 void MachineHandle::request_checkpoint() {
   pending_output_ += fmt::format("{}\n", kCheckpointRequestLine);
+  send_pending_output();
+}
+
+void MachineHandle::send_job(const MachineJob& job) {
+  pending_output_ += encode_machine_job(job) + "\n";
   send_pending_output();
 }
 

@@ -24,6 +24,8 @@ class MachineHandle {
 
   void acknowledge_segment(TimeNs end_ns);
   void request_checkpoint();
+  /// Makes a standby take over.
+  void send_job(const MachineJob& job);
 
   /// Does not wait for the exit, as the destructor does.
   void request_exit();

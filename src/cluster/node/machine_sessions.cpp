@@ -75,20 +75,25 @@ void MachineSessions::unpack_inputs(const PrepareMachineRequest& request) const 
                     decode_input_bundle(bundle));
 }
 
+void MachineSessions::stop_earlier_generations(const std::string& run_id,
+                                               const std::string& generation) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, session] : sessions_) {
+    if (session->run_id == run_id &&
+        find_generation_counter(name) < find_generation_counter(generation))
+      session->request_stop();
+  }
+}
+
 std::uint16_t MachineSessions::prepare_machine(const PrepareMachineRequest& request) {
   unpack_inputs(request);
   const auto session = std::make_shared<Session>();
   session->run_id = request.run_id;
   session->term = request.term;
   if (request.has_peers) session->listener = listen_for_peers();
+  if (!request.is_standby) stop_earlier_generations(request.run_id, request.generation);
   {
     const std::scoped_lock lock(mutex_);
-    for (const auto& [generation, other] : sessions_) {
-      if (other->run_id == request.run_id &&
-          find_generation_counter(generation) < find_generation_counter(request.generation)) {
-        other->request_stop();
-      }
-    }
     sessions_[request.generation] = session;
   }
   // The machine process dies with the thread that starts it.
@@ -108,6 +113,8 @@ void MachineSessions::supervise_machine(Session& session) const {
   std::unique_lock lock(session.mutex);
   session.changed.wait_for(lock, kOrphanTimeout, [&] { return session.job || session.is_stopped; });
   if (!session.job) return;
+  const MachineJob first_job = *session.job;
+  bool is_standby = first_job.is_standby;
   lock.unlock();
 
   const FileDescriptor log = open_log_pipe(store_, session.run_id);
@@ -116,13 +123,15 @@ void MachineSessions::supervise_machine(Session& session) const {
       .nice_increment = kWorkerNiceIncrement};
   if (session.listener.get() >= 0)
     options.descriptors[kPeerListenerDescriptor] = session.listener.get();
-  MachineHandle machine(*session.job, options);
+  MachineHandle machine(first_job, options);
   for (TimeNs acknowledged_ns = 0;;) {
     const std::vector<MachineReport> reports = machine.read_reports(kControlInterval);
     const std::scoped_lock report_lock(session.mutex);
     if (session.is_stopped || has_elapsed(session.last_poll_time, kOrphanTimeout)) return;
     for (const MachineReport& report : reports) session.reports.add_report(report);
     if (!reports.empty()) session.changed.notify_all();
+    if (std::exchange(is_standby, session.job->is_standby) != session.job->is_standby)
+      machine.send_job(*session.job);
     const TimeNs committed_ns = session.reports.get_committed_ns();
     if (std::exchange(acknowledged_ns, committed_ns) != committed_ns)
       machine.acknowledge_segment(committed_ns);
@@ -148,8 +157,9 @@ void MachineSessions::start_machine(MachineJob job) {
   job.input_directory = store_.get_run_directory(session->run_id) / kInputDirectoryName;
   job.object_directory = store_.get_run_directory(session->run_id) / kObjectDirectoryName;
   job.credentials_directory = cluster_.get_credentials_directory();
+  if (!job.is_standby) stop_earlier_generations(session->run_id, job.generation);
   const std::scoped_lock lock(session->mutex);
-  if (!session->job) session->job = std::move(job);
+  if (!session->job || (session->job->is_standby && !job.is_standby)) session->job = std::move(job);
   session->last_poll_time = SteadyClock::now();
   session->changed.notify_all();
 }

@@ -30,6 +30,7 @@ class MachineSessions {
   void unpack_inputs(const PrepareMachineRequest& request) const;
   FileDescriptor listen_for_peers() const;
   std::shared_ptr<Session> find_session(const std::string& generation);
+  void stop_earlier_generations(const std::string& run_id, const std::string& generation);
   void supervise_machine(Session& session) const;
 
   const ClusterFile& cluster_;

@@ -214,9 +214,13 @@ struct PrepareMachineRequest {
   std::uint64_t term = 0;
   ObjectInfo input_bundle;
   bool has_peers = false;
-  ORBITWARP_JSON_MEMBERS(PrepareMachineRequest, run_id, generation, term, input_bundle, has_peers)
+  /// The node stops the run's earlier generations at once, or else when this one takes over.
+  bool is_standby = false;
+  ORBITWARP_JSON_MEMBERS(PrepareMachineRequest, run_id, generation, term, input_bundle, has_peers,
+                         is_standby)
 };
 
+/// A process that has a job ignores it, unless it is a standby and this is its final job.
 struct StartMachineRequest {
   static constexpr const char* kMethod = "start_machine";
   using Response = EmptyMessage;

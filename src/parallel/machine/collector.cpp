@@ -192,7 +192,7 @@ bool Collector::is_complete(const OpenStage& state) const {
 
 void Collector::merge_stages() {
   if (!job_.is_time_range()) load_statistics();
-  for (Stage stage = job_.first_epoch;; ++stage) {
+  for (Stage stage = machine_.settings.first_stage;; ++stage) {
     std::unique_lock lock(mutex_);
     stage_completed_.wait(
         lock, [&] { return open_stages_.contains(stage) && is_complete(open_stages_.at(stage)); });

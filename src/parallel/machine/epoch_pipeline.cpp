@@ -48,11 +48,11 @@ EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Stage
 
 void EpochPipeline::run_epochs() {
   if (job_.is_episode()) policy_.emplace(scenario_, job_.action_file);
-  prepare_first_epoch();
+  start_first_epoch();
   for (Epoch epoch = job_.first_epoch + 1; epoch < job_.end_epoch + kPipelineDepth; ++epoch) {
     if (epoch >= job_.first_epoch + kPipelineDepth) finish_epoch();
     if (policy_ && epoch <= job_.end_epoch) report_to_policy(epoch - 1);
-    if (epoch < job_.end_epoch) publish_stage(prepare_epoch(epoch));
+    if (epoch < job_.end_epoch) publish_stage(open_stage(plan_stage(epoch)));
   }
   output_task_.get();
 }
@@ -63,78 +63,85 @@ void EpochPipeline::report_to_policy(Epoch epoch) {
   policy_->report_epoch(context.plan, context.counters, statistics);
 }
 
-void EpochPipeline::prepare_first_epoch() {
+void EpochPipeline::plan_first_epoch() {
+  if (!stages_.empty()) return;
   const Epoch epoch = job_.first_epoch;
-  const CheckpointPosition position{epoch,
-                                    machine_.settings.start_ns - scenario_.get_boundary_ns(epoch)};
-  std::vector<Bytes> checkpoints;
-  for (const ObjectInfo& object : job_.checkpoints) {
-    pause_at_failpoint("before_checkpoint_read");
-    checkpoints.push_back(read_object(job_.object_directory, object));
-  }
-  const auto for_each_chunk = [&](CheckpointChunkKind kind, const auto& visit) {
-    for (const Bytes& checkpoint : checkpoints)
-      for_each_checkpoint_chunk(checkpoint, position, kind, visit);
-  };
-  for_each_chunk(CheckpointChunkKind::kPlanner, [&](ByteView state) {
+  const bool has_checkpoint = !job_.checkpoints.empty();
+  if (has_checkpoint) {
+    const Bytes state = read_planner_state(machine_);
+    restored_state_hash_ = hash_bytes(state);
     plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state);
-  });
+  }
   if (epoch > 0) {
     Arena& arena = machine_.slots.get_arena(epoch - 1);
     const bool needs_previous_plan =
         machine_.slots.keeps_previous_plan() || plans_.needs_measurements();
-    if (checkpoints.empty())
-      machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
+    if (!has_checkpoint)
+      plans_.get_planner().estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
     if (needs_previous_plan) {
       last_plan_ = plans_.plan_epoch(epoch - 1, false);
-    } else if (!checkpoints.empty()) {
-      machine_.planner.skip_epoch(arena);
+    } else if (has_checkpoint) {
+      plans_.get_planner().skip_epoch(arena);
     }
   }
-  const PlannedStage& stage = prepare_epoch(epoch);
-  const EpochContext& context = stage.context;
-  if (is_first_machine()) {
-    for_each_chunk(CheckpointChunkKind::kEpochTotals,
-                   [&](ByteView totals) { add_epoch_totals(totals, context); });
-  }
-  publish_stage(stage);
+  plan_stage(epoch);
+}
 
+bool EpochPipeline::is_first_plan_current() const {
+  return stages_.front().context.plan.epoch == job_.first_epoch &&
+         hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+}
+
+void EpochPipeline::start_first_epoch() {
+  plan_first_epoch();
+  const PlannedStage& stage = open_stage(stages_.front());
+  const EpochContext& context = stage.context;
+  const CheckpointReader checkpoint(machine_);
+  if (is_first_machine()) checkpoint.restore_epoch_totals(context);
+  publish_stage(stage);
+  checkpoint.send_snapshots(context);
   const MachineBus& bus = machine_.bus;
-  for_each_chunk(CheckpointChunkKind::kSnapshots,
-                 [&](ByteView records) { send_checkpoint_records(bus, context, records); });
-  bus.publish_handoff(bus.get_layout().get_machine_partition(job_.machine_index), epoch + 1);
+  bus.publish_handoff(bus.get_layout().get_machine_partition(job_.machine_index),
+                      context.stage + 1);
   schedule_.restart_interval();
 }
 
-EpochPipeline::PlannedStage& EpochPipeline::prepare_epoch(Epoch epoch) {
+EpochPipeline::PlannedStage& EpochPipeline::plan_stage(Epoch epoch) {
   const Stopwatch stopwatch;
-  const Stage number = stages_.empty() ? epoch : stages_.back().context.stage + 1;
+  const Stage number =
+      stages_.empty() ? machine_.settings.first_stage : stages_.back().context.stage + 1;
   PlannedStage& stage = stages_.emplace_back();
   EpochContext& context = stage.context;
   context.stage = number;
-  context.start_ns = std::max(scenario_.get_boundary_ns(epoch), machine_.settings.start_ns);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
-  bool ends_segment =
+  stage.ends_segment =
       is_first_machine() && schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested());
   context.plan = plans_.plan_epoch(
-      epoch, (ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
+      epoch, (stage.ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
   if (machine_.slots.keeps_previous_plan()) context.previous_plan = last_plan_;
   last_plan_ = context.plan;
-  if (machine_.cuts_epochs)
-    stage.seeded_cut_ns = schedule_.draw_cut_ns(context.start_ns, get_planned_end_ns(context));
-  std::pair decision(ends_segment, stage.seeded_cut_ns);
-  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
-  std::tie(ends_segment, stage.seeded_cut_ns) = decision;
 
   Arena& arena = plans_.get_link_arena(epoch);
   place_stage(stage, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   context.created_bytes =
       arena.construct<std::uint64_t>(plans_.needs_demand() ? 2 * scenario_.flows.size() : 0);
-  context.is_checkpointed = ends_segment && has_successor;
   stage.profile.planning_s = stopwatch.get_elapsed_s();
-  collector_.open_stage(context, get_planned_end_ns(context), ends_segment);
+  return stage;
+}
+
+EpochPipeline::PlannedStage& EpochPipeline::open_stage(PlannedStage& stage) {
+  EpochContext& context = stage.context;
+  const Epoch epoch = context.plan.epoch;
+  context.start_ns = std::max(context.plan.start_ns, machine_.settings.start_ns);
+  if (machine_.cuts_epochs)
+    stage.seeded_cut_ns = schedule_.draw_cut_ns(context.start_ns, get_planned_end_ns(context));
+  std::pair decision(stage.ends_segment, stage.seeded_cut_ns);
+  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
+  std::tie(stage.ends_segment, stage.seeded_cut_ns) = decision;
+  context.is_checkpointed = stage.ends_segment && epoch + 1 < scenario_.get_epoch_count();
+  collector_.open_stage(context, get_planned_end_ns(context), stage.ends_segment);
   return stage;
 }
 
@@ -204,7 +211,8 @@ EpochPipeline::CutDecision EpochPipeline::wait_for_cut() {
   const MachineBus& bus = machine_.bus;
   while (const std::optional<PartitionIndex> worker = find_busy_worker(context.stage)) {
     const bool has_advanced = bus.get_owner_promise() > make_running_promise(context.start_ns);
-    if (!has_advanced && context.stage == job_.first_epoch) schedule_.restart_interval();
+    if (!has_advanced && context.stage == machine_.settings.first_stage)
+      schedule_.restart_interval();
     if (has_advanced) schedule_.record_progress();
     if (has_advanced && !schedule_.has_seed() && !collector_.has_commit_backlog()) {
       if (placer_.is_placement_outdated()) return CutDecision::kNewPlacement;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "parallel/machine/checkpoint_reader.h"
 #include "parallel/machine/checkpoint_schedule.h"
 #include "parallel/machine/collector.h"
 #include "parallel/machine/plan_sequence.h"
@@ -22,11 +23,17 @@ class EpochPipeline {
   EpochPipeline(MachineContext& machine, PlanSequence& plans, StageArenas& arenas,
                 Collector& collector, Relay* relay);
 
+  /// Plans and places the job's first epoch, unless that has been done. It publishes nothing.
+  void plan_first_epoch();
+  /// Whether that plan still holds after RunSettings::take_over.
+  bool is_first_plan_current() const;
   void run_epochs();
 
  private:
   struct PlannedStage {
     EpochContext context;
+    /// Whether a segment ends with the epoch.
+    bool ends_segment = false;
     /// The cut that a seed prescribes, or kInfiniteTime.
     TimeNs seeded_cut_ns = kInfiniteTime;
     /// The state of the placer after this stage. Null without cuts.
@@ -50,9 +57,11 @@ class EpochPipeline {
   }
   ExecutionMode get_mode(const EpochContext& context) const;
 
-  void prepare_first_epoch();
+  void start_first_epoch();
   /// Plans and places `epoch`, and appends it to `stages_`.
-  PlannedStage& prepare_epoch(Epoch epoch);
+  PlannedStage& plan_stage(Epoch epoch);
+  /// Sets the start of a result of plan_stage, and adds it to its segment.
+  PlannedStage& open_stage(PlannedStage& stage);
   void place_stage(PlannedStage& stage, Arena& arena);
   void publish_stage(const PlannedStage& stage);
   void report_to_policy(Epoch epoch);
@@ -91,6 +100,8 @@ class EpochPipeline {
   StageArenas& arenas_;
   RunPlacer placer_;
   CheckpointSchedule schedule_{job_};
+  /// Of the planner's state from which the first epoch was planned.
+  std::uint64_t restored_state_hash_ = 0;
   std::optional<EpochPlan> last_plan_;
   /// The current stage, which the workers are executing, and the prepared ones after it.
   std::deque<PlannedStage> stages_;

@@ -32,15 +32,24 @@ class MachineProcess {
     while (!control_.is_closed()) {
       supervise();
       const std::optional<std::string> line = control_.read_line(kHeartbeatInterval);
-      if (!line || !collector_) continue;
-      *line == kCheckpointRequestLine ? collector_->request_checkpoint()
-                                      : collector_->acknowledge_commit(std::stoll(*line));
+      if (line && collector_) handle_line(*line);
+      if (final_job_ && is_standing_by_) catch_failure([this] { take_over(); });
     }
     workers_.reset();
     _exit(EXIT_SUCCESS);
   }
 
  private:
+  void handle_line(const std::string& line) {
+    if (line == kCheckpointRequestLine) {
+      collector_->request_checkpoint();
+    } else if (line.starts_with('{')) {
+      final_job_ = decode_machine_job(line);
+    } else {
+      collector_->acknowledge_commit(std::stoll(line));
+    }
+  }
+
   void load_job() {
     std::optional<std::string> line;
     while (!line && !control_.is_closed()) line = control_.read_line(kHeartbeatInterval);
@@ -74,7 +83,6 @@ class MachineProcess {
     start_thread([this] { usage_meter_->sample_periodically(); });
     collector_.emplace(*machine_, control_, *usage_meter_);
     start_thread([this] { collector_->receive_frames(); });
-    start_thread([this] { collector_->merge_stages(); });
     start_thread([this] {
       collector_->finish_segments();
       is_job_complete_ = true;
@@ -83,11 +91,39 @@ class MachineProcess {
       relay_.emplace(machine_->settings, machine_->bus);
       start_thread([this] { relay_->forward_frames(); });
     }
+    if (!machine_->settings.job.is_standby) return start_execution();
+    start_thread([this] {
+      plans_->replace_planner();
+      create_pipeline();
+      pipeline_->plan_first_epoch();
+      is_standing_by_ = true;
+    });
+  }
+
+  void create_pipeline() {
+    pipeline_.emplace(*machine_, *plans_, *stage_arenas_, *collector_, relay_ ? &*relay_ : nullptr);
+  }
+
+  /// No other thread reads the start of the job at this time.
+  void take_over() {
+    machine_->settings.take_over(*std::exchange(final_job_, std::nullopt));
+    loaded_s_ = read_clock_s();
+    usage_meter_->reset_usage();
+    start_execution();
+  }
+
+  void start_execution() {
+    start_thread([this] { collector_->merge_stages(); });
     start_thread([this] {
       start_thread_timer(machine_->bus.get_planner_times());
       set_time_category(TimeCategory::kPlanning);
-      EpochPipeline(*machine_, *plans_, *stage_arenas_, *collector_, relay_ ? &*relay_ : nullptr)
-          .run_epochs();
+      if (pipeline_ && !pipeline_->is_first_plan_current()) {
+        pipeline_.reset();
+        plans_->replace_planner();
+      }
+      if (!pipeline_) create_pipeline();
+      pipeline_->run_epochs();
+      pipeline_.reset();
       set_thread_idle();
     });
   }
@@ -133,7 +169,11 @@ class MachineProcess {
     for (PartitionIndex worker = 0; worker < bus.get_layout().owner_count; ++worker) {
       heartbeat.packet_events += bus.get_progress(worker).packet_events;
     }
-    if (collector_) {
+    if (machine_->settings.job.is_standby) {
+      // The monitor of the final job must not mistake these for its own.
+      heartbeat.loaded_s.reset();
+      heartbeat.is_standing_by = is_standing_by_;
+    } else if (collector_) {
       heartbeat.mode = collector_->get_mode();
       heartbeat.planned_s = collector_->get_planned_s();
       // The time after the last segment is no part of the job.
@@ -157,6 +197,12 @@ class MachineProcess {
   std::optional<UsageMeter> usage_meter_;
   std::optional<Collector> collector_;
   std::optional<Relay> relay_;
+  /// Only the planner thread uses it.
+  std::optional<EpochPipeline> pipeline_;
+  /// A standby's planner thread has ended.
+  std::atomic<bool> is_standing_by_ = false;
+  /// From its arrival until the takeover.
+  std::optional<MachineJob> final_job_;
 
   std::atomic<bool> is_job_complete_ = false;
   std::mutex failure_mutex_;

@@ -30,11 +30,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_ind
                                    options, model_version, input_directory, object_directory,
                                    credentials_directory, action_file, range_boundaries,
                                    retains_agents, first_epoch, end_epoch, start_ns, stop_ns,
-                                   cuts_epochs, cut_seed, checkpoints, statistics)
+                                   cuts_epochs, cut_seed, checkpoints, statistics, is_standby)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,
-                                   planned_s, usage, lost_copies)
+                                   planned_s, usage, lost_copies, is_standing_by)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochTimes, epoch, planned_s, executed_s, handed_off_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns,
                                    ends_within_epoch, digest, transfer_balance, trace, statistics,

@@ -50,8 +50,10 @@ struct Heartbeat {
   /// When it had loaded the scenario, and when it had planned the job's first epoch.
   std::optional<double> loaded_s;
   std::optional<double> planned_s;
-  /// Since the start of the process. Empty while no workers exist.
+  /// Since the start of the process, or its takeover. Empty while no workers exist.
   MachineUsage usage;
+  /// A standby is ready for its final job, which the control plane writes as another line.
+  bool is_standing_by = false;
   /// The copies with which this process no longer exchanges frames: the connection broke, or the
   /// copy lagged by more than its send buffer.
   std::vector<CopyId> lost_copies{};

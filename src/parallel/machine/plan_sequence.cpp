@@ -18,7 +18,8 @@ static void load(Archive& archive, std::vector<LinkCounters>& counters) {
 }
 
 PlanSequence::PlanSequence(MachineContext& machine)
-    : planner_(machine.planner),
+    : machine_(machine),
+      planner_(&machine.planner),
       slots_(machine.slots),
       end_epoch_(machine.settings.job.end_epoch),
       // The schemes of a plugin may share data without a lock.
@@ -31,6 +32,17 @@ PlanSequence::PlanSequence(MachineContext& machine)
     link_arenas_.emplace_back(get_link_capacity_bytes(machine.scenario),
                               Arena::Sharing::kSharedWithChildren);
   }
+}
+
+void PlanSequence::replace_planner() {
+  // The first task starts the second.
+  if (next_epoch_.valid()) next_epoch_.get();
+  if (next_links_.valid()) next_links_.get();
+  counters_.clear();
+  created_bytes_.clear();
+  kept_states_.clear();
+  planner_ =
+      &own_planner_.emplace(machine_.scenario, machine_.ephemeris, machine_.settings.core_count);
 }
 
 void PlanSequence::add_counters(Epoch epoch, std::vector<LinkCounters> counters) {
@@ -56,10 +68,10 @@ CreatedBytes PlanSequence::get_created_bytes(Epoch epoch) const {
 PlanSequence::PlannedLinks PlanSequence::plan_links(Epoch epoch, bool keep_state) {
   Arena& arena = get_link_arena(epoch);
   arena.reset();
-  PlannedLinks links{keep_state ? planner_.save_link_state() : Bytes(),
-                     planner_.plan_next_links(arena, get_counters(epoch))};
+  PlannedLinks links{keep_state ? planner_->save_link_state() : Bytes(),
+                     planner_->plan_next_links(arena, get_counters(epoch))};
   if (keep_state && epoch == 0)
-    links.previous_state = planner_.add_steady_start(links.previous_state);
+    links.previous_state = planner_->add_steady_start(links.previous_state);
   return links;
 }
 
@@ -70,8 +82,8 @@ PlanSequence::PlannedEpoch PlanSequence::plan_routes(Epoch epoch, bool keep_stat
     next_links_ = link_thread_.submit_task([this, epoch] { return plan_links(epoch + 1, true); });
   Arena& arena = slots_.get_arena(epoch);
   arena.reset();
-  return {keep_state ? planner_.save_state(links.previous_state) : Bytes(),
-          planner_.plan_routes(links.plan, arena, get_counters(epoch), get_created_bytes(epoch))};
+  return {keep_state ? planner_->save_state(links.previous_state) : Bytes(),
+          planner_->plan_routes(links.plan, arena, get_counters(epoch), get_created_bytes(epoch))};
 }
 
 EpochPlan PlanSequence::plan_epoch(Epoch epoch, bool keep_state) {
@@ -95,7 +107,7 @@ void PlanSequence::restore_checkpoint(Epoch epoch, ByteView checkpoint) {
   } else {
     deserialize_values(checkpoint, planner_state, counters_);
   }
-  planner_.restore_state(planner_state);
+  planner_->restore_state(planner_state);
 }
 
 }  // namespace orbitwarp

@@ -3,6 +3,7 @@
 #include <deque>
 #include <future>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/task_thread.h"
@@ -23,8 +24,13 @@ class PlanSequence {
   /// Maps shared memory, so it must precede the fork of the workers.
   explicit PlanSequence(MachineContext& machine);
 
-  bool needs_counters() const { return planner_.needs_counters(); }
-  bool needs_demand() const { return planner_.needs_demand(); }
+  /// Forgets all plans, and continues with a new planner. A scheme may restore its state only into
+  /// a new instance.
+  void replace_planner();
+  Planner& get_planner() { return *planner_; }
+
+  bool needs_counters() const { return planner_->needs_counters(); }
+  bool needs_demand() const { return planner_->needs_demand(); }
   bool needs_measurements() const { return needs_counters() || needs_demand(); }
 
   /// `counters` are the sums over all machines. Needed only if needs_counters().
@@ -62,7 +68,10 @@ class PlanSequence {
   PlannedLinks plan_links(Epoch epoch, bool keep_state);
   PlannedEpoch plan_routes(Epoch epoch, bool keep_state);
 
-  Planner& planner_;
+  const MachineContext& machine_;
+  /// That of `machine_`, or `own_planner_`.
+  Planner* planner_;
+  std::optional<Planner> own_planner_;
   EpochSlots& slots_;
   Epoch end_epoch_;
   bool plans_links_ahead_;

@@ -4,7 +4,6 @@
 
 #include "parallel/placement/random_units.h"
 #include "parallel/sync/reduction_schedule.h"
-#include "parallel/worker/snapshot_sender.h"
 
 namespace orbitwarp {
 
@@ -24,7 +23,7 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
   EpochDirective directive{.plan_hash = context.plan.hash};
   RouterGraph graph(scenario, machine_.ephemeris, context.plan, count_balanced_parts(),
                     machine_.settings.core_count, load_meter_.get_flow_rates());
-  if (context.follows_cut() && context.stage != job_.first_epoch) {
+  if (context.follows_cut() && context.stage != machine_.settings.first_stage) {
     cut_stage_ = context.stage;
     graph.set_cut_number(context.stage);
   }
@@ -197,11 +196,6 @@ void RunPlacer::exchange_worker_maps(Epoch epoch, Placement& placement, Arena& a
   if (ReductionSchedule::has_horizons(placement)) {
     for (PeerChannel& peer : placement.peers) peer.lookahead_ns = peer.min_delay_ns;
   }
-}
-
-void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records) {
-  SnapshotSender(bus, SnapshotSender::Source::kExternal, [] {
-  }).send_records(context.stage, context.placement.node_map, records);
 }
 
 }  // namespace orbitwarp

@@ -96,7 +96,4 @@ class RunPlacer {
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };
 
-/// Passes `records`, which a checkpoint holds, to the local workers that need them in `context`.
-void send_checkpoint_records(const MachineBus& bus, const EpochContext& context, ByteView records);
-
 }  // namespace orbitwarp

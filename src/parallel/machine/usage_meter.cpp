@@ -95,6 +95,12 @@ MachineUsage UsageMeter::get_usage() const {
   return usage_;
 }
 
+void UsageMeter::reset_usage() {
+  const std::scoped_lock lock(mutex_);
+  take_sample();
+  usage_ = {};
+}
+
 MachineUsage UsageMeter::sample_usage() {
   const std::scoped_lock lock(mutex_);
   detect_pause();

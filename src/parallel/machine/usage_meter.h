@@ -23,6 +23,8 @@ class UsageMeter {
   MachineUsage get_usage() const;
   /// The same after a new sample.
   MachineUsage sample_usage();
+  /// Makes both count from now on.
+  void reset_usage();
 
  private:
   struct SampledWorker {

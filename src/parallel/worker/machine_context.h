@@ -13,7 +13,7 @@ struct MachineContext {
   explicit MachineContext(const MachineJob& job);
 
   const Scenario scenario;
-  const RunSettings settings;
+  RunSettings settings;
   const Ephemeris ephemeris;
   Planner planner;
   const NetworkModel model;

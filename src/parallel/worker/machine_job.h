@@ -152,6 +152,10 @@ struct MachineJob {
   /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
+  /// A *standby* plans and places its first epoch from the first checkpoint object alone, and
+  /// executes nothing. It then *takes over* with a second job, which differs only in its start and
+  /// the objects there. See docs/replacement.md.
+  bool is_standby = false;
 
   /// An episode plans each epoch from the results of the one before, and has no checkpoints.
   bool is_episode() const { return !action_file.empty(); }

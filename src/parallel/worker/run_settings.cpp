@@ -73,6 +73,14 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
                   layout.replica_count < core_count;
 }
 
+void RunSettings::take_over(const MachineJob& final_job) {
+  job.first_epoch = final_job.first_epoch;
+  job.start_ns = start_ns = final_job.start_ns;
+  job.checkpoints = final_job.checkpoints;
+  job.statistics = final_job.statistics;
+  job.is_standby = false;
+}
+
 MachineCapacity RunSettings::get_capacity(MachineIndex machine) const {
   const MachineInfo& info = job.machines[machine];
   MachineCapacity capacity{info.process_count, 0, info.core_count, job.options.may_idle_owners};

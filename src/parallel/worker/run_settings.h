@@ -15,7 +15,13 @@ struct RunSettings {
 
   MachineCapacity get_capacity(MachineIndex machine) const;
 
+  /// Moves the start of a standby to that of `final_job`. The workers keep their own copies, and
+  /// get the start from their first stage.
+  void take_over(const MachineJob& final_job);
+
   MachineJob job;
+  /// The number of the job's first stage.
+  Epoch first_stage = job.first_epoch;
   /// The simulated times between which the job executes. Its last epoch contains `end_ns - 1`.
   TimeNs start_ns;
   TimeNs end_ns;

@@ -34,7 +34,7 @@ class Worker {
   }
 
   void run_stages() {
-    for (TimeNs time_ns = settings_.start_ns; time_ns < settings_.end_ns; ++stage_) {
+    for (TimeNs time_ns = wait_for_start_ns(); time_ns < settings_.end_ns; ++stage_) {
       if (time_ns % epoch_ns_ == 0) {
         pause_at_failpoint("before_epoch_" + std::to_string(time_ns / epoch_ns_));
         profile_ = {.role = role_.get_profile_role()};
@@ -63,6 +63,15 @@ class Worker {
   const EpochContext& wait_for_context(Stage stage) {
     waiter_.wait_until(kPlanTopic, [&] { return slots_.is_published(stage); });
     return slots_.get_context(stage);
+  }
+
+  TimeNs wait_for_start_ns() {
+    if (!settings_.job.is_standby) return settings_.start_ns;
+    const TimeNs start_ns = wait_for_context(stage_).start_ns;
+    // The predecessor executed meanwhile, so this time is no part of the run's.
+    waiter_.take_waiting_seconds();
+    stopwatch_.restart();
+    return start_ns;
   }
 
   WorkerLoad execute_stage(const EpochContext& context) {
@@ -160,7 +169,7 @@ class Worker {
   PartitionSimulator& simulator_ = process_.get_simulator();
 
   const TimeNs epoch_ns_;
-  Stage stage_ = settings_.job.first_epoch;
+  Stage stage_ = settings_.first_stage;
   /// Of the last executed stage.
   TimeNs end_ns_ = 0;
   std::uint64_t reported_packet_events_ = 0;

@@ -37,6 +37,7 @@ void MachineRecorder::record_usage(const MachineUsage& usage) {
 void MachineRecorder::record_heartbeat(const Heartbeat& heartbeat) {
   record_clock(heartbeat.clock_s);
   record_usage(heartbeat.usage);
+  is_standing_by_ = heartbeat.is_standing_by;
   if (heartbeat.loaded_s) loaded_s_ = *heartbeat.loaded_s + *clock_offset_s_;
   if (heartbeat.planned_s) planned_s_ = *heartbeat.planned_s + *clock_offset_s_;
 }
@@ -61,7 +62,8 @@ MachineMeasurement MachineRecorder::get_measurement(const std::string& name) con
           .loaded_s = loaded_s_,
           .planned_s = planned_s_,
           .startup_s = startup_s_,
-          .silence_s = get_elapsed_s(report_time_)};
+          .silence_s = get_elapsed_s(report_time_),
+          .is_standing_by = is_standing_by_};
 }
 
 }  // namespace orbitwarp

@@ -22,6 +22,8 @@ struct MachineMeasurement {
   double startup_s = 0;
   /// Since its last report.
   double silence_s = 0;
+  /// As in its last Heartbeat.
+  bool is_standing_by = false;
 };
 
 inline constexpr double kRecentUsageWindowS = 10;
@@ -48,6 +50,7 @@ class MachineRecorder {
   std::optional<double> loaded_s_;
   std::optional<double> planned_s_;
   double startup_s_ = 0;
+  bool is_standing_by_ = false;
   MachineUsage usage_;
   /// At the end of the previous segment, or of the start-up.
   MachineUsage segment_usage_;

@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "cluster/leader/execution/cluster_range_host.h"
+#include "cluster/leader/execution/machine_jobs.h"
 #include "cluster/leader/execution/remote_generation.h"
 #include "run/time_ranges/range_execution.h"
 
@@ -103,7 +104,8 @@ void Coordinator::start_generation() {
     record.is_suspended = false;
   };
   record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
-  const MachineJob& job = job_ = adopted_job_ ? *adopted_job_ : create_job(manifest);
+  const MachineJob& job = job_ =
+      adopted_job_ ? *adopted_job_ : create_machine_job(leader_.nodes, record_, manifest, layout_);
   profiler_->start_generation(job, stored_profile);
   // A generation that was fenced during its adoption must stay fenced.
   record_.generation = find_generation_counter(job.generation).value();
@@ -129,29 +131,6 @@ void Coordinator::start_generation() {
   execution_ = std::move(execution);
 }
 
-MachineJob Coordinator::create_job(const Manifest& manifest) const {
-  // Any later generation may use time ranges, which start only at epoch boundaries.
-  const bool cuts_epochs = !record_.demand.time_ranges;
-  MachineJob job{
-      .generation = create_generation_name(record_.generation),
-      .options = record_.options,
-      .model_version = record_.model_version,
-      .first_epoch = manifest.get_end_epoch(),
-      .end_epoch = record_.needs_recomputation && !cuts_epochs ? record_.committed_epoch
-                                                               : record_.epoch_count,
-      .start_ns = manifest.committed_ns,
-      .stop_ns = record_.needs_recomputation ? record_.committed_ns : record_.duration_ns,
-      .cuts_epochs = cuts_epochs,
-      .checkpoints = manifest.checkpoints,
-      .statistics = manifest.statistics};
-  for (const auto& [name, resources] : layout_) {
-    job.machines.push_back({name, leader_.nodes.get_node(name).endpoint.host, 0,
-                            static_cast<std::uint32_t>(resources.slots),
-                            static_cast<std::uint32_t>(resources.cores)});
-  }
-  return job;
-}
-
 std::unique_ptr<Execution> Coordinator::start_execution(
     const MachineJob& job, const std::vector<LocatedObject>& objects) const {
   const std::uint32_t range_count =
@@ -169,7 +148,11 @@ std::unique_ptr<Execution> Coordinator::start_execution(
         std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
   }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
-  if (!adopted_job_) generation->prepare_machines(record_.input_bundle, objects);
+  if (!adopted_job_) {
+    // Two rounds, because a prepared machine does not wait long for the others.
+    generation->copy_objects(objects);
+    generation->prepare_machines(record_.input_bundle);
+  }
   generation->start_machines(committer_->get_position());
   return generation;
 }

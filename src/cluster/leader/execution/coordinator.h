@@ -48,8 +48,6 @@ class Coordinator {
   void run_generation(const std::stop_token& stop_token);
   void start_generation();
   void reclassify_failure();
-  /// The job that continues `manifest` on the layout.
-  MachineJob create_job(const Manifest& manifest) const;
   /// `objects` are those that the machines of `job` need. The last is the input bundle.
   std::unique_ptr<Execution> start_execution(const MachineJob& job,
                                              const std::vector<LocatedObject>& objects) const;

@@ -22,7 +22,7 @@ std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
   const auto can_continue = [&](const LocatedMachine& located) {
     return located.machine.committed_ns <= record.committed_ns;
   };
-  if (job.is_time_range() || job.start_ns > record.committed_ns ||
+  if (job.is_standby || job.is_time_range() || job.start_ns > record.committed_ns ||
       job.stop_ns != record.duration_ns || machines.size() != job.machines.size() ||
       !std::ranges::all_of(machines, can_continue))
     return std::nullopt;

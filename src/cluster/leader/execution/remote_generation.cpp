@@ -9,9 +9,7 @@ RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links,
     machines_.emplace_back(nodes, machine.name, run_id, job_.generation);
 }
 
-void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
-                                        const std::vector<LocatedObject>& objects) {
-  // Two rounds, because a prepared machine does not wait long for the others.
+void RemoteGeneration::copy_objects(const std::vector<LocatedObject>& objects) {
   run_concurrently(machines_.size(), [&](std::size_t index) {
     std::vector<LocatedObject> needed = objects;
     // Only the first machine continues the statistics.
@@ -22,9 +20,12 @@ void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
     std::ranges::rotate(needed, needed.begin() + needed.size() * index / machines_.size());
     machines_[index].copy_objects(order_sources(job_.machines[index].name, std::move(needed)));
   });
+}
+
+void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle) {
   run_concurrently(machines_.size(), [&](std::size_t index) {
     job_.machines[index].port =
-        machines_[index].prepare_process(input_bundle, machines_.size() > 1);
+        machines_[index].prepare_process(input_bundle, machines_.size() > 1, job_.is_standby);
   });
 }
 
@@ -38,6 +39,11 @@ void RemoteGeneration::start_machines(CommitPosition committed) {
       for (const MachineReport& report : reports) suspect_links(index, report);
     });
   }
+}
+
+MachineJob RemoteGeneration::release_machines() {
+  for (RemoteMachine& machine : machines_) machine.release_process();
+  return job_;
 }
 
 std::vector<LocatedObject> RemoteGeneration::order_sources(

@@ -15,11 +15,15 @@ class RemoteGeneration final : public Execution {
   RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links, const std::string& run_id,
                    MachineJob job);
 
-  /// Copies `objects`, which include `input_bundle`, to every node, and lets the nodes choose the
-  /// ports of the job. An adopted generation omits this.
-  void prepare_machines(const ObjectInfo& input_bundle, const std::vector<LocatedObject>& objects);
+  /// Copies `objects` to every node. An adopted generation omits this.
+  void copy_objects(const std::vector<LocatedObject>& objects);
+  /// Lets the nodes, which hold `input_bundle`, choose the ports of the job. An adopted generation
+  /// omits this, and so does one that continues a standby.
+  void prepare_machines(const ObjectInfo& input_bundle);
   /// The segments start at `committed`.
   void start_machines(CommitPosition committed);
+  /// See RemoteMachine::release_process. Returns the job with its ports.
+  MachineJob release_machines();
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
     return monitor_->take_segments(timeout);

@@ -104,6 +104,7 @@ RemoteMachine::~RemoteMachine() {
     const std::scoped_lock lock(supervisor_->handler_mutex);
     supervisor_->handle_reports = nullptr;
   }
+  if (is_released_) return;
   // If this request is lost, the node stops the process once nobody polls it.
   nodes_.post_request(supervisor_->endpoint,
                       StopMachineRequest{supervisor_->generation, nodes_.get_term()});
@@ -115,10 +116,11 @@ void RemoteMachine::copy_objects(const std::vector<LocatedObject>& objects) {
                   kTransferTimeout);
 }
 
-std::uint16_t RemoteMachine::prepare_process(const ObjectInfo& input_bundle, bool has_peers) {
+std::uint16_t RemoteMachine::prepare_process(const ObjectInfo& input_bundle, bool has_peers,
+                                             bool is_standby) {
   return call_start_step(nodes_, node_name_,
                          PrepareMachineRequest{run_id_, supervisor_->generation, nodes_.get_term(),
-                                               input_bundle, has_peers},
+                                               input_bundle, has_peers, is_standby},
                          kRequestTimeout);
 }
 

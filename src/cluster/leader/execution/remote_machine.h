@@ -30,10 +30,14 @@ class RemoteMachine {
   void copy_objects(const std::vector<LocatedObject>& objects);
   /// Returns the port on which the process will listen, if it `has_peers`. The node waits only
   /// seconds for start_process.
-  std::uint16_t prepare_process(const ObjectInfo& input_bundle, bool has_peers);
+  std::uint16_t prepare_process(const ObjectInfo& input_bundle, bool has_peers,
+                                bool is_standby = false);
   /// Returns at once. If an earlier leader has started the process, this adopts it, and the reports
   /// start with all but its committed segments.
   void start_process(const MachineJob& job, ReportHandler handle_reports);
+
+  /// Leaves the process running when this object is destroyed, for another to adopt.
+  void release_process() { is_released_ = true; }
 
   /// Whether the node has been unreachable for kUnreachableTimeout. Thread-safe.
   bool is_unreachable() const;
@@ -51,6 +55,7 @@ class RemoteMachine {
   const std::string node_name_;
   const std::string run_id_;
   const std::shared_ptr<Supervisor> supervisor_;
+  bool is_released_ = false;
 };
 
 }  // namespace orbitwarp
