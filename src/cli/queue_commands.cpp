@@ -28,6 +28,7 @@ struct QueueArguments {
   bool waits = false;
   bool prints_json = false;
   bool lists_all = false;
+  bool includes_checkpoints = false;
   bool covers_all_users = false;
 };
 
@@ -131,7 +132,9 @@ void delete_runs(ClusterClient& client, const QueueArguments& arguments) {
 }
 
 void fetch_run(ClusterClient& client, const QueueArguments& arguments) {
-  const TimeNs fetched_ns = client.fetch_run(arguments.run_id, arguments.output_directory);
+  const TimeNs fetched_ns =
+      client.fetch_run(arguments.run_id, arguments.output_directory, FetchMode::kKeepOtherRuns,
+                       arguments.includes_checkpoints);
   fmt::print(stderr, "fetched {} s of simulated time into {}\n",
              static_cast<double>(fetched_ns) / kSecond, arguments.output_directory);
 }
@@ -169,6 +172,9 @@ void add_queue_commands(CLI::App& app) {
                                 "RUN --output results", fetch_run);
   fetch->add_option("--output", arguments->output_directory, "Directory for the results")
       ->required();
+  fetch->add_flag(
+      "--checkpoints", arguments->includes_checkpoints,
+      "Also download the kept checkpoints, for replays and branches without the cluster");
   CLI::App* cancel =
       add_command("cancel", "Stop runs and keep their saved output", "--label trial", cancel_runs);
   CLI::App* remove = add_command("delete", "Stop runs and remove their data",

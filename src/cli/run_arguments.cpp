@@ -109,6 +109,11 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
           "--checkpoint-interval-s", execution.checkpoint_interval_s,
           "Least wall time between checkpoints; 0 means each of the first 500 epochs (default: 1)")
       ->check(create_range_validator(86'400));
+  command
+      .add_option("--keep-interval-s", arguments.options.keep_interval_s,
+                  "Simulated time between the checkpoints that the run keeps for replays and "
+                  "branches; 0 keeps none (default: 60, or 1% of the duration if that is more)")
+      ->check(create_range_validator(1'000'000));
 }
 
 LoadedScenario load_run_scenario(const RunArguments& arguments) {

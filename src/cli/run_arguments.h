@@ -17,8 +17,8 @@ struct RunArguments {
   RunOptions options;
 };
 
-/// Adds SCENARIO, --set, --processes, --time-ranges, --sync, --partition, --halo-ms and
-/// --checkpoint-interval-s.
+/// Adds SCENARIO, --set, --processes, --time-ranges, --sync, --partition, --halo-ms,
+/// --checkpoint-interval-s and --keep-interval-s.
 void add_run_arguments(CLI::App& command, RunArguments& arguments);
 
 /// Adds --set.

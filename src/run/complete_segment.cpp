@@ -4,8 +4,25 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "run/kept_checkpoints.h"
 
 namespace orbitwarp {
+namespace {
+
+std::vector<ObjectInfo> list_objects(const std::vector<HeldObject>& held_objects) {
+  std::vector<ObjectInfo> objects(held_objects.size());
+  std::ranges::transform(held_objects, objects.begin(), &HeldObject::object);
+  return objects;
+}
+
+/// True if it ends at a boundary with a checkpoint, and with the statistics from time 0.
+bool has_boundary_state(const CompleteSegment& segment) {
+  const SegmentWritten& first = segment.shares.front();
+  return first.checkpoint && !first.ends_within_epoch &&
+         (first.mode != ExecutionMode::kTimeRanges || !segment.range_statistics.empty());
+}
+
+}  // namespace
 
 void CompleteSegment::check_consistency(Epoch expected_first_epoch) const {
   std::uint64_t transfer_balance = 0;
@@ -59,16 +76,21 @@ std::vector<ObjectInfo> advance_manifest(Manifest& manifest,
       if (share.checkpoint) superseded.push_back(*share.checkpoint);
       manifest.execution.mode = std::max(manifest.execution.mode, share.mode);
     }
+    if (has_boundary_state(segment)) {
+      keep_checkpoint_if_due(manifest,
+                             {first.end_epoch, list_objects(segment.list_statistics()),
+                              list_objects(segment.list_checkpoints())},
+                             output.first_epoch);
+    }
   }
   const CompleteSegment& last = segments.back();
   manifest.committed_ns = last.get_end_ns();
   manifest.execution.discarded_packet_events += last.discarded_packet_events;
-  manifest.statistics.clear();
-  manifest.checkpoints.clear();
-  for (const HeldObject& held : last.list_statistics()) manifest.statistics.push_back(held.object);
-  for (const HeldObject& held : last.list_checkpoints())
-    manifest.checkpoints.push_back(held.object);
-  for (const ObjectInfo& object : manifest.list_state_objects()) std::erase(superseded, object);
+  manifest.statistics = list_objects(last.list_statistics());
+  manifest.checkpoints = list_objects(last.list_checkpoints());
+  for (const auto& needed : {manifest.list_state_objects(), manifest.list_kept_objects()}) {
+    for (const ObjectInfo& object : needed) std::erase(superseded, object);
+  }
   return superseded;
 }
 

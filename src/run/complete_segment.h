@@ -23,9 +23,10 @@ struct SegmentShare : SegmentWritten {
 struct CompleteSegment {
   /// By machine index.
   std::vector<SegmentShare> shares;
-  // Only in the last segment of a commit of time ranges.
-  /// The statistics from time 0, in the order of time. They replace those of `shares`.
+  /// Only from time ranges, where a commit ends or a checkpoint may be kept: the statistics from
+  /// time 0, in the order of time. They replace those of `shares`.
   std::vector<HeldObject> range_statistics{};
+  // Only in the last segment of a commit of time ranges.
   /// By object name: the node that has already stored its second copy.
   std::map<std::string, std::string> copy_nodes{};
   /// See RunInfo.

@@ -92,6 +92,8 @@ class LocalRun {
       directory_.commit_manifest(manifest_);
       crash_at_failpoint("run_after_first_manifest");
     }
+    if (!manifest_.is_finished() && action_file_.empty())
+      manifest_.keep_epochs = choose_keep_epochs(scenario_, request.options);
     previous_wall_s_ = manifest_.execution.wall_s;
     directory_.write_inputs(loaded.bundle);
     directory_.remove_unreferenced_files(manifest_);
@@ -142,7 +144,9 @@ class LocalRun {
                          .cuts_epochs = !uses_ranges && action_file_.empty() && !retains_agents_,
                          .cut_seed = cut_seed_,
                          .checkpoints = manifest_.checkpoints,
-                         .statistics = manifest_.statistics};
+                         .statistics = manifest_.statistics,
+                         .keep_epochs = manifest_.keep_epochs,
+                         .origin = manifest_.origin};
     profiler_.start_generation(job, read_profile_if_intact(directory_));
     TaskGroup tasks;
     std::unique_ptr<Execution> execution = start_execution(job, uses_ranges, tasks);

@@ -1,6 +1,7 @@
 #include "run/run_options.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/errors.h"
 #include "model/plan/planner.h"
@@ -35,6 +36,14 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
         "{} processes exceed the scenario's {} satellites: each process owns at least one",
         process_count, scenario.get_satellite_count());
   }
+}
+
+Epoch choose_keep_epochs(const Scenario& scenario, const RunOptions& options) {
+  if (options.keep_interval_s == 0) return 0;
+  const TimeNs interval_ns = options.keep_interval_s
+                                 ? std::llround(*options.keep_interval_s * kSecond)
+                                 : get_default_keep_interval_ns(scenario);
+  return std::max<TimeNs>(interval_ns / scenario.epoch_ns, 1);
 }
 
 std::optional<TimeRangePlan> resolve_time_ranges(const Scenario& scenario,

@@ -24,10 +24,15 @@ struct RunOptions {
   /// default because a later range starts before its state is proved, which conservative execution
   /// forbids. Turn it on for a long run without TCP or link counters, if cores are idle.
   std::uint32_t time_range_count = 1;
+  /// The simulated time between two kept checkpoints. 0 keeps none.
+  std::optional<double> keep_interval_s{};
 };
 
 /// Checks the schemes of `scenario`, and `options` against it. Throws InputError.
 void validate_run(const Scenario& scenario, const RunOptions& options);
+
+/// The value of Manifest::keep_epochs.
+Epoch choose_keep_epochs(const Scenario& scenario, const RunOptions& options);
 
 /// Absent if the run has a single range.
 std::optional<TimeRangePlan> resolve_time_ranges(const Scenario& scenario,

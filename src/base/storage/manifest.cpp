@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <set>
 
 #include "base/errors.h"
 #include "base/storage/json_fields.h"
@@ -12,8 +13,11 @@ namespace orbitwarp {
 namespace {
 
 constexpr int kManifestFormatVersion = 2;
-/// Version 1 does not have it.
+// Version 1 does not have these four.
 constexpr const char* kPartialEpochKey = "has_partial_epoch";
+constexpr const char* kKeepEpochsKey = "keep_epochs";
+constexpr const char* kKeptCheckpointsKey = "kept_checkpoints";
+constexpr const char* kOriginKey = "origin";
 constexpr const char* kSourceRunKey = "source_run";
 constexpr std::array<std::string_view, 3> kModeNames = {"partitioned", "replicated", "time_ranges"};
 
@@ -21,7 +25,39 @@ nlohmann::json read_manifest_json(const std::filesystem::path& path) {
   return read_json_file(path, kManifestFormatVersion, kManifestFormatVersion - 1);
 }
 
+/// Appends the objects of `checkpoints` that `objects` does not have.
+void append_kept_objects(const std::vector<KeptCheckpoint>& checkpoints,
+                         std::vector<ObjectInfo>& objects) {
+  std::set<std::string> names;
+  for (const ObjectInfo& object : objects) names.insert(object.name);
+  for (const KeptCheckpoint& kept : checkpoints) {
+    for (const auto* list : {&kept.statistics, &kept.checkpoints}) {
+      std::ranges::copy_if(*list, std::back_inserter(objects), [&](const ObjectInfo& object) {
+        return names.insert(object.name).second;
+      });
+    }
+  }
+}
+
 }  // namespace
+
+std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects) {
+  std::uint64_t size_bytes = 0;
+  for (const ObjectInfo& object : objects) size_bytes += object.size_bytes;
+  return size_bytes;
+}
+
+std::uint64_t Manifest::sum_digests() const {
+  std::uint64_t digest = origin.omitted_digest;
+  for (const Segment& segment : segments) digest += segment.digest;
+  return digest;
+}
+
+std::vector<ObjectInfo> Manifest::list_kept_objects() const {
+  std::vector<ObjectInfo> objects;
+  append_kept_objects(kept_checkpoints, objects);
+  return objects;
+}
 
 std::vector<ObjectInfo> Manifest::list_state_objects() const {
   std::vector<ObjectInfo> objects = statistics;
@@ -31,6 +67,7 @@ std::vector<ObjectInfo> Manifest::list_state_objects() const {
 
 std::vector<ObjectInfo> Manifest::list_objects() const {
   std::vector<ObjectInfo> objects = list_state_objects();
+  append_kept_objects(kept_checkpoints, objects);
   for (const Segment& segment : segments) {
     objects.insert(objects.end(), segment.traces.begin(), segment.traces.end());
   }
@@ -71,6 +108,10 @@ void from_json(const nlohmann::json& json, ExecutionMode& mode) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunInfo, processes, machines, wall_s, restarts,
                                                 mode, discarded_packet_events)
 ORBITWARP_DEFINE_JSON_FIELDS(Segment, first_epoch, end_epoch, digest, traces)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowConversion, stored_flow_count, changed_tables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayFilter, from_ns, to_ns, flow_ranges, nodes)
+ORBITWARP_DEFINE_JSON_FIELDS(RunOrigin, first_epoch, conversion, replay, omitted_digest, fork_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptCheckpoint, epoch, statistics, checkpoints, conversion)
 
 void to_json(nlohmann::json& json, const Manifest& manifest) {
   json = {{"model_version", manifest.model_version}, {"committed_ns", manifest.committed_ns},
@@ -78,6 +119,9 @@ void to_json(nlohmann::json& json, const Manifest& manifest) {
           {"segments", manifest.segments},           {"statistics", manifest.statistics},
           {"checkpoints", manifest.checkpoints},     {"execution", manifest.execution}};
   if (manifest.has_partial_epoch) json[kPartialEpochKey] = true;
+  if (manifest.keep_epochs > 0) json[kKeepEpochsKey] = manifest.keep_epochs;
+  if (!manifest.kept_checkpoints.empty()) json[kKeptCheckpointsKey] = manifest.kept_checkpoints;
+  if (manifest.origin != RunOrigin()) json[kOriginKey] = manifest.origin;
 }
 
 void from_json(const nlohmann::json& json, Manifest& manifest) {
@@ -90,6 +134,9 @@ void from_json(const nlohmann::json& json, Manifest& manifest) {
   json.at("checkpoints").get_to(manifest.checkpoints);
   json.at("execution").get_to(manifest.execution);
   manifest.has_partial_epoch = json.value(kPartialEpochKey, false);
+  manifest.keep_epochs = json.value(kKeepEpochsKey, Epoch{0});
+  manifest.kept_checkpoints = json.value(kKeptCheckpointsKey, std::vector<KeptCheckpoint>());
+  manifest.origin = json.value(kOriginKey, RunOrigin());
 }
 
 Manifest read_manifest(const std::filesystem::path& run_directory) {

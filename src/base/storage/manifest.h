@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/storage/run_origin.h"
 #include "orbitwarp/types.h"
 
 namespace orbitwarp {
@@ -46,6 +47,19 @@ struct Segment {
   bool operator==(const Segment&) const = default;
 };
 
+/// A checkpoint at an epoch boundary that later commits do not remove.
+struct KeptCheckpoint {
+  /// The epoch that starts from it. A segment ends there.
+  Epoch epoch = 0;
+  /// As in the Manifest of that time. Those of time ranges are shared with later checkpoints.
+  std::vector<ObjectInfo> statistics;
+  std::vector<ObjectInfo> checkpoints;
+  /// Present if a branch has inherited it from its parent.
+  std::optional<FlowConversion> conversion{};
+
+  bool operator==(const KeptCheckpoint&) const = default;
+};
+
 /// How a run uses its processes. A run that changes its mode counts as the greatest one.
 enum class ExecutionMode : std::uint8_t { kPartitioned, kReplicated, kTimeRanges };
 
@@ -70,7 +84,7 @@ struct Manifest {
   TimeNs duration_ns = 0;
   /// The files in input/.
   std::vector<ObjectInfo> inputs;
-  /// Consecutive, from epoch 0 to committed_ns.
+  /// Consecutive, from epoch 0 to committed_ns. Those of a replay start at `origin.first_epoch`.
   std::vector<Segment> segments;
   /// Their merge is the statistics from time 0 to committed_ns.
   std::vector<ObjectInfo> statistics;
@@ -80,19 +94,31 @@ struct Manifest {
   /// True if committed_ns is within the last epoch of the last segment. That epoch then has the
   /// output of its events before committed_ns, and no link counters.
   bool has_partial_epoch = false;
+  /// The intended number of epochs between two kept checkpoints. 0 keeps none.
+  Epoch keep_epochs = 0;
+  /// In the order of time.
+  std::vector<KeptCheckpoint> kept_checkpoints{};
+  RunOrigin origin{};
 
   bool operator==(const Manifest&) const = default;
 
   /// The first epoch that is not completely committed.
   Epoch get_end_epoch() const {
-    return segments.empty() ? 0 : segments.back().end_epoch - (has_partial_epoch ? 1 : 0);
+    if (segments.empty()) return origin.first_epoch;
+    return segments.back().end_epoch - (has_partial_epoch ? 1 : 0);
   }
+  /// The digest from time 0 to committed_ns.
+  std::uint64_t sum_digests() const;
   bool is_finished() const { return committed_ns == duration_ns; }
   /// The objects that the next commit supersedes.
   std::vector<ObjectInfo> list_state_objects() const;
-  /// Every file of objects/.
+  /// The objects of `kept_checkpoints`, each once.
+  std::vector<ObjectInfo> list_kept_objects() const;
+  /// Every file of objects/, each once. The state objects are the first.
   std::vector<ObjectInfo> list_objects() const;
 };
+
+std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects);
 
 /// True if `directory / name` is a direct child of `directory`, for any directory.
 bool is_plain_file_name(std::string_view name);

@@ -113,13 +113,15 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
   std::optional<std::uint64_t> deleted_run_count;
   if (!idempotency_key.empty())
     deleted_run_count = leader_->call_leader(CountDeletedRunsRequest{idempotency_key});
+  Manifest manifest = create_initial_manifest(loaded);
+  manifest.keep_epochs = choose_keep_epochs(scenario, options);
   const SubmitRunRequest request{
       idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
       scenario.name,
       run.demand,
       run.execution,
       scenario.get_epoch_count(),
-      create_initial_manifest(loaded),
+      std::move(manifest),
       std::move(tags),
       deleted_run_count};
   return {call_with_output_advice(*leader_, scenario, run,
@@ -181,9 +183,10 @@ RunStatus ClusterClient::wait_for_run(const std::string& run_id, const StatusObs
 }
 
 TimeNs ClusterClient::fetch_run(const std::string& run_id,
-                                const std::filesystem::path& output_directory, FetchMode mode) {
+                                const std::filesystem::path& output_directory, FetchMode mode,
+                                bool includes_checkpoints) {
   get_run_status(run_id);  // An unknown run must not create the directory.
-  return download_run(*leader_, run_id, output_directory, mode);
+  return download_run(*leader_, run_id, output_directory, mode, includes_checkpoints);
 }
 
 bool ClusterClient::cancel_run(const std::string& run_id, const RunFilter& filter) {

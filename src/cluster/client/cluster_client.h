@@ -69,9 +69,10 @@ class ClusterClient {
   RunStatus wait_for_run(const std::string& run_id, const StatusObserver& observer);
 
   /// Writes all that is saved so far to `output_directory`, and returns its simulated time. A
-  /// repeated fetch into one directory transfers only what is missing.
+  /// repeated fetch into one directory transfers only what is missing. The kept checkpoints are
+  /// transferred only with `includes_checkpoints`, or if the directory already has some.
   TimeNs fetch_run(const std::string& run_id, const std::filesystem::path& output_directory,
-                   FetchMode mode = FetchMode::kKeepOtherRuns);
+                   FetchMode mode = FetchMode::kKeepOtherRuns, bool includes_checkpoints = false);
 
   // These two return false, and change nothing, if the run does not match `filter`.
 

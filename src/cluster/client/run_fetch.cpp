@@ -20,8 +20,12 @@ constexpr unsigned kParallelDownloads = 8;
 class RunFetch {
  public:
   RunFetch(LeaderConnection& leader, std::string run_id,
-           const std::filesystem::path& output_directory, FetchMode mode)
-      : leader_(leader), run_id_(std::move(run_id)), mode_(mode), directory_(output_directory) {}
+           const std::filesystem::path& output_directory, FetchMode mode, bool includes_checkpoints)
+      : leader_(leader),
+        run_id_(std::move(run_id)),
+        mode_(mode),
+        directory_(output_directory),
+        includes_checkpoints_(includes_checkpoints || has_kept_checkpoints()) {}
 
   TimeNs fetch_run() {
     for (bool is_complete = false; !is_complete;) {
@@ -44,10 +48,19 @@ class RunFetch {
   }
 
  private:
+  bool has_kept_checkpoints() const {
+    try {
+      return !directory_.find_manifest().value_or(Manifest()).kept_checkpoints.empty();
+    } catch (const Error&) {
+      // prepare_directory replaces or reports a corrupt manifest.
+      return false;
+    }
+  }
+
   void download_output() {
-    output_ = leader_.call_leader(LocateOutputRequest{run_id_}, {}, [](const std::string& reason) {
-      std::cerr << "waiting to fetch: " + reason + "\n";
-    });
+    output_ = leader_.call_leader(
+        LocateOutputRequest{run_id_, includes_checkpoints_}, {},
+        [](const std::string& reason) { std::cerr << "waiting to fetch: " + reason + "\n"; });
     if (!is_directory_prepared_) prepare_directory();
     is_directory_prepared_ = true;
     // The next commits of a running run supersede its statistics, so nothing may delay them.
@@ -144,6 +157,7 @@ class RunFetch {
       "{}/{}", read_cluster_id(leader_.get_cluster().get_credentials_directory()), run_id_);
   const FetchMode mode_;
   const RunDirectory directory_;
+  const bool includes_checkpoints_;
   SourceSelector sources_;
   SavedOutput output_;
   bool is_directory_prepared_ = false;
@@ -156,8 +170,9 @@ class RunFetch {
 }  // namespace
 
 TimeNs download_run(LeaderConnection& leader, const std::string& run_id,
-                    const std::filesystem::path& output_directory, FetchMode mode) {
-  return RunFetch(leader, run_id, output_directory, mode).fetch_run();
+                    const std::filesystem::path& output_directory, FetchMode mode,
+                    bool includes_checkpoints) {
+  return RunFetch(leader, run_id, output_directory, mode, includes_checkpoints).fetch_run();
 }
 
 }  // namespace orbitwarp

@@ -7,6 +7,7 @@ namespace orbitwarp {
 
 /// See ClusterClient::fetch_run.
 TimeNs download_run(LeaderConnection& leader, const std::string& run_id,
-                    const std::filesystem::path& output_directory, FetchMode mode);
+                    const std::filesystem::path& output_directory, FetchMode mode,
+                    bool includes_checkpoints);
 
 }  // namespace orbitwarp

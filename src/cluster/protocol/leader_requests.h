@@ -73,7 +73,8 @@ struct LocateOutputRequest {
   static constexpr const char* kMethod = "locate_output";
   using Response = SavedOutput;
   std::string run_id;
-  ORBITWARP_JSON_MEMBERS(LocateOutputRequest, run_id)
+  bool includes_kept_checkpoints = false;
+  ORBITWARP_JSON_MEMBERS(LocateOutputRequest, run_id, includes_kept_checkpoints)
 };
 
 struct RunProfileRequest {

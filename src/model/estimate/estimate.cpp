@@ -143,6 +143,20 @@ double estimate_checkpoint_count(const Scenario& scenario, const RouteProfile& r
   return scenario.get_epoch_count() - 1 + std::floor(routes.packet_events / kEventsPerCut);
 }
 
+/// Of the checkpoints that a run keeps by default, with their statistics.
+double estimate_kept_bytes(const Scenario& scenario, const RunEstimate& estimate,
+                           double trace_bytes) {
+  // A faster run writes fewer checkpoints than it could keep.
+  constexpr double kEventsPerCheckpoint = 50e6;
+  // A source, a receiver and a row of statistics.
+  constexpr double kBytesPerFlow = 40;
+  const TimeNs interval_ns = std::max(get_default_keep_interval_ns(scenario), scenario.epoch_ns);
+  const double count = std::min<double>((scenario.duration_ns - 1) / interval_ns,
+                                        std::floor(estimate.packet_events / kEventsPerCheckpoint));
+  return std::min(count * (estimate.checkpoint_bytes + kBytesPerFlow * scenario.flows.size()),
+                  get_max_kept_bytes(trace_bytes));
+}
+
 /// The packets in propagation and in queues, and the state of the flows' endpoints. Only the worker
 /// that owns a node has these.
 double estimate_state_bytes(const Scenario& scenario, const RouteProfile& routes,
@@ -294,8 +308,9 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
       count_series_rows(scenario, routes) +
       count_protocol_packets(scenario, routes, Protocol::kPing) / 2;
   estimate.checkpoint_bytes = convert_to_bytes(estimate_checkpoint_bytes(scenario, routes));
-  const double output_bytes = estimate_disk_bytes(scenario, routes, estimate.packets) +
-                              5 * series_and_rtt_row_count + 3 * traced_row_count;
+  const double trace_bytes = estimate_disk_bytes(scenario, routes, estimate.packets) +
+                             5 * series_and_rtt_row_count + 3 * traced_row_count;
+  const double output_bytes = trace_bytes + estimate_kept_bytes(scenario, estimate, trace_bytes);
   const double checkpoint_count = estimate_checkpoint_count(scenario, routes);
   const double checkpoint_bytes = estimate.checkpoint_bytes;
   // A checkpoint is written while the previous one exists. `stats/flows.csv` follows the last one.

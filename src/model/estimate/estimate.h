@@ -12,6 +12,15 @@ namespace orbitwarp {
 /// its partner the last two. This is the mean of both.
 inline constexpr std::uint32_t kCheckpointsPerCopy = 6;
 
+/// The simulated time between two kept checkpoints. Every commit rewrites their list, so a long run
+/// keeps at most about 100.
+inline TimeNs get_default_keep_interval_ns(const Scenario& scenario) {
+  return std::max(60 * kSecond, scenario.duration_ns / 100);
+}
+
+/// The limit on the kept checkpoints of a run whose traces have `trace_bytes`.
+constexpr double get_max_kept_bytes(double trace_bytes) { return std::max(2 * trace_bytes, 16e6); }
+
 struct RunEstimate {
   /// What a worker needs for a traffic table if one of the table's flows ends there.
   struct TableMemory {

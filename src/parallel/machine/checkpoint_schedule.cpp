@@ -40,6 +40,7 @@ bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested) {
   // once.
   const Epoch initial_count = job_.is_time_range() ? 1 : kInitialSegmentCount;
   const bool is_due = epoch < job_.first_epoch + initial_count || is_requested ||
+                      epoch + 1 == job_.origin.fork_epoch ||
                       (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
                       time_since_decision_.get_elapsed_s() >= get_boundary_interval_s(epoch);
   if (is_due) time_since_decision_.restart();

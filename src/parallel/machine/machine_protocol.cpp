@@ -30,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineJob, generation, machines, machine_ind
                                    options, model_version, input_directory, object_directory,
                                    credentials_directory, action_file, range_boundaries,
                                    retains_agents, first_epoch, end_epoch, start_ns, stop_ns,
-                                   cuts_epochs, cut_seed, checkpoints, statistics)
+                                   cuts_epochs, cut_seed, checkpoints, statistics, keep_epochs,
+                                   origin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,

@@ -152,6 +152,9 @@ struct MachineJob {
   /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
+  // As in the manifest.
+  Epoch keep_epochs = 0;
+  RunOrigin origin{};
 
   /// An episode plans each epoch from the results of the one before, and has no checkpoints.
   bool is_episode() const { return !action_file.empty(); }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/arena.h"
 #include "run/timing.h"
 
 namespace orbitwarp {
@@ -27,6 +28,7 @@ CommitAssembler::CommitAssembler(RangeGraph& graph, RangeTasks& tasks, const Mac
       tasks_(tasks),
       job_(job),
       shape_(plan.statistics_shape),
+      keep_epochs_(round_up(job.keep_epochs, plan.segment_epochs)),
       is_short_(job.machines.size() > 1 &&
                 plan.count_segments() <= kMaxShortSegmentsPerMachine * job.machines.size()),
       on_failure_(std::move(on_failure)),
@@ -49,7 +51,10 @@ void CommitAssembler::prepare_output() {
     const RangeSlice slice{id, first_epoch, join ? join->epoch : range.end_epoch};
     if (slice.end_epoch <= slice.first_epoch) continue;
     copy_traces(slice);
-    if (join || range.end_epoch == job_.end_epoch) merge_statistics(slice);
+    for (const RangeSlice& part : split_slice(slice)) {
+      if (join || range.end_epoch == job_.end_epoch || is_keep_epoch(part.end_epoch))
+        merge_statistics(part);
+    }
   }
   for (RangeId id = 0; id < graph_.size(); ++id) {
     const TimeRange& range = graph_[id];
@@ -78,9 +83,11 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
   }
   const Epoch end_epoch = commit_epoch_.emplace(slices.back().end_epoch);
   bool is_prepared = true;
+  std::vector<RangeSlice> parts;
   for (const RangeSlice& slice : slices) {
     is_prepared &= copy_traces(slice);
-    is_prepared &= merge_statistics(slice);
+    for (const RangeSlice& part : split_slice(slice))
+      is_prepared &= merge_statistics(parts.emplace_back(part));
   }
   if (!is_prepared) return {};
 
@@ -89,7 +96,7 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
   const auto add_copy_node = [&](const ObjectInfo& object) {
     copy_nodes[object.name] = copies_.at(object.name).value();
   };
-  for (const RangeSlice& slice : slices) {
+  for (const RangeSlice& slice : parts) {
     const std::string& node_name = graph_[slice.range].node_name;
     for (const SegmentWritten& segment : list_segments(slice)) {
       segments.push_back({.shares = {{segment, node_name}}});
@@ -100,6 +107,7 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
     if (merged.extends_last) statistics_.pop_back();
     statistics_.push_back({merged.object.value(), node_name});
     add_copy_node(statistics_.back().object);
+    if (is_keep_epoch(slice.end_epoch)) segments.back().range_statistics = statistics_;
   }
   segments.back().copy_nodes = std::move(copy_nodes);
   segments.back().range_statistics = statistics_;
@@ -124,6 +132,18 @@ Epoch CommitAssembler::find_commit_limit(const std::vector<RangeSlice>& slices) 
     }
   }
   return slices.back().end_epoch;
+}
+
+std::vector<RangeSlice> CommitAssembler::split_slice(RangeSlice slice) const {
+  const std::map<Epoch, SegmentWritten>& segments = graph_[slice.range].segments;
+  std::vector<RangeSlice> parts;
+  for (auto entry = segments.upper_bound(slice.first_epoch);
+       entry != segments.lower_bound(slice.end_epoch); ++entry) {
+    if (!is_keep_epoch(entry->first)) continue;
+    parts.push_back({slice.range, std::exchange(slice.first_epoch, entry->first), entry->first});
+  }
+  parts.push_back(slice);
+  return parts;
 }
 
 std::vector<SegmentWritten> CommitAssembler::list_segments(const RangeSlice& slice) const {
@@ -194,8 +214,9 @@ bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
   StatisticsMerge merge{.shape = shape_,
                         .name = fmt::format("{:08}-{}-{}-{}.statistics", slice.first_epoch,
                                             job_.generation, slice.range, slice.end_epoch)};
-  entry->second.extends_last =
-      slice.range == last_range_ && slice.first_epoch == graph_[RangeGraph::kRoot].end_epoch;
+  entry->second.extends_last = slice.range == last_range_ &&
+                               slice.first_epoch == graph_[RangeGraph::kRoot].end_epoch &&
+                               !is_keep_epoch(slice.first_epoch);
   if (entry->second.extends_last) merge.objects.push_back(statistics_.back().object);
   for (const SegmentWritten& segment : list_segments(slice))
     merge.objects.push_back(segment.statistics);

@@ -36,6 +36,10 @@ class CommitAssembler {
  private:
   /// The latest end of a commit of `slices` that waits for a bounded number of copies.
   Epoch find_commit_limit(const std::vector<RangeSlice>& slices) const;
+  /// Whether the statistics objects end at `epoch`, so that its checkpoint can be kept.
+  bool is_keep_epoch(Epoch epoch) const { return keep_epochs_ > 0 && epoch % keep_epochs_ == 0; }
+  /// Divides `slice` at those epochs.
+  std::vector<RangeSlice> split_slice(RangeSlice slice) const;
   std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
   /// Without `idle_target`, the copy goes to the partner of the range's machine.
   void start_copy(RangeId range, const std::vector<ObjectInfo>& objects,
@@ -56,6 +60,8 @@ class CommitAssembler {
   RangeTasks& tasks_;
   const MachineJob& job_;
   const StatisticsShape shape_;
+  /// MachineJob::keep_epochs, as a whole number of segments.
+  const Epoch keep_epochs_;
   /// A machine has so little output that its copies can wait for idle machines.
   const bool is_short_;
   const std::function<void(RangeId, const MachineFailed&)> on_failure_;

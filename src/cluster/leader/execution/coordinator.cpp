@@ -143,7 +143,9 @@ MachineJob Coordinator::create_job(const Manifest& manifest) const {
       .stop_ns = record_.needs_recomputation ? record_.committed_ns : record_.duration_ns,
       .cuts_epochs = cuts_epochs,
       .checkpoints = manifest.checkpoints,
-      .statistics = manifest.statistics};
+      .statistics = manifest.statistics,
+      .keep_epochs = manifest.keep_epochs,
+      .origin = manifest.origin};
   for (const auto& [name, resources] : layout_) {
     job.machines.push_back({name, leader_.nodes.get_node(name).endpoint.host, 0,
                             static_cast<std::uint32_t>(resources.slots),

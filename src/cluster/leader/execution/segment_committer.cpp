@@ -17,18 +17,6 @@ constexpr double kMinCommitBytes = 1 << 20;
 /// traces per byte of that state, so that dividing a backlog adds at most a quarter to its traffic.
 constexpr std::uint64_t kMinTraceToStateRatio = 4;
 
-std::uint64_t sum_digests(const Manifest& manifest) {
-  std::uint64_t digest = 0;
-  for (const Segment& segment : manifest.segments) digest += segment.digest;
-  return digest;
-}
-
-std::uint64_t sum_sizes(const std::vector<ObjectInfo>& objects) {
-  std::uint64_t size_bytes = 0;
-  for (const ObjectInfo& object : objects) size_bytes += object.size_bytes;
-  return size_bytes;
-}
-
 /// A repeated copy to `copy_node` reads nothing from `holder`, which may have lost `objects` since.
 void restore_holder_copies(NodeDirectory& nodes, const std::string& run_id, const NodeState& holder,
                            const std::string& copy_node, const std::vector<ObjectInfo>& objects) {
@@ -108,13 +96,13 @@ std::size_t SegmentCommitter::choose_segment_count(std::span<const CompleteSegme
 
 void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments) {
   crash_at_failpoint("commit_before_copies");
-  profiler_.record_commit(segments, copy_objects(segments));
   Manifest manifest = manifest_;
   std::vector<ObjectInfo> superseded = advance_manifest(manifest, segments);
+  profiler_.record_commit(segments, copy_objects(segments, manifest));
   manifest.execution.wall_s = earlier_wall_s_ + get_elapsed_s(start_time_);
 
   if (manifest.committed_ns == record_.committed_ns &&
-      sum_digests(manifest) != record_.committed_digest) {
+      manifest.sum_digests() != record_.committed_digest) {
     throw InputError("the recomputed output differs from the committed digest");
   }
   if (manifest.committed_ns >= record_.committed_ns)
@@ -124,7 +112,7 @@ void SegmentCommitter::commit_segments(std::span<const CompleteSegment> segments
 }
 
 std::map<std::string, SteadyClock::time_point> SegmentCommitter::copy_objects(
-    std::span<const CompleteSegment> segments) {
+    std::span<const CompleteSegment> segments, const Manifest& manifest) {
   // The key is the holder, and the node that already has a copy.
   std::map<std::pair<std::string, std::string>, std::vector<ObjectInfo>> objects_by_holder;
   std::map<std::string, std::string> copy_nodes = segments.back().copy_nodes;
@@ -136,10 +124,16 @@ std::map<std::string, SteadyClock::time_point> SegmentCommitter::copy_objects(
   for (const CompleteSegment& segment : segments) {
     for (const SegmentShare& share : segment.shares) add_object(share.node_name, share.trace);
   }
-  for (const auto& state :
-       {segments.back().list_statistics(), segments.back().list_checkpoints()}) {
-    for (const auto& [object, holder] : state) {
-      if (std::ranges::count(manifest_.statistics, object) == 0) add_object(holder, object);
+  std::set<std::string> new_names;
+  for (const auto& objects : {manifest.list_state_objects(), manifest.list_kept_objects()}) {
+    for (const ObjectInfo& object : objects) new_names.insert(object.name);
+  }
+  for (const ObjectInfo& object : manifest_.statistics) new_names.erase(object.name);
+  for (const CompleteSegment& segment : segments) {
+    for (const auto& state : {segment.list_statistics(), segment.list_checkpoints()}) {
+      for (const auto& [object, holder] : state) {
+        if (new_names.erase(object.name) > 0) add_object(holder, object);
+      }
     }
   }
   const SteadyClock::time_point copy_start_time = SteadyClock::now();
@@ -173,7 +167,7 @@ ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
     record.mode = manifest.execution.mode;
     record.committed_ns = manifest.committed_ns;
     record.committed_epoch = manifest.get_end_epoch();
-    record.committed_digest = sum_digests(manifest);
+    record.committed_digest = manifest.sum_digests();
     record.size_bytes = sum_sizes(manifest.list_objects());
     if (record.needs_recomputation && !record.end_state) record.is_suspended = true;
     if (manifest.is_finished()) record.end_run(RunState::kFinished);

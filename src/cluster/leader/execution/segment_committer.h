@@ -61,9 +61,10 @@ class SegmentCommitter {
     std::vector<std::string> names;
   };
 
-  /// Returns the time at which each machine's objects had their copies.
+  /// Returns the time at which each machine's objects had their copies. `manifest` ends with
+  /// `segments`.
   std::map<std::string, SteadyClock::time_point> copy_objects(
-      std::span<const CompleteSegment> segments);
+      std::span<const CompleteSegment> segments, const Manifest& manifest);
   /// Returns the manifest object that it replaces.
   ObjectInfo publish_manifest(const Manifest& manifest, const std::string& first_node);
   bool has_lost_objects(const Manifest& manifest) const;

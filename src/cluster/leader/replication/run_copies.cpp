@@ -42,6 +42,10 @@ RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
       const Manifest manifest = locations_.download_manifest(record_.manifest);
       std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
       checkpoints_ = manifest.checkpoints;
+      for (const ObjectInfo& object : manifest.list_kept_objects()) {
+        if (std::ranges::count(manifest.list_state_objects(), object) == 0)
+          kept_names_.insert(object.name);
+      }
     }
   }
   locations_.search_objects(objects_);
@@ -101,7 +105,8 @@ std::optional<std::string> RunCopies::find_missing_object() const {
   for (const ObjectInfo& object : objects_) {
     const bool is_needed = (object != record_.initial_manifest || object == record_.manifest ||
                             record_.needs_recomputation) &&
-                           (!record_.end_state || std::ranges::count(checkpoints_, object) == 0);
+                           (!record_.end_state || std::ranges::count(checkpoints_, object) == 0) &&
+                           !kept_names_.contains(object.name);
     if (is_needed && !locations_.has_objects({object})) return object.name;
   }
   return std::nullopt;
