@@ -44,7 +44,7 @@ def test_kept_checkpoints_stay_within_their_share_of_the_disk(tmp_path):
 
 
 def test_time_ranges_keep_checkpoints_with_their_statistics(tmp_path):
-    arguments = [Path(__file__).with_name("time_ranges.toml"), "--keep-interval-s=16"]
+    arguments = [Path(__file__).with_name("time_ranges.toml"), "--keep-interval-s=4"]
     run_orbitwarp("run", *arguments, "--output", tmp_path / "normal")
     options = ["--time-ranges=3", "--processes=3", EVERY_BOUNDARY]
     run_orbitwarp("run", *arguments, *options, "--output", tmp_path / "ranges")
