@@ -10,7 +10,7 @@ namespace orbitwarp {
 
 inline constexpr std::int64_t kMaxSatellites = 200'000;
 inline constexpr std::int64_t kMaxGateways = 60'000;
-inline constexpr std::int64_t kMaxTerminals = 10'000'000;
+inline constexpr std::int64_t kMaxTerminals = 16'000'000;
 inline constexpr std::int64_t kMaxServers = 4'000;
 static_assert(kMaxSatellites + kMaxGateways + kMaxServers + kMaxTerminals < 1 << 24);
 inline constexpr std::int64_t kMaxAntennas = 1024;

@@ -58,6 +58,16 @@ TEST_F(LimitsTest, ValidatesDowntimesBeforeGeneration) {
               HasSubstr("failures.0.stop_s: expected"));
 }
 
+TEST_F(LimitsTest, AcceptsTheLastNodeOfTheLargestTerminalCount) {
+  // The fixture has 17 other nodes.
+  const auto get_outage_error = [&](NodeId node) {
+    return get_error_before_generation(
+        {"terminals.count=16000000", fmt::format("outages=[{{nodes=[{}]}}]", node)});
+  };
+  EXPECT_THAT(get_outage_error(16'000'016), HasSubstr(kGenerationError));
+  EXPECT_THAT(get_outage_error(16'000'017), HasSubstr("an integer from 0 to 16000016"));
+}
+
 TEST_F(LimitsTest, ValidatesTheSkewedRateBeforeGeneration) {
   // The first of 20 million flows gets 2236.4 times the mean rate.
   const auto get_rate_error = [&](const std::string& rate_pps) {

@@ -92,7 +92,7 @@ TEST_F(LoaderTest, RejectsInvalidOverridesAndValuesPastLimits) {
       {{"terminals.count=99", "failures=[{links=[[90, 91]]}]"}, "sites without a terrestrial link"},
       {{"terminals.count=1"}, "needs two distinct sites"},
       {{"terminals.file=absent.csv"}, "terminals.file: cannot read"},
-      {{"terminals.count=10000001"}, "from 0 to 10000000"},
+      {{"terminals.count=16000001"}, "from 0 to 16000000"},
       {{"shells.0.planes=65536", "shells.0.satellites_per_plane=65536"}, "4294967296 satellites"},
       {{"duration_s=10000.01", "epoch_s=0.01"}, "1000001 epochs"},
       {{"lasers.rate_mbps=1e-6", "lasers.queue_bytes=1000000000"}, "over the limit"},
