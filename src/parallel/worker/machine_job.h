@@ -156,6 +156,9 @@ struct MachineJob {
   /// executes nothing. It then *takes over* with a second job, which differs only in its start and
   /// the objects there. See docs/replacement.md.
   bool is_standby = false;
+  // As in the manifest.
+  Epoch keep_epochs = 0;
+  RunOrigin origin{};
 
   /// An episode plans each epoch from the results of the one before, and has no checkpoints.
   bool is_episode() const { return !action_file.empty(); }

@@ -18,7 +18,9 @@ MachineJob create_machine_job(const NodeDirectory& nodes, const RunRecord& recor
                  .stop_ns = record.needs_recomputation ? record.committed_ns : record.duration_ns,
                  .cuts_epochs = cuts_epochs,
                  .checkpoints = manifest.checkpoints,
-                 .statistics = manifest.statistics};
+                 .statistics = manifest.statistics,
+                 .keep_epochs = manifest.keep_epochs,
+                 .origin = manifest.origin};
   for (const auto& [name, resources] : layout) {
     job.machines.push_back({name, nodes.get_node(name).endpoint.host, 0,
                             static_cast<std::uint32_t>(resources.slots),

@@ -41,9 +41,8 @@ void RemoteGeneration::start_machines(CommitPosition committed) {
   }
 }
 
-MachineJob RemoteGeneration::release_machines() {
+void RemoteGeneration::release_machines() {
   for (RemoteMachine& machine : machines_) machine.release_process();
-  return job_;
 }
 
 std::vector<LocatedObject> RemoteGeneration::order_sources(

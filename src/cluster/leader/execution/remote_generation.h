@@ -22,8 +22,10 @@ class RemoteGeneration final : public Execution {
   void prepare_machines(const ObjectInfo& input_bundle);
   /// The segments start at `committed`.
   void start_machines(CommitPosition committed);
-  /// See RemoteMachine::release_process. Returns the job with its ports.
-  MachineJob release_machines();
+  /// See RemoteMachine::release_process.
+  void release_machines();
+  /// With its ports, after prepare_machines.
+  const MachineJob& get_job() const { return job_; }
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
     return monitor_->take_segments(timeout);
