@@ -61,7 +61,8 @@ A virtual machine with 32 cores, 254 commits per second, 10 s per measurement, a
 | small superseded objects are removed 32 at a time; the isolation probe tries four nodes first; etcd's attempts reuse threads; fewer system calls per request | 0.30, 0.33 | 2.4, 2.5 | 2.7, 2.9 |
 | no copy of a message's body, and no count of all nodes per commit | 0.32, 0.35 | 2.4, 2.6 | 2.9, 3.0 |
 
-The inputs of a run are on five nodes, so each commit's removal had called seven, the leader among them. That was the largest single part. The last step gained nothing that these runs can show.
+The inputs of a run are on five nodes, so each commit's removal had called seven, the leader among them. That was the largest single part. Deferring removals broke the bound of six checkpoints that a fault test sets, so the index now
+tells holders of inputs from holders of output, and each commit's removal calls two nodes. The figures are of the deferred form, which called 0.7. The last step gained nothing that these runs can show.
 Without the client, the busy leader takes 2.0 and 2.3 cores, against 2.8 and 3.0 at first.
 
 | the slowest of about 30 requests, in seconds | before | after |

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "cluster/protocol/orphan_requests.h"
 
 namespace orbitwarp {
 namespace {
@@ -102,7 +103,8 @@ void NodeDirectory::update_holder_index(NodeState& node) {
   try {
     const std::vector<std::uint64_t> run_hashes = call_node(endpoint, ListRunsRequest());
     lock.lock();
-    for (const std::uint64_t run_hash : run_hashes) holders_.add_holder(run_hash, endpoint);
+    for (const std::uint64_t run_hash : run_hashes)
+      holders_.add_holder(run_hash, endpoint, ObjectKind::kOutput);
     node.indexed_store_version = store_version;
   } catch (const Error&) {
     // The next poll repeats it.
@@ -111,9 +113,20 @@ void NodeDirectory::update_holder_index(NodeState& node) {
   node.is_being_indexed = false;
 }
 
-void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id) {
+ObjectKind NodeDirectory::get_object_kind(const StoreObjectRequest& request) {
+  return is_input_name(request.object.name) ? ObjectKind::kInput : ObjectKind::kOutput;
+}
+
+ObjectKind NodeDirectory::get_object_kind(const CopyObjectsRequest& request) {
+  const auto is_input = [](const LocatedObject& copy) { return is_input_name(copy.object.name); };
+  return !request.is_restart && std::ranges::all_of(request.objects, is_input)
+             ? ObjectKind::kInput
+             : ObjectKind::kOutput;
+}
+
+void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id, ObjectKind kind) {
   const std::scoped_lock lock(mutex_);
-  holders_.add_holder(hash_bytes(run_id), node);
+  holders_.add_holder(hash_bytes(run_id), node, kind);
 }
 
 bool NodeDirectory::confirm_reports() {
@@ -161,10 +174,11 @@ std::vector<NodeState> NodeDirectory::list_up_nodes() const {
   return select_nodes(&NodeState::is_up);
 }
 
-std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id) const {
-  return select_nodes([this, run_hash = hash_bytes(run_id)](const NodeState& node) {
+std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id,
+                                                            ObjectKind kind) const {
+  return select_nodes([this, kind, run_hash = hash_bytes(run_id)](const NodeState& node) {
     return node.is_up() && (node.indexed_store_version != node.report->store_version ||
-                            holders_.is_holder(run_hash, node.endpoint));
+                            holders_.is_holder(run_hash, node.endpoint, kind));
   });
 }
 

@@ -84,9 +84,12 @@ class NodeDirectory {
   /// Whether `min_count` of those meet `predicate`.
   bool has_nodes(std::size_t min_count, const Predicate& predicate) const;
   std::vector<NodeState> list_up_nodes() const;
-  /// The nodes that are up and may hold objects of the run. See HolderIndex.
-  std::vector<NodeState> list_possible_holders(const std::string& run_id) const;
-  void add_holder(const Endpoint& node, const std::string& run_id);
+  /// The nodes that are up and may hold objects of the run, by default of any kind. See
+  /// HolderIndex.
+  std::vector<NodeState> list_possible_holders(const std::string& run_id,
+                                               ObjectKind kind = ObjectKind::kInput) const;
+  void add_holder(const Endpoint& node, const std::string& run_id,
+                  ObjectKind kind = ObjectKind::kOutput);
   /// The median over the nodes that are up.
   double get_round_trip_s() const;
 
@@ -106,7 +109,7 @@ class NodeDirectory {
     // A machine process writes only where its inputs were copied.
     if constexpr (std::same_as<Request, StoreObjectRequest> ||
                   std::same_as<Request, CopyObjectsRequest>)
-      add_holder(node, request.run_id);
+      add_holder(node, request.run_id, get_object_kind(request));
     return transport_->call_method(node, request, timeout, attachment);
   }
 
@@ -148,6 +151,9 @@ class NodeDirectory {
   }
 
  private:
+  static ObjectKind get_object_kind(const StoreObjectRequest& request);
+  static ObjectKind get_object_kind(const CopyObjectsRequest& request);
+
   void poll_node(const std::string& name);
   void update_holder_index(NodeState& node);
   /// Sorted by name, without the removed nodes.

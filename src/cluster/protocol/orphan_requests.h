@@ -9,13 +9,17 @@ namespace orbitwarp {
 inline constexpr const char* kInputBundleName = "input.bundle";
 inline constexpr const char* kInitialManifestName = "initial.manifest";
 
+/// Also true for a temporary or corrupt copy of an input.
+inline bool is_input_name(std::string_view name) {
+  return name.find(kInputBundleName) != std::string_view::npos ||
+         name.find(kInitialManifestName) != std::string_view::npos;
+}
+
 /// Whether a submission that failed before it created the run's record can have left `inventory`.
 inline bool has_only_inputs(const RunInventory& inventory) {
   return inventory.marker_version == RecordVersion() &&
-         std::ranges::all_of(inventory.object_sizes, [](const auto& object) {
-           return object.first.find(kInputBundleName) != std::string::npos ||
-                  object.first.find(kInitialManifestName) != std::string::npos;
-         });
+         std::ranges::all_of(inventory.object_sizes,
+                             [](const auto& object) { return is_input_name(object.first); });
 }
 
 struct OrphanListing {

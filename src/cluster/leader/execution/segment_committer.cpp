@@ -10,10 +10,6 @@ namespace {
 /// Bounds the requests while a node refuses all of them. The Replicator removes further objects
 /// after the generation.
 constexpr std::size_t kMaxFailedRemovals = 10'000;
-/// A removal calls every node that may hold the run, so small objects wait until they reach one of
-/// these limits together.
-constexpr std::size_t kMaxDeferredRemovalCount = 32;
-constexpr std::uint64_t kMaxDeferredRemovalBytes = 256 << 10;
 /// A commit takes as much of a backlog as it can copy in this time, or in kMinCommitBytes.
 constexpr double kTargetCopyDurationS = 2;
 constexpr double kMinCommitBytes = 1 << 20;
@@ -189,11 +185,6 @@ bool SegmentCommitter::has_lost_objects(const Manifest& manifest) const {
 }
 
 void SegmentCommitter::remove_superseded_objects(std::vector<ObjectInfo> objects) {
-  if (superseded_objects_.size() < kMaxDeferredRemovalCount &&
-      sum_sizes(superseded_objects_) < kMaxDeferredRemovalBytes) {
-    std::ranges::move(objects, std::back_inserter(superseded_objects_));
-    return;
-  }
   std::unique_lock lock(failed_removals_->mutex);
   std::vector<std::string> names = std::exchange(failed_removals_->names, {});
   lock.unlock();

@@ -81,8 +81,7 @@ class SegmentCommitter {
   const SteadyClock::time_point start_time_ = SteadyClock::now();
   /// Of the last commit.
   double copy_bytes_per_s_ = 0;
-  /// The objects that the last commit superseded, and earlier ones that are small or that a fetch
-  /// has leased.
+  /// The objects that the last commit superseded, and earlier ones that a fetch has leased.
   std::vector<ObjectInfo> superseded_objects_;
   /// Shared with the removals, which may outlast this object.
   const std::shared_ptr<FailedRemovals> failed_removals_ = std::make_shared<FailedRemovals>();

@@ -3,6 +3,7 @@
 #include "base/compression.h"
 #include "base/storage/object_file.h"
 #include "cluster/leader/copy_writer.h"
+#include "cluster/protocol/orphan_requests.h"
 
 namespace orbitwarp {
 
@@ -97,8 +98,11 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
 
 bool request_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
                      Milliseconds timeout) {
+  const ObjectKind kind = request.names && std::ranges::none_of(*request.names, is_input_name)
+                              ? ObjectKind::kOutput
+                              : ObjectKind::kInput;
   const std::vector<NodeState> targets =
-      request.names ? nodes.list_possible_holders(request.run_id) : nodes.list_up_nodes();
+      request.names ? nodes.list_possible_holders(request.run_id, kind) : nodes.list_up_nodes();
   return nodes.call_nodes(targets, request, timeout).size() == targets.size();
 }
 

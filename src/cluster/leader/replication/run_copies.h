@@ -4,9 +4,6 @@
 
 namespace orbitwarp {
 
-/// The inputs of a run are small, and nothing can recompute them.
-enum class ObjectKind : std::uint8_t { kInput, kOutput };
-
 /// The copies of one run's saved objects, as they were when this was constructed.
 class RunCopies {
  public:
