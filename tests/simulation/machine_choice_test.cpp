@@ -40,7 +40,10 @@ class ChoiceCluster : public SimulatedCluster {
   std::set<std::size_t> wait_for_nodes(const std::string& id) {
     std::set<std::size_t> indices;
     wait_until("the run has workers", [&] {
-      for (const ProcessLocation& worker : get_status(id).workers)
+      const RunStatus status = get_status(id);
+      // Until then, the workers of a node that answers late are missing.
+      if (status.state != RunState::kRunning) return false;
+      for (const ProcessLocation& worker : status.workers)
         indices.insert(get_node_index(worker.node));
       return !indices.empty();
     });
